@@ -1,5 +1,6 @@
 // All seeded chance in the simulator and the lab. The draws are the same with every compiler and
 // standard library, which <random>'s distributions are not, so separate hosts draw the same plan.
+// Compilers evaluate a call's arguments in different orders, so no two arguments may both draw.
 #pragma once
 
 #include <cmath>

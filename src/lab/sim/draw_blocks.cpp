@@ -70,15 +70,16 @@ class BlockDraw {
     };
     if (block.block->transactions().size() == 1 || random_.chance(0.4)) return;
     ++drawn_["transactions sent ahead"];
-    world_.scheduler.at(
-        time - random_.between(0s, 2s),
-        [&clients = world_.clients, &miner, &block, ahead = some(random_.one_of({0.5, 0.9, 1.0}))] {
-          if (block.index % 3 == 0) return miner.send_ahead(ahead);
-          // A forecast needs the word of two.
-          for (ClientHost& client : clients) {
-            if (client.spec().pool_key) client.send_ahead(ahead, client::Audience::everyone);
-          }
-        });
+    const std::vector<ledger::TxPtr> ahead = some(random_.one_of({0.5, 0.9, 1.0}));
+    world_.scheduler.at(time - random_.between(0s, 2s),
+                        [&clients = world_.clients, &miner, &block, ahead] {
+                          if (block.index % 3 == 0) return miner.send_ahead(ahead);
+                          // A forecast needs the word of two.
+                          for (ClientHost& client : clients) {
+                            if (client.spec().pool_key)
+                              client.send_ahead(ahead, client::Audience::everyone);
+                          }
+                        });
     for (ClientHost& client : world_.clients) {
       if (random_.chance(0.6)) client.learn(some(random_.one_of({0.5, 0.9, 1.0})));
     }
@@ -106,14 +107,16 @@ class BlockDraw {
 
   void extension(Time time) {
     ++drawn_["extensions"];
-    submit(mine(world_.blocks.best(), time), time, submitter());
+    ClientHost& client = submitter();
+    submit(mine(world_.blocks.best(), time), time, client);
   }
 
   void race(Time time) {
     ++drawn_["races"];
     const Block& parent = world_.blocks.best();
     for (size_t rival = 0; rival < 2; ++rival) {
-      submit(mine(parent, time), time + random_.between(0ms, 100ms), world_.clients[rival]);
+      const Time found = time + random_.between(0ms, 100ms);
+      submit(mine(parent, time), found, world_.clients[rival]);
     }
   }
 
@@ -150,7 +153,8 @@ class BlockDraw {
     ++drawn_["children before parents"];
     for (uint64_t left = random_.between(2, 3); left > 0; --left) {
       const Time late = time + static_cast<int>(left - 1) * random_.between(1ms, 800ms);
-      submit(mine(world_.blocks.best(), time), late, submitter());
+      ClientHost& client = submitter();
+      submit(mine(world_.blocks.best(), time), late, client);
     }
   }
 

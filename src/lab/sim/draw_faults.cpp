@@ -166,8 +166,8 @@ class FaultDraw {
     if (random_.chance(0.5)) {
       // Some who remember are out of reach when it comes back.
       end_ += random_.between(2s, 5s);
-      const Hosts away = (others & (random_.chance(0.7) ? ~deprived : some_relays())) |
-                         (random_.chance(0.7) ? world_.client_hosts() : Hosts{});
+      Hosts away = random_.chance(0.7) ? world_.client_hosts() : Hosts{};
+      away |= others & (random_.chance(0.7) ? ~deprived : some_relays());
       schedule_taps("witnesses cut off", [away] { return both_ways(cut(away, ~away)); });
     }
     end_ = restart;
@@ -217,8 +217,8 @@ class FaultDraw {
   }
 
   void step_clock() {
-    const Duration skew =
-        random_.one_of<Duration>({3s, 10min, 3h, 24h * 400}) * random_.one_of({-1, 1});
+    const int sign = random_.one_of({-1, 1});
+    const Duration skew = sign * random_.one_of<Duration>({3s, 10min, 3h, 24h * 400});
     if (random_.chance(0.6)) {
       RelayHost& relay = any_relay();
       return schedule(
@@ -399,10 +399,14 @@ class FaultDraw {
     ++drawn_["one-way hijacks"];
     begin_ = random_.between(6s, 10s);
     end_ = random_.chance(0.7) ? kForever : begin_ + random_.between(1s, 12s);
-    const Hosts lost =
-        (only(any_client().host()) | only(any_client().host()) | only(any_server().host())) &
-        ~only(servers_.front()->host());
-    const Hosts unheard = random_.chance(0.5) ? Hosts{} : some_relays() & ~only(any_relay().host());
+    Hosts lost = only(any_server().host());
+    for (int count = 0; count < 2; ++count) lost.set(any_client().host());
+    lost.reset(servers_.front()->host());
+    Hosts unheard;
+    if (!random_.chance(0.5)) {
+      const Hosts heard = only(any_relay().host());
+      unheard = some_relays() & ~heard;
+    }
     schedule_taps("cut",
                   [=, relays = world_.relay_hosts(), others = world_.client_hosts() & ~lost] {
                     return std::vector{cut(lost, relays), cut(others | unheard, lost)};

@@ -58,13 +58,7 @@ TEST_P(Seeds, KeepEveryPromiseBesideRoguesThatAbuseAttestations) {
   constexpr uint64_t kCount = kSeedsPerBatch / 10;
   for (uint64_t seed = GetParam() * kCount; seed < (GetParam() + 1) * kCount; ++seed) {
     for (const Violation& violation : run_seed(seed, {}, Family::rogues).violations) {
-      const auto fail = [&] {
-        ADD_FAILURE() << violation << "\nTo see why: tessera-sim --rogues --packets --seed "
-                      << seed;
-      };
-      // Built with Clang, this seed is another run, in which a carrier sends a burst.
-      const bool is_known = seed == 19 && violation.what.ends_with("the last was carried");
-      is_known ? known_bug("deadline-9", fail) : fail();
+      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --rogues --packets --seed " << seed;
     }
   }
 }
