@@ -106,7 +106,7 @@ if CONTROL:
     command.wait()
 old = tables()
 for table in old:
-    table.unlink()
+    table.unlink(missing_ok=True)  # A compaction may just have taken it.
 start(
     "submit",
     "tessera-client",

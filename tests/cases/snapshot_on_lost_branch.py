@@ -14,8 +14,8 @@ from kit.operators import (
     command,
     headline,
     height,
-    home,
     is_ready,
+    make_new,
     network,
     own,
     reload,
@@ -36,7 +36,7 @@ later = chain.empty_chain(160, first if CONTROL else blocks[-1])
 save(later[:10])
 shutil.copy(own(0), own(2))
 stop(relays[2])
-shutil.rmtree(home(2) / "data")
+make_new(2)
 add_setting(2, "retain_blocks = 100")
 relay(2)
 command(2, "status", "--wait", 8)

@@ -19,7 +19,7 @@ from kit.operators import (
     command,
     headline,
     height,
-    home,
+    make_new,
     network,
     own,
     save,
@@ -42,7 +42,7 @@ for i in (2, 1, 0) if "--all" in sys.argv else (2,):
     if i != 0:
         shutil.copy(own(0), own(i))
     stop(relays[i])
-    shutil.rmtree(home(i) / "data")
+    make_new(i)
     add_setting(i, "retain_blocks = 300")  # The next relay needs all above the snapshot.
     relay(i)
     assert command(i, "status", "--wait", 30).returncode == 0

@@ -18,6 +18,7 @@ from kit.operators import (
     height,
     is_ready,
     lose_editions,
+    make_new,
     network,
     own,
     publish,
@@ -48,6 +49,7 @@ assert soon(lambda: is_ready(2) and height(2) == 130, 10)
 
 stop(relays[2])
 lose_editions(2)
+make_new(2)
 add_setting(2, "retain_blocks = 100")
 relay(2)
 back = soon(lambda: is_ready(2) and height(2) == 130, 40)

@@ -83,8 +83,8 @@ int run_relay(const fs::path& config_file) {
 
 int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
-  const auto [ports, prefixes, remarks] = check_host(config, addresses_held(config.control_socket));
-  check_stored_data(config);
+  auto [ports, prefixes, remarks] = check_host(config, addresses_held(config.control_socket));
+  if (const auto remark = check_stored_data(config)) remarks.push_back(*remark);
 
   fmt::print("{} is sound.\nrelay {} of {} on chain {}; pools: {}\n", config_file.string(),
              config.id, config.roster->relays.size(), config.roster->chain.name,

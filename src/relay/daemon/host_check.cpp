@@ -138,11 +138,20 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
   return {ports, prefixes, std::move(check.remarks)};
 }
 
-void check_stored_data(const settings::RelayConfig& config) {
-  if (!fs::exists(config.data_dir)) return;
-  const auto disk = store::inspect_directory(config.data_dir);
-  const store::Records records(*disk, config.roster->chain, config.validator.has_value());
-  if (const auto logs = disk->list("blocks-"); !logs.empty()) records.read_frame(logs.back(), 0);
+std::optional<std::string> check_stored_data(const settings::RelayConfig& config) {
+  std::error_code judged_already;
+  if (!fs::exists(config.data_dir, judged_already)) return std::nullopt;
+  try {
+    const auto disk = store::inspect_directory(config.data_dir);
+    const store::Records records(*disk, config.roster->chain, config.validator.has_value());
+    if (const auto logs = disk->list("blocks-"); !logs.empty()) records.read_frame(logs.back(), 0);
+  } catch (const store::AccessDenied&) {
+    throw;
+  } catch (const store::DiskError& error) {
+    return fmt::format("{}; the relay tries again, and counts a lasting error as damage",
+                       error.what());
+  }
+  return std::nullopt;
 }
 
 }  // namespace tessera::daemon

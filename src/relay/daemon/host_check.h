@@ -23,7 +23,8 @@ using MayHold = std::function<bool(const wire::Endpoint&)>;
 Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold);
 
 // What the slow path would refuse as it opens the store: data of another version, chain or kind of
-// validator. No reload can change any of these.
-void check_stored_data(const settings::RelayConfig& config);
+// validator. No reload can change any of these. A disk error that the slow path would outlast is
+// only returned, as a remark.
+std::optional<std::string> check_stored_data(const settings::RelayConfig& config);
 
 }  // namespace tessera::daemon

@@ -311,7 +311,7 @@ class SlowDaemon {
           *kept = keep_roster(*fresh);
         },
         [this, fresh, kept, applied](Instant now) {
-          if (!fresh->listens_as(config_)) move_at_ = now + kLastWords;
+          if (resources_.has_old_sockets()) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
           on_roster_kept(*kept, now);
           editions_.reload();

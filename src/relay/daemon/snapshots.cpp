@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "slowpath/mesh/floor.h"
 #include "wire/dispatch.h"
 
 namespace tessera::daemon {
@@ -26,8 +27,9 @@ constexpr uint64_t kCopiesOfCoins = 3;
 Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
-      starting_(usable_snapshot() != nullptr && !keeps_every_block() &&
-                setup.chain.below_best(0).height == 0),
+      began_empty_(setup.chain.below_best(0).height == 0),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() && began_empty_ &&
+                !slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.base())),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
 const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
@@ -110,9 +112,11 @@ snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const 
           base.height + 1};
 }
 
-void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce) const {
+void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const {
   snapshot::AskHistory ask{.nonce = nonce};
   if (const auto* snapshot = usable_snapshot()) ask.snapshot = snapshot->anchor.header.hash();
+  const ledger::Height next = setup_.chain.below_best(0).height + 1;
+  ask.blocks.push_back(setup_.chain.below_best(next - std::min(next, lowest_block)).header.hash());
   for (uint32_t depth = 0; ask.blocks.size() < ask.blocks.capacity(); depth = 2 * depth + 1) {
     ask.blocks.push_back(setup_.chain.below_best(depth).header.hash());
   }
@@ -122,12 +126,19 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce) const {
 
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
-  if (const auto* snapshot = usable_snapshot()) situation.snapshot = snapshot->digest;
+  if (report.events.contains("accepted")) situation.accepted = report.events.at("accepted");
+  const wire::RosterSnapshot* snapshot = usable_snapshot();
+  if (snapshot != nullptr) situation.snapshot = snapshot->digest;
   awaited_peers_.clear();
+  std::optional<uint64_t> lowest_tip;
   for (const slowpath::Report::Peer& peer : report.peers) {
-    if (peer.heard && peer.work > report.work) situation.peers_ahead.push_back(peer.id);
     if (!peer.heard && keeps_every_block()) awaited_peers_.push_back(peer.id);
+    if (!peer.heard || peer.work <= report.work) continue;
+    situation.peers_ahead.push_back(peer.id);
+    lowest_tip = std::min<uint64_t>(lowest_tip.value_or(peer.height), peer.height);
   }
+  spares_replay_ = began_empty_ && !keeps_every_block() && snapshot != nullptr &&
+                   lowest_tip >= uint64_t{snapshot->anchor.height} + setup_.config.retain_blocks;
   history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
 }
 
@@ -149,7 +160,8 @@ void Snapshots::on_fetch_ended(Instant now) {
 Instant Snapshots::advance(Instant now) {
   if (!fetch_) {
     const auto stranded = history_.stranded();
-    const bool needed = stranded && stranded->snapshot_helps && awaited_peers_.empty();
+    const bool needed =
+        spares_replay_ || (stranded && stranded->snapshot_helps && awaited_peers_.empty());
     if (!starting_ && !(needed && now >= fetch_at_)) return kNever;
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;

@@ -4,9 +4,10 @@
 // when it is stranded (see history_check.h) and hears every peer. Its slow path must then start
 // again.
 //
-// A relay that prunes does the same with the peers that it hears. If it holds no block, it asks for
-// the snapshot before its slow path starts. If some answer and none has the right bytes, it replays
-// the chain instead. While none answers it keeps asking.
+// A relay that prunes does the same with the peers that it hears. If it is new, it asks for the
+// snapshot before its slow path starts. If some answer and none has the right bytes, it replays the
+// chain instead. While none answers it keeps asking. One that has lost its blocks is owed them
+// back, so it cuts its replay short only by a snapshot below all that it is to retain.
 #pragma once
 
 #include "daemon/host.h"
@@ -54,7 +55,7 @@ class Snapshots {
   void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
   snapshot::History history_for(const snapshot::AskHistory& ask) const;
   std::string remedy(const snapshot::HistoryCheck::Stranded& stranded) const;
-  void ask_history(wire::RelayId peer, uint64_t nonce) const;
+  void ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const;
   const wire::RosterSnapshot* usable_snapshot() const;
   void on_fetch_ended(Instant now);
 
@@ -62,7 +63,9 @@ class Snapshots {
   size_t reads_waiting_ = 0;
   snapshot::HistoryCheck history_;
   std::vector<wire::RelayId> awaited_peers_;
-  bool starting_ = false;
+  bool began_empty_;
+  bool spares_replay_ = false;
+  bool starting_;
   bool replaced_chain_ = false;
   std::optional<SnapshotFetch> fetch_;
   Instant fetch_began_;

@@ -17,11 +17,6 @@ Endpoint wildcard(bool ipv4, uint16_t port) {
   return address;
 }
 
-bool overlap(const Endpoint& a, const Endpoint& b) {
-  return a.port == b.port && is_ipv4(a) == is_ipv4(b) &&
-         (a == b || is_wildcard(a) || is_wildcard(b));
-}
-
 Addresses to_bind(const Addresses& listed, const Addresses& on_roster) {
   Addresses chosen;
   const auto choose = [&](const Endpoint& address) {
@@ -62,6 +57,11 @@ void refuse_unworkable(const RelayConfig& config, const Ports& ports) {
 }
 
 }  // namespace
+
+bool overlap(const Endpoint& a, const Endpoint& b) {
+  return a.port == b.port && is_ipv4(a) == is_ipv4(b) &&
+         (a == b || is_wildcard(a) || is_wildcard(b));
+}
 
 Ports choose_ports(const RelayConfig& config) {
   const wire::RosterRelay& self = *config.roster->find(config.id);

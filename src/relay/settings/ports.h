@@ -10,14 +10,16 @@ inline constexpr size_t kMaxAddresses = 8;
 // Each address is for one socket of one family, and no two overlap:
 // - [::] stands for both wildcards, and a wildcard for the other addresses on its port.
 // - An address of the roster's that the server lacks is translated on its way here, or will be
-// added
-//   later. A wildcard takes its place.
+//   added later. A wildcard takes its place.
 struct Ports {
   std::vector<wire::Endpoint> clients;
   std::vector<wire::Endpoint> mesh;
   double uplink_mbit = 0;  // 0: uncapped
   std::string uplink;      // that rate and where it comes from, in words
 };
+
+// Whether sockets at both would get some of the same datagrams.
+bool overlap(const wire::Endpoint& a, const wire::Endpoint& b);
 
 // Throws InputError if a relay could not work on them.
 Ports choose_ports(const RelayConfig& config);

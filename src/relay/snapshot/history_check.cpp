@@ -3,8 +3,8 @@
 namespace tessera::snapshot {
 
 void HistoryCheck::observe(Situation situation, Instant now, const Ask& ask) {
-  if (situation.tip != situation_.tip || situation.snapshot != situation_.snapshot ||
-      situation_.peers_ahead.empty()) {
+  if (situation.tip != situation_.tip || situation.accepted != situation_.accepted ||
+      situation.snapshot != situation_.snapshot || situation_.peers_ahead.empty()) {
     ++nonce_;
     answers_.clear();
     ask_at_ = now + kPeriod;
@@ -12,11 +12,19 @@ void HistoryCheck::observe(Situation situation, Instant now, const Ask& ask) {
   situation_ = std::move(situation);
   if (now < ask_at_) return;
   ask_at_ = now + kPeriod;
-  for (const wire::RelayId peer : situation_.peers_ahead) ask(peer, nonce_);
+  for (const wire::RelayId peer : situation_.peers_ahead) {
+    ask(peer, nonce_for(lowest_blocks_[peer]), lowest_blocks_[peer]);
+  }
 }
 
 void HistoryCheck::receive(wire::RelayId peer, const History& answer) {
-  if (answer.nonce == nonce_) answers_[peer] = answer;
+  if (answer.nonce == nonce_for(answer.lowest_block)) {
+    answers_[peer] = answer;
+  } else if (answer.nonce == nonce_for(lowest_blocks_[peer])) {
+    lowest_blocks_[peer] = answer.lowest_block;
+    answers_.erase(peer);
+    ask_at_ = kLongAgo;
+  }
 }
 
 std::optional<HistoryCheck::Stranded> HistoryCheck::stranded() const {

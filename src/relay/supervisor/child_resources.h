@@ -42,6 +42,7 @@ struct SharedState {
   // When the fast path last looked for polls. It does so at least every kFastPulse.
   std::atomic<Instant> fast_pulse{monotonic_now()};
   Reloads reloads;
+  std::atomic<uint64_t> moves{0};  // Each gives sockets that only a new child has.
   // The supervisor keeps the rest up to date, ten times a second.
   std::atomic<bool> gate_loaded{false};
   fastpath::VerdictCounters gate;  // client and mesh ports together
@@ -83,6 +84,7 @@ struct Descriptors {
   int config = -1;
   int editions = -1;
   unsigned threads = 1;  // that serve blocks
+  uint64_t moves = 0;
   wire::List<std::array<int, gate::kQueues>, kMostPorts> clients;
   wire::List<int, kMostPorts> mesh;
 };
@@ -121,6 +123,7 @@ class ChildResources {
   std::vector<int> mesh_sockets() const {
     return {descriptors_.mesh.begin(), descriptors_.mesh.end()};
   }
+  bool has_old_sockets() const { return descriptors_.moves != shared().moves; }
 
  private:
   Descriptors descriptors_;

@@ -39,12 +39,15 @@ Port bind_for_mesh(const wire::Endpoint& address, SpareSockets& spares) {
 
 Listening::Ports arrange(const Listening::Ports& open, Addresses wanted, const Addresses& former,
                          Port (*bind)(const wire::Endpoint&, SpareSockets&), SpareSockets& spares) {
-  for (const wire::Endpoint& address : former) {
-    if (std::ranges::count(wanted, address) == 0) wanted.push_back(address);
-  }
+  wanted.insert(wanted.end(), former.begin(), former.end());
   Listening::Ports ports;
   for (const wire::Endpoint& address : wanted) {
-    const auto found = std::ranges::find(open, address, &Port::address);
+    const auto receives = [&](const std::shared_ptr<const Port>& port) {
+      return port->address == address ||
+             (is_wildcard(port->address) && settings::overlap(port->address, address));
+    };
+    if (std::ranges::any_of(ports, receives)) continue;
+    const auto found = std::ranges::find_if(open, receives);
     ports.push_back(found != open.end() ? *found : std::make_shared<Port>(bind(address, spares)));
     for (const Descriptor& socket : ports.back()->sockets) {
       checked(fcntl(socket.get(), F_SETFD, 0), "passing a socket on");

@@ -60,6 +60,7 @@ Resources::Resources(const settings::RelayConfig& config)
   descriptors.editions = editions_.get();
   descriptors.threads = config.serving_threads;
   listening_ = listening_.moved(ports_, {}, spares_);
+  listed_ = {config.listen, config.mesh_listen};
   spares_.fill();
   publish_sockets();
   for (const std::string& name : config.xdp_interfaces) {
@@ -95,8 +96,10 @@ void Resources::adopt(const settings::RelayConfig& config, bool moves) {
   settings::share_config(config_.get(), config);
   if (!moves) return;
   ports_ = ports;
+  listed_ = {config.listen, config.mesh_listen};
   listening_ = std::move(listening);
   publish_sockets();
+  descriptors_.mapping.as<Descriptors>().moves = ++shared().moves;
 }
 
 void Resources::publish_sockets() {

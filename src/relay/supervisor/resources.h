@@ -17,6 +17,9 @@ class Resources {
   // Puts the settings and their keys in force. Changes nothing if it refuses them. New addresses
   // are for children that start afterwards.
   void adopt(const settings::RelayConfig& config, bool moves);
+  bool listens_as(const settings::RelayConfig& config) const {
+    return listed_ == std::pair(config.listen, config.mesh_listen);
+  }
   // Tells the gate who is senior, and the shared state what the gate has counted.
   void exchange_with_gate();
 
@@ -38,6 +41,8 @@ class Resources {
   void publish_sockets();
 
   settings::Ports ports_;
+  std::pair<std::vector<wire::Endpoint>, std::vector<wire::Endpoint>>
+      listed_;  // What they are for.
   Memory descriptors_;
   Memory shared_;
   Memory keyring_;

@@ -61,6 +61,23 @@ std::string report(const settings::RelayConfig& former, const settings::RelayCon
   return words;
 }
 
+// A move that cannot be made refuses the reload that asks for it. It must not hold back the keys of
+// an edition or of a later reload, each of which tries it again. Returns whether the relay moves.
+bool adopt(settings::RelayConfig& next, bool asks_for_move, Resources& resources) {
+  const bool moves = !resources.listens_as(next);
+  try {
+    resources.adopt(next, moves);
+    return moves;
+  } catch (const std::exception& error) {
+    if (asks_for_move || !moves) throw;
+    resources.adopt(next, false);
+    ++resources.shared().failed_reloads;
+    next.warnings.push_back(fmt::format(
+        "the relay stays at its former addresses until it is restarted: {}", error.what()));
+    return false;
+  }
+}
+
 // SIGUSR1 comes from the slow path, which has been given a newer edition. No file is read for it,
 // so that none can stand in the way of a revocation.
 bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Resources& resources,
@@ -74,9 +91,7 @@ bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Reso
             ? settings::reload_relay_config(running)
             : settings::with_editions(running, settings::read_shared(resources.editions_file()));
     if (from_files) judge(next, true);
-    const bool moves = !next.listens_as(running);
-    resources.adopt(next, moves);
-    if (moves) {
+    if (adopt(next, from_files && !next.listens_as(running), resources)) {
       spdlog::info("moving to {}; both paths start again", to_string(next.listen.front()));
       fast.restart();  // The slow path ends by itself, once it has answered the operator.
     }

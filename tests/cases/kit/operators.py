@@ -150,6 +150,17 @@ def save(some, *flags, **more):
     assert result.returncode == 0, said(result)[-600:]
 
 
+def make_new(i):
+    """Leaves no sign that the relay has held blocks."""
+    shutil.rmtree(home(i) / "data", ignore_errors=True)
+    for copy in home(i).glob("floor-*"):
+        copy.unlink()
+
+
+def lowest_block(i):
+    return status(i)["store"]["lowest_block"]
+
+
 def lose_editions(i):
     """Takes the data directory, and the editions' copy beside the key, so that peers must help."""
     shutil.rmtree(home(i) / "data")

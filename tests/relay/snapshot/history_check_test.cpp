@@ -8,10 +8,15 @@ namespace {
 class Stranding : public testing::Test {
  protected:
   void observe_after(Duration wait) {
-    check.observe(situation, now += wait, [&](wire::RelayId peer, uint64_t used) {
+    check.observe(situation, now += wait, [&](wire::RelayId peer, uint64_t used, uint32_t lowest) {
       asked.push_back(peer);
-      nonce = used;
+      nonces[peer] = used;
+      named[peer] = lowest;
     });
+  }
+  void answer(wire::RelayId peer, History history) {
+    history.nonce = nonces[peer];
+    check.receive(peer, history);
   }
   void ask() {
     observe_after(0s);
@@ -22,7 +27,8 @@ class Stranding : public testing::Test {
   HistoryCheck::Situation situation{.peers_ahead = {1, 2}};
   Instant now;
   std::vector<wire::RelayId> asked;
-  uint64_t nonce = 0;
+  std::map<wire::RelayId, uint64_t> nonces;
+  std::map<wire::RelayId, uint32_t> named;
 };
 
 TEST_F(Stranding, ARelayThatAdvancesAsksNobody) {
@@ -33,14 +39,33 @@ TEST_F(Stranding, ARelayThatAdvancesAsksNobody) {
   EXPECT_THAT(asked, testing::IsEmpty());
 }
 
+TEST_F(Stranding, NorDoesOneThatFetchesAnotherBranch) {
+  for (; situation.accepted < 10; ++situation.accepted) observe_after(HistoryCheck::kPeriod);
+  EXPECT_THAT(asked, testing::IsEmpty());
+}
+
+TEST_F(Stranding, ANoCountsOnlyOnceTheBlockBelowThePeersOldestWasNamed) {
+  situation.peers_ahead = {1};
+  ask();
+  for (int copy = 0; copy < 2; ++copy) answer(1, {.lowest_block = 218});
+  EXPECT_FALSE(check.stranded());
+  observe_after(0s);
+  EXPECT_EQ(named[1], 218);
+  answer(1, {.lowest_block = 218});
+  EXPECT_TRUE(check.stranded());
+}
+
 TEST_F(Stranding, ItTakesANoFromEveryPeerThatIsAhead) {
   ask();
   EXPECT_THAT(asked, testing::ElementsAre(1, 2));
-  check.receive(1, {.nonce = nonce, .lowest_block = 500});
+  answer(1, {.lowest_block = 500});
+  answer(2, {.lowest_block = 400});
+  observe_after(0s);
+  answer(1, {.lowest_block = 500});
   EXPECT_FALSE(check.stranded());
-  check.receive(2, {.nonce = nonce, .continues = true});
+  answer(2, {.continues = true, .lowest_block = 400});
   EXPECT_FALSE(check.stranded());
-  check.receive(2, {.nonce = nonce, .continues_snapshot = true, .lowest_block = 400});
+  answer(2, {.continues_snapshot = true, .lowest_block = 400});
   ASSERT_TRUE(check.stranded());
   EXPECT_EQ(check.stranded()->lowest_block, 400);
   EXPECT_TRUE(check.stranded()->snapshot_helps);
@@ -53,11 +78,11 @@ TEST_F(Stranding, ItTakesANoFromEveryPeerThatIsAhead) {
 TEST_F(Stranding, AnswersAboutAnotherTipOrSnapshotDoNotCount) {
   for (ledger::Hash* changed : {&situation.tip, &situation.snapshot}) {
     ask();
-    for (const wire::RelayId peer : {1, 2}) check.receive(peer, {.nonce = nonce});
+    for (const wire::RelayId peer : {1, 2}) answer(peer, {});
     ASSERT_TRUE(check.stranded());
     ++changed->bytes[0];
     observe_after(0s);
-    for (const wire::RelayId peer : {1, 2}) check.receive(peer, {.nonce = nonce});
+    for (const wire::RelayId peer : {1, 2}) answer(peer, {});
     EXPECT_FALSE(check.stranded());
   }
 }

@@ -15,6 +15,11 @@ class Floor {
  public:
   explicit Floor(Context& context);
 
+  // Whether a record is of a relay that has held more than `base`.
+  static bool shows_blocks(ByteView record, const ledger::Anchor& base) {
+    return Record::read(record).own > base.work;
+  }
+
   const ledger::Work& work() const { return wanted_.work; }
   // False for an empty or damaged disk, or one that a witness has contradicted.
   bool trusted() const { return wanted_.trusted != 0; }

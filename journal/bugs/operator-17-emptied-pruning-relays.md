@@ -1,0 +1,18 @@
+# operator-17: emptying relays with `retain_blocks` lost blocks that they were to retain
+
+Rank 1. **Found by** a model tester.
+
+**How it showed.** Three relays had `retain_blocks = 100000` and 300 blocks, and the roster still named a snapshot. After each had been
+emptied in turn, 200 saved blocks were on no disk.
+
+**Cause.** The fix of operator-4 spared only relays without `retain_blocks`. Any other jumped to the snapshot, however much it was to keep.
+
+**Fix.** Only a new relay jumps at once. One whose floor's copy shows that it has held blocks replays them, unless the snapshot lies below all
+that it is to retain, or no peer can continue its chain.
+
+**Wrong guess.** The test at first passed without the fix. On a busy machine relay 0 made its snapshot before it had all 300 blocks, so no peer had
+that snapshot. It now waits for them.
+
+**Cost.** Such a relay replays the whole chain if the snapshot is shallow. A server that is replaced together with `floor_dir` still counts as new.
+
+**Test.** `Cases.emptied_relays_lose_history/--retain`. Three cases that emptied a relay to have it start from a snapshot now remove the floor's copy too.
