@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "client/chain/anchoring.h"
+#include "client/chain/delivered.h"
 #include "client/chain/progress.h"
 #include "client/diagnoser.h"
 #include "client/egress.h"
@@ -156,6 +157,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   RelayList relay_list_{{context_, contacts_, relay_takers_, freshness_, tracker_, submitter_}};
   RosterWatch roster_watch_{context_};
   std::set<ledger::Hash> requested_;
+  Delivered delivered_;
   ledger::Work announced_work_;
   uint64_t datagrams_ = 0;
   uint64_t dropped_ = 0;
@@ -402,9 +404,9 @@ void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
 void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
   if (!wants(entry)) return;
   neighbours_.on_block(block, entry, now);
-  if (requested_.erase(entry.hash) == 0 && !progress_.lacks(entry) && !progress_.seeks(entry))
-    return;
-  context_.listener.on_block(block, entry);
+  const bool requested = requested_.erase(entry.hash) > 0;
+  if (!requested && !progress_.lacks(entry) && !progress_.seeks(entry)) return;
+  if (delivered_.add(entry) || requested) context_.listener.on_block(block, entry);
   if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
   progress_.on_held(entry, now);
   tracker_.poke();

@@ -36,7 +36,7 @@ JointChain::JointChain(const Client& own, const Options& options, Listener& list
       has_tip_(own.tip().parent != nullptr) {
   const Memory memory = own.memory();
   for (const ledger::Hash& block : memory.held) {
-    if (const Entry* entry = tree_.find(block)) had_.emplace(entry->height, block);
+    if (const Entry* entry = tree_.find(block)) had_.add(*entry);
   }
   const Entry* complete = memory.complete ? tree_.find(*memory.complete) : nullptr;
   if (complete != nullptr && !memory.owed_from) on_complete(*complete);
@@ -53,7 +53,7 @@ void JointChain::extend_complete() {
   if (at == nullptr) return;
   for (at = HeaderTree::fork_point(at, &tip()); at != &tip();) {
     at = HeaderTree::ancestor(&tip(), at->height + 1);
-    if (!had_.contains({at->height, at->hash})) return;
+    if (!had_.places().contains({at->height, at->hash})) return;
     on_complete(*at);
   }
 }
@@ -109,8 +109,7 @@ void JointChain::on_tip_announced(const Client& from, const Entry& entry) {
 }
 
 void JointChain::on_block(const Client& from, const ledger::BlockPtr& block, const Entry& entry) {
-  const bool is_new = had_.emplace(entry.height, entry.hash).second;
-  if (had_.size() > kWeekOfHeights) had_.erase(had_.begin());
+  const bool is_new = had_.add(entry);
   if (requested_.erase(entry.hash) > 0 || is_new) listener_.on_block(block, joined(from, entry));
 }
 
@@ -130,7 +129,8 @@ void JointChain::on_unavailable(const Entry& entry) {
 
 transfer::RangeSet JointChain::lacking(ledger::Height first, ledger::Height last) const {
   transfer::RangeSet heights({first, last + 1});
-  for (auto had = had_.lower_bound({first, {}}); had != had_.end() && had->first <= last; ++had) {
+  const Delivered::Places& all = had_.places();
+  for (auto had = all.lower_bound({first, {}}); had != all.end() && had->first <= last; ++had) {
     const Entry* on_chain = HeaderTree::ancestor(&tip(), had->first);
     if (on_chain == nullptr || on_chain->hash == had->second)
       heights.remove({had->first, had->first + 1});
@@ -144,7 +144,7 @@ Memory JointChain::memory(const Memory& record) const {
   if (tip().parent != nullptr) memory.tip = tip_;
   memory.confirmed_work = std::max(memory.confirmed_work, tip_work_);
   const std::set<ledger::Hash> listed(memory.held.begin(), memory.held.end());
-  for (const auto& [height, hash] : std::views::reverse(had_)) {
+  for (const auto& [height, hash] : std::views::reverse(had_.places())) {
     if (memory.held.size() >= Memory::kMostHeld) break;
     if (!listed.contains(hash)) memory.held.push_back(hash);
   }

@@ -10,7 +10,7 @@
 
 #include <set>
 
-#include "client/client.h"
+#include "client/chain/delivered.h"
 #include "transfer/coding/range_set.h"
 
 namespace tessera::client {
@@ -64,7 +64,7 @@ class JointChain {
   ledger::Work announced_work_;
   ledger::Hash complete_;
   ledger::Work complete_work_;
-  std::set<std::pair<ledger::Height, ledger::Hash>> had_;  // A week's at most.
+  Delivered had_;
   std::set<ledger::Hash> requested_;
 };
 
