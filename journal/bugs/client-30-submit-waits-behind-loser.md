@@ -20,5 +20,5 @@ nothing that way (`Cases.submit_out_of_order_through_neighbour`).
 
 **Tests.** `Cases.submit_waits_behind_loser`; `Cases.submit_loser_through_neighbour`, which failed before.
 
-**Still open.** With a relay down, a rejection is final only after 2 s, and `submit BAD GOOD` has sent the second file by then. Its closing message says so.
-No test shows it.
+**With a relay down** a rejection is final only after 2 s, and `submit BAD GOOD` had sent the second file by then. The client now tells
+when enough relays have rejected a block, and the next file then waits for the result (`Cases.submit_goes_on_after_rejection`, which failed before).

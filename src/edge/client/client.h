@@ -22,6 +22,9 @@
 
 namespace tessera::client {
 
+// A submitter with a path gets its block to a relay within this time.
+inline constexpr Duration kWaitForOthers = 2s;
+
 struct SubmitResult {
   enum class State : uint8_t {
     saved,      // two relays gave recent receipts
@@ -67,6 +70,9 @@ class Listener {
   // This relay has the submitted block whole, and its validator has put it on a side branch. It
   // will be judged only if later blocks make that the best. Once for each relay.
   virtual void on_withheld(const ledger::Hash& /*block*/, wire::RelayId /*relay*/) {}
+  // Enough relays have rejected the submitted block. Unless another saves it, that is its result
+  // within kWaitForOthers.
+  virtual void on_contested(const ledger::Hash& /*block*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.
   virtual void on_header(const ledger::Entry& /*entry*/) {}
   // The serving ports that the client knows have changed.

@@ -145,6 +145,10 @@ class Batch : public client::Listener {
     if (withheld_.size() < runner::kMaxWithheldBlocks) withheld_.insert(block);
     if (!finished_) start_more();
   }
+  void on_contested(const ledger::Hash& block) override {
+    const std::scoped_lock lock(mutex_);
+    contested_.insert(block);
+  }
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     if (diagnosis.reason != client::Reason::none) log_line("tessera-client: {}", diagnosis.detail);
   }
@@ -164,7 +168,11 @@ class Batch : public client::Listener {
 
   void await_verdict(const Job& job) {
     std::unique_lock lock(mutex_);
-    if (changed_.wait_for(lock, kWaitForVerdict, [&] { return finished_ || job.result; })) return;
+    const auto ends_within = [&](Duration time) {
+      return changed_.wait_for(lock, time, [&] { return finished_ || job.result; });
+    };
+    if (ends_within(kWaitForVerdict)) return;
+    if (contested_.contains(job.hash) && ends_within(2 * client::kWaitForOthers)) return;
     overdue_.insert(job.hash);
     start_more();
   }
@@ -270,6 +278,7 @@ class Batch : public client::Listener {
   std::set<ledger::Hash> delivered_;  // to a relay or a neighbour
   std::set<ledger::Hash> at_a_relay_;
   std::set<ledger::Hash> withheld_;
+  std::set<ledger::Hash> contested_;
   std::set<ledger::Hash> overdue_;  // Their verdicts are waited for no longer.
   bool finished_ = false;
   int exit_code_ = 0;

@@ -132,6 +132,10 @@ void Reporter::on_carried(const ledger::Hash& block) {
   soon([this, block] { listener_.on_carried(block); });
 }
 
+void Reporter::on_contested(const ledger::Hash& block) {
+  soon([this, block] { listener_.on_contested(block); });
+}
+
 void Reporter::on_withheld(const ledger::Hash& block, wire::RelayId relay) {
   soon([this, block, relay] { listener_.on_withheld(block, relay); });
 }

@@ -19,12 +19,15 @@ Instant last_answer(const RelayView& relay, Instant now) {
   return last;
 }
 
-bool names(const wire::Holdings& holdings, const ledger::Hash& block) {
-  return holdings.tip.header.hash() == block || holdings.tip.header.parent == block ||
-         has(holdings.sides, block);
+bool names_as_leaf(const wire::Holdings& holdings, const ledger::Hash& block) {
+  return holdings.tip.header.hash() == block || has(holdings.sides, block);
 }
 
-// Every relay keeps so many blocks below its tip.
+bool names(const wire::Holdings& holdings, const ledger::Hash& block) {
+  return names_as_leaf(holdings, block) || holdings.tip.header.parent == block;
+}
+
+// No relay prunes so near its tip.
 bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
   return tip != nullptr && block != nullptr && block->height + wire::kForkWindow > tip->height &&
          ledger::HeaderTree::ancestor(tip, block->height) == block;
@@ -37,10 +40,12 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, 
   open_.push_back({std::move(block), std::move(options), now, now, wall});
   Open& open = open_.back();
   open.came = came;
+  open.known_work = known_work_;
   for (const auto& [relay, last] : announced_) {
     const auto& [holdings, heard] = last;
-    if (now < heard + kLongPatience && names(holdings, open.block->hash()))
-      open.announcers[relay] = holdings.tip.header.hash();
+    if (now >= heard + kLongPatience || !names(holdings, open.block->hash())) continue;
+    open.announcers[relay] = holdings.tip.header.hash();
+    open.recent |= names_as_leaf(holdings, open.block->hash());
   }
 }
 
@@ -86,6 +91,7 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
     const ledger::Hash& block = open.block->hash();
     if (open.ended || !names(holdings, block)) continue;
     open.announcers[announcement.relay] = holdings.tip.header.hash();
+    open.recent |= names_as_leaf(holdings, block);
     on_delivered(block, now);
     if (fresh && announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch() &&
         !clocks_.is_older(announcement, open.submitted)) {
@@ -93,11 +99,12 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
     }
   }
   clocks_.on_announcement(announcement, now);
+  known_work_ = std::max(known_work_, holdings.work);
   if (client > 0) announced_[announcement.relay] = {holdings, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
-  if (has(open.holders, relay)) return;
+  if (!open.recent || has(open.holders, relay)) return;
   open.holders.push_back(relay);
   const ledger::Hash& block = open.block->hash();
   on_delivered(block, now);
@@ -105,8 +112,12 @@ void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
   if (open.ended) listener_.on_submitted({block, SubmitResult::State::saved, open.holders});
 }
 
-void Handover::on_block(size_t client, const ledger::Hash& block) {
-  for (Open& open : open_) open.came |= open.block->hash() == block && !has(open.tried, client);
+void Handover::on_block(size_t client, const ledger::Entry& block) {
+  for (Open& open : open_) {
+    if (open.block->hash() != block.hash) continue;
+    open.recent |= block.work >= open.known_work;
+    open.came |= !has(open.tried, client);
+  }
 }
 
 void Handover::review(const Client& client, Instant now) {

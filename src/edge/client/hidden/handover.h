@@ -13,6 +13,8 @@
 // - the relay holds it, and has answered a poll that was sent since, from any address; or
 // - its announcement of it was signed since, by this host's clock and by the relays' (see
 //   RelayClocks), and came to a client that is fresh.
+// A descendant stands for it only if the block itself has just been announced, or has just come
+// as a new one. An older one may lie below the relay's snapshot, or be damaged.
 // Other announcements may be of any age, and prove no more than that it has got out. That goes
 // also for those which a hidden client heard within kLongPatience before the submission.
 // - after one announcement, only kLongPatience applies;
@@ -60,7 +62,7 @@ class Handover {
   void on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
                        Instant now);
   // A hidden client has it, on a relay's word.
-  void on_block(size_t client, const ledger::Hash& block);
+  void on_block(size_t client, const ledger::Entry& block);
   // Takes note of what the relays that answer this client hold.
   void review(const Client& client, Instant now);
 
@@ -80,13 +82,15 @@ class Handover {
     Instant submitted;
     Instant handed;
     WallTime submitted_wall;
+    ledger::Work known_work{};    // then
     Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
     std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
     std::map<wire::RelayId, ledger::Hash> announcers;  // each with the tip that it announced
     std::vector<wire::RelayId> holders;
     std::set<wire::RelayId> withholders;
-    bool came = false;  // before it was submitted, or to a client that was not given it
+    bool came = false;    // before it was submitted, or to a client that was not given it
+    bool recent = false;  // A descendant may stand for it.
     bool delivered = false;
     bool ended = false;
     bool withdrawn = false;
@@ -103,6 +107,7 @@ class Handover {
 
   Listener& listener_;
   RelayClocks clocks_;
+  ledger::Work known_work_;  // the most that has been announced
   // Each relay's last at a hidden address, and when it came.
   std::map<wire::RelayId, std::pair<wire::Holdings, Instant>> announced_;
   std::list<Open> open_;  // the oldest first

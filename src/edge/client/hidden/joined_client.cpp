@@ -58,7 +58,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   void on_block(const ledger::BlockPtr& block, const Entry& entry) override {
     joined_.errands_.on_ended(index_, entry.hash, joined_.now_);
     recent_.push_back(entry.hash);
-    joined_.handover_.on_block(index_, entry.hash);
+    joined_.handover_.on_block(index_, entry);
     if (ledger::HeaderTree::ancestor(client->headers().best(), entry.height) == &entry) {
       joined_.debt_.on_block(entry.height);
     }
@@ -111,6 +111,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     joined_.handover_.on_delivered(block, joined_.now_);
   }
   void on_carried(const ledger::Hash& block) override { joined_.listener_.on_carried(block); }
+  void on_contested(const ledger::Hash& block) override { joined_.listener_.on_contested(block); }
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override {
     joined_.handover_.on_withheld(block, relay);
     joined_.listener_.on_withheld(block, relay);

@@ -20,8 +20,6 @@ constexpr Duration kLongestPush = 200ms;
 constexpr double kMostAhead = 5e6;
 // Two receipts count together only if both are this recent, or the first disk may be gone.
 constexpr Duration kReceiptLife = 1500ms;
-// A submitter with a path gets its block to a relay within this time.
-constexpr Duration kWaitForOthers = 2s;
 // Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
@@ -353,6 +351,7 @@ Instant Submission::review_rejections(Instant now) {
       }));
   const std::set<wire::RelayId> relays = rejecters();
   if (relays.empty() || relays.size() < std::min<size_t>(askable, 2)) return rejected_at_ = kNever;
+  if (rejected_at_ == kNever && !carried) context_.listener.on_contested(prepared_->hash());
   rejected_at_ = std::min(rejected_at_, now);
   if ((relays.size() >= askable && !second_body_) ||
       now >= std::min(rejected_at_ + kWaitForOthers, deadline_))

@@ -1,0 +1,17 @@
+# client-35: a pool with a hidden address is told `saved` of a block that no relay holds
+
+**Found by** a model tester's suspicion about pruned ancestors, and then shown on real processes.
+
+**How it showed.** Both relays had started from a snapshot 10 blocks deep, or had block 15 damaged and got no upload. `submitblock` of block 15
+said `duplicate`, and the log said `saved`.
+
+**Cause.** Such a pool takes a relay's answers to polls for receipts, and counted every block within 100 of that relay's tip as held.
+
+**Fix.** A descendant stands for a block only if the block was itself announced as a tip or side block around the submission, or has come as a new block since.
+Any other needs receipts.
+
+**A wrong guess.** The suspicion named a side branch's announcement, from which nothing was inferred.
+
+**Cost.** While its public address is cut off, a pool that submits a block from below the relays' tips gets no success for it.
+
+**Test.** `Cases.hidden_saved_below_snapshot`, also with `--damaged`. Both failed before.

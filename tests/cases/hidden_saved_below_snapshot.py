@@ -1,0 +1,55 @@
+#!/usr/bin/python3
+"""A pool with a hidden address is told of a success only for a block that two relays hold.
+
+Both relays have started from a snapshot that is 10 blocks deep, and hold no block below it. The
+pool submits one of those, which is an ancestor of their tip. --control submits one above it.
+
+--damaged: the relays have all blocks instead, but that one has rotted on both disks, and no
+upload gets through to mend it.
+"""
+# Variant: --damaged
+import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from kit.bridges import call
+from kit.followers import padded_chain
+from kit.harness import CONTROL, DIR, ROSTER, output, ready, relay, sh, start, until, verdict
+from kit.operators import add_setting, command, home, network, own, save, status, stop
+from kit.stores import flip, place_of
+
+network(2)
+relays = [relay(i) for i in range(2)]
+assert ready()
+made = padded_chain(30, 2000)
+save(made)
+flags = "--key", DIR / "net/pool.key", "--bind", "127.0.0.2", "--hidden-bind", "127.0.0.3"
+pool = start("pool", "tessera-client", "bridge", "--roster", ROSTER, "--rpc", 8404, *flags)
+assert until(lambda: "fresh" in output("pool"), 15)
+if "--damaged" in sys.argv:
+    for i in range(2):
+        file, at = place_of(i, made[14])
+        flip(file, at + 1000)
+    assert until(lambda: all(status(i)["store"]["damaged_blocks"] for i in range(2)), 30)
+    sh(
+        "nft 'add table ip t; add chain ip t in { type filter hook input priority 0; }; add rule ip"
+        " t in ip saddr { 127.0.0.2, 127.0.0.3 } udp length > 1000 drop'"
+    )
+else:
+    assert command(0, "snapshot", "--update-roster", "--depth", 10).returncode == 0
+    shutil.copy(own(0), own(1))
+    for i in 1, 0:
+        stop(relays[i])
+        shutil.rmtree(home(i) / "data")
+        add_setting(i, "retain_blocks = 100")
+        relay(i)
+        assert command(i, "status", "--wait", 30).returncode == 0
+        assert status(i)["store"]["lowest_block"] == 21
+
+block = made[24 if CONTROL else 14]
+answer = ThreadPoolExecutor().submit(call, 8404, "submitblock", block.raw.hex())
+said = answer.result() if until(answer.done, 6) else "nothing"
+pool.kill()
+verdict(
+    (said in (None, "duplicate")) == CONTROL, f"submitblock says {said}: {output('pool')[-300:]}"
+)
