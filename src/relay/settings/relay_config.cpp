@@ -286,11 +286,15 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("monitor", running.monitor, fresh.monitor);
   keep("uplink_mbit", running.uplink_mbit, fresh.uplink_mbit);
   keep("xdp_interfaces", running.xdp_interfaces, fresh.xdp_interfaces);
-  keep("serving_threads", running.serving_threads, fresh.serving_threads);
-  keep("validation_threads", running.validation_threads, fresh.validation_threads);
   keep("retain_blocks", running.retain_blocks, fresh.retain_blocks);
   keep("[validator]", running.validator, fresh.validator);
   keep("lab.trace", running.lab.trace, fresh.lab.trace);
+  // Their defaults follow the cores and the keys, which may change under a running relay.
+  const Table before = Table::parse(running.sources.at(running.file), running.file);
+  const Table after = Table::parse(fresh.sources.at(fresh.file), fresh.file);
+  keep("floor_dir", before.get("floor_dir", fs::path()), after.get("floor_dir", fs::path()));
+  for (const std::string_view threads : {"serving_threads", "validation_threads"})
+    keep(threads, before.get(threads, 0U), after.get(threads, 0U));
   const auto text_of = [](const RelayConfig& config) {
     return config.sources.at(config.roster_file);
   };

@@ -44,6 +44,16 @@ TEST_F(RelayFile, AReloadRefusesWhatNeedsARestart) {
   EXPECT_EQ(reload_relay_config(running).lab.clock_skew, -1500ms);
   load("data_dir = 'elsewhere'");
   EXPECT_THAT([&] { reload_relay_config(running); }, Refuses("changing data_dir needs a restart"));
+  load("floor_dir = '.'");
+  EXPECT_THAT([&] { reload_relay_config(running); }, Refuses("changing floor_dir needs a restart"));
+}
+
+TEST_F(RelayFile, AReloadDoesNotMindThatTheCoresHaveChanged) {
+  RelayConfig running = load("");
+  ++running.validation_threads;
+  EXPECT_NO_THROW(reload_relay_config(running));
+  load("validation_threads = 1");
+  EXPECT_THAT([&] { reload_relay_config(running); }, Refuses("validation_threads needs a restart"));
 }
 
 TEST_F(RelayFile, AChildInheritsTheSettingsInForceAndNotTheFiles) {
