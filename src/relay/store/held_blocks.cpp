@@ -300,6 +300,7 @@ void HeldBlocks::restart(const ledger::Anchor& base) {
   places_ = {};
   order_.clear();
   damaged_.clear();
+  if (base.height != 0) insert_waiting(tree_.root()->hash);
 }
 
 }  // namespace tessera::store

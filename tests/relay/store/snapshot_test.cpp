@@ -100,6 +100,20 @@ TEST(Snapshot, ReplacesAChainThatIsBehindWhateverTheCrash) {
   }
 }
 
+TEST(Snapshot, BringsBackTheStoredBlocksAboveIt) {
+  Rig rig;
+  rig.grow(4);
+  const Snapshot snapshot = rig.chain->write_snapshot(rig.grow(10));
+  const Bytes bytes = read_in_chunks(*rig.chain);
+  const Hash tip = rig.grow(3);
+  rig.chain.reset();
+  for (const std::string& name : rig.disk.list("blocks-00000001")) rig.disk.remove(name);
+  ASSERT_FALSE(rig.reopen().holds(tip));
+  ASSERT_TRUE(start_from(*rig.chain, bytes, snapshot.digest));
+  ASSERT_TRUE(rig.chain->holds(tip));
+  rig.grow(1);
+}
+
 TEST(Retention, BoundsTheDiskAndKeepsTheRecentBlocks) {
   Options options = retaining(10);
   options.checkpoint_blocks = Options{}.checkpoint_blocks;
