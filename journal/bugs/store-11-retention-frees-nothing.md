@@ -13,13 +13,14 @@ tried again only 100 blocks later, and so never while the disk was full; a refus
 Another model tester found that an image chosen for a former, larger N still had to become N deep. Such an image is now replaced, and on a
 full disk from 2N blocks on (`Retention.ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne`, which fails without that).
 
-**What is left.** A pruning still writes the old headers, 80 bytes a block, and that image if none is deep
-enough. It removes `coins-older` to make room. A disk without even that much needs room from the operator.
+**With no free byte** that still pruned nothing, since a pruning writes the old headers, an image and a status before it removes
+a log. If the disk stays full, the store now removes the indexes of the logs that are to go. An opening can do without
+them, and they are larger than the headers. The base then moves to the end of a log with no image, a form that the scrub already
+wrote for a damaged one. Punching holes into old blocks was not chosen: a crash before the new base would find them damaged.
 
-**Cost.** None.
+**Cost.** Until the next image fits, the database is the only copy of the coins. Another program that takes each freed byte at once
+still wins.
 
 **Tests.** `Cases.retention_frees_nothing`, `Retention.ThatIsNewPrunesAtOnceButNotAboveItsLimit`,
 `Retention.OnAFullDiskIsTriedAgainThoughNoBlockFits`, which fails without the last change.
-
-**Still open.** With `--brim` the case is expected to fail: on a disk without one free byte the relay starts, prunes
-nothing, and goes on holding blocks back. No fix was tried.
+`Retention.NeedsNoFreeByteAndSurvivesAPowerCutAtEachStep` failed before, and the case with `--brim` was expected to.

@@ -15,13 +15,11 @@ import sys
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, blocks, known_bug, ready, relay, sh, verdict
+from kit.harness import CONTROL, DIR, blocks, ready, relay, sh, verdict
 from kit.operators import add_setting, command, headline, height, home, network, send, status, stop
 
 ROOM = 300 if CONTROL else 50 if "--early" in sys.argv else 0
 BRIM = "--brim" in sys.argv and not CONTROL
-if BRIM:
-    known_bug("store-11")
 SIZE, HAD = 400_000, 1000
 network(2)
 for i in range(2):

@@ -324,10 +324,28 @@ void BlockLog::write_state(ByteView state) {
   state_ = intact(state);
 }
 
+std::set<ledger::Hash> BlockLog::blocks_in(uint32_t segment) const {
+  const auto known = unindexed_.find(segment);
+  std::set<ledger::Hash> blocks;
+  for (const Commit& commit : known != unindexed_.end() ? known->second : list(segment).commits)
+    blocks.insert(commit.hash);
+  return blocks;
+}
+
+void BlockLog::remove_indexes_before(uint32_t segment) {
+  unindexed_.erase(unindexed_.begin(), unindexed_.lower_bound(segment));
+  first_unindexed_ = unindexed_.begin()->first;
+  for (const uint32_t old : segments_on(records_.disk())) {
+    if (old < segment) records_.disk().remove(index_name(old));
+  }
+}
+
 std::vector<std::string> BlockLog::release_before(uint32_t segment) {
-  prepare_to_write();
-  finish_group({RecordKind::status, encode_status(segment, state_)});
-  first_ = segment;
+  if (segment != first_) {
+    prepare_to_write();
+    finish_group({RecordKind::status, encode_status(segment, state_)});
+    first_ = segment;
+  }
   std::vector<std::string> files;
   for (const uint32_t old : segments_on(records_.disk())) {
     if (old < segment) files.insert(files.end(), {log_name(old), index_name(old)});

@@ -15,6 +15,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "store/chain.h"
@@ -23,8 +24,8 @@
 
 namespace tessera::store {
 
-// The const members, but for state(), are safe from any thread once it is open. Members that write
-// throw DiskError, and the log is then as it was before the group began.
+// The const members, but for state() and blocks_in(), are safe from any thread once it is open.
+// Members that write throw DiskError, and the log is then as it was before the group began.
 class BlockLog {
  public:
   BlockLog(const Records& records, uint64_t segment_bytes);
@@ -68,6 +69,9 @@ class BlockLog {
   // The blocks of segments that a write has found cut short, each once.
   std::vector<Commit> take_suspects() { return std::exchange(suspects_, {}); }
 
+  std::set<ledger::Hash> blocks_in(uint32_t segment) const;
+  // Makes a little room, for segments that are about to be given up. An opening can do without.
+  void remove_indexes_before(uint32_t segment);
   // Gives up the segments before this one. Returns the files that the caller may now remove.
   std::vector<std::string> release_before(uint32_t segment);
 

@@ -393,7 +393,7 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
     return outcome;
   } catch (const DiskError& error) {
     const std::lock_guard lock(impl_->writing);
-    impl_->housekeeper.after_disk_error();
+    impl_->housekeeper.after_disk_error(dynamic_cast<const DiskFull*>(&error) != nullptr);
     return unavailable(error.what());
   }
 }

@@ -167,7 +167,7 @@ class Chain {
   // With `interrupt` it gives way: prechecks go on meanwhile, and it returns within the time of
   // one block's reading when asked to. Accepting the same block next goes on from there.
   //
-  // `vouched`: a relay has validated these very bytes. That settles a verdict of `body_unknown`,
+  // `vouched`: relays have validated these very bytes. That settles a verdict of `body_unknown`,
   // and no other.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt,

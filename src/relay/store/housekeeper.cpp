@@ -14,6 +14,8 @@ constexpr ledger::Height kRetryBlocks = 100;
 // In retentions. The next base is chosen a little after each pruning, so two are often passed.
 constexpr uint64_t kMostHeld = 3;
 constexpr uint64_t kMostHeldOnAFullDisk = 2;
+// The image, the database, the base, the logs.
+constexpr unsigned kStepsOfAPruning = 4;
 
 void try_to(const std::function<void()>& job) {
   try {
@@ -69,13 +71,19 @@ void Housekeeper::settle() {
 }
 
 void Housekeeper::after_block() {
+  steps_on_full_disk_ = 0;
   if (database_lane_.idle() && coins_.has_batch()) settle();
   try_to([&] { tend_images(kMostHeld); });
 }
 
-void Housekeeper::after_disk_error() {
+void Housekeeper::after_disk_error(bool full) {
   if (options_.retain_blocks == 0) return;
   if (image_lane_.idle()) next_try_ = 0;  // It counts blocks, and none comes.
+  if (full && image_lane_.idle() && database_lane_.idle() &&
+      ++steps_on_full_disk_ > kStepsOfAPruning) {
+    steps_on_full_disk_ = 0;
+    try_to([&] { prune_without_room(); });
+  }
   try_to([&] { tend_images(kMostHeldOnAFullDisk); });
 }
 
@@ -171,6 +179,40 @@ void Housekeeper::remove_pruned_files() {
   image_lane_.run([this, files = std::move(files)] {
     for (const std::string& file : files) records_.disk().remove(file);
   });
+}
+
+// The highest block that the retention and the database allow as the base, and that ends a log.
+const Entry* Housekeeper::last_of_spare_logs() const {
+  using ledger::HeaderTree;
+  const Entry* best = held_.best();
+  const Entry* base = held_.base();
+  const Entry* coins = options_.validator ? best : coins_.stored_at();
+  if (!coins || best == base) return stored_base();
+  const ledger::Height allowed =
+      std::min({best->height - std::min(best->height, options_.retain_blocks),
+                HeaderTree::fork_point(best, coins)->height, highest_base_.load()});
+  const Entry* kept = HeaderTree::ancestor(best, std::max(allowed, base->height) + 1);
+  const std::set<ledger::Hash> beside = log_.blocks_in(held_.location_of(kept).value().segment);
+  const Entry* last = kept->parent;
+  while (last != stored_base() && beside.contains(last->hash)) last = last->parent;
+  return last;
+}
+
+// On the writer's thread, so that no block takes the room meanwhile.
+void Housekeeper::prune_without_room() {
+  const Entry* old_base = stored_base_ = stored_base();
+  const Entry* base = last_of_spare_logs();
+  if (base->height > held_.base()->height) held_.move_base(base);
+  review_images();
+  if (const std::optional<uint32_t> oldest = held_.oldest_segment())
+    log_.remove_indexes_before(*oldest);
+  if (base != old_base) {
+    save_old_headers(records_, held_.anchor_at(old_base), base);
+    images_.write_base_without_coins(held_.anchor_at(base));
+    stored_base_ = base;
+    log_follows_base_ = false;
+  }
+  remove_pruned_files();
 }
 
 void Housekeeper::tend_images(uint64_t most_retentions) {

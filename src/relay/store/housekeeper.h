@@ -6,6 +6,10 @@
 // to rebuild everything. A store that holds far too many, as when its retention is new, takes an
 // image that is deep enough at once. Nothing here is needed for safety: what fails is tried again
 // later.
+//
+// All that needs room. If the disk stays full, the indexes of the oldest logs make way for their
+// headers, which are smaller, and the base moves without an image. Until the next image is written,
+// the database is then the only copy of the coins.
 #pragma once
 
 #include <future>
@@ -22,7 +26,7 @@ class Housekeeper {
   // Slow work goes to other threads, unless the options allow none.
   void after_block();
   // The disk may be full, and then no block comes until something is pruned.
-  void after_disk_error();
+  void after_disk_error(bool full);
   void wait();
   // Any thread.
   void limit_base(ledger::Height highest) { highest_base_ = highest; }
@@ -54,6 +58,8 @@ class Housekeeper {
   bool move_base();
   void store_base();
   void remove_pruned_files();
+  const ledger::Entry* last_of_spare_logs() const;
+  void prune_without_room();
 
   const Records& records_;
   BlockLog& log_;
@@ -71,6 +77,8 @@ class Housekeeper {
   bool log_follows_base_;
   ledger::Height checkpoint_at_ = 0;
   ledger::Height next_try_ = 0;
+
+  unsigned steps_on_full_disk_ = 0;  // Since the last block that fitted.
 
   // Blocks wait for the database when it falls far behind, so it gives way to no other thread.
   Lane database_lane_;

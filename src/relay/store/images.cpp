@@ -153,6 +153,10 @@ void Images::write(const std::string& name, const Anchor& anchor, const Source& 
   replace([&] { draft.keep_as(name); });
 }
 
+void Images::write_base_without_coins(const Anchor& anchor) {
+  replace([&] { records_.replace(kBaseFile, {{RecordKind::anchor, bytes_of(anchor)}}); });
+}
+
 void Images::copy(const std::string& from, const std::string& to) {
   const std::optional<Anchor> at = anchor(from);
   write(to, at.value_or(Anchor{}), [&](const auto& visit) {

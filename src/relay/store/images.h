@@ -4,7 +4,7 @@
 //
 //   coins anchor     the second record lets opening trust the Anchor without reading the coins
 //   snapshot coins   the first record has the Anchor, and the image's digest and size
-//   anchor           a base whose coins were found damaged
+//   anchor           a base whose coins were found damaged, or had no room
 //
 // Release 0.1.0 wrote no `anchor` record. Such a file is checked once and then given one.
 // Images are read and written in pieces, so their size is limited only by the disk.
@@ -71,6 +71,7 @@ class Images {
   uint64_t replacements() const { return replacements_; }
 
   void write(const std::string& name, const ledger::Anchor& anchor, const Source& source);
+  void write_base_without_coins(const ledger::Anchor& anchor);
   void copy(const std::string& from, const std::string& to);
   void rename(const std::string& from, const std::string& to);
   // Reads it all, and gives up its coins if they are damaged. The base keeps `base`, and gets it

@@ -28,6 +28,9 @@ std::optional<OldHeaders> read_file(const Records& records, const std::string& n
 
 void save_old_headers(const Records& records, const ledger::Anchor& old_base,
                       const ledger::Entry* new_base) {
+  // An earlier try may have left no room for a second copy.
+  const std::optional<OldHeaders> saved = read_file(records, file_ending_at(new_base->height));
+  if (saved && saved->start == old_base && saved->headers.back() == new_base->header) return;
   Bytes bytes;
   append_plain(bytes, old_base);
   for (ledger::Height height = old_base.height + 1; height <= new_base->height; ++height) {

@@ -115,6 +115,54 @@ TEST(Retention, OnAFullDiskIsTriedAgainThoughNoBlockFits) {
   EXPECT_GT(rig.chain->base().height, 30);
 }
 
+TEST(Retention, NeedsNoFreeByteAndSurvivesAPowerCutAtEachStep) {
+  for (const ledger::Height checkpoint_blocks : {6, 1000}) {
+    Options options = small_files();
+    options.checkpoint_blocks = checkpoint_blocks;
+    Rig rig(options);
+    const Hash tip = rig.grow(40);
+    rig.chain.reset();
+    rig.disk = MemoryDisk{};
+    rig.reopen();
+    const Bytes note(40);  // A relay's are no shorter, and they count toward the indexes.
+    for (const BlockPtr& block : rig.blocks) rig.chain->accept(block, note);
+    const BlockPtr next = rig.miner.mine({.bytes = Rig::kBlockBytes}).block;
+    const auto takes_next = [&] {
+      for (int turn = 0; turn < 12 && !rig.chain->holds(next->hash()); ++turn)
+        rig.chain->accept(next);
+      return rig.chain->holds(next->hash());
+    };
+    const auto reopen_full = [&] {
+      rig.reopen();
+      rig.disk.set_capacity(rig.disk.used());
+    };
+    rig.options.retain_blocks = 5;
+    rig.chain.reset();
+    const MemoryDisk whole = rig.disk;
+    bool done = false;
+    for (uint64_t changes = 0; !done; ++changes) {
+      SCOPED_TRACE(changes);
+      rig.disk = whole;
+      reopen_full();
+      rig.disk.cut_power_after(changes);
+      survive_power_cut([&] {
+        EXPECT_TRUE(takes_next());
+        done = true;
+      });
+      rig.chain.reset();
+      rig.disk.crash(changes);
+      reopen_full();
+      ASSERT_EQ(rig.chain->opened(), Opened::intact);
+      ASSERT_TRUE(rig.chain->holds(tip));
+      ASSERT_EQ(rig.chain->headers().tree->root()->height, 0);
+      rig.disk.set_capacity(whole.used());
+      ASSERT_TRUE(takes_next());
+      ASSERT_GE(rig.chain->held().size(), 5);
+      rig.chain.reset();
+    }
+  }
+}
+
 TEST(Retention, ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne) {
   for (const bool full : {false, true}) {
     Rig rig(small_files());
