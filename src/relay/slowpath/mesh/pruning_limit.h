@@ -6,8 +6,9 @@
 
 namespace tessera::slowpath {
 
-// The highest base that leaves every peer's better chain within reach. A tip without headers holds
-// pruning up only during a resync, since anyone on the roster can claim one.
+// The highest base that leaves every peer's better chain within reach, also while that peer is not
+// heard. A tip without headers holds pruning up only during a resync, since anyone on the roster
+// can claim one.
 ledger::Height highest_safe_base(const Inventory& inventory, const Mesh& mesh, bool resyncing);
 
 }  // namespace tessera::slowpath
