@@ -11,10 +11,16 @@
   only forwards, waits, and the peer's takes its place. An inconclusive block is kept for two minutes, and for as long
   as it leads to the best header. Showing a block to the node again goes behind all other work, since the ends of
   a long branch would otherwise keep its first block from being asked about. The fork took 9 s in one run on a busy machine.
-- **Cost:** For a pruned block from before `witness_time`, one peer's word decides whether it had witnesses. If no relay
-  has it and every node has pruned it, nobody is left to say, and it is withheld.
+- **Cost:** If no relay has such a block and every node has pruned it, nobody is left to say, and it is withheld.
 - **Tests:** `validator_pruned_node`, `validator_pruned_after_short_stop` and `validator_deep_reorg_crawls`, which were
   expected to fail before. The second with `--stripped` gives the relay the wrong body first.
   `Chain.ARelaysWordSettlesOnlyWhichBodyIsTheValidOne`.
 
-**Still open.** P5 allows no relay to take a peer's word on witnesses, as this fix does for pruned blocks. No test shows a lying peer.
+## One peer's word
+
+- **How it showed:** That fix believed the first peer. In `validator_pruned_lying_peer` a relay served 295 bytes of a block of 440.
+- **Fix:** `BodyVotes` asks every peer for its description, and takes the body that most hold. One vote is enough only if all other
+  peers say that they lack the block, or for a body with witnesses of spends, which cannot be made up.
+- **Cost:** A block with a commitment and no such witnesses waits while the votes tie, or while one peer holds it and another is down.
+- **Limit:** If only one relay holds the block, there is nobody else to ask, and it is believed.
+- **Tests:** `validator_pruned_lying_peer`, also `--nonce`. Both failed before.

@@ -96,6 +96,31 @@ TEST_F(Lagging, WithAClockThatIsHoursSlow) {
   expect_recovery(block, 5s);
 }
 
+TEST_F(Lagging, WhenMostClocksAreHoursSlowAndOnePeerGoesOn) {
+  publish(mine());
+  for (const size_t slow : {0, 1}) world.relays[slow].set_skew(-3h);
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(becomes(node, Status::stale, 7s));
+  EXPECT_THAT(relay.report().behind_because, HasSubstr("too early"));
+  for (const size_t slow : {0, 1}) world.relays[slow].set_skew(0s);
+  expect_recovery(block, 5s);
+}
+
+TEST_F(Lagging, WithASlowClockBesideAPeerWhoseDiskIsFull) {
+  relay.set_skew(-3h);
+  world.relays[1].fill_disk(0);
+  pool.submit(mine());
+  EXPECT_TRUE(becomes(node, Status::stale, 7s));
+  EXPECT_THAT(relay.report().behind_because, HasSubstr("too early"));
+}
+
+TEST_F(Lagging, NotByOnePeerWithABlockFromTheFuture) {
+  const Block& early = mine({.bytes = 1000, .time = block_time(world.now() + 5h)});
+  const Interference lies = peers_claim(only(world.relays[1].host()), early.header);
+  expect_never_behind();
+}
+
 TEST_F(Lagging, NotByAClaimOfWorkEvenIfEveryPeerMakesIt) {
   ledger::Header no_work = mine().header;
   while (ledger::has_claimed_work(no_work, no_work.hash(), world.roster->chain)) ++no_work.nonce;

@@ -27,8 +27,10 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       editions_file_(editions_file),
       floor_(config.copy_of("floor", config.roster->chain), config.roster->chain,
              "the floor's copy in floor_dir", opening),
-      testimony_(data_dir_ / "witnessed", config.roster->chain, "what the peers have announced",
-                 opening),
+      memos_{{{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced",
+               opening},
+              {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches",
+               opening}}},
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
@@ -51,8 +53,8 @@ void Host::stop_workers() {
   witness_.stop();
 }
 
-void Host::keep_testimony(const Bytes& announcements, const Callback& done) {
-  witness_.run([this, announcements] { testimony_.write(announcements); }, done);
+void Host::keep(Memo memo, const Bytes& record, const Callback& done) {
+  witness_.run([this, memo, record] { memos_.at(static_cast<size_t>(memo)).write(record); }, done);
 }
 
 void Host::on_given(const ledger::Hash& block, Instant last_byte) {

@@ -35,8 +35,8 @@ class Host final : public slowpath::Host {
   void on_certified(const Bytes& certificate) override;
   ByteView floor_copy() const override { return floor_.found(); }
   void copy_floor(ByteView record) override { floor_.write(record); }
-  ByteView kept_testimony() const override { return testimony_.found(); }
-  void keep_testimony(const Bytes& announcements, const Callback& done) override;
+  ByteView kept(Memo memo) const override { return memos_.at(static_cast<size_t>(memo)).found(); }
+  void keep(Memo memo, const Bytes& record, const Callback& done) override;
   // Empty if there is none, or it cannot be read: the peers then give another.
   Bytes stored_certificate() const;
 
@@ -55,7 +55,7 @@ class Host final : public slowpath::Host {
   BlockLines block_lines_;
   StageTimes stage_times_;
   KeptRecord floor_;
-  KeptRecord testimony_;
+  std::array<KeptRecord, 2> memos_;
   std::array<daemon::Worker, 3> workers_;
   daemon::Worker witness_;
 };

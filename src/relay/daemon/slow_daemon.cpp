@@ -427,8 +427,9 @@ class SlowDaemon {
   PeerChannels peers_{config_, resources_.keyring(), mesh_};
   EditionSearch editions_{config_, peers_, host_};
   Snapshots snapshots_{
-      {config_, chain_, peers_, shared_.port, host_, mailbox_,
-       [this](const ledger::Hash& block) { return logic_ && logic_->is_on_best_chain(block); }}};
+      {config_, chain_, peers_, shared_.port, host_, mailbox_, [this](const ledger::Hash& block) {
+         return logic_ && logic_->height_on_best_chain(block).has_value();
+       }}};
   Scrub scrub_{chain_};
   std::optional<slowpath::SlowPath> logic_;
 

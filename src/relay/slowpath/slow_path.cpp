@@ -9,6 +9,7 @@
 #include "slowpath/clients/roster_census.h"
 #include "slowpath/clients/small_blocks.h"
 #include "slowpath/forecast/transaction_intake.h"
+#include "slowpath/intake/body_votes.h"
 #include "slowpath/intake/early_checks.h"
 #include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
@@ -50,10 +51,11 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   void reload(Identity identity, Instant now);
   Report report(Instant now) const;
 
-  bool is_on_best_chain(const Hash& block) const {
+  std::optional<ledger::Height> height_on_best_chain(const Hash& block) const {
     const Entry* entry = inventory_.find_validated(block);
-    return entry != nullptr &&
-           ledger::HeaderTree::ancestor(&inventory_.tip(), entry->height) == entry;
+    if (entry == nullptr || ledger::HeaderTree::ancestor(&inventory_.tip(), entry->height) != entry)
+      return std::nullopt;
+    return entry->height;
   }
   Listing& listing() { return listing_; }
   void count_drop(std::string_view reason) {
@@ -76,7 +78,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
   bool has_room_for(const Entry& entry) const override { return quarantine_.has_room_for(entry); }
   bool has_arrived(const Entry& entry) const override {
-    return quarantine_.has_body_of(entry.hash);
+    return quarantine_.find(entry.hash) != nullptr;
   }
   void on_small_block(transfer::HolderId id, const Entry& entry, Bytes&& bytes,
                       Instant now) override {
@@ -93,6 +95,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
     archive_.warm_cache();
   }
   void on_invalid(const Hash& hash, std::string_view reason) override;
+  void on_body_unknown(const Hash& hash) override {
+    body_votes_.ask_about(*quarantine_.find(hash));
+  }
   void on_lost(const Hash& hash) override {
     if (const Entry* entry = inventory_.find_validated(hash)) tracker_.want(*entry);
     tracker_.poke();
@@ -115,10 +120,13 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Forecast forecast_{context_, mempool_};
   Subscribers subscribers_{context_, forecast_};
   Quarantine quarantine_{context_, inventory_, floor_, *this};
-  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, quarantine_, subscribers_};
+  RejectedBranches rejected_{context_, inventory_};
+  Lag lag_{context_, inventory_, mesh_, quarantine_, rejected_};
+  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, subscribers_};
   Receipts receipts_{context_, inventory_, mesh_};
   Intake intake_{context_,  inventory_, mesh_,     quarantine_,
                  receipts_, fetcher_,   to_peers_, recent_transactions_};
+  BodyVotes body_votes_{context_, mesh_, quarantine_, fetcher_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   HeaderService headers_{inventory_, context_.port,
@@ -181,6 +189,7 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
 
 void SlowPath::Impl::on_invalid(const Hash& hash, std::string_view reason) {
   receipts_.tell(hash, wire::OfferStatus::State::rejected, reason);
+  rejected_.on_invalid(hash);
   tracker_.poke();
 }
 
@@ -311,7 +320,10 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
-          [&](const wire::Description& answer) { tracker_.on_description(peer.id, answer, now); },
+          [&](const wire::Description& answer) {
+            tracker_.on_description(peer.id, answer, now);
+            body_votes_.on_description(peer.id, answer);
+          },
           [&](const wire::BlockSlice& slice) { tracker_.on_slice(peer.id, slice, now); },
           [&](const wire::AskReceipt& ask) {
             receipts_.ask(peer.channel(), Party::of(*sender, {}), ask.block, ask.nonce, now);
@@ -340,7 +352,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   // In the order of a block's way through the relay, so that each step follows in the same call.
   tracker_.advance(now, context_.block_clock);
   early_checks_.advance();
-  Instant next = fetcher_.advance(now);
+  Instant next = body_votes_.advance(now);
+  next = std::min(next, fetcher_.advance(now));
   next = std::min(next, quarantine_.advance(now));
   if (!resync_.done()) {
     pools_.on_silent(now);
@@ -430,6 +443,8 @@ void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
 }
 
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
-bool SlowPath::is_on_best_chain(const Hash& block) const { return impl_->is_on_best_chain(block); }
+std::optional<ledger::Height> SlowPath::height_on_best_chain(const Hash& block) const {
+  return impl_->height_on_best_chain(block);
+}
 
 }  // namespace tessera::slowpath

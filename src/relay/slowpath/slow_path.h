@@ -58,10 +58,12 @@ class Host {
   // on the validation worker, which waits for that.
   virtual ByteView floor_copy() const { return {}; }
   virtual void copy_floor(ByteView /*record*/) {}
-  // Likewise the peers' announcements, but nothing waits. `done` is called as run()'s is.
-  virtual ByteView kept_testimony() const { return {}; }
-  virtual void keep_testimony(const Bytes& /*announcements*/,
-                              const std::function<void(Instant)>& /*done*/) {}
+  // Likewise the peers' announcements and the rejected branches, but nothing waits. `done` is
+  // called as run()'s is.
+  enum class Memo : uint8_t { testimony, rejected };
+  virtual ByteView kept(Memo /*memo*/) const { return {}; }
+  virtual void keep(Memo /*memo*/, const Bytes& /*record*/,
+                    const std::function<void(Instant)>& /*done*/) {}
 
   // A better certificate, to be given back as Setup::certificate at the next start.
   virtual void on_certified(const Bytes& /*certificate*/) {}
@@ -161,7 +163,7 @@ class SlowPath {
   // Null: there is none.
   void set_as_map(std::shared_ptr<const directory::AsMap> map);
   Report report(Instant now) const;
-  bool is_on_best_chain(const ledger::Hash& block) const;
+  std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const;
 
  private:
   class Impl;

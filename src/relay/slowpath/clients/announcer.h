@@ -11,14 +11,14 @@ namespace tessera::slowpath {
 class Announcer {
  public:
   Announcer(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor,
-            const Resync& resync, const Quarantine& quarantine, Subscribers& subscribers)
+            const Resync& resync, Lag& lag, Subscribers& subscribers)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
         floor_(floor),
         resync_(resync),
         subscribers_(subscribers),
-        lag_(context, inventory, mesh, quarantine) {}
+        lag_(lag) {}
 
   void on_new_tip(Arrival arrival);
   // A block with the tip's work. The first for each tip is told at once, and pushed.
@@ -44,7 +44,7 @@ class Announcer {
   Floor& floor_;
   const Resync& resync_;
   Subscribers& subscribers_;
-  Lag lag_;
+  Lag& lag_;
   std::optional<wire::Announcement> current_;
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;

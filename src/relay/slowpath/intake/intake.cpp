@@ -415,7 +415,7 @@ void Intake::on_small_block(uint32_t peer, const Hash& hash, const ledger::Parse
   context_.host.on_given(hash, now);
   const auto prepared = std::make_shared<transfer::PreparedBlock>(parsed.block);
   quarantine_.add({prepared, transfer::RangeSet({0, prepared->info().body_bytes})},
-                  {.kind = SenderKind::peer, .name = sender, .vouched = true}, now);
+                  {.kind = SenderKind::peer, .name = sender, .described = true}, now);
 }
 
 void Intake::on_accepted(const Arrival& arrival, Instant now) {

@@ -41,9 +41,11 @@ const Quarantine::Item* Quarantine::find(const Hash& hash) const {
   return found != items_.end() ? &found->second : nullptr;
 }
 
-bool Quarantine::has_body_of(const Hash& hash) const {
-  const Item* item = find(hash);
-  return item != nullptr && (item->from.vouched || !item->body_unknown);
+void Quarantine::vouch_for(const Hash& hash) {
+  Item& item = items_.at(hash);
+  item.vouched = true;
+  item.retry_at = kLongAgo;
+  changed_.push_back(hash);
 }
 
 const Quarantine::Item* Quarantine::next_in_line() const {
@@ -132,14 +134,12 @@ void Quarantine::make_room(const Item* added) {
 
 void Quarantine::add(Arrival arrival, Origin from, Instant now) {
   const Hash hash = arrival.prepared->hash();
-  if (const auto other = items_.find(hash); other != items_.end() && from.vouched) {
+  if (const auto other = items_.find(hash); other != items_.end() && from.described) {
     Item& waiting = other->second;
     // The two bodies of a hash differ in size.
-    if (size_of(waiting) == arrival.prepared->info().body_bytes) {
-      waiting.from.vouched = true;
-    } else if (waiting.body_unknown && !waiting.validating) {
+    if (waiting.body_unknown && !waiting.vouched && !waiting.validating &&
+        size_of(waiting) != arrival.prepared->info().body_bytes)
       erase(waiting);
-    }
   }
   const auto [place, added] =
       items_.try_emplace(hash, Item{std::move(arrival), std::move(from), now});
@@ -292,7 +292,7 @@ void Quarantine::validate(Item& item, Instant started) {
     record = floor_.record_with(entry.work);
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
   const bool vouched =
-      item.from.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
+      item.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
   const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
       Host::Worker::validation,
@@ -330,9 +330,10 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
     item.waits_because = outcome.reason;
     item.inconclusive = outcome.inconclusive;
     item.body_unknown = outcome.body_unknown;
-    if (!has_body_of(entry.hash)) owner_.on_lost(entry.hash);
-    item.retry_at =
-        now + (outcome.inconclusive && entry.work <= inventory_.tip().work ? 5 * kRetry : kRetry);
+    if (item.body_unknown) owner_.on_body_unknown(entry.hash);
+    const bool can_wait = (item.body_unknown && !item.vouched) ||
+                          (item.inconclusive && entry.work <= inventory_.tip().work);
+    item.retry_at = now + (can_wait ? 5 * kRetry : kRetry);
     retries_.emplace(item.retry_at, entry.hash);
     review_children_of(entry.hash);
     for (const Entry* damaged : inventory_.find_damage()) owner_.on_lost(damaged->hash);

@@ -8,7 +8,7 @@
 //
 // An external validator is shown each block of a side branch once, and judges them when the branch
 // overtakes. Showing one again goes behind all else. If it has pruned a block whose hash has two
-// bodies, the body counts that a relay has validated, and takes the place of any other.
+// bodies, the block waits for the peers' votes (body_votes.h).
 //
 // A block is looked at when it or its parent changes, and all are five times a second, for the
 // clock and for headers that came by other ways. Memory is bounded: blocks that wait for a parent
@@ -40,6 +40,7 @@ class Quarantine {
     virtual void on_held(const ledger::Entry& entry, Instant now) = 0;
     virtual void on_tip_regained(Instant now) = 0;
     virtual void on_invalid(const ledger::Hash& hash, std::string_view reason) = 0;
+    virtual void on_body_unknown(const ledger::Hash& hash) = 0;
     // The store has found damage, or a block was pushed out. It may have to be fetched again.
     virtual void on_lost(const ledger::Hash& hash) = 0;
   };
@@ -47,7 +48,7 @@ class Quarantine {
     fastpath::SenderKind kind = fastpath::SenderKind::node;
     std::string name;  // for the log
     Duration receiving{};
-    bool vouched = false;  // A peer has validated these bytes.
+    bool described = false;  // A peer says that it has validated these bytes.
   };
   struct Item {
     Arrival arrival;
@@ -57,6 +58,7 @@ class Quarantine {
     std::string waits_because;             // empty while only its turn is missing
     bool inconclusive = false;             // An external validator would not judge it.
     bool body_unknown = false;             // It cannot tell whether these are the valid bytes.
+    bool vouched = false;                  // The peers have settled that they are.
     const ledger::Entry* entry = nullptr;  // once its header is in the tree
     // It and its waiting ancestors lead down to a validated block, and none is early.
     bool rooted = false;
@@ -71,8 +73,7 @@ class Quarantine {
 
   void add(Arrival arrival, Origin from, Instant now);
   const Item* find(const ledger::Hash& hash) const;
-  // Whether it has the block, and no use for a peer's copy.
-  bool has_body_of(const ledger::Hash& hash) const;
+  void vouch_for(const ledger::Hash& hash);
   auto children_of(const ledger::Hash& hash) const {
     const auto [begin, end] = children_.equal_range(hash);
     return std::ranges::subrange(begin, end) | std::views::values;

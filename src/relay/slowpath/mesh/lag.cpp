@@ -39,7 +39,40 @@ std::optional<Lag::Tip> Lag::proven_tip(const Peer& peer) const {
   return Tip{peer.holdings.work, peer.holdings.height, header, peer.id};
 }
 
-std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own) const {
+bool Lag::is_rejected(const Tip& tip) const {
+  const ledger::Entry* entry = inventory_.tree().find(tip.header.hash());
+  if (entry == nullptr) entry = inventory_.tree().find(tip.header.parent);
+  return entry != nullptr && rejected_.contain(*entry);
+}
+
+bool Lag::is_early(const ledger::Header& header, WallTime clock) const {
+  return clock < WallTime((int64_t{header.time} - context_.roster().chain.max_future_s) * 1s);
+}
+
+// The relay's own chain may show that its clock is slow. Otherwise it takes a second peer's clock.
+bool Lag::is_kept_out_by_own_clock(const Tip& tip, Instant now) const {
+  const WallTime clock = context_.block_clock;
+  if (!is_early(tip.header, clock)) return false;
+  const ledger::Entry& own = inventory_.tip();
+  const WallTime median(std::chrono::seconds(inventory_.tree().median_time(&own)));
+  return clock < median || is_early(own.header, clock) ||
+         std::ranges::any_of(
+             mesh_.peers() | std::views::values,
+             [&](const Peer& peer) {
+               return peer.id != tip.holder && peer.heard() && peer.clock.seq != 0 &&
+                      !is_early(tip.header, peer.clock.at(now));
+             });
+}
+
+// To feign either, a liar would have to outmine the network for a whole fork window.
+bool Lag::is_out_of_reach(const Tip& tip) const {
+  const ledger::Entry* entry = inventory_.tree().find(tip.header.hash());
+  if (entry == nullptr) return false;
+  const ledger::Entry* fork = ledger::HeaderTree::fork_point(entry, &inventory_.tip());
+  return entry->height > fork->height + wire::kForkWindow || !inventory_.can_build_on(*entry);
+}
+
+std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) const {
   wire::List<Tip, wire::kMaxRelays> ahead;
   size_t heard = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
@@ -51,7 +84,11 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own) const {
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);
-  if (ahead.size() > heard / 2) return ahead[heard / 2];
+  for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
+    if (++holders > heard / 2) return tip;
+    if (is_rejected(tip)) continue;
+    if (++sound == 2 || is_kept_out_by_own_clock(tip, now) || is_out_of_reach(tip)) return tip;
+  }
   if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
   return std::nullopt;
 }
@@ -59,7 +96,7 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own) const {
 void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
   if (std::exchange(own_, own) == own && now < next_look_) return;
   next_look_ = now + kPeriod;
-  const std::optional<Tip> target = find_target(own);
+  const std::optional<Tip> target = find_target(own, now);
   if (!target) {
     debts_.clear();
     behind_ = false;
@@ -84,10 +121,8 @@ std::string Lag::cause() const {
       return fmt::format("it rejects their block {}: {}", block.hex(), *verdict);
     }
   }
-  if (inventory_.tree().check(target_.header, context_.block_clock) ==
-      ledger::HeaderVerdict::too_early) {
+  if (inventory_.tree().find(hash) == nullptr && is_early(target_.header, context_.block_clock))
     return "their blocks are too early by this server's clock";
-  }
   if (const ledger::Entry* entry = inventory_.tree().find(hash);
       entry != nullptr && !inventory_.can_build_on(*entry)) {
     return "their chain forks below the oldest block that it keeps";

@@ -3,9 +3,11 @@
 // It is behind when it has lacked, for kGrace, work that peers hold, and one of these has been so
 // all the while:
 //   - more than half of the peers that it hears are ahead;
-//   - one is, and the relay itself has the blocks for a better tip, but cannot take them.
-// A peer is ahead only by a tip with real work, so a mere claim counts for nothing, and a lone peer
-// that withholds a block counts for nothing either.
+//   - two are, on no branch that it has found invalid;
+//   - one such is, and the obstacle is the relay's own: it has the blocks and cannot take them, its
+//     clock is shown to be slow, or the headers prove a lead so long that either may have pruned.
+// A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
+// peer that withholds a block, or shows one from the future.
 //
 // A relay that is behind goes on announcing and serving what it has. It only proves no freshness.
 // So even peers that all lie can take no block from its clients.
@@ -15,6 +17,7 @@
 
 #include "slowpath/intake/quarantine.h"
 #include "slowpath/mesh/mesh.h"
+#include "slowpath/mesh/rejected_branches.h"
 
 namespace tessera::slowpath {
 
@@ -24,8 +27,12 @@ class Lag {
   static constexpr Duration kGrace = 2s;
 
   Lag(const Context& context, const Inventory& inventory, const Mesh& mesh,
-      const Quarantine& quarantine)
-      : context_(context), inventory_(inventory), mesh_(mesh), quarantine_(quarantine) {}
+      const Quarantine& quarantine, const RejectedBranches& rejected)
+      : context_(context),
+        inventory_(inventory),
+        mesh_(mesh),
+        quarantine_(quarantine),
+        rejected_(rejected) {}
 
   // `own` is what the relay announces. One that announces nothing yet gets no grace.
   void update(const ledger::Work& own, bool advertising, Instant now);
@@ -50,13 +57,18 @@ class Lag {
   };
   bool has_real_work(const ledger::Header& header, const ledger::Entry* parent) const;
   std::optional<Tip> proven_tip(const Peer& peer) const;
-  std::optional<Tip> find_target(const ledger::Work& own) const;
+  bool is_rejected(const Tip& tip) const;
+  bool is_early(const ledger::Header& header, WallTime clock) const;
+  bool is_kept_out_by_own_clock(const Tip& tip, Instant now) const;
+  bool is_out_of_reach(const Tip& tip) const;
+  std::optional<Tip> find_target(const ledger::Work& own, Instant now) const;
   std::string cause() const;
 
   const Context& context_;
   const Inventory& inventory_;
   const Mesh& mesh_;
   const Quarantine& quarantine_;
+  const RejectedBranches& rejected_;
   ledger::Work own_{};
   Instant next_look_ = kLongAgo;
   Tip target_;

@@ -244,8 +244,7 @@ WallTime Mesh::block_clock(Instant now) const {
   wire::List<WallTime, wire::kMaxRelays> clocks{context_.wall};
   for (const auto& [id, peer] : peers_) {
     if (!peer.heard()) continue;
-    clocks.push_back(peer.clock.seq == 0 ? context_.wall
-                                         : peer.clock.time + (now - peer.clock.read) / 1ms * 1ms);
+    clocks.push_back(peer.clock.seq == 0 ? context_.wall : peer.clock.at(now));
   }
   std::ranges::sort(clocks);
   const WallTime median = clocks[clocks.size() / 2];

@@ -38,6 +38,8 @@ struct Peer {
     uint64_t seq = 0;
     WallTime time{};
     Instant read;
+
+    WallTime at(Instant now) const { return time + (now - read) / 1ms * 1ms; }
   } clock;  // as of its latest announcement
   std::optional<wire::About> about;
   Instant about_due = kLongAgo;

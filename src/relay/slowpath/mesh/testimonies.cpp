@@ -3,7 +3,7 @@
 namespace tessera::slowpath {
 
 Testimonies::Testimonies(Context& context, Mesh& mesh) : context_(context), mesh_(mesh) {
-  for (Reader kept(context.host.kept_testimony()); !kept.rest().empty();) {
+  for (Reader kept(context.host.kept(Host::Memo::testimony)); !kept.rest().empty();) {
     const ByteView bytes = ledger::read_sized(kept);
     const auto announcement = wire::peek<wire::Announcement>(bytes);
     const auto peer = announcement ? mesh.peers().find(announcement->relay) : mesh.peers().end();
@@ -31,7 +31,7 @@ void Testimonies::advance() {
   Bytes all;
   for (const auto& [id, peer] : mesh_.peers()) ledger::append_sized(all, peer.announcement);
   writing_ = true;
-  context_.host.keep_testimony(all, [this](Instant) { writing_ = false; });
+  context_.host.keep(Host::Memo::testimony, all, [this](Instant) { writing_ = false; });
 }
 
 }  // namespace tessera::slowpath

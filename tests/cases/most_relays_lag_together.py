@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""Relays that cannot take their peers' blocks must say that they are behind, and make no client
+`fresh`, also if they are the most.
+
+Relays 0 and 1 of three are stopped while relay 2 takes 400 blocks and prunes the first. With
+--clock, relays 0 to 2 of five have clocks that are three hours slow, and the others take three
+blocks. With --control nothing is pruned and no clock is slow, so all must stay ready.
+
+With --invalid, relay 2 has a validator that takes anything, and the 400 blocks build on one that
+the others have rejected before their stop. They must then stay ready.
+"""
+# Variant: --clock
+# Variant: --invalid
+import re
+import sys
+import time
+
+from kit.chain import empty_chain, mine
+from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, state, until, verdict
+from kit.mock_node import MockNode
+from kit.operators import add_setting, headline, height, is_ready, save, send, status, stop
+
+CLOCK, INVALID = "--clock" in sys.argv, "--invalid" in sys.argv
+RELAYS, LAGGING = (5, 3) if CLOCK else (3, 2)
+init(RELAYS)
+if CLOCK and not CONTROL:
+    for i in range(LAGGING):
+        add_setting(i, "[lab]\nclock_skew_s = -10800")
+elif not CONTROL:
+    add_setting(2, "retain_blocks = 100")
+if INVALID:
+    MockNode(2)
+running = [relay(i) for i in range(RELAYS)]
+assert ready(20, RELAYS)
+if CLOCK:
+    save(empty_chain(3))
+else:
+    save(main := empty_chain(5))
+    if INVALID:
+        main.append(mine(main[-1], extra_reward=1))
+        send(main[-1:], timeout=3)
+        assert until(lambda: height(2) == 6, 10)
+        assert until(lambda: all(status(i)["events"]["slow"].get("rejected") for i in (0, 1)), 10)
+    for process in running[:LAGGING]:
+        stop(process)
+    more = empty_chain(400, main[-1])
+    # One relay saves nothing, so each try ends at its timeout, perhaps with blocks still unsent.
+    assert until(lambda: height(2) == more[-1].height or not send(more, timeout=2), 60)
+    assert CONTROL or until(lambda: status(2)["store"]["lowest_block"] > 7, 10)
+    for i in range(LAGGING):
+        relay(i)
+    assert until(lambda: all((status(i) or {}).get("advertising") for i in range(LAGGING)), 20)
+
+head, *entries = ROSTER.read_text().split("[[relay]]")
+for i in range(LAGGING, RELAYS):
+    entries[i] = re.sub(
+        r"(?m)^addresses = .*", f'addresses = ["127.99.0.1:{1000 + i}"]', entries[i]
+    )
+(DIR / "lagging.toml").write_text("[[relay]]".join([head, *entries]))
+start("client", "tessera-client", "follow", "--roster", DIR / "lagging.toml")
+time.sleep(5)
+current = CONTROL or INVALID
+verdict(
+    until(lambda: {state("client") == "fresh", *map(is_ready, range(LAGGING))} == {current}, 8),
+    f"relay 0 is at {height(0)} of {height(RELAYS - 1)}, and its client is {state('client')}."
+    f" {headline(0)}",
+)

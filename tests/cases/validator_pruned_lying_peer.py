@@ -1,0 +1,72 @@
+#!/usr/bin/python3
+"""A relay whose node has pruned a block must not take one peer's word on its witnesses (P5).
+
+Relay 1's node takes anything, so that relay holds a block without its witnesses. Relay 2 holds the
+true bytes, and is down when relay 0 starts to catch up. Relay 0 must wait for it, and then serve the
+true bytes. With --nonce the block's only witness is the coinbase's, so the two votes tie, and relay 3
+must break that. With --control relay 1 holds the true bytes too.
+"""
+# Variant: --nonce
+import sys
+import time
+
+from kit.chain import COIN, Block, Tx, empty_chain, mine, spend
+from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, until, verdict
+from kit.mock_node import MockNode
+from kit.operators import headline, height, save, send, status, stop
+
+
+class Node(MockNode):
+    copy = None
+
+    def answer(self, method, params):
+        if method != "getblock":
+            return super().answer(method, params)
+        return (self.copy.hex(), None) if self.copy else (None, {"code": -1, "message": "pruned"})
+
+
+def bare(tx, witness_bytes):
+    return tx.raw[:4] + tx.raw[6 : -4 - witness_bytes] + tx.raw[-4:]
+
+
+NONCE = "--nonce" in sys.argv
+RELAYS = 4 if NONCE else 3
+init(RELAYS)
+nodes = [Node(i) for i in range(RELAYS)]
+running = [relay(i) for i in range(RELAYS)]
+assert ready(20, RELAYS)
+save(main := empty_chain(3))
+assert until(lambda: all(height(i) == 3 for i in range(RELAYS)), 10)
+for process in running:
+    stop(process)
+
+payment = spend([main[0].coinbase.coin(0)], [COIN])
+unsigned = bare(payment, len(payment.raw) - 84)
+true = mine(main[-1], [Tx(payment.txid, unsigned, payment.values) if NONCE else payment])
+stripped = Block(true.hash, true.height, true.raw[:81] + bare(true.coinbase, 34) + unsigned)
+for i in range(1, RELAYS):
+    block = stripped if i == 1 and not CONTROL else true
+    nodes[i].copy = block.raw
+    alone = relay(i)
+    assert until(lambda: height(i) == 4 or not send([block], timeout=1), 20)
+    stop(alone)
+
+nodes[0].chain.append(true.hash)
+running = [relay(0)]
+for i in range(1, RELAYS):
+    running.append(relay(i))
+    time.sleep(3)
+assert until(lambda: height(0) == 4 and status(0)["advertising"], 20), headline(0)
+for process in running[1:]:
+    stop(process)
+start("follower", "tessera-client", "follow", "--roster", ROSTER, "--blocks", DIR / "blocks")
+
+
+def served():
+    return [file.read_bytes() for file in DIR.glob(f"blocks/**/*{true.hash}*")]
+
+
+verdict(
+    until(lambda: served() == [true.raw], 15),
+    f"relay 0 serves {[len(raw) for raw in served()]} bytes of a block of {len(true.raw)}",
+)
