@@ -76,7 +76,7 @@ if good:
     flags = "--history", 41, "--blocks", DIR / "blocks"
     start("follower", "tessera-client", "follow", "--roster", ROSTER, *flags)
     good = until(
-        lambda: [file.read_bytes() for file in DIR.glob(f"blocks/**/*{pay.hash}*")] == [pay.raw], 30
+        lambda: [file.read_bytes() for file in DIR.glob(f"blocks/{pay.hash}.raw")] == [pay.raw], 30
     )
 verdict(
     good, " ".join(run("tessera-relay", "status", "--config", settings(0)).stdout.splitlines()[:2])

@@ -2,9 +2,9 @@
 """A relay whose node has pruned a block must not take one peer's word on its witnesses (P5).
 
 Relay 1's node takes anything, so that relay holds a block without its witnesses. Relay 2 holds the
-true bytes, and is down when relay 0 starts to catch up. Relay 0 must wait for it, and then serve the
-true bytes. With --nonce the block's only witness is the coinbase's, so the two votes tie, and relay 3
-must break that. With --control relay 1 holds the true bytes too.
+true bytes, and is down when relay 0 starts to catch up. Relay 0 must wait for it, and then serve
+the true bytes. With --nonce the block's only witness is the coinbase's, so the two votes tie, and
+relay 3 must break that. With --control relay 1 holds the true bytes too.
 """
 # Variant: --nonce
 import sys
@@ -63,7 +63,7 @@ start("follower", "tessera-client", "follow", "--roster", ROSTER, "--blocks", DI
 
 
 def served():
-    return [file.read_bytes() for file in DIR.glob(f"blocks/**/*{true.hash}*")]
+    return [file.read_bytes() for file in DIR.glob(f"blocks/{true.hash}.raw")]
 
 
 verdict(
