@@ -8,6 +8,8 @@ constexpr Duration kOrderLife = 10s;
 // A turn lasts this long after its block last got anywhere. In 3 s every holder has been asked.
 constexpr Duration kWaitForBlock = 3s;
 constexpr Duration kWaitForRequest = 5s;
+// By then the header of a new block has come.
+constexpr Duration kWaitForHeader = 1s;
 constexpr Duration kFirstRest = 250ms;
 constexpr Duration kLongestRest = 32s;
 constexpr size_t kMostRests = 1024;
@@ -15,10 +17,16 @@ constexpr size_t kMostRests = 1024;
 }  // namespace
 
 void Backorders::on_asked(const wire::Channel& asker, const ledger::Hash& hash, Instant now) {
+  Instant first_asked = now;
   orders_.remove_if([&](const Order& each) {
-    return now >= each.expires || (each.block == hash && each.channel.path == asker.path);
+    if (now >= each.expires) return true;
+    if (each.block == hash) first_asked = std::min(first_asked, each.first_asked);
+    return each.block == hash && each.channel.path == asker.path;
   });
-  orders_.add({asker, hash, now + kOrderLife});
+  orders_.add({asker, hash, now + kOrderLife, first_asked});
+  if (now >= first_asked + kWaitForHeader && setup_.tree.find(hash) == nullptr) {
+    setup_.host.reach_back();
+  }
   budget_.on_cut_off(wire::network_of(asker.path.remote), now);
   changed_ = true;
 }

@@ -4,6 +4,7 @@
 //    to be repeated. Askers have Places.
 // 2. A block that the client itself is done with is fetched again for them, however old. So a
 //    neighbour misses nothing that has left the stock, or that came before this client's start.
+//    One whose header stays unknown may lie below the root, so older headers are read.
 // 3. So many are under way at once as fit into the stock, and each keeps its turn until it has been
 //    requested or has waited 5 s. The network with fewest goes first, and then the highest block,
 //    since the lowest may be nowhere any more.
@@ -38,6 +39,7 @@ class Backorders {
     wire::Channel channel;
     ledger::Hash block;
     Instant expires;
+    Instant first_asked;
   };
   struct Turn {
     wire::Network network = 0;

@@ -93,9 +93,11 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   Progress progress{tree, options, *this};
   Anchoring anchoring{tree, options, tracker, progress, [this](const HeaderTree& /*old*/, Instant) {
                         tracker.on_tree_replaced();
+                        if (!is_told_again) return;
                         for (const auto& [id, holdings] : std::map(said)) announce(id, holdings);
                       }};
   std::map<HolderId, wire::Holdings> said;
+  bool is_told_again = true;  // As by relays, and not by neighbours.
   std::vector<ledger::Hash> delivered;
   std::vector<std::pair<Height, Height>> gaps;
   ledger::Work tip_work;
@@ -253,6 +255,23 @@ TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
   std::vector<ledger::Hash> expected;
   for (; rival->height >= root; rival = rival->parent) expected.push_back(rival->hash);
   EXPECT_THAT(client->delivered, testing::UnorderedElementsAreArray(expected));
+}
+
+TEST_F(Anchors, ForgettingOldHeadersKeepsATipThatNobodyTellsOfAgain) {
+  start({.kept_heights = 300});
+  HeaderTree& chain = copy(0, 100);
+  join(0, chain);
+  ASSERT_TRUE(reaches(chain.best(), 1s));
+  client->is_told_again = false;
+  for (Height height = 101; height <= 600; ++height) {
+    chain.add_checked(at(height)->header, at(height)->hash);
+    if (height % 50 != 0) continue;
+    client->announce(0, transfer::holdings_at(*chain.best()));
+    ASSERT_TRUE(reaches(chain.best(), 5s));
+  }
+  run_for(100ms);
+  ASSERT_GT(client->tree.root()->height, 0);
+  EXPECT_EQ(client->tracker.best_tip().height, 600);
 }
 
 TEST_F(Anchors, WithoutACertificateTheChainIsReadFromTheGenesisBlock) {

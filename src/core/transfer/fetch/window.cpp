@@ -11,6 +11,8 @@ namespace {
 constexpr double kAssumedRate = mbit_to_bytes_per_s(50);
 constexpr double kLeastRate = mbit_to_bytes_per_s(0.25);
 constexpr double kMostRate = mbit_to_bytes_per_s(10'000);
+// Sealed datagrams are longer, so fewer make a burst.
+constexpr uint32_t kSealedTrainPieces = wire::kMaxTrainBytes / wire::kMaxDatagram;
 constexpr double kPayloadShare = double{wire::kPieceBytes} / kWireBytesPerDatagram;
 // Ask a little faster than the link runs, so that it never idles. The window bounds the queue.
 constexpr double kPacingGain = 1.1;
@@ -147,9 +149,10 @@ void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> po
   review_period(arrived);
   ++datagrams_;
   // A longer reply is several bursts, and other clients' may come between them.
-  const uint32_t burst = position.value_or(train.received) / wire::kTrainPieces;
+  const uint32_t place = position.value_or(train.received);
+  const uint32_t burst = place / wire::kTrainPieces;
   if (train.received++ == 0) train.burst = burst;
-  if (burst != train.burst) return;
+  if (burst != train.burst || place / kSealedTrainPieces != burst) return;
   ++train.timed;
   // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
   if (train.first == kNever || arrived == train.first) {

@@ -159,11 +159,7 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   if (wanted >= root) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {
-    const ledger::Hash best = tracker_.best_tip().hash;
     replace(transfer::graft(std::move(*outcome.found), tree_), false, now);
-    // What only neighbours have told of is not told again until it changes.
-    const Entry* known = tree_.find(best);
-    if (known != nullptr && known->height > root) tracker_.on_tip_known(*known, now);
   } else if (outcome.exhausted) {
     wants_all_ = others_want_ = false;
     progress_.on_no_older_headers();
@@ -215,6 +211,8 @@ void Anchoring::adopt(HeaderTree window, Instant now) {
 }
 
 void Anchoring::replace(HeaderTree tree, bool false_start, Instant now) {
+  const Height root = tree_.root()->height;
+  const ledger::Hash best = tracker_.best_tip().hash;
   HeaderTree old = std::exchange(tree_, std::move(tree));
   began_at_ = tree_.best()->height;
   older_.on_tree_replaced();
@@ -222,6 +220,9 @@ void Anchoring::replace(HeaderTree tree, bool false_start, Instant now) {
   replaced_ = true;
   progress_.restart(false_start);
   on_replaced_(std::move(old), now);
+  // What only neighbours have told of is not told again until it changes.
+  const Entry* known = tree_.find(best);
+  if (known != nullptr && known->height > root) tracker_.on_tip_known(*known, now);
 }
 
 Instant Anchoring::advance(Instant now, WallTime wall) {

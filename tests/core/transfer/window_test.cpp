@@ -1,0 +1,23 @@
+#include "transfer/fetch/window.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::transfer {
+namespace {
+
+// The kernel gives all datagrams of a train one time of arrival. Sealed trains are one shorter.
+TEST(Link, DoesNotTakeThePauseBetweenTwoTrainsForItsRate) {
+  for (const uint32_t length : {wire::kTrainPieces, wire::kTrainPieces - 1}) {
+    Link link;
+    Link::Train reply;
+    const uint32_t datagrams = 2 * wire::kTrainPieces;
+    for (uint32_t position = 0; position < datagrams; ++position) {
+      link.on_datagram(reply, Instant() + (position / length) * 300us, position);
+    }
+    link.on_train_ended(reply, datagrams, Instant() + 1ms);
+    EXPECT_GE(link.measured_rate(), length * wire::kPieceBytes / to_seconds(300us)) << length;
+  }
+}
+
+}  // namespace
+}  // namespace tessera::transfer
