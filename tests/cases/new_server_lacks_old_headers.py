@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""A server fetches any block that a neighbour asks for, while the relays have it (P2, K17, K26).
+"""A server fetches any block that a neighbour asks for, while the relays have it.
 
 The server has started lately, so its headers begin at a checkpoint. A follower was stopped while it
-caught up, and a bridge's node is 300 blocks behind. Both clients have the headers, and are now cut off
-from the relays. With --control the server has run since the first block.
+caught up, and a bridge's node is 300 blocks behind. Both clients have the headers, and are now cut
+off from the relays. With --control the server has run since the first block.
 """
 import time
 
@@ -49,5 +49,5 @@ lacking = untold(runs, best[700:])
 verdict(
     not lacking and len(node.bodies) == len(best),
     f"the follower is {runs[2].state()} and lacks {spans(lacking)}; the node has"
-    f" {len(node.bodies)} of {len(best)} blocks; {output('bridge').count('no relay supplies')} hang-ups",
+    f" {len(node.bodies)} of {len(best)} blocks",
 )

@@ -428,7 +428,7 @@ class SlowDaemon {
   EditionSearch editions_{config_, peers_, host_};
   Snapshots snapshots_{
       {config_, chain_, peers_, shared_.port, host_, mailbox_, [this](const ledger::Hash& block) {
-         return logic_ && logic_->height_on_best_chain(block).has_value();
+         return logic_ ? logic_->height_on_best_chain(block) : std::nullopt;
        }}};
   Scrub scrub_{chain_};
   std::optional<slowpath::SlowPath> logic_;

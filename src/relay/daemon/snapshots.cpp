@@ -101,15 +101,16 @@ void Snapshots::serve(const wire::Channel& back, const snapshot::Ask& ask, Insta
       });
 }
 
-// A block of a branch that has lost leads nowhere, though it is held.
+// A block of a branch that has lost leads nowhere, though it is held. Nor does one below damage
+// that nobody mends.
 snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const {
   const ledger::Anchor base = setup_.chain.base();
   const auto continues = [&](const ledger::Hash& block) {
-    return (setup_.chain.note(block) && setup_.is_on_best_chain(block)) ||
-           block == base.header.hash();
+    if (block == base.header.hash()) return base.height >= highest_lost_;
+    return setup_.chain.note(block) && setup_.height_on_best_chain(block) >= highest_lost_;
   };
   return {ask.nonce, std::ranges::any_of(ask.blocks, continues), continues(ask.snapshot),
-          base.height + 1};
+          std::max(base.height, highest_lost_) + 1};
 }
 
 void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const {
@@ -125,6 +126,10 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_
 }
 
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
+  highest_lost_ = 0;
+  for (const ledger::Hash& block : damage_.observe(setup_.chain.damaged(), now)) {
+    highest_lost_ = std::max(highest_lost_, setup_.height_on_best_chain(block).value_or(0));
+  }
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
   if (report.events.contains("accepted")) situation.accepted = report.events.at("accepted");
   const wire::RosterSnapshot* snapshot = usable_snapshot();

@@ -14,6 +14,7 @@
 #include "daemon/peer_channels.h"
 #include "daemon/snapshot_fetch.h"
 #include "snapshot/history_check.h"
+#include "snapshot/lasting_damage.h"
 
 namespace tessera::daemon {
 
@@ -27,7 +28,7 @@ class Snapshots {
     transfer::Pacer& port;
     slowpath::Host& host;
     Mailbox& mailbox;
-    std::function<bool(const ledger::Hash&)> is_on_best_chain;
+    std::function<std::optional<ledger::Height>(const ledger::Hash&)> height_on_best_chain;
   };
   explicit Snapshots(const Setup& setup);
 
@@ -62,6 +63,8 @@ class Snapshots {
   Setup setup_;
   size_t reads_waiting_ = 0;
   snapshot::HistoryCheck history_;
+  snapshot::LastingDamage damage_;
+  ledger::Height highest_lost_ = 0;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
   bool began_empty_;
   bool spares_replay_ = false;

@@ -152,7 +152,9 @@ void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> po
   const uint32_t place = position.value_or(train.received);
   const uint32_t burst = place / wire::kTrainPieces;
   if (train.received++ == 0) train.burst = burst;
-  if (burst != train.burst || place / kSealedTrainPieces != burst) return;
+  if (burst != train.burst) return;
+  const bool follows_coalesced = train.last == train.first && arrived != train.first;
+  if (follows_coalesced && place / kSealedTrainPieces != burst) return;
   ++train.timed;
   // Datagrams that the kernel coalesced have one time; the clock starts after all of them.
   if (train.first == kNever || arrived == train.first) {

@@ -1,0 +1,12 @@
+# operator-22: a damaged only copy of an old block kept a returning relay behind for good
+
+Rank 2. **Found by** a model tester.
+
+**How it showed.** One bit of block 60 flipped at the only relay that had not pruned it. A relay that returned stayed at 59 of 421. A snapshot
+and a reload changed nothing.
+
+**Cause.** The holder answered that it could continue that chain, although it knew of the damage. So the asker never counted as stranded.
+
+**Fix.** Damage on the best chain that has not been mended in 10 s counts like the end of what was pruned. A quicker "no" could cost the asker its history.
+
+**Test.** `Cases.damaged_history_blocks_snapshot`.
