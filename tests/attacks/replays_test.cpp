@@ -66,6 +66,29 @@ TEST_F(Replays, DrawNoMoreThanOneDatagramEach) {
   }
 }
 
+// Each answer of one server is swapped for that server's old question to the other.
+TEST_F(Replays, OfGreetsDoNotKeepTwoServersAnsweringEachOther) {
+  const Hosts both = only(servers[0]->host()) | only(servers[1]->host());
+  const Recording recording = record(world, both, both);
+  world.run_for(wire::kGreetingLife);
+  std::map<HostId, Packet> greets;
+  for (const Packet& packet : *recording) {
+    if (wire::type_of(packet.bytes) == wire::Type::greet) greets[packet.from] = packet;
+  }
+  ASSERT_EQ(greets.size(), 2U);
+  size_t answers = 0;
+  const auto swap = [&](Packet& packet) {
+    if (wire::type_of(packet.bytes) != wire::Type::greeting) return true;
+    world.network.inject(greets[packet.from], 1ms);
+    return ++answers > 0;
+  };
+  const auto attack = apply({{both, both, Harm::none, swap}});
+  world.network.inject(greets.begin()->second, 0s);
+  world.run_for(2s);
+  EXPECT_GT(answers, 0U);
+  EXPECT_LT(answers, 10U);
+}
+
 TEST_F(Replays, OfARelaysOldQuestionDrawNothingFromAPeerThatHasForgottenIt) {
   publish(mine());
   const Recording recording = record(world, only(2), only(0));

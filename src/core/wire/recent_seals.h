@@ -22,8 +22,12 @@ class RecentSeals {
   // The datagram must be authentic. A copy that is answered from another local address, which a NAT
   // would not let in, does not make the original a repeat. Nor does one with another `salt`.
   bool repeats(const Sealed& sealed, const Path& path = {}, uint64_t salt = 0) {
-    const auto mac = Reader(sealed.whole.last(kMacBytes)).get<uint64_t>() ^ salt;
-    const uint64_t hash = siphash({key_.k0 ^ mac, key_.k1 ^ path.local}, bytes_of(path.source));
+    return repeats(Reader(sealed.whole.last(kMacBytes)).get<uint64_t>() ^ salt, path);
+  }
+
+  // For a datagram with no seal, which `mark` stands for.
+  bool repeats(uint64_t mark, const Path& path) {
+    const uint64_t hash = siphash({key_.k0 ^ mark, key_.k1 ^ path.local}, bytes_of(path.source));
     const uint32_t tag = static_cast<uint32_t>(hash >> 32) | 1;
     Line& line = lines_[static_cast<uint32_t>(hash) % lines_.size()];
     for (const std::atomic<uint32_t>& known : line) {

@@ -21,9 +21,16 @@ constexpr Duration kGreetingsSpendIn = 24h;
 constexpr double kLeastGreetingRate = 10'000;
 // Far more than a queue holds. Only a cap too low for the watchers' news gets there.
 constexpr Duration kMostBacklog = 1s;
+// Copies of a greet get one answer in this time.
+constexpr Duration kGreetMemory = 100ms;
 
 bool is_carried(Ration kind) { return kind >= Ration::carried_question; }
 uint64_t tick_at(Instant now) { return now.time_since_epoch() / kTick; }
+
+uint64_t mark_of(const wire::Greet& greet, const wire::Path& path, Instant now) {
+  const uint64_t period = now.time_since_epoch() / kGreetMemory;
+  return wire::siphash({greet.nonce, period}, bytes_of(path.remote));
+}
 
 }  // namespace
 
@@ -85,6 +92,7 @@ bool ServingPort::on_greet(const wire::Path& path, const wire::Greet& greet, boo
       : known ? Ration::known_greeting
               : Ration::greeting,
       path, now, [&] {
+        if (greets_.repeats(mark_of(greet, path, now), path)) return;
         const uint64_t tick = tick_at(now);
         const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
         wire::DatagramBuffer buffer;

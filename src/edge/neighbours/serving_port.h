@@ -107,6 +107,7 @@ class ServingPort final : public wire::Outbox {
   uint64_t sent_bytes_ = 0;
   // A secret lasts 13 s at most, in which a port of 200 Mbit/s serves 5,000 requests.
   wire::RecentSeals recent_{1 << 14, secret_};
+  wire::RecentSeals greets_{1 << 10, secret_};  // Anyone can fill this one.
 };
 
 }  // namespace tessera::neighbours
