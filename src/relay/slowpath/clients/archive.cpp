@@ -1,5 +1,7 @@
 #include "slowpath/clients/archive.h"
 
+#include "wire/small_blocks.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -24,6 +26,7 @@ constexpr double kMostRate = transfer::mbit_to_bytes_per_s(4000);
 constexpr uint16_t kMostPatienceMs = 2000;
 constexpr size_t kMostRequests = 32'768;
 constexpr size_t kWarmBlocks = 4;
+constexpr ptrdiff_t kSmallBlocksOfAJob = 32;
 
 // The ranges have not been checked yet.
 uint64_t datagrams_in(const wire::Request& request) {
@@ -43,24 +46,42 @@ Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quara
       to_clients_(context.port, {.lanes = Order::kPlaces, .capacity = kMostRequests}),
       on_damage_(std::move(on_damage)) {}
 
-void Archive::load(const ledger::Hash& hash, Loaded loaded) {
+void Archive::load(const std::vector<ledger::Hash>& hashes, Loaded loaded,
+                   std::function<void()> then) {
   struct Result {
+    ledger::Hash hash;
     std::optional<store::ValidBlock> block;
     transfer::PreparedBlockPtr prepared;
   };
-  const auto result = std::make_shared<Result>();
+  const auto results = std::make_shared<std::vector<Result>>();
+  for (const ledger::Hash& hash : hashes) results->push_back({hash});
   context_.host.run(
       Host::Worker::archive,
-      [&chain = context_.chain, hash, result] {
-        result->block = chain.load(hash);
-        if (result->block)
-          result->prepared = std::make_shared<transfer::PreparedBlock>(result->block->block());
+      [&chain = context_.chain, results] {
+        for (auto& [hash, block, prepared] : *results) {
+          block = chain.load(hash);
+          if (block) prepared = std::make_shared<transfer::PreparedBlock>(block->block());
+        }
       },
-      [this, hash, result, loaded = std::move(loaded)](Instant now) {
-        if (!result->block) on_damage_();
-        if (result->block && loaded) loaded(*result->block, result->prepared);
-        on_loaded(hash, result->prepared, now);
+      [this, results, loaded = std::move(loaded), then = std::move(then)](Instant now) {
+        for (const auto& [hash, block, prepared] : *results) {
+          if (!block) on_damage_();
+          if (block && loaded) loaded(*block, prepared);
+          on_loaded(hash, prepared, now);
+        }
+        if (then) then();
       });
+}
+
+// With a job for each, the answers of SmallBlocks would wait behind hundreds. Their askers would
+// give them up, and ask for those blocks one by one too.
+void Archive::load_small_blocks() {
+  loads_small_ = !small_.empty();
+  if (!loads_small_) return;
+  const auto end = small_.begin() + std::min(std::ssize(small_), kSmallBlocksOfAJob);
+  const std::vector<ledger::Hash> hashes(small_.begin(), end);
+  small_.erase(small_.begin(), end);
+  load(hashes, nullptr, [this] { load_small_blocks(); });
 }
 
 void Archive::warm_cache() {
@@ -73,7 +94,7 @@ void Archive::warm_cache() {
     hashes.insert(hashes.begin() + static_cast<ptrdiff_t>(depth - 1), at->hash);
   }
   for (const ledger::Hash& hash : hashes) {
-    load(hash,
+    load({hash},
          [this, hash](const store::ValidBlock& block, const transfer::PreparedBlockPtr& prepared) {
            context_.cache.publish(block, prepared->bytes(wire::Part::sketch),
                                   hash == inventory_.tip().hash,
@@ -150,7 +171,12 @@ void Archive::on_request(wire::Channel& channel, const wire::Request& request, I
   Load& pending = loading_[request.block];
   if (!loading) {
     load_time_ += pending.time = load_time(info->body_bytes);
-    load(request.block, nullptr);
+    if (info->body_bytes > wire::kSmallBlockBytes) {
+      load({request.block}, nullptr);
+    } else {
+      small_.push_back(request.block);
+      if (!loads_small_) load_small_blocks();
+    }
   }
   say(State::queued);
   pending.requests.push_back(asked);

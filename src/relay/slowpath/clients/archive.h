@@ -41,7 +41,10 @@ class Archive {
   };
   using Loaded = std::function<void(const store::ValidBlock&, const transfer::PreparedBlockPtr&)>;
 
-  void load(const ledger::Hash& hash, Loaded loaded);
+  // In one job. `then` follows it.
+  void load(const std::vector<ledger::Hash>& hashes, Loaded loaded,
+            std::function<void()> then = {});
+  void load_small_blocks();
   void on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared, Instant now);
   transfer::PreparedBlockPtr at_hand(const ledger::Hash& hash);
   fastpath::Place charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
@@ -59,6 +62,9 @@ class Archive {
   std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
   size_t prepared_bytes_ = 0;
   std::map<ledger::Hash, Load> loading_;
+  // Those of them that are small and wait for the job under way, if `loads_small_`.
+  std::vector<ledger::Hash> small_;
+  bool loads_small_ = false;
   // Of all in loading_.
   Duration load_time_{};
   size_t waiting_ = 0;
