@@ -13,17 +13,19 @@
 | `--neighbours` 150002424 | Each of 105 downloads found out for itself that the near relays send no blocks, and the budget let one request out every 400 ms. | A source that has ignored nine requests in a row, for any blocks, costs a second more for 5 s. | `OnlyNeighbour.BringsALongBranch*` |
 | `--neighbours` 310018902 | The offers of a pool's blind pushes took every token, so it could not ask about a block. | They leave as many as upkeep does. | `OnlyNeighbour.TellsOfBlocks*` |
 | 310002850 (14 s late) | A guide whose polls had been lost was given up for 20 s, although its attestations came. | Any word from it has it polled. | `OnlyNeighbour.WhoseAnswersToPolls*` |
+| 270119492, 320019604, 330017671 | On a one-way path, two or more carriers in a row have paths that answer polls and drop blocks. Carriers keep nothing, and hear no answer. | After 0.7 s the client deposits the block with its carriers. A carrier that is on one-way paths itself does the same. | `LongLine.*`, `OneWayCarrier.*` |
+| 320005834 | A rogue guide passes on attestations and keeps a race's loser back. The node lacks no work, so it sought no one-way path. | A loser that has been sought for 1.5 s counts too. | `RogueGuide.NorARacesLoser` |
+| `--neighbours` 340017624 | The only carrier had not measured its uplink, and took it for 1 Mbit/s. What it served and carried took all of that, so its uploads hardly left. | That is charged only to a measured uplink. | `OnlyNeighbour.UploadsABlockWhile*` |
+| `--neighbours` 310013957 | The only carrier had garbled its upload, and the relays went on refusing that block from it. | A relay forgets a bad body after 3 s. | `OnlyNeighbour.WhoseFirstUpload*` |
 
 Each story failed before its fix.
 
-**Open.** Seed 270119492 itself still fails (`Seed.ThatFailsDeliversEveryBlock`), and has not been read again since the sidestep.
-Of these further kinds, two have a story that is expected to fail.
+**Wrong guesses.** Deposits first waited until no relay held the lease, and then had the last lane of the uplink. Relays that get nothing
+ask without end, and the answers to them left that lane no time.
 
-| Seed | What happens | What was weighed |
-|---|---|---|
-| 320019604 | On a one-way path, two or more carriers in a row have paths that answer polls and drop blocks. `HardWays.ABlockGetsOut*` | Sidesteps at later carriers too. The client would have to guess each of them and their number, at about one guess a second. |
-| 320005834 | A rogue guide passes on attestations and keeps a race's loser back. The node lacks no work, so it seeks no one-way path. `RogueGuide.NorARacesLoser` | Every cut-off client would have to keep a one-way path beside its chain. |
-| `--neighbours` 310013957 | The only carrier had garbled its own upload. The relays went on refusing that block from it, and it went on telling the submitter `received`. | Nothing was tried. |
+**Open.** Seed 320019604 now gets its block out 0.6 s late. A rogue guide that never names a loser still keeps it from a cut-off client that no relay
+pushes to: an attestation covers only the tip, and every such client would have to keep a one-way path beside its chain.
 
 **Cost.** A cut-off client whose block takes over 1.5 s sends some more polls through its neighbours, and may go on by a carrier although its chain was only slow.
 A pool whose own upload has stood still for 2 s now polls through its neighbours too, who then see that it is a pool.
+A stalled block goes once more to each carrier in use, and again after 1, 2, 4 and every 8 s. Senders that prove no address can hold three of a server's eight places for offers.

@@ -40,6 +40,24 @@ TEST_F(Carriers, WhoseOwnPathsDropBlocksPassThemToANeighbour) {
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
 }
 
+// The node hands the block to the last server, which hears the relays and no other server. The own
+// paths of the next two drop it.
+class OneWayCarrier : public ChainStory {
+ protected:
+  Hosts server(size_t index) const { return only(servers[index]->host()); }
+};
+
+TEST_F(OneWayCarrier, DepositsTheBlockThatItCarries) {
+  const auto line = line_up();
+  const auto alone = separate(only(node.host()), relays());
+  const auto attack = apply({cut(server(3), relays()), cut(server(2), server(3)),
+                             block_bodies(server(1) | server(2), relays())});
+  world.run_for(20s);
+  const Block& block = mine();
+  node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
+}
+
 // The checker's verdict is part of the known bug.
 class HardWays : public ChainStory {
  protected:
@@ -55,9 +73,13 @@ class HardWays : public ChainStory {
   std::string_view bug;
 };
 
-// Only the first carrier takes a sidestep.
-TEST_F(HardWays, ABlockGetsOutThroughALineOfCarriersWhoseOwnPathsDropIt) {
-  bug = "deadline-3";
+class LongLine : public ChainStory {
+ protected:
+  LongLine() : ChainStory(6) {}
+};
+
+// Only the first carrier takes a sidestep, so the block must be deposited.
+TEST_F(LongLine, OfCarriersWhoseOwnPathsDropABlockGetsItOut) {
   const Hosts victim = only(node.host());
   const auto line = line_up();
   const auto attack =
@@ -95,6 +117,52 @@ TEST_F(OnlyNeighbour, ThatIsNotHeardCarriesABlockThatTheNodesOwnPathsDrop) {
   world.run_for(20s);
   const Block& block = mine();
   node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
+}
+
+// Its uplink has not been measured, and the polls that it passes on take more than is assumed.
+TEST_F(OnlyNeighbour, UploadsABlockWhileItCarriesManyPolls) {
+  const Hosts victim = only(node.host());
+  const Recording recording = record(world, victim, server());
+  {
+    const auto attack = apply({cut(victim, relays()), cut(server(), victim)});
+    world.run_for(10s);
+  }
+  const auto found = std::ranges::find_if(*recording, [](const Packet& each) {
+    const auto carried = wire::Carried::split(each.bytes);
+    return carried && wire::type_of(carried->rest) == wire::Type::poll;
+  });
+  ASSERT_NE(found, recording->end());
+  const Packet poll = *found;
+  for (Duration at = 0s; at < 5s; at += 500us) world.network.inject(poll, at);
+  world.run_for(500ms);
+  // The first push leaves at once in any case.
+  auto loss = apply({block_bodies(server(), relays())});
+  const Block& block = mine({.bytes = 3000});
+  servers[0]->submit(block);
+  world.run_for(100ms);
+  loss.lift();
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 2s));
+}
+
+// Each relay has refused the body that came from it.
+TEST_F(OnlyNeighbour, WhoseFirstUploadWasGarbledGetsTheBlockOutLater) {
+  const auto attack = hijack();
+  world.run_for(10s);
+  const auto flip = [forger = Forger(world)](Packet& packet) mutable {
+    if (wire::type_of(packet.bytes) != wire::Type::upload) return true;
+    const ByteView sent = wire::Sealed::split(packet.bytes)->payload;
+    Bytes payload(sent.begin(), sent.end());
+    payload.back() ^= 1;
+    forger.reseal(packet, wire::Type::upload, payload);
+    return true;
+  };
+  auto fault = apply({{server(), relays(), Harm::impairs, flip}});
+  const Block& block = mine({.bytes = 0});
+  node.submit(block);
+  world.run_for(2s);
+  ASSERT_FALSE(world.relay(0).holds(block));
+  fault.lift();
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
 }
 
@@ -210,7 +278,7 @@ TEST_F(RogueGuide, NorOneOfTheNodesOwn) {
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
 }
 
-// The node lacks no work, so nothing tells it that its chain fails.
+// The node lacks no work.
 TEST_F(RogueGuide, NorARacesLoser) {
   const Block& parent = publish(mine());
   publish(mine_on(parent));
@@ -218,7 +286,7 @@ TEST_F(RogueGuide, NorARacesLoser) {
   world.run_for(40s);
   const Block& loser = mine_on(parent);
   pool.submit(loser);
-  known_bug("deadline-3", [&] { EXPECT_TRUE(arrives(loser, 4900ms)); });
+  EXPECT_TRUE(arrives(loser, 4900ms));
 }
 
 // A client has a second path to each relay, which it polls only every 7 s. Each story is told at
@@ -314,6 +382,26 @@ TEST_F(Impostor, WhoseTipAServerPassesOnHasNobodyReadItsHeadersForEver) {
     world.run_for(2s);
   }
   EXPECT_LT(pages, 10U);
+}
+
+class SlowPeer : public Story {
+ protected:
+  SlowPeer() : Story({.relays = 2, .block_bytes = kBlockBytes, .prefix_blocks = 1200}) {}
+};
+
+// For a moment no small block comes whole, so many are asked for one by one.
+TEST_F(SlowPeer, RefillsAnEmptyDiskInTimeAfterItsFirstAnswersWereLost) {
+  world.relay(0).job_time = 20ms;
+  world.network.link(0, 1).delay = 1ms;
+  const auto no_slice = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::block_slice;
+  };
+  auto loss = apply({{only(0), only(1), Harm::none, no_slice}});
+  world.relay(1).harm_disk(DiskFault::empty);
+  world.relay(1).start();
+  world.run_for(1s);
+  loss.lift();
+  EXPECT_TRUE(world.run_until([&] { return world.relay(1).holds(world.blocks.prefix_tip()); }, 2s));
 }
 
 using NearestRelay = Story;

@@ -50,6 +50,14 @@ ByteView own_datagram(ByteView train, size_t stride) {
   return carried->is_upload() || carried->head.way.carriers > 0 ? ByteView() : carried->rest;
 }
 
+bool is_for_others(ByteView train, size_t stride) {
+  const ByteView first = train.first(std::min(stride, train.size()));
+  if (const auto carried = wire::Carried::split(first)) return carried->head.way.carriers > 0;
+  const std::optional<Type> type = wire::type_of(first);
+  return type &&
+         (type == Type::data || type == Type::greeting || (first[1] & wire::kToClient) != 0);
+}
+
 }  // namespace
 
 Egress::Budget Egress::budget_for(const Duties& duties) {
@@ -132,7 +140,8 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
     }
     if (asks) asked_ = now_;
   }
-  wire_bytes_ += transfer::wire_bytes(path, train, stride);
+  (is_for_others(train, stride) ? wire_bytes_.for_others : wire_bytes_.own) +=
+      transfer::wire_bytes(path, train, stride);
   outbox_.send_train(path, train, stride);
 }
 

@@ -65,7 +65,11 @@ class Egress final : public wire::Outbox {
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
 
   // What has left since the last call occupies this much of the uplink.
-  size_t take_wire_bytes() { return std::exchange(wire_bytes_, 0); }
+  struct WireBytes {
+    size_t own = 0;
+    size_t for_others = 0;  // served or carried
+  };
+  WireBytes take_wire_bytes() { return std::exchange(wire_bytes_, {}); }
   uint64_t dropped() const { return dropped_; }
 
  private:
@@ -79,7 +83,7 @@ class Egress final : public wire::Outbox {
   Instant now_ = kLongAgo;
   Instant asked_ = kLongAgo;  // for data
   bool insists_ = false;
-  size_t wire_bytes_ = 0;
+  WireBytes wire_bytes_;
   uint64_t dropped_ = 0;
 };
 

@@ -201,6 +201,7 @@ void NeighbourSide::on_receipt(ByteView signed_receipt, Instant arrived) {
 
 void NeighbourSide::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
                              Instant now) {
+  loser_sought_since_ = kNever;
   neighbours::Server* server = neighbours_.server();
   if (server == nullptr) return;
   server->on_block(block, entry, now);
@@ -271,6 +272,7 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   // A chain that brings attestations may still bring no block, or take none.
   const bool chain_fails = neighbours_.chain().fails(now) ||
                            parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
+                           loser_sought_since_ <= now - kChainsTime ||
                            parts_.submitter.stalled(now - kChainsTime);
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
   if (!one_way() && !(relays_fail && chain_fails)) return carriers;
@@ -348,6 +350,8 @@ void NeighbourSide::rank_takers(Instant now) {
 
 Instant NeighbourSide::advance(Instant now, WallTime wall) {
   const Instant next = neighbours_.advance(now, wall);
+  const bool seeks = now >= direct_until() && parts_.tracker.seeks_a_loser();
+  loser_sought_since_ = seeks ? std::min(loser_sought_since_, now) : kNever;
   const auto& members = neighbours_.neighbourhood().members();
   if (neighbours_.neighbourhood().changes() != changes_reported_) {
     changes_reported_ = neighbours_.neighbourhood().changes();

@@ -97,6 +97,7 @@ class NeighbourSide final : neighbours::Host {
   std::vector<std::shared_ptr<NeighbourTaker>> takers_;
   std::map<wire::RelayId, ledger::Work> forwarded_work_;
   std::optional<ledger::Work> attested_work_;  // in the last attestation
+  Instant loser_sought_since_ = kNever;        // with no relay in reach, and no block coming
   uint64_t changes_reported_ = 0;
 };
 

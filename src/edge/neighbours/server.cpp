@@ -50,7 +50,7 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed || sealed->to_client()) return false;
   std::optional<wire::Channel> channel = port.open(path, *sealed, arrived);
-  if (!channel) return false;
+  if (!channel) return depository_.receive(*sealed, arrived);
   if (sealed->type() == wire::Type::upload) return offers.on_upload(sealed->payload, arrived);
   bool taken = wire::dispatch(*sealed, [&](const wire::AskAttestation& ask) {
     port.budget().on_cut_off(wire::network_of(path.remote), arrived);

@@ -5,6 +5,7 @@
 #include "neighbours/backorders.h"
 #include "neighbours/carrier.h"
 #include "neighbours/chain.h"
+#include "neighbours/depository.h"
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
 #include "neighbours/size_questions.h"
@@ -43,6 +44,7 @@ class Server {
   Chain& chain_;
   SizeQuestions& sizes_;
   Carrier carrier_{setup_, port};
+  Depository depository_{port, offers};
 };
 
 }  // namespace tessera::neighbours

@@ -142,8 +142,9 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
-TEST(Seed, ThatFailsDeliversEveryBlock) {
-  expect_known_bug("deadline-3", Family::pools, {270119492});
+TEST(Seed, ThatOnceLostABlockAmongCarriersDeliversIt) {
+  for (const Violation& violation : run_seed(270119492, {}, Family::pools).violations)
+    EXPECT_GT(violation.severity, Severity::undelivered) << violation;
 }
 
 // A lying relay had listed the header, and none had signed for it.

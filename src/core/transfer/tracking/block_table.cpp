@@ -308,4 +308,12 @@ BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& wind
   return decisions;
 }
 
+bool BlockTable::has_rival(const Owner& owner) const {
+  for (const auto& [place, row] : rows_) {
+    if (row.lane != Lane::news) break;
+    if (owner.is_rival(*row.entry)) return true;
+  }
+  return false;
+}
+
 }  // namespace tessera::transfer

@@ -122,6 +122,7 @@ class BlockTable {
     return !rows_.empty() && rows_.rbegin()->second.lane != Lane::news;
   }
   const ledger::Entry* lowest() const;
+  bool has_rival(const Owner& owner) const;
 
  private:
   // In the order in which they are asked.

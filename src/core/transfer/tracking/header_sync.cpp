@@ -103,6 +103,13 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   if (all) task = {.reader = std::move(task.reader)};
 }
 
+bool HeaderSync::seeks_a_side() const {
+  const auto is_unknown = [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; };
+  return std::ranges::any_of(tasks_, [&](const auto& each) {
+    return each.second.holdings && std::ranges::any_of(each.second.holdings->sides, is_unknown);
+  });
+}
+
 void HeaderSync::seek_sides(HolderId id, const Task& task, Instant now) {
   std::vector<ledger::Hash> unknown;
   std::ranges::copy_if(task.holdings->sides, std::back_inserter(unknown),

@@ -59,6 +59,8 @@ class HeaderSync {
   // Reads the holder's headers from this height, unless it is reading them already.
   void read(HolderId id, ledger::Height from);
   bool reading(HolderId id) const;
+  // Some holdings name a side block whose header has not come.
+  bool seeks_a_side() const;
 
  private:
   // A header of the holdings whose parent is unknown.

@@ -101,6 +101,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   void scan(HolderId id, ledger::Height from);
   bool scanning(HolderId id) const { return sync_.reading(id); }
   bool seeks(const ledger::Entry& entry) const { return table_.contains(entry); }
+  bool seeks_a_loser() const { return sync_.seeks_a_side() || table_.has_rival(*this); }
   // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
   void add_branch(const ledger::Entry& tip);
   // Forgets what was wanted. Holdings must be passed in again.

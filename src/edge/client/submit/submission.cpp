@@ -77,6 +77,11 @@ bool Submission::stalled(Instant now) const {
                      : now >= began_ + head_start() && !uploads_.holder(now);
 }
 
+bool Submission::lacks_a_way() const {
+  const auto has_next_hop = [](const Target& each) { return !each.taker->relay() && each.state; };
+  return !delivered() && !(carried && std::ranges::any_of(targets_, has_next_hop));
+}
+
 Duration Submission::head_start() const { return carried ? kCarriersHeadStart : kHeadStart; }
 
 bool Submission::large() const { return unconfirmed_.bytes() > kSharedBytes; }
@@ -431,6 +436,23 @@ Instant Submission::advance_blind(Instant now) {
   return now;
 }
 
+// A neighbour that answers offers needs none.
+void Submission::advance_deposits(const Company& company, Instant now) {
+  if (company.parent != nullptr || options_.only_first || !lacks_a_way()) return depositor_.stop();
+  std::vector<wire::Path> carriers;
+  for (const Target& target : targets_) {
+    for (const transfer::SourcePtr& path : target.taker->paths()) {
+      const OneWay* one_way = target.taker->one_way(*path);
+      if (one_way != nullptr && one_way->carrier()) carriers.push_back(*one_way->carrier());
+    }
+  }
+  for (const Target& target : targets_) {
+    if (!target.taker->relay() && target.state)
+      std::erase(carriers, target.taker->paths().front()->channel.path);
+  }
+  depositor_.advance(carriers, carried, now);
+}
+
 Instant Submission::advance(const Company& company, Instant now) {
   patience_ = company.older < kSubmissionsAtFullPace
                   ? 1
@@ -445,6 +467,7 @@ Instant Submission::advance(const Company& company, Instant now) {
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   const Instant next = advance_offers(company, now);
+  advance_deposits(company, now);
   return std::min({next, deadline_, verdict_at, advance_blind(now)});
 }
 

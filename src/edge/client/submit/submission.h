@@ -15,11 +15,13 @@
 // A pool that hears nothing sends the whole block with repair data down every path to a relay,
 // again and again, more slowly each time. Before each path it tries the next of its neighbours as a
 // carrier to that relay.
+//
+// A block that stands still on one-way paths is deposited with their carriers.
 #pragma once
 
 #include <set>
 
-#include "client/submit/uploads.h"
+#include "client/submit/depositor.h"
 #include "transfer/tracking/retry.h"
 
 namespace tessera::client {
@@ -71,6 +73,7 @@ class Submission {
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.
   bool stalled(Instant now) const;
+  bool stuck(Instant now) const { return lacks_a_way() && stalled(now); }
   // It will take the uplink for long enough that its rate is worth knowing.
   bool needs_rate() const { return !delivered() && (follows_ || large()); }
   // Set once it has ended.
@@ -91,6 +94,8 @@ class Submission {
     bool withholds = false;
   };
 
+  // No relay has it. Nor has a neighbour answered, if it is carried.
+  bool lacks_a_way() const;
   bool large() const;
   Duration head_start() const;  // of the relays over the neighbours
   bool is_first(const Taker& taker) const;
@@ -107,6 +112,7 @@ class Submission {
   Instant next_offer(const Target& target, const Company& company, Instant now) const;
   Instant advance_offers(const Company& company, Instant now);
   Instant advance_blind(Instant now);
+  void advance_deposits(const Company& company, Instant now);
   void note_answer(Instant now);
   void note_delivered(Instant now);
   std::set<wire::RelayId> rejecters() const;
@@ -120,6 +126,7 @@ class Submission {
   bool follows_;
   Context& context_;
   Uploads& uploads_;
+  Depositor depositor_{prepared_, uploads_};
   Instant began_;
   Instant deadline_;
   std::vector<Target> targets_;

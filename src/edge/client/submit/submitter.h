@@ -45,11 +45,8 @@ class Submitter {
   bool stalled(Instant now) const {
     return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stalled(now); });
   }
-  // The same, and no relay has that block, which is the client's own.
   bool stuck(Instant now) const {
-    return std::ranges::any_of(submissions_, [&](const auto& each) {
-      return !each.carried && !each.delivered() && each.stalled(now);
-    });
+    return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stuck(now); });
   }
   // Whether to measure the uplink although it is in use.
   bool needs_rate() const;

@@ -1,6 +1,7 @@
 #include "client/submit/uploads.h"
 
 #include "transfer/fetch/window.h"
+#include "wire/deposit.h"
 
 namespace tessera::client {
 namespace {
@@ -28,6 +29,12 @@ constexpr Duration kPatience = 400ms;
 // A relay asks again after a third of the wait.
 void refuse(const wire::Request& request, transfer::Source& path) {
   path.channel.send(wire::RequestStatus{request.token, State::busy, kPatience / 2ms});
+}
+
+auto is_in(Lane lane, const ledger::Hash& block) {
+  return [lane, block](Lane its, const Transmission& job) {
+    return its == lane && job.block() == block;
+  };
 }
 
 }  // namespace
@@ -91,9 +98,8 @@ void Uploads::hold(const transfer::PreparedBlockPtr& prepared) {
 void Uploads::release(const ledger::Hash& hash) {
   Item& item = items_.at(hash);
   if (--item.submissions > 0) return;
-  queue_.cancel_if([&](Lane lane, const Transmission& job) {
-    return lane == lane_of(Priority::blind) && job.block() == hash;
-  });
+  queue_.cancel_if(is_in(lane_of(Priority::blind), hash));
+  stop_deposit(hash);
   keep(item.block, item.info);
 }
 
@@ -149,9 +155,30 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
 }
 
 bool Uploads::pushes_blindly(const ledger::Hash& hash) {
-  return queue_.holds([&](Lane lane, const Transmission& job) {
-    return lane == lane_of(Priority::blind) && job.block() == hash;
-  });
+  return queue_.holds(is_in(lane_of(Priority::blind), hash));
+}
+
+void Uploads::deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess,
+                      Instant now) {
+  const wire::Offer offer{.info = plan->prepared().info(), .data_follows = true};
+  const uint64_t token = transfer::push_token(wire::kDepositSession, plan->prepared().hash());
+  wire::Channel way{&egress_, carrier, wire::kDepositSession};
+  Transmission transmission(way, std::move(plan), token,
+                            [offer](wire::Channel& channel) { channel.send_twice(offer); });
+  if (!uplink_.rate()) transmission.bytes_per_s = std::max(guess, rate());
+  send(Priority::deposit, std::move(transmission), now);
+}
+
+bool Uploads::deposits(const ledger::Hash& hash) {
+  return queue_.holds(is_in(lane_of(Priority::deposit), hash));
+}
+
+void Uploads::stop_deposit(const ledger::Hash& hash) {
+  queue_.cancel_if(is_in(lane_of(Priority::deposit), hash));
+}
+
+bool Uploads::may_give(const wire::Path& path, uint32_t datagrams, Instant now) {
+  return !reserve_ || reserve_->allows(path, size_t{datagrams} * wire::kMaxDatagram, now);
 }
 
 void Uploads::stop_blind_pushes() {
@@ -263,8 +290,8 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   Transmission reply(path.channel, granted, item->prepared);
   reply.owner = route.taker;
   const uint32_t datagrams = reply.datagrams_left();
-  if (reserve_ && !route.taker->relay() && item->submissions == 0 &&
-      !reserve_->allows(path.channel.path, size_t{datagrams} * wire::kMaxDatagram, now))
+  if (!route.taker->relay() && item->submissions == 0 &&
+      !may_give(path.channel.path, datagrams, now))
     return refuse(request, path);
   // A thin uplink's queue may be nearly full with the last train of a push.
   const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
@@ -289,7 +316,9 @@ void Uploads::meter(Instant now) {
   pacer_.set_rate(rate());
   const Duration room = now + kUplinkQueue - std::max(pacer_.free_at(), now);
   const auto most = static_cast<size_t>(std::max(to_seconds(room), 0.0) * rate());
-  if (const size_t bytes = egress_.take_wire_bytes(); bytes > 0)
+  const Egress::WireBytes sent = egress_.take_wire_bytes();
+  // A serving port alone may send more than the assumed rate, and no block would leave meanwhile.
+  if (const size_t bytes = sent.own + (uplink_.rate() ? sent.for_others : 0); bytes > 0)
     pacer_.charge(std::min(bytes, most), now);
 }
 

@@ -38,6 +38,7 @@ class Uploads {
   enum class Priority : uint8_t {
     burst,  // It leaves at once, and the others wait while the uplink carries it.
     push,   // These leave as the uplink falls idle.
+    deposit,
     spare,
     doubtful,  // for a path that has acknowledged nothing of its last sample
     blind,
@@ -103,6 +104,12 @@ class Uploads {
   Duration backlog() const { return queue_.backlog(lane_of(Priority::push)); }
   bool pushes_blindly(const ledger::Hash& hash);
   void stop_blind_pushes();
+  // Sends a held block as a deposit. `guess` is its rate if the uplink's is not known.
+  void deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess, Instant now);
+  bool deposits(const ledger::Hash& hash);
+  void stop_deposit(const ledger::Hash& hash);
+  // Charges a serving client's budget with so much for a neighbour. False if it has no room.
+  bool may_give(const wire::Path& path, uint32_t datagrams, Instant now);
 
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;

@@ -25,6 +25,9 @@ constexpr size_t kPoolUnits = 2048;
 constexpr Duration kTrial = 500ms;
 // After that, one from which nothing has come is asked for this many blocks at once.
 constexpr size_t kMostOfSilent = 4;
+// After its rest, an offerer of a bad body is refused for as long as a submitter waits for other
+// verdicts. Then it may try again: it may have the true body, and be that block's only way.
+constexpr Duration kBadBodyMemory = 2s;
 constexpr size_t kMostOfferers = 1024;
 // What repair data is sized for. Beyond the second, it would only add to the loss.
 constexpr double kLeastLoss = 0.005;
@@ -256,7 +259,8 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
   if (transfer::PathEstimator& path = offerer.source->path; !path.measured()) {
     path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, path.rtt(), 1s));
   }
-  if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info) {
+  if (offerer.fault != ledger::BodyFault::none && offerer.bad_info == offer.info &&
+      now < offerer.rest_until + kBadBodyMemory) {
     return {State::rejected, std::string(to_string(offerer.fault))};
   }
   if (sender.proven) fetcher_.follow_offerer(offer.info, offerer.source, now);
