@@ -86,23 +86,23 @@ wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tic
 bool ServingPort::on_greet(const wire::Path& path, const wire::Greet& greet, bool proven,
                            Instant now) {
   const uint64_t before = sent_bytes_;
-  const bool known = knows(wire::network_of(path.remote), now);
-  ration(
-      proven  ? Ration::brief
-      : known ? Ration::known_greeting
-              : Ration::greeting,
-      path, now, [&] {
-        if (greets_.repeats(mark_of(greet, path, now), path)) return;
-        const uint64_t tick = tick_at(now);
-        const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
-        wire::DatagramBuffer buffer;
-        const ByteView reply =
-            wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path.remote, tick),
-                                               static_cast<uint16_t>(tick), kbit});
-        assert(wire::unsealed_payload(reply).size() <= sizeof(greet.nonce) + greet.padding.size());
-        emit(proven ? DailyBudget::Use::other : DailyBudget::Use::unproven, path, reply,
-             reply.size());
-      });
+  const wire::Network network = wire::network_of(path.remote);
+  const Ration kind = proven                ? Ration::brief
+                      : knows(network, now) ? Ration::known_greeting
+                                            : Ration::greeting;
+  ration(kind, path, now, [&] {
+    const uint64_t tick = tick_at(now);
+    const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
+    wire::DatagramBuffer buffer;
+    const ByteView reply =
+        wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path.remote, tick),
+                                           static_cast<uint16_t>(tick), kbit});
+    assert(wire::unsealed_payload(reply).size() <= sizeof(greet.nonce) + greet.padding.size());
+    // A copy counts against the ration all the same, which bounds the work that copies cause.
+    if (greets_.repeats(mark_of(greet, path, now), path))
+      return charge(kind, network, transfer::wire_bytes(path, reply, reply.size()), now);
+    emit(proven ? DailyBudget::Use::other : DailyBudget::Use::unproven, path, reply, reply.size());
+  });
   return sent_bytes_ > before;
 }
 
