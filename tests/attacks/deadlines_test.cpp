@@ -133,7 +133,7 @@ TEST_F(OnlyNeighbour, UploadsABlockWhileItCarriesManyPolls) {
     return carried && wire::type_of(carried->rest) == wire::Type::poll;
   });
   ASSERT_NE(found, recording->end());
-  const Packet poll = *found;
+  const Packet& poll = *found;
   for (Duration at = 0s; at < 5s; at += 500us) world.network.inject(poll, at);
   world.run_for(500ms);
   // The first push leaves at once in any case.
