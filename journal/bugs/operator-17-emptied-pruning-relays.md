@@ -13,6 +13,11 @@ that it is to retain, or no peer can continue its chain.
 **Wrong guess.** The test at first passed without the fix. On a busy machine relay 0 made its snapshot before it had all 300 blocks, so no peer had
 that snapshot. It now waits for them.
 
+**Two faults of the first fix,** found by another model tester. While the peer with the history was down for 5 s, an emptied relay took a pruning peer's "no"
+for the last word; it now waits for every peer, as does any that would give up blocks that it is to retain. And a relay counted as emptied for as long as its first run
+lasted, so after a long cut it jumped to a snapshot, even one on a lost branch; that now ends when it first advertises.
+
 **Cost.** Such a relay replays the whole chain if the snapshot is shallow. A server that is replaced together with `floor_dir` still counts as new.
 
-**Test.** `Cases.emptied_relays_lose_history/--retain`. Three cases that emptied a relay to have it start from a snapshot now remove the floor's copy too.
+**Tests.** `Cases.emptied_relays_lose_history/--retain`, `Cases.emptied_while_holder_restarts`, `Cases.cut_off_relay_jumps_to_snapshot`.
+Three cases that emptied a relay to have it start from a snapshot now remove the floor's copy too.

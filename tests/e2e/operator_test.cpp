@@ -40,6 +40,7 @@ TEST_F(Operator, BuildsARosterAndChecksItsSettings) {
   EXPECT_EQ(config::load_roster(files_.roster_file())->relays.at(0).addresses.size(), 2);
   EXPECT_THAT(edit_roster("add-pool", {"--pool", "a", "--key", key}), Exits(2, "repeats the key"));
   EXPECT_THAT(edit_roster("remove", {}), Exits(2, "--relay"));
+  EXPECT_THAT(edit_roster("remove", {"--relay", "010"}), Exits(2, "no relay 10"));
 
   scratch_.write("net/relay-0/relay.toml",
                  "\xEF\xBB\xBFid = 0\r\nroster = '../roster.toml'\r\nkeys = "

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/command_line.h"
 #include "base/error.h"
 #include "bridge/bridge.h"
 #include "client_cli/follow.h"
@@ -391,11 +392,7 @@ int run(int argc, char** argv) {
   SubmitCommand submit(app);
   BridgeCommand bridge(app);
   StatusCommand status(app);
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kExitBadInput;
-  }
+  if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   if (status || submit) hold_hangup(false);
   raise_descriptor_limit();
   if (status) return status.run();

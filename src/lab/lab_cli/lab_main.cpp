@@ -1,6 +1,7 @@
 // tessera-lab: runs relays and clients on one machine or several, and checks the promises.
 #include <CLI/CLI.hpp>
 
+#include "base/command_line.h"
 #include "base/error.h"
 #include "config/toml.h"
 #include "lab_cli/compare.h"
@@ -23,11 +24,7 @@ class CommandLine {
   }
 
   int run(int argc, char** argv) {
-    try {
-      app_.parse(argc, argv);
-    } catch (const CLI::ParseError& error) {
-      return app_.exit(error) == 0 ? 0 : kExitBadInput;
-    }
+    if (const auto exit_code = parse_command_line(app_, argc, argv)) return *exit_code;
     return action_();
   }
 

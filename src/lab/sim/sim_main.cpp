@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/command_line.h"
 #include "base/error.h"
 #include "sim/crowd.h"
 
@@ -199,11 +200,7 @@ int main(int argc, char** argv) {
     app.add_flag("--sends", settings.sends,
                  "Print the bursts that clients sent, and a crowd's traffic by message type");
     add_crowd_options(app, settings.crowd);
-    try {
-      app.parse(argc, argv);
-    } catch (const CLI::ParseError& error) {
-      return app.exit(error) == 0 ? 0 : kExitBadInput;
-    }
+    if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
     for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, name_the_seed);
     return run(settings);
   });

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 
+#include "base/command_line.h"
 #include "base/error.h"
 #include "plan_cli/commands.h"
 #include "wire/roster.h"
@@ -175,11 +176,7 @@ int run(int argc, char** argv) {
   add_command<CompareCommand>(program, "compare",
                               "Attack naive, safe and advised placements alike");
   add_command<TopologyCommand>(program, "topology", "Compare the synthetic graph with a given one");
-  try {
-    program.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return program.exit(error) == 0 ? 0 : kExitBadInput;
-  }
+  if (const auto exit_code = parse_command_line(program, argc, argv)) return *exit_code;
   return 0;
 }
 

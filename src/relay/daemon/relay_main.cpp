@@ -1,6 +1,7 @@
 // `tessera-relay`: runs a relay, and is its operator's tool.
 #include <CLI/CLI.hpp>
 
+#include "base/command_line.h"
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
@@ -221,11 +222,7 @@ int run(int argc, char** argv) {
       *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1);
   add_member_commands(roster, args);
   add_signing_commands(roster, args);
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? EXIT_SUCCESS : kExitBadInput;
-  }
+  if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   return args.exit_code;
 }
 

@@ -24,7 +24,8 @@ void SnapshotFetch::receive(wire::RelayId peer, const snapshot::Piece& piece, In
 }
 
 void SnapshotFetch::give_up_source(std::string_view why) {
-  spdlog::warn("relay {}'s snapshot {}", relay_, why);
+  fault_ = fmt::format("relay {}'s snapshot {}", relay_, why);
+  spdlog::warn("{}", fault_);
   answered_ = true;
   download_.reset();
 }
@@ -56,7 +57,11 @@ void SnapshotFetch::install() {
       [this, sound, fault](Instant) {
         busy_ = false;
         if (!fault->empty()) return give_up_source("cannot be stored: " + *fault);
-        if (!*sound) return give_up_source("does not have the roster's digest");
+        if (!*sound) {
+          const bool passed = setup_.chain.below_best(0).work >= setup_.work;
+          return give_up_source(passed ? "is no longer needed"
+                                       : "does not have the roster's digest");
+        }
         spdlog::info("started at height {} from relay {}'s snapshot of {} bytes",
                      setup_.chain.base().height, relay_, stored_);
         state_ = State::installed;

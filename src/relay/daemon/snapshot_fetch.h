@@ -26,6 +26,7 @@ class SnapshotFetch {
     slowpath::Host& host;
     Worker& worker;
     ledger::Hash digest;
+    ledger::Work work;
     uint64_t most_bytes = 0;
     std::vector<Source> sources;
   };
@@ -37,6 +38,8 @@ class SnapshotFetch {
   // It may be destroyed once it has left `running`.
   State state() const { return state_; }
   std::string progress() const;
+  // What was wrong with the last snapshot that a peer had. Empty if none had one.
+  const std::string& fault() const { return fault_; }
 
  private:
   void store(Bytes bytes);
@@ -52,6 +55,7 @@ class SnapshotFetch {
   uint64_t stored_ = 0;
   bool busy_ = false;  // A worker has a job of its.
   bool answered_ = false;
+  std::string fault_;
 };
 
 }  // namespace tessera::daemon

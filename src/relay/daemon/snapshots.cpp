@@ -27,8 +27,8 @@ constexpr uint64_t kCopiesOfCoins = 3;
 Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
-      began_empty_(setup.chain.below_best(0).height == 0),
-      starting_(usable_snapshot() != nullptr && !keeps_every_block() && began_empty_ &&
+      refilling_(setup.chain.below_best(0).height == 0),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() && refilling_ &&
                 !slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.base())),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
@@ -137,12 +137,16 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   awaited_peers_.clear();
   std::optional<uint64_t> lowest_tip;
   for (const slowpath::Report::Peer& peer : report.peers) {
-    if (!peer.heard && keeps_every_block()) awaited_peers_.push_back(peer.id);
+    if (!peer.heard) awaited_peers_.push_back(peer.id);
     if (!peer.heard || peer.work <= report.work) continue;
     situation.peers_ahead.push_back(peer.id);
     lowest_tip = std::min<uint64_t>(lowest_tip.value_or(peer.height), peer.height);
   }
-  spares_replay_ = began_empty_ && !keeps_every_block() && snapshot != nullptr &&
+  refilling_ &= !report.advertising;
+  const bool holds_nothing_to_retain =
+      !keeps_every_block() && lowest_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
+  if (holds_nothing_to_retain && !refilling_) awaited_peers_.clear();
+  spares_replay_ = refilling_ && !keeps_every_block() && snapshot != nullptr &&
                    lowest_tip >= uint64_t{snapshot->anchor.height} + setup_.config.retain_blocks;
   history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
 }
@@ -150,6 +154,7 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
 void Snapshots::on_fetch_ended(Instant now) {
   using State = SnapshotFetch::State;
   const State state = fetch_->state();
+  fetch_fault_ = fetch_->fault();
   fetch_.reset();
   if (!starting_) {
     replaced_chain_ = state == State::installed;
@@ -176,7 +181,7 @@ Instant Snapshots::advance(Instant now) {
     if (error) return now + kLeastRest;
     fetch_began_ = now;
     fetch_.emplace(SnapshotFetch::Setup{setup_.chain, setup_.host, worker_, wanted->digest,
-                                        room / kCopiesOfCoins, sources()});
+                                        wanted->anchor.work, room / kCopiesOfCoins, sources()});
   }
   const Instant next = fetch_->advance(now);
   if (fetch_->state() == SnapshotFetch::State::running) return next;
@@ -206,6 +211,7 @@ std::string Snapshots::remedy(const snapshot::HistoryCheck::Stranded& stranded) 
            "peer) and reload";
   }
   if (awaited_peers_.empty()) {
+    if (!fetch_fault_.empty()) return fetch_fault_;
     return "no peer gives the roster's snapshot; make it on one that has its block";
   }
   return fmt::format(

@@ -4,10 +4,11 @@
 // when it is stranded (see history_check.h) and hears every peer. Its slow path must then start
 // again.
 //
-// A relay that prunes does the same with the peers that it hears. If it is new, it asks for the
-// snapshot before its slow path starts. If some answer and none has the right bytes, it replays the
-// chain instead. While none answers it keeps asking. One that has lost its blocks is owed them
-// back, so it cuts its replay short only by a snapshot below all that it is to retain.
+// A relay that prunes does the same, but waits for the peers that it does not hear only while it
+// refills an empty disk, or if it would give up blocks that it is to retain. If it is new, it asks
+// for the snapshot before its slow path starts. If some answer and none has the right bytes, it
+// replays the chain instead. While none answers it keeps asking. One that has lost its blocks is
+// owed them back, so it cuts its replay short only by a snapshot below all that it is to retain.
 #pragma once
 
 #include "daemon/host.h"
@@ -66,11 +67,12 @@ class Snapshots {
   snapshot::LastingDamage damage_;
   ledger::Height highest_lost_ = 0;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
-  bool began_empty_;
+  bool refilling_;  // It began with no block, and has not yet advertised.
   bool spares_replay_ = false;
   bool starting_;
   bool replaced_chain_ = false;
   std::optional<SnapshotFetch> fetch_;
+  std::string fetch_fault_;
   Instant fetch_began_;
   Instant fetch_at_ = kLongAgo;
   Worker worker_;
