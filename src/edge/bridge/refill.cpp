@@ -20,7 +20,7 @@ void Refill::note_lags(const Entry* base_of_news, Instant now) {
   }
   if (tips.size() >= lags.size() + 2) lags.clear();
   if (tips.empty() && relays_.in_step() && base_of_news != nullptr && base_of_news->height > 0) {
-    lags[std::nullopt] = {base_of_news->hash, now};
+    lags[std::nullopt] = {base_of_news->hash, now, chain.tip().work};
   }
   for (auto& [whom, lag] : lags) {
     const auto before = lags_.find(whom);

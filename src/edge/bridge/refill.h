@@ -57,7 +57,7 @@ class Refill {
   struct Lag {
     ledger::Hash tip;
     Instant since;
-    ledger::Work work;  // Zero if it is not known.
+    ledger::Work work;  // Zero if a relay does not say. Behind neighbours, the most that it may be.
   };
   struct Round {
     Whom whom;

@@ -12,8 +12,6 @@ using Kind = neighbours::Origin::Kind;
 constexpr double kMostGbPerDay = 1e9;
 // For a block, before carriers are tried too. That leaves them most of a deadline of 5 s.
 constexpr Duration kChainsTime = 1500ms;
-// Word of the relays may be this many blocks old, with nothing wrong.
-constexpr ledger::Height kUsualLag = 16;
 
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
@@ -291,14 +289,17 @@ bool NeighbourSide::is_done_with(const ledger::Entry& entry) const {
   return parts_.tracker.best_tip().parent != nullptr && !lacks(entry);
 }
 
-bool NeighbourSide::relays_lack(const ledger::Entry& entry) const {
-  if (entry.height + kUsualLag > tip().height) return false;
-  std::optional<ledger::Work> most;
+neighbours::RelaysTip NeighbourSide::relays_tip() const {
+  std::optional<SignedTip> best;
   for (const Contact& contact : parts_.contacts) {
-    if (contact.serves() && contact.announcement())
-      most = std::max(most, std::optional(contact.announcement()->holdings.work));
+    if (!contact.serves() || !contact.announcement()) continue;
+    const wire::Holdings& its = contact.announcement()->holdings;
+    if (!best || its.work > best->work) best = {its.tip.header, its.work};
   }
-  return entry.work > most.value_or(attested_work_.value_or(entry.work));
+  if (!best) best = last_passed_down_;
+  if (!best) return {tip().work, &tip()};
+  const ledger::Entry* entry = parts_.tree.find(best->header.hash());
+  return {best->work, entry != nullptr ? entry : parts_.tree.find(best->header.parent)};
 }
 
 bool NeighbourSide::reaches_all_relays() const {
@@ -313,6 +314,7 @@ void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant
   ledger::Work& forwarded = forwarded_work_[announcement.relay];
   if (holdings.work < std::max(forwarded, tip().work)) return;
   forwarded = holdings.work;
+  last_passed_down_ = {holdings.tip.header, holdings.work};
   parts_.context.listener.on_announcement(announcement);
   parts_.freshness.on_announced(index_of(announcement.relay), holdings.tip.header, holdings.work,
                                 now);
@@ -321,7 +323,7 @@ void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant
 
 void NeighbourSide::on_attested(const wire::Attestation& attestation, Instant asked, Instant now) {
   if (!parts_.context.options.follow) return;
-  attested_work_ = attestation.work;
+  last_passed_down_ = {attestation.tip, attestation.work};
   parts_.freshness.on_attested(index_of(attestation.relay), attestation, asked, now);
   parts_.review_at = kLongAgo;
 }

@@ -67,6 +67,10 @@ class NeighbourSide final : neighbours::Host {
 
  private:
   class NeighbourTaker;
+  struct SignedTip {
+    ledger::Header header;
+    ledger::Work work;
+  };
 
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
   std::optional<neighbours::Hop> hop_toward(wire::RelayId relay, bool ipv4,
@@ -78,7 +82,7 @@ class NeighbourSide final : neighbours::Host {
   const wire::Certificate& certificate() const override { return parts_.anchoring.certificate(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
   bool is_done_with(const ledger::Entry& entry) const override;
-  bool relays_lack(const ledger::Entry& entry) const override;
+  neighbours::RelaysTip relays_tip() const override;
   bool reaches_all_relays() const override;
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;
@@ -96,8 +100,8 @@ class NeighbourSide final : neighbours::Host {
   neighbours::Neighbours neighbours_;
   std::vector<std::shared_ptr<NeighbourTaker>> takers_;
   std::map<wire::RelayId, ledger::Work> forwarded_work_;
-  std::optional<ledger::Work> attested_work_;  // in the last attestation
   Instant loser_sought_since_ = kNever;        // with no relay in reach, and no block coming
+  std::optional<SignedTip> last_passed_down_;  // in an attestation or an announcement
   uint64_t changes_reported_ = 0;
 };
 

@@ -9,6 +9,15 @@ namespace {
 constexpr Duration kShowingGap = 1s;
 // A week of 30 s blocks, in 1.6 MB.
 constexpr size_t kMostPagedHeaders = 20'160;
+// Word of the relays may be this many blocks old, with nothing wrong.
+constexpr ledger::Height kUsualLag = 16;
+
+// It is of a branch that leaves their chain below their fork window.
+bool is_deep_for(const RelaysTip& relays, const ledger::Entry& entry) {
+  if (relays.entry == nullptr) return false;
+  const ledger::Entry* fork = ledger::HeaderTree::fork_point(&entry, relays.entry);
+  return fork != &entry && fork->height + wire::kForkWindow <= relays.entry->height;
+}
 
 }  // namespace
 
@@ -17,14 +26,62 @@ OfferedBranches::Offered* OfferedBranches::find(const ledger::Hash& hash) {
   return found != offered_.end() ? &*found : nullptr;
 }
 
-bool OfferedBranches::is_signed(const ledger::Hash& hash) const {
+bool OfferedBranches::may_be_held(const ledger::Hash& hash) const {
   const ledger::Entry* entry = setup_.tree.find(hash);
-  return entry != nullptr && !setup_.host.relays_lack(*entry);
+  if (entry == nullptr) return false;
+  const RelaysTip relays = setup_.host.relays_tip();
+  return !is_deep_for(relays, *entry) &&
+         (entry->work <= relays.work || entry->height + kUsualLag > setup_.host.tip().height);
 }
 
-bool OfferedBranches::has_turn(const Offered& offered) {
+bool OfferedBranches::is_signed(const ledger::Hash& hash) const {
+  return may_be_held(hash) && !may_be_deferred(*setup_.tree.find(hash));
+}
+
+// A client does not read a branch that ends far below its own, so that may fork anywhere.
+bool OfferedBranches::may_be_deferred(const ledger::Entry& entry) const {
+  const RelaysTip relays = setup_.host.relays_tip();
+  return relays.entry != nullptr ? is_deep_for(relays, entry)
+                                 : relays.work < setup_.host.tip().work;
+}
+
+bool OfferedBranches::builds_on(const Offered& offered, const ledger::Entry& entry) const {
+  return ledger::HeaderTree::ancestor(setup_.tree.find(offered.base), entry.height) == &entry;
+}
+
+// The client's tip or an offered block, that leads from the entry to more work than the relays
+// have.
+std::optional<ledger::Hash> OfferedBranches::better_end_of(const ledger::Entry& entry) const {
+  const ledger::Entry& tip = setup_.host.tip();
+  const ledger::Work theirs = setup_.host.relays_tip().work;
+  if (tip.work > theirs && ledger::HeaderTree::ancestor(&tip, entry.height) == &entry)
+    return tip.hash;
+  const auto end = std::ranges::find_if(offered_, [&](const Offered& each) {
+    return each.anchor.work > theirs && builds_on(each, entry);
+  });
+  return end != offered_.end() ? std::optional(end->hash) : std::nullopt;
+}
+
+bool OfferedBranches::needs_pages(const ledger::Hash& hash) {
+  const ledger::Entry* entry = setup_.tree.find(hash);
+  return entry != nullptr && may_be_deferred(*entry) && !better_end_of(*entry) &&
+         better_branch_of(entry->header) == nullptr;
+}
+
+bool OfferedBranches::follows_a_waiting_refill(const Offered& offered, Instant now) const {
+  return std::ranges::any_of(offered_, [&](const Offered& each) {
+    if (now >= each.waits_until || each.handed_on != kLongAgo ||
+        each.channel.path != offered.channel.path)
+      return false;
+    const ledger::Entry* entry = setup_.tree.find(each.hash);
+    return entry != nullptr && builds_on(offered, *entry) && !is_signed(each.hash);
+  });
+}
+
+bool OfferedBranches::has_turn(const Offered& offered, Instant now) {
   const ledger::Hash& hash = offered.anchor.header.parent;
   if (!offered.worth_fetching || is_signed(hash)) return offered.worth_fetching;
+  if (follows_a_waiting_refill(offered, now)) return false;
   const Offered* parent = find(hash);
   return parent != nullptr ? parent->placed : setup_.tree.find(hash) != nullptr;
 }
@@ -48,7 +105,8 @@ OfferedBranches::Offered* OfferedBranches::on_offer(const wire::Channel& channel
     ledger::HeaderTree branch(setup_.tree.params(),
                               known != nullptr ? setup_.tree.anchor_at(known) : parent->anchor);
     if (branch.add(header, hash, wall) != ledger::HeaderVerdict::ok) return nullptr;
-    offered_.add({channel, hash, offer, branch.anchor_at(branch.best()), deep});
+    offered_.add({channel, hash, offer, branch.anchor_at(branch.best()),
+                  known != nullptr ? known->hash : parent->base, deep});
     offered = &*std::prev(offered_.end());
   } else if (wire::network_of(offered->channel.path.remote) ==
              wire::network_of(channel.path.remote)) {
@@ -70,7 +128,28 @@ OfferedBranches::Paged* OfferedBranches::better_branch_of(const ledger::Header& 
   return found != paged_.end() ? &*found : nullptr;
 }
 
+// Null if some of it has been forgotten. The last is used again, so that it is shown only once.
+BranchPtr OfferedBranches::join(const ledger::Entry& entry, const ledger::Hash& end) {
+  BranchPtr branch = joined_.lock();
+  if (branch && branch->back().hash() == end && std::ranges::count(*branch, entry.header) > 0)
+    return branch;
+  std::vector<ledger::Header> headers;
+  for (ledger::Hash at = end; at != entry.header.parent; at = headers.back().parent) {
+    const ledger::Entry* known = setup_.tree.find(at);
+    const Offered* offered = known == nullptr ? find(at) : nullptr;
+    if (known == nullptr && offered == nullptr) return nullptr;
+    headers.push_back(known != nullptr ? known->header : offered->anchor.header);
+  }
+  std::ranges::reverse(headers);
+  joined_ = branch = std::make_shared<BranchPtr::element_type>(std::move(headers));
+  return branch;
+}
+
 BranchPtr OfferedBranches::branch_of(const ledger::Header& header) {
+  const ledger::Entry* entry = setup_.tree.find(header.hash());
+  if (entry != nullptr && may_be_deferred(*entry)) {
+    if (const auto end = better_end_of(*entry)) return join(*entry, *end);
+  }
   Paged* paged = better_branch_of(header);
   if (paged == nullptr) return nullptr;
   if (!paged->copy || paged->copy->size() != paged->headers.size())

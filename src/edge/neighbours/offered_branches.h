@@ -9,6 +9,8 @@
 //    passed up ahead of the bodies, 200 a second. It has cost more work than the chain itself.
 // 4. A branch of more blocks than its submitter can have under way comes ahead in pages, and is
 //    shown on in the same way once it has more work than the tip.
+// 5. The relays in reach may lack a deep branch that others have stood for. They are shown it from
+//    the tree and the offers. If those have too little work, the offerer is asked for pages.
 //
 // Both kinds have Places: 2,048 offers, and 16 branches of 20,160 headers. They stay outside the
 // tree, in which a header means that a relay has stood for it.
@@ -31,9 +33,10 @@ class OfferedBranches {
     ledger::Hash hash;
     wire::Offer offer;
     ledger::Anchor anchor;
+    ledger::Hash base;               // its nearest ancestor in the tree, when it was first offered
     bool deep = false;               // Its branch leaves the chain below the fork window.
     bool worth_fetching = false;     // by rule 2
-    bool placed = false;             // It has had a place, so its children may follow.
+    bool placed = false;             // It has had a place or a receipt, so its children may follow.
     Instant waits_until = kLongAgo;  // for a place
     Instant handed_on = kLongAgo;    // when it gave up its place, since the next hop had it
   };
@@ -45,13 +48,18 @@ class OfferedBranches {
                     WallTime wall);
   // Returns how many of its first headers are now known.
   uint8_t on_page(const wire::Channel& channel, const wire::BranchPage& page, WallTime wall);
-  // The branch that has come in pages with this header in it, if it has more work than the tip.
+  // A branch with this header in it that the relays must be shown. Null if none is known.
   BranchPtr branch_of(const ledger::Header& header);
   Offered* find(const ledger::Hash& hash);
   // A relay has stood for it, and those in reach are not known to lack it.
+  bool may_be_held(const ledger::Hash& hash) const;
+  // Nor may they be on another branch.
   bool is_signed(const ledger::Hash& hash) const;
-  // It is worth fetching, and its parent is known or on its way.
-  bool has_turn(const Offered& offered);
+  // By rule 5.
+  bool needs_pages(const ledger::Hash& hash);
+  // It is worth fetching, and its parent is known or on its way. It must not take the place of
+  // an ancestor that the relays have lost.
+  bool has_turn(const Offered& offered, Instant now);
   Instant advance(const PassUp& pass_up, Instant now);
 
   // The oldest first.
@@ -66,6 +74,11 @@ class OfferedBranches {
     BranchPtr copy{};
   };
 
+  bool follows_a_waiting_refill(const Offered& offered, Instant now) const;
+  bool may_be_deferred(const ledger::Entry& entry) const;
+  bool builds_on(const Offered& offered, const ledger::Entry& entry) const;
+  std::optional<ledger::Hash> better_end_of(const ledger::Entry& entry) const;
+  BranchPtr join(const ledger::Entry& entry, const ledger::Hash& end);
   Paged* better_branch_of(const ledger::Header& header);
   Paged* begin_pages(const wire::Channel& channel, ledger::Hash parent);
   void show_branch(Offered& end, Instant now);
@@ -73,6 +86,7 @@ class OfferedBranches {
   const Setup& setup_;
   Places<Offered> offered_{2048};
   Places<Paged> paged_{16};
+  std::weak_ptr<BranchPtr::element_type> joined_;
   std::vector<wire::BlockInfo> unshown_;  // by rule 3, the highest first
   transfer::Pacer shown_{200};
 };

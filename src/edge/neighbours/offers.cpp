@@ -68,10 +68,19 @@ Instant Offers::carry_by_turns(Instant now) {
     if (other != places_.end()) other->carried = false;
     place.carried = true;
     place.turn_ends = now + kFirstTurn * (1 << place.turns++);
+    place.lacks_branch = branches_.needs_pages(place.hash);
     setup_.host.carry(place.block, branches_.branch_of(place.info->header), now);
     next = now;
   }
   return next;
+}
+
+// If it came before its branch did.
+void Offers::carry_anew(const ledger::Hash& hash) {
+  for (Place& place : places_) {
+    if (place.hash == hash && place.lacks_branch && std::exchange(place.carried, false))
+      setup_.host.stop_carrying(hash);
+  }
 }
 
 void Offers::release(const Place& place) {
@@ -166,7 +175,7 @@ void Offers::fetch(Place& place, const wire::Channel& channel, const wire::Offer
 // False if it has no place. It then waits for one, until its offer is no longer repeated.
 bool Offers::take(OfferedBranches::Offered& offered, const wire::Channel& channel,
                   const wire::Offer& offer, Instant now) {
-  Place* place = branches_.has_turn(offered) ? find_place(channel, offer.info, now) : nullptr;
+  Place* place = branches_.has_turn(offered, now) ? find_place(channel, offer.info, now) : nullptr;
   offered.waits_until = place != nullptr || is_signed(offered.hash) ? kLongAgo : now + kBusyFor;
   if (place == nullptr) return false;
   offered.placed = true;
@@ -191,6 +200,11 @@ void Offers::take_waiting(Instant now) {
 void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant now) {
   const ledger::Hash hash = offer.info.header.hash();
   const auto answer = [&](State state) { channel.send(wire::OfferStatus{hash, state}); };
+  const auto ask_for_pages = [&] {
+    channel.send(wire::OfferStatus{hash, State::deferred, bytes_of_text(wire::kDeepForkReason)});
+  };
+  // The offer goes on, since the relays may hold that branch as one that has lost.
+  branches_.needs_pages(hash) ? ask_for_pages() : carry_anew(hash);
   const bool whole = is_whole(offer.info);
   bool went_ahead = false;
   if (!whole) {
@@ -198,12 +212,9 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
                                             ? branches_.on_offer(channel, offer, now, wall_)
                                             : nullptr;
     if (offered == nullptr) return answer(State::deferred);
-    if (!offered->worth_fetching) {
-      return channel.send(
-          wire::OfferStatus{hash, State::deferred, bytes_of_text(wire::kDeepForkReason)});
-    }
+    if (!offered->worth_fetching) return ask_for_pages();
     went_ahead = now < offered->handed_on + kHandingOn && offered->offer.info == offer.info;
-    if (!went_ahead && !take(*offered, channel, offer, now) && !is_signed(hash))
+    if (!went_ahead && !take(*offered, channel, offer, now) && !branches_.may_be_held(hash))
       return answer(State::deferred);
   }
   answer(whole ? State::received : State::fetching);
@@ -224,7 +235,7 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   waiters_.add(waiter);
   if (whole) return pass_up(hash, now);
   // A relay has stood for every header in the tree, so receipts need not wait for the body.
-  if (went_ahead || is_signed(hash)) pass_up(waiter, offer.info, now);
+  if (went_ahead || branches_.may_be_held(hash)) pass_up(waiter, offer.info, now);
 }
 
 void Offers::pass_up(const Waiter& waiter, const wire::BlockInfo& info, Instant now) {
@@ -292,6 +303,8 @@ void Offers::on_receipt(ByteView signed_receipt) {
                 : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
     return;
   }
+  if (OfferedBranches::Offered* offered = rejection ? nullptr : branches_.find(claimed->block))
+    offered->placed = true;
   for (Waiter& waiter : waiters_) {
     if (!lacks(waiter)) continue;
     append(waiter.receipts[verdict], signed_receipt);

@@ -63,6 +63,7 @@ class Offers final : transfer::Fetcher::Owner {
     std::optional<wire::BlockInfo> info;
     transfer::PreparedBlockPtr block;
     bool carried = false;
+    bool lacks_branch = false;  // It is carried, and the relays cannot yet be shown one.
     uint32_t turns = 0;
     Instant turn_ends = kLongAgo;
     uint32_t received_bytes = 0;
@@ -98,6 +99,7 @@ class Offers final : transfer::Fetcher::Owner {
   bool yields(const Place& place, wire::Network network, const ledger::Header& header,
               Instant now) const;
   Place* find_place(const wire::Channel& channel, const wire::BlockInfo& offered, Instant now);
+  void carry_anew(const ledger::Hash& hash);
   void release(const Place& place);
   void fetch(Place& place, const wire::Channel& channel, const wire::Offer& offer, Instant now);
   void send_rejections(wire::Channel& carrier, const wire::BlockInfo& offered) const;

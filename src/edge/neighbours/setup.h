@@ -22,6 +22,13 @@ struct Hop {
   bool is_relay = false;
 };
 
+// The best tip of the relays that a client can reach, directly or through neighbours.
+struct RelaysTip {
+  ledger::Work work;
+  // Its entry or its parent's. Null if the tree has neither.
+  const ledger::Entry* entry = nullptr;
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -41,8 +48,8 @@ class Host {
   virtual bool lacks(const ledger::Entry& entry) const = 0;
   // A relay has stood for it, and the client has had it or is not owed it.
   virtual bool is_done_with(const ledger::Entry& entry) const = 0;
-  // The relays that it can reach are far behind it, and have less work than this block.
-  virtual bool relays_lack(const ledger::Entry& entry) const = 0;
+  // The client's own, if it has no word of theirs.
+  virtual RelaysTip relays_tip() const = 0;
   // Each relay of the roster answers directly, and hears all the others.
   virtual bool reaches_all_relays() const = 0;
 
