@@ -217,7 +217,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   if (in_reach) next = std::min(next, direct_until);
   if (follows_) next = std::min({next, chase(direct, now), unnamed_sides_.advance(now)});
   set_needs();
-  return std::min(next, neighbourhood_.advance([this] { return news_.terms(); }, now));
+  return std::min(next, neighbourhood_.advance([&] { return news_.terms(now); }, now));
 }
 
 }  // namespace tessera::neighbours

@@ -22,8 +22,17 @@ uint64_t News::digest_of(const wire::Announcement& announcement) const {
 
 void News::on_signed(const wire::Announcement& announcement) {
   const uint64_t digest = digest_of(announcement);
-  if (std::ranges::count(signed_, digest, &Signed::digest) > 0) return;
-  signed_.push_back({digest, mark_of(announcement.holdings), blocks_of(announcement.holdings)});
+  if (const auto same = std::ranges::find(signed_, digest, &Signed::digest);
+      same != signed_.end()) {
+    same->seconded |= same->signer != announcement.relay;
+    return;
+  }
+  signed_.push_back({digest, mark_of(announcement.holdings), blocks_of(announcement.holdings),
+                     announcement.relay});
+}
+
+bool News::awaits_second(const Signed& word, Instant now) const {
+  return !word.seconded && now >= setup_.host.direct_until();
 }
 
 bool News::settled(const std::vector<ledger::Hash>& blocks) const {
@@ -39,13 +48,15 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   if (!claimed) return std::nullopt;
   const wire::Holdings& holdings = claimed->holdings;
   const ledger::Entry& tip = setup_.host.tip();
-  const bool known = std::ranges::count(signed_, digest_of(*claimed), &Signed::digest) > 0;
+  const auto same = std::ranges::find(signed_, digest_of(*claimed), &Signed::digest);
+  const bool known = same != signed_.end();
   const bool old = holdings.height + wire::kForkWindow < tip.height && holdings.work <= tip.work;
   if (!known && !old && !neighbour.may_have_checked(now)) return std::nullopt;
   if (have.segments == transfer::kAllSegments && !claimed->hears_all())
     neighbour.source->channel.send(wire::Noted{mark_of(holdings)});
   std::optional<wire::Announcement> news;
-  if (!known) {
+  if (!known || (!old && same->signer != claimed->relay && awaits_second(*same, now) &&
+                 neighbour.may_have_checked(now))) {
     if (old) return std::nullopt;
     news = setup_.assembler.verify_announcement(have.announcement, *setup_.roster);
     if (!news) return std::nullopt;
@@ -78,10 +89,10 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   return news;
 }
 
-wire::Watch News::terms() const {
+wire::Watch News::terms(Instant now) const {
   wire::Watch watch{.work = setup_.host.tip().work};
   for (const Signed& each : signed_) {
-    if (settled(each.blocks)) watch.settled.push_back(each.mark);
+    if (settled(each.blocks) && !awaits_second(each, now)) watch.settled.push_back(each.mark);
   }
   return watch;
 }

@@ -111,14 +111,23 @@ wire::Have Watchers::have_of(const Item& item, uint64_t lot) const {
 void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now) {
   Watcher* watcher = subscribe(channel, watch, now);
   channel.send(wire::Watching{watch.nonce});
-  for (const Item& item : items_) {
+  // A new client owes all blocks from the first tip that it hears of. A relay that has stopped
+  // leaves its last word here.
+  std::vector<std::reference_wrapper<const Item>> best_first(items_.begin(), items_.end());
+  std::ranges::stable_sort(best_first, std::greater(), &Item::work);
+  for (const Item& item : best_first) {
     // The tip of a relay that is cut off from the others may be a race's loser.
     const ledger::Entry* tip = setup_.tree.find(item.tip);
     const bool lost =
         tip != nullptr && ledger::HeaderTree::ancestor(&setup_.host.tip(), tip->height) != tip;
+    if (tip != nullptr && !lost && item.work < best_first.front().get().work &&
+        tip->height + wire::kForkWindow < setup_.host.tip().height)
+      continue;
     if (wants(watch.interest, item) && (item.work >= watch.work || lost) &&
         std::ranges::count(watch.settled, item.mark) == 0 && !misdescribes(item)) {
       channel.send(have_of(item, watch.nonce));
+      if (watch.interest >= Interest::news && item.words.size() > 1)
+        channel.send(have_of(item, watch.nonce + 1));
       await_note(*watcher, item, now);
     }
   }
@@ -170,26 +179,31 @@ Instant Watchers::repeat(Instant now) {
 Instant Watchers::advance(Instant now) {
   Instant next = kNever;
   for (Item& item : items_) {
-    if (item.told == Told::whole) continue;
-    const Told due = stock_.holds(item.tip) ? Told::whole : Told::news;
-    if (item.told == due) continue;
+    const Told due = item.told == Told::whole || stock_.holds(item.tip) ? Told::whole : Told::news;
+    const bool only_seconds = item.told == due;
+    if (only_seconds && (due != Told::whole || item.seconded || item.words.size() < 2)) continue;
     const auto waves = [&](const Word& signer) -> transfer::Pacer& {
       return waves_.try_emplace(signer.relay, kWavesPerSecond).first->second;
     };
-    const auto signer = std::ranges::min_element(
-        item.words, {}, [&](const Word& each) { return waves(each).free_at(); });
-    if (waves(*signer).free_at() > now + kWavesAhead) {
-      next = std::min(next, waves(*signer).free_at() - kWavesAhead);
+    const auto signer = std::ranges::min_element(item.words, {}, [&](const Word& each) {
+      return std::pair(only_seconds && each.relay == item.first_told, waves(each).free_at());
+    });
+    const Duration ahead = only_seconds ? 0s : kWavesAhead;
+    if (waves(*signer).free_at() > now + ahead) {
+      next = std::min(next, waves(*signer).free_at() - ahead);
       continue;
     }
     waves(*signer).charge(1, now);
     item.told = due;
+    if (!item.first_told) item.first_told = signer->relay;
+    item.seconded |= signer->relay != item.first_told;
     if (misdescribes(item)) continue;
     const wire::Have have = have_of(item, signer - item.words.begin());
     for (Watcher& watcher : watchers_) {
       if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
+      if (only_seconds && watcher.interest < Interest::news) continue;
       port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
-      await_note(watcher, item, now);
+      if (!only_seconds) await_note(watcher, item, now);
     }
   }
   return std::min(next, repeat(now));

@@ -5,6 +5,7 @@
 // they are told is rationed like any reply. While the mesh is whole a watcher also learns of
 // each block from its own relays or guide. Otherwise this port may be its only way, so word of a
 // whole block is repeated until the watcher has noted it, or its next poll is due.
+// Those who want news are also given a second relay's word of it (see News).
 #pragma once
 
 #include "neighbours/requests.h"
@@ -62,6 +63,8 @@ class Watchers {
     std::vector<Word> words{};
     Told told = Told::nothing;
     std::vector<ledger::Hash> sides{};
+    std::optional<wire::RelayId> first_told{};  // whose word went first
+    bool seconded = false;                      // Another's has followed.
   };
 
   // Null if it wants nothing.
