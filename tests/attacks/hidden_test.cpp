@@ -17,6 +17,7 @@ class Hidden : public Story {
 
   HiddenLine& line(size_t number = 0) { return hider.hidden[number]; }
   Hosts others() const { return relays() | only(server.host()); }
+  Hosts lines() { return only(line(0).host()) | only(line(1).host()); }
   Interference hijack() { return separate(only(hider.host()), others()); }
   size_t exposed() { return line(0).blocks_sent() + line(1).blocks_sent(); }
   bool saves(const Block& block, Duration limit) {
@@ -31,7 +32,7 @@ class Hidden : public Story {
 
 TEST_F(Hidden, ItLearnsThereAndStaysFresh) {
   auto cut = hijack();
-  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  const auto no_relay = separate(lines(), relays());
   EXPECT_TRUE(world.run_until([&] { return hider.joined().route() == Route::hidden; }, 8s));
   const Block& block = publish(mine());
   EXPECT_EQ(hider.tip(), &block);
@@ -86,34 +87,22 @@ TEST_F(Hidden, ABlockThatGetsOutOneWayExposesNothing) {
   EXPECT_EQ(exposed(), 0);
 }
 
-// The block is never reported as saved, which is a known bug. Nothing else may break.
-class HiddenUnsaved : public Hidden {
- protected:
-  void TearDown() override {
-    for (const Violation& violation : world.observer.violations())
-      EXPECT_THAT(violation.what, testing::HasSubstr("a hidden address was unused"));
-    known_bug("test-3", [this] { Hidden::TearDown(); });
-  }
-};
-
-TEST_F(HiddenUnsaved, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
+TEST_F(Hidden, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
   const auto deaf = apply({cut(others(), only(hider.host()))});
-  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  const auto no_relay = separate(lines(), relays());
   world.run_for(8s);
   const Block& block = mine();
-  hider.submit(block);
-  ASSERT_TRUE(world.run_until([&] { return hider.result(block) != nullptr; }, 70s));
+  EXPECT_TRUE(saves(block, 10s));
+  world.run_for(60s);
   EXPECT_EQ(pool.tip(), &block);
   EXPECT_EQ(exposed(), 0);
-  EXPECT_THAT(hider.result(block)->reason, testing::HasSubstr("it has got out"));
 }
 
 TEST_F(Hidden, NorDoesAnothersThatItHasHeardOfAndIsStillFetching) {
   const auto cut = hijack();
-  const Hosts lines = only(line(0).host()) | only(line(1).host());
-  const auto no_relay = separate(lines, relays());
+  const auto no_relay = separate(lines(), relays());
   world.run_for(8s);
-  auto slow = apply({block_bodies(only(server.host()), lines)});
+  auto slow = apply({block_bodies(only(server.host()), lines())});
   const Block& block = mine();
   pool.submit(block);
   world.run_for(500ms);
@@ -123,6 +112,100 @@ TEST_F(Hidden, NorDoesAnothersThatItHasHeardOfAndIsStillFetching) {
   world.run_for(10s);
   EXPECT_EQ(hider.tip(), &block);
   EXPECT_EQ(exposed(), 0);
+}
+
+// Blocks deep below the tip are never reported as saved, which is a known bug. Nothing else may
+// break.
+class HiddenUnsaved : public Hidden {
+ protected:
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_THAT(violation.what, testing::HasSubstr("a hidden address was unused"));
+    known_bug("test-3", [this] { Hidden::TearDown(); });
+  }
+};
+
+TEST_F(HiddenUnsaved, NorDoesABacklogThatIsOutWhenItsLineReturns) {
+  const Block& fork = publish(mine());
+  const auto cut = hijack();
+  auto down = separate(lines(), others());
+  const auto backlog = world.blocks.mine_branch(fork, 2 * wire::kForkWindow);
+  for (const Block* block : backlog) pool.submit(*block);
+  world.run_for(20s);
+  for (const Block* block : backlog) hider.submit(*block);
+  world.run_for(8s);
+  down.lift();
+  world.run_for(20s);
+  EXPECT_EQ(hider.tip(), backlog.back());
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, NorDoesOneThatIsOutWhenItsLineFindsANeighbour) {
+  const Block& fork = publish(mine());
+  const auto cut = hijack();
+  const auto no_relay = separate(lines(), relays());
+  auto down = separate(lines(), others());
+  const auto backlog = world.blocks.mine_branch(fork, 5);
+  for (const Block* block : backlog) hider.submit(*block);
+  for (const Block* block : backlog) pool.submit(*block);
+  world.run_for(10s);
+  down.lift();
+  world.run_for(20s);
+  EXPECT_EQ(hider.tip(), backlog.back());
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, NorDoesALoserThatCameThereBeforeARestart) {
+  const Block& fork = publish(mine());
+  publish(mine());
+  const Block& loser = publish(mine_on(fork));
+  const auto cut = hijack();
+  hider.stop();
+  hider.start();
+  world.run_for(15s);
+  EXPECT_TRUE(saves(loser, 10s));
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, NorDoesADeepForkUntilItHasMoreWork) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, wire::kForkWindow + 10)) publish(*block);
+  const auto cut = hijack();
+  const auto branch = world.blocks.mine_branch(fork, wire::kForkWindow + 11);
+  for (const Block* block : std::span(branch).first(branch.size() - 1)) hider.submit(*block);
+  world.run_for(12s);
+  EXPECT_EQ(exposed(), 0);
+  hider.submit(*branch.back());
+  EXPECT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 20s));
+  EXPECT_EQ(line(1).blocks_sent(), 0);
+}
+
+TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOff) {
+  const Block& parent = mine();
+  const Block& child = mine_on(parent);
+  hider.submit(child);
+  world.run_for(15s);
+  EXPECT_EQ(exposed(), 0);
+  publish(parent);
+  EXPECT_TRUE(arrives(child, 5s));
+}
+
+TEST_F(Hidden, ABlockThatCameThereLeavesIfTheRelaysInReachLackIt) {
+  const Block& block = mine();
+  {
+    const auto split = separate(only(0), relays() | only(server.host()) | only(node.host()));
+    pool.submit(block, {.first = {0}, .only_first = true});
+    const auto mute = apply({block_bodies(~relays(), only(1) | only(2))});
+    ASSERT_TRUE(
+        world.run_until([&] { return hider.joined().hidden(0).tip().hash == block.hash; }, 5s));
+    pool.stop(false);
+    hider.stop();
+    world.relay(0).kill();
+  }
+  const auto cut = hijack();
+  hider.start();
+  world.run_for(5s);
+  EXPECT_TRUE(saves(block, 9s));
 }
 
 TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
@@ -149,7 +232,7 @@ TEST_F(Hidden, LaterBlocksThatGetThroughDoNotPutOffOneThatIsStuck) {
 
 TEST_F(Hidden, ALineThatBeginsLateStillBringsWhatThePoolMissed) {
   hider.stop(false);
-  auto down = separate(only(line(0).host()) | only(line(1).host()), others());
+  auto down = separate(lines(), others());
   hider.start();
   ASSERT_TRUE(becomes(hider, Status::fresh, 3s));
   world.run_for(1s);
@@ -169,7 +252,7 @@ TEST_F(Hidden, APublicAddressThatBeginsLateIsNotFreshAboveAGap) {
   auto cut = hijack();
   hider.start();
   ASSERT_TRUE(becomes(hider, Status::fresh, 5s));
-  const auto down = separate(only(line(0).host()) | only(line(1).host()), others());
+  const auto down = separate(lines(), others());
   const Block& first = mine();
   const Block& second = mine_on(first);
   pool.submit(first);
@@ -187,7 +270,7 @@ TEST_F(Hidden, AGapBelowThePublicAddressesFirstTipOutlastsARestart) {
   auto cut = hijack();
   hider.start();
   ASSERT_TRUE(becomes(hider, Status::fresh, 5s));
-  const auto down = separate(only(line(0).host()) | only(line(1).host()), others());
+  const auto down = separate(lines(), others());
   auto choked = apply({block_bodies(others(), only(hider.host()))});
   const Block& first = mine();
   const Block& second = mine_on(first);
@@ -204,14 +287,13 @@ TEST_F(Hidden, AGapBelowThePublicAddressesFirstTipOutlastsARestart) {
 
 // The hidden addresses reach only a relay that is cut off from the block.
 TEST_F(Hidden, ATipThatOnlyThePublicAddressHearsOfMustComeThoughThatCannotConnectIt) {
-  const Hosts lines = only(line(0).host()) | only(line(1).host());
   auto cut = hijack();
   const Block& parent = mine();
   pool.submit(parent);
   ASSERT_TRUE(arrives(parent, 5s));
   const auto split = separate(only(0), relays());
   const auto apart =
-      separate(lines | only(server.host()) | only(node.host()), only(0) | only(hider.host()));
+      separate(lines() | only(server.host()) | only(node.host()), only(0) | only(hider.host()));
   const auto away = separate(only(pool.host()), others() & ~only(0));
   const auto mute = apply({sim::cut(only(hider.host()), others())});
   cut.lift();
@@ -222,7 +304,7 @@ TEST_F(Hidden, ATipThatOnlyThePublicAddressHearsOfMustComeThoughThatCannotConnec
 TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
   const Block& before = publish(mine());
   const auto cut = hijack();
-  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  const auto no_relay = separate(lines(), relays());
   hider.stop();
   hider.start();
   EXPECT_EQ(hider.joined().tip().hash, before.hash);
@@ -232,7 +314,7 @@ TEST_F(Hidden, AfterARestartInAHijackItStillKnowsItsNeighbours) {
 
 TEST_F(Hidden, ARestartInAHijackDoesNotSayThatNoWayIsLeft) {
   const auto cut = hijack();
-  const auto no_relay = separate(only(line(0).host()) | only(line(1).host()), relays());
+  const auto no_relay = separate(lines(), relays());
   // The hidden clients start after a random delay.
   for (int restart = 0; restart < 10; ++restart) {
     hider.stop();

@@ -48,6 +48,20 @@ struct Rejection {
   TESSERA_FIELDS(relay, nonce, offered, reason)
 };
 
+// Likewise: "I have all of this block, and my validator judges it only if its branch overtakes".
+struct Withholding {
+  static constexpr uint8_t kKind = 8;
+  RelayId relay = 0;
+  ledger::Hash block{};
+  uint64_t nonce = 0;
+  uint32_t body_bytes = 0;
+
+  TESSERA_FIELDS(relay, block, nonce, body_bytes)
+};
+
+// Whose word a SignedReceipt of any of the three kinds claims to be, and on which offer.
+std::optional<Receipt> peek_answer(ByteView signed_receipt);
+
 // A carried datagram taken apart. Nothing in it is checked.
 struct Carried {
   CarriedHead head{};    // Of an upload, only the way.

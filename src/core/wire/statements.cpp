@@ -55,6 +55,17 @@ std::optional<Statement> verify(ByteView signed_statement, const Roster& roster)
   return statement;
 }
 
+std::optional<Receipt> peek_answer(ByteView signed_receipt) {
+  if (const auto rejection = peek<Rejection>(signed_receipt))
+    return Receipt{rejection->relay, rejection->offered.header.hash(), rejection->nonce};
+  if (const auto withholding = peek<Withholding>(signed_receipt))
+    return Receipt{withholding->relay, withholding->block, withholding->nonce};
+  return peek<Receipt>(signed_receipt);
+}
+
+template Bytes sign(const Withholding&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Withholding> peek(ByteView);
+template std::optional<Withholding> verify(ByteView, const Roster&);
 template Bytes sign(const BodySizes&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<BodySizes> peek(ByteView);
 template std::optional<BodySizes> verify(ByteView, const Roster&);

@@ -618,6 +618,11 @@ std::vector<RelayView> Client::relays(Instant now) const {
   return views;
 }
 
+ledger::Work Client::relays_work() const { return impl_->neighbours_.relays_tip().work; }
+std::set<wire::RelayId> Client::sated_relays(const ledger::Hash& block, Instant now) const {
+  return impl_->submitter_.sated_relays(block, now);
+}
+
 std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }
 std::optional<ServingView> Client::serving(Instant now) const {
   return impl_->neighbours_.serving(now);

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "client/route.h"
 #include "client/status.h"
@@ -325,6 +326,10 @@ class Client {
   std::optional<Diagnosis> proven_with(const ledger::Work& complete, Instant now);
   std::optional<Route> route() const;
   std::vector<RelayView> relays(Instant now) const;
+  // Of the best tip of those that it hears, directly or through neighbours. Else of its own.
+  ledger::Work relays_work() const;
+  // Those in reach that need no more of this submitted block: they have it, or cannot take it.
+  std::set<wire::RelayId> sated_relays(const ledger::Hash& block, Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;

@@ -56,6 +56,7 @@ class NeighbourSide final : neighbours::Host {
   void review(uint64_t turn, Instant now) { neighbours_.review(turn, now); }
 
   const neighbours::Neighbours& all() const { return neighbours_; }
+  neighbours::RelaysTip relays_tip() const override;
   std::vector<NeighbourView> views() const;
   std::optional<ServingView> serving(Instant now) const;
   std::optional<uint32_t> hops(Instant now) const;
@@ -82,7 +83,6 @@ class NeighbourSide final : neighbours::Host {
   const wire::Certificate& certificate() const override { return parts_.anchoring.certificate(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
   bool is_done_with(const ledger::Entry& entry) const override;
-  neighbours::RelaysTip relays_tip() const override;
   bool reaches_all_relays() const override;
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;

@@ -30,6 +30,7 @@ constexpr double kPassedPerSecond = 10;
 constexpr Duration kFirstTurn = 1s;
 // As for the submitter.
 constexpr size_t kRejectionsNeeded = 2;
+constexpr ptrdiff_t kWithholdingsNeeded = 2;
 
 }  // namespace
 
@@ -284,14 +285,18 @@ void Offers::send_rejections(wire::Channel& carrier, const wire::BlockInfo& offe
 
 // The same one may come by several ways, and round a loop.
 void Offers::on_receipt(ByteView signed_receipt) {
-  auto claimed = wire::peek<wire::Receipt>(signed_receipt);
-  const auto rejection = wire::peek<wire::Rejection>(signed_receipt);
-  if (rejection) claimed = {rejection->relay, rejection->offered.header.hash(), rejection->nonce};
+  const auto claimed = wire::peek_answer(signed_receipt);
   if (!claimed) return;
-  const std::pair verdict(claimed->relay, rejection.has_value());
+  const auto rejection = wire::peek<wire::Rejection>(signed_receipt);
+  const bool withheld = wire::peek<wire::Withholding>(signed_receipt).has_value();
+  const std::pair verdict(claimed->relay, rejection  ? Word::rejection
+                                          : withheld ? Word::withholding
+                                                     : Word::receipt);
+  const auto withholds = [](const auto& each) { return each.first.second == Word::withholding; };
   const auto lacks = [&](const Waiter& waiter) {
     return waiter.nonce == claimed->nonce && waiter.hash == claimed->block &&
-           !waiter.receipts.contains(verdict);
+           !waiter.receipts.contains(verdict) &&
+           !(withheld && std::ranges::count_if(waiter.receipts, withholds) >= kWithholdingsNeeded);
   };
   const auto learns = [&](const Place& place) {
     return rejection && place.info == rejection->offered &&
@@ -299,8 +304,9 @@ void Offers::on_receipt(ByteView signed_receipt) {
            !place.rejections.contains(rejection->relay);
   };
   if (std::ranges::none_of(waiters_, lacks) && std::ranges::none_of(places_, learns)) return;
-  if (rejection ? !wire::verify<wire::Rejection>(signed_receipt, *setup_.roster)
-                : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
+  if (rejection  ? !wire::verify<wire::Rejection>(signed_receipt, *setup_.roster)
+      : withheld ? !wire::verify<wire::Withholding>(signed_receipt, *setup_.roster)
+                 : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
     return;
   }
   if (OfferedBranches::Offered* offered = rejection ? nullptr : branches_.find(claimed->block))

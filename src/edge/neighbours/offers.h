@@ -69,13 +69,14 @@ class Offers final : transfer::Fetcher::Owner {
     uint32_t received_bytes = 0;
     std::map<wire::RelayId, Bytes> rejections;  // of `info`, signed
   };
+  enum class Word : uint8_t { receipt, rejection, withholding };
   struct Waiter {
     wire::Channel channel;
     ledger::Hash hash;
     uint64_t nonce = 0;
     Instant expires;
-    // Those that it has been passed, by relay and whether it is a rejection.
-    std::map<std::pair<wire::RelayId, bool>, Bytes> receipts;
+    // Those that it has been passed.
+    std::map<std::pair<wire::RelayId, Word>, Bytes> receipts;
     bool passed_up = false;
   };
 

@@ -123,7 +123,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   RejectedBranches rejected_{context_, inventory_};
   Lag lag_{context_, inventory_, mesh_, quarantine_, rejected_};
   Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, subscribers_};
-  Receipts receipts_{context_, inventory_, mesh_};
+  Receipts receipts_{context_, inventory_, quarantine_, mesh_};
   Intake intake_{context_,  inventory_, mesh_,     quarantine_,
                  receipts_, fetcher_,   to_peers_, recent_transactions_};
   BodyVotes body_votes_{context_, mesh_, quarantine_, fetcher_};

@@ -19,18 +19,31 @@ Instant last_answer(const RelayView& relay, Instant now) {
   return last;
 }
 
-bool names_as_leaf(const wire::Holdings& holdings, const ledger::Hash& block) {
-  return holdings.tip.header.hash() == block || has(holdings.sides, block);
+bool names_as_leaf(const wire::Holdings& holdings, const ledger::Block& block) {
+  return holdings.tip.header == block.header() || has(holdings.sides, block.hash());
 }
 
-bool names(const wire::Holdings& holdings, const ledger::Hash& block) {
-  return names_as_leaf(holdings, block) || holdings.tip.header.parent == block;
+bool names(const wire::Holdings& holdings, const ledger::Block& block) {
+  return names_as_leaf(holdings, block) || holdings.tip.header.parent == block.hash();
+}
+
+bool descends(const ledger::Entry* end, const ledger::Entry* block) {
+  return end != nullptr && block != nullptr &&
+         ledger::HeaderTree::ancestor(end, block->height) == block;
 }
 
 // No relay prunes so near its tip.
 bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
-  return tip != nullptr && block != nullptr && block->height + wire::kForkWindow > tip->height &&
-         ledger::HeaderTree::ancestor(tip, block->height) == block;
+  return descends(tip, block) && block->height + wire::kForkWindow > tip->height;
+}
+
+// Through neighbours it may reach any, and so it may if its only one lies.
+bool may_reach_others(const Client& client, const std::set<wire::RelayId>& relays, Instant now) {
+  if (relays.empty()) return true;
+  const bool knows_its_relays = client.hops(now) == 0 && relays.size() >= 2;
+  return std::ranges::any_of(client.relays(now), [&](const RelayView& relay) {
+    return !relays.contains(relay.id) && (relay.reachable || !knows_its_relays);
+  });
 }
 
 }  // namespace
@@ -40,12 +53,21 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, 
   open_.push_back({std::move(block), std::move(options), now, now, wall});
   Open& open = open_.back();
   open.came = came;
-  open.known_work = known_work_;
-  for (const auto& [relay, last] : announced_) {
-    const auto& [holdings, heard] = last;
-    if (now >= heard + kLongPatience || !names(holdings, open.block->hash())) continue;
-    open.announcers[relay] = holdings.tip.header.hash();
-    open.recent |= names_as_leaf(holdings, open.block->hash());
+  branches_.add(*open.block, open.options.branch);
+}
+
+// They cannot be saved sooner than it, and the ways that they have been given are at work.
+void Handover::let_descendants_wait(const Open& open, Instant now) {
+  ledger::Hash parent = open.block->hash();
+  for (Open& each : open_) {
+    if (each.block->header().parent != parent) continue;
+    parent = each.block->hash();
+    if (each.tried.size() < open.tried.size()) return;
+    if (each.tried.size() > 1) {
+      each.handed = now;
+    } else if (each.delivered) {
+      each.moved_up = now;
+    }
   }
 }
 
@@ -58,6 +80,7 @@ void Handover::on_delivered(const ledger::Hash& block, Instant now) {
       open.moved_up = now;
       got_through = true;
     }
+    let_descendants_wait(open, now);
     listener_.on_delivered(block);
   }
 }
@@ -68,7 +91,7 @@ void Handover::on_withheld(const ledger::Hash& block, wire::RelayId relay) {
   }
 }
 
-void Handover::on_submitted(size_t client, const SubmitResult& result) {
+void Handover::on_submitted(size_t client, const SubmitResult& result, Instant now) {
   const auto open = std::ranges::find_if(open_, [&](const Open& each) {
     return each.block->hash() == result.block && has(each.waiting, client);
   });
@@ -77,8 +100,9 @@ void Handover::on_submitted(size_t client, const SubmitResult& result) {
   const bool final = result.state != SubmitResult::State::timed_out || open->waiting.empty();
   if (final && !std::exchange(open->ended, true)) {
     SubmitResult told = result;
-    if (open->is_out() && result.state == SubmitResult::State::timed_out)
+    if (open->is_out() && now < lost_at(*open) && result.state == SubmitResult::State::timed_out)
       told.reason = "it has got out, and came back to a hidden address; no second relay is heard";
+    if (result.state == SubmitResult::State::saved) let_descendants_wait(*open, now);
     listener_.on_submitted(told);
   }
   if (open->waiting.empty()) open_.erase(open);
@@ -87,20 +111,20 @@ void Handover::on_submitted(size_t client, const SubmitResult& result) {
 void Handover::on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
                                Instant now) {
   const wire::Holdings& holdings = announcement.holdings;
+  const ledger::Hash tip = holdings.tip.header.hash();
   for (Open& open : open_) {
-    const ledger::Hash& block = open.block->hash();
-    if (open.ended || !names(holdings, block)) continue;
-    open.announcers[announcement.relay] = holdings.tip.header.hash();
-    open.recent |= names_as_leaf(holdings, block);
-    on_delivered(block, now);
-    if (fresh && announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch() &&
-        !clocks_.is_older(announcement, open.submitted)) {
-      add_holder(open, announcement.relay, now);
-    }
+    if (open.ended) continue;
+    const bool is_later = fresh &&
+                          announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch() &&
+                          !clocks_.is_older(announcement, open.submitted);
+    if (is_later) open.tips_since[announcement.relay] = tip;
+    if (!names(holdings, *open.block)) continue;
+    open.announcers.insert(announcement.relay);
+    on_delivered(open.block->hash(), now);
+    if (is_later) add_holder(open, announcement.relay, now);
   }
   clocks_.on_announcement(announcement, now);
-  known_work_ = std::max(known_work_, holdings.work);
-  if (client > 0) announced_[announcement.relay] = {holdings, now};
+  heard_[{client, announcement.relay}] = {holdings, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
@@ -109,7 +133,9 @@ void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
   const ledger::Hash& block = open.block->hash();
   on_delivered(block, now);
   open.ended = open.holders.size() == 2;
-  if (open.ended) listener_.on_submitted({block, SubmitResult::State::saved, open.holders});
+  if (!open.ended) return;
+  let_descendants_wait(open, now);
+  listener_.on_submitted({block, SubmitResult::State::saved, open.holders});
 }
 
 void Handover::on_block(size_t client, const ledger::Entry& block) {
@@ -120,20 +146,65 @@ void Handover::on_block(size_t client, const ledger::Entry& block) {
   }
 }
 
-void Handover::review(const Client& client, Instant now) {
+void Handover::review(size_t index, const Client& client, Instant now) {
+  const ledger::HeaderTree& tree = client.headers();
   for (const RelayView& relay : client.relays(now)) {
-    if (!relay.advertising) continue;
-    const Instant answered = last_answer(relay, now);
-    const ledger::Entry* tip = client.headers().find(relay.held_tip);
+    const auto found = heard_.find({index, relay.id});
+    if (found == heard_.end()) continue;
+    const Heard& heard = found->second;
+    const ledger::Hash tip = heard.holdings.tip.header.hash();
+    const Instant answered =
+        relay.advertising && relay.held_tip == tip ? last_answer(relay, now) : kLongAgo;
+    std::vector ends{tree.find(tip)};
+    for (const ledger::Hash& side : heard.holdings.sides) ends.push_back(tree.find(side));
     for (Open& open : open_) {
-      if (open.ended || answered < open.submitted) continue;
-      const ledger::Hash& block = open.block->hash();
-      const auto announced = open.announcers.find(relay.id);
-      const bool names_it =
-          announced != open.announcers.end() && announced->second == relay.held_tip;
-      if (names_it || holds(tip, client.headers().find(block))) add_holder(open, relay.id, now);
+      if (open.ended) continue;
+      const ledger::Entry* entry = tree.find(open.block->hash());
+      const bool named = names(heard.holdings, *open.block);
+      const bool is_current = answered >= open.submitted;
+      const bool is_recent = heard.at + (index > 0 ? kLongPatience : 0s) > open.submitted;
+      const auto is_above = [&](const ledger::Entry* end) { return descends(end, entry); };
+      if ((is_current || is_recent) && (named || std::ranges::any_of(ends, is_above)))
+        open.announcers.insert(relay.id);
+      open.recent |= (is_current || is_recent) && names_as_leaf(heard.holdings, *open.block);
+      const auto since = open.tips_since.find(relay.id);
+      if ((is_current && (named || holds(ends.front(), entry))) ||
+          (since != open.tips_since.end() && holds(tree.find(since->second), entry)))
+        add_holder(open, relay.id, now);
     }
   }
+  for (Open& open : open_)
+    open.came |= !has(open.tried, index) && descends(&client.tip(), tree.find(open.block->hash()));
+}
+
+void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) {
+  std::optional<ledger::Work> its;
+  std::optional<ledger::Work> theirs;
+  for (const Way& way : ways) {
+    if (const ledger::Entry* entry = way.client->headers().find(open.block->hash()))
+      its = entry->work;
+    if (way.works) theirs = std::max(theirs, std::optional(way.client->relays_work()));
+  }
+  if (theirs) open.lacked_since = its > theirs ? std::min(open.lacked_since, now) : kNever;
+}
+
+Instant Handover::lost_at(const Open& open) {
+  return open.lacked_since == kNever ? kNever : open.lacked_since + kLongPatience;
+}
+
+Instant Handover::caught_up_at(const Open& open) {
+  if (open.way_found == kNever) return kNever;
+  return open.way_found + (open.announcers.empty() ? kPatience : kLongPatience);
+}
+
+bool Handover::is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
+                                   Instant now) const {
+  if (open.is_out() && now < lost_at(open)) return false;
+  const bool is_behind =
+      hidden.status() != Status::fresh || hidden.relays_work() > hidden.tip().work;
+  if (is_behind && now < caught_up_at(open)) return false;
+  return open.withholders.size() < 2 && !branches_.is_deep_loser(*open.block, hidden) &&
+         may_reach_others(hidden, own.sated_relays(open.block->hash(), now), now);
 }
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
@@ -144,12 +215,20 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
       if (!ways[client].works || has(open.tried, client)) continue;
       if (!best || (ways[client].exposed && !ways[*best].exposed)) best = client;
     }
-    if (open.ended || !best || left <= 0s || !(open.is_worth_an_address() || ways[*best].exposed))
-      continue;
+    if (!best && !open.was_due) open.way_found = kNever;
+    if (open.ended || !best || left <= 0s) continue;
+    open.way_found = std::min(open.way_found, now);
+    if (open.is_out()) note_lack(open, ways, now);
     const bool stranded =
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
         (ways[*best].exposed || (open.announcers.empty() && now >= open.handed + kPatience));
     if (!stranded && now < stalls_at(open)) continue;
+    open.was_due = true;
+    if (!ways[*best].exposed &&
+        !is_worth_an_address(open, *ways[0].client, *ways[*best].client, now))
+      continue;
+    open.way_found = kNever;
+    open.was_due = false;
     open.tried.push_back(*best);
     open.waiting.push_back(*best);
     open.handed = now;
@@ -177,7 +256,8 @@ std::optional<std::pair<ledger::Hash, std::vector<size_t>>> Handover::next_to_wi
 Instant Handover::deadline(Instant now) const {
   Instant next = kNever;
   for (const Open& open : open_) {
-    for (const Instant at : {open.handed + kPatience, stalls_at(open)}) {
+    for (const Instant at :
+         {open.handed + kPatience, stalls_at(open), caught_up_at(open), lost_at(open)}) {
       if (!open.ended && at > now) next = std::min(next, at);
     }
   }

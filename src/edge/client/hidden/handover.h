@@ -6,6 +6,8 @@
 // - as long has passed, and kLongPatience since it was submitted and since the public client last
 //   delivered it or an earlier block. So a path that drops only large blocks, or a neighbour that
 //   lies about passing one on, cannot lose it.
+// A client that may be about to hear that the block is out is first given as long to catch up, and
+// a block waits while its ancestors get on by the ways that it has.
 // An address that is exposed already is tried before others, and without the first wait.
 //
 // A block can get out one way, with no answer, and asking for its receipts would show whose it is.
@@ -19,8 +21,12 @@
 // also for those which a hidden client heard within kLongPatience before the submission.
 // - after one announcement, only kLongPatience applies;
 // - after two, or once a hidden client has it, it exposes no address, even if it ends unsaved.
-//   Should that relay keep it from the others, each node that has it offers it to them.
-// Nor does a race's loser that two relays say they have and withhold. No other way gets it further.
+//   That ends once all relays in reach have had less work than it for kLongPatience.
+//
+// Nor does a block expose an address by which it would get no further:
+// - two relays say that they have it and withhold it, as a race's loser;
+// - each relay that the address could reach has told the public one that it needs no more of it; or
+// - it is of a deep fork with too little work (see SubmittedBranches).
 #pragma once
 
 #include <list>
@@ -30,6 +36,7 @@
 
 #include "client/client.h"
 #include "client/hidden/relay_clocks.h"
+#include "client/hidden/submitted_branches.h"
 
 namespace tessera::client {
 
@@ -42,6 +49,7 @@ class Handover {
 
   // Client 0 is the public one.
   struct Way {
+    const Client* client = nullptr;
     bool works = false;
     bool exposed = false;
   };
@@ -58,13 +66,13 @@ class Handover {
   void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now, WallTime wall);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_withheld(const ledger::Hash& block, wire::RelayId relay);
-  void on_submitted(size_t client, const SubmitResult& result);
+  void on_submitted(size_t client, const SubmitResult& result, Instant now);
   void on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
                        Instant now);
   // A hidden client has it, on a relay's word.
   void on_block(size_t client, const ledger::Entry& block);
   // Takes note of what the relays that answer this client hold.
-  void review(const Client& client, Instant now);
+  void review(size_t index, const Client& client, Instant now);
 
   bool idle() const { return open_.empty(); }
   // A block that the caller must now give to that client. `ways` is by client.
@@ -85,21 +93,34 @@ class Handover {
     ledger::Work known_work{};    // then
     Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
-    std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
-    std::map<wire::RelayId, ledger::Hash> announcers;  // each with the tip that it announced
+    std::vector<size_t> waiting{0};      // for their results, which come even after `ended`
+    Instant way_found = kNever;          // since when a client that it has not tried has had one
+    Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
+    std::set<wire::RelayId> announcers;  // of it, or of a descendant
+    std::map<wire::RelayId, ledger::Hash> tips_since;  // signed after it was submitted
     std::vector<wire::RelayId> holders;
     std::set<wire::RelayId> withholders;
-    bool came = false;    // before it was submitted, or to a client that was not given it
-    bool recent = false;  // A descendant may stand for it.
+    bool came = false;     // before it was submitted, or to a client that was not given it
+    bool recent = false;   // A descendant may stand for it.
+    bool was_due = false;  // for a handover. A way that comes and goes then gets no new time.
     bool delivered = false;
     bool ended = false;
     bool withdrawn = false;
 
     bool is_out() const { return announcers.size() >= 2 || came; }
-    bool is_worth_an_address() const { return !is_out() && withholders.size() < 2; }
+  };
+  struct Heard {
+    wire::Holdings holdings;
+    Instant at;
   };
 
   void add_holder(Open& open, wire::RelayId relay, Instant now);
+  void let_descendants_wait(const Open& open, Instant now);
+  static void note_lack(Open& open, std::span<const Way> ways, Instant now);
+  bool is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
+                           Instant now) const;
+  static Instant caught_up_at(const Open& open);
+  static Instant lost_at(const Open& open);
   static Instant stalls_at(const Open& open) {
     return std::max(open.handed + kPatience,
                     std::max(open.submitted, open.moved_up) + kLongPatience);
@@ -108,9 +129,9 @@ class Handover {
   Listener& listener_;
   RelayClocks clocks_;
   ledger::Work known_work_;  // the most that has been announced
-  // Each relay's last at a hidden address, and when it came.
-  std::map<wire::RelayId, std::pair<wire::Holdings, Instant>> announced_;
-  std::list<Open> open_;  // the oldest first
+  SubmittedBranches branches_;
+  std::map<std::pair<size_t, wire::RelayId>, Heard> heard_;  // the last, by client and relay
+  std::list<Open> open_;                                     // the oldest first
 };
 
 }  // namespace tessera::client

@@ -117,7 +117,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     joined_.listener_.on_withheld(block, relay);
   }
   void on_submitted(const SubmitResult& result) override {
-    joined_.handover_.on_submitted(index_, result);
+    joined_.handover_.on_submitted(index_, result, joined_.now_);
   }
 
   Instant start_;
@@ -206,9 +206,8 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
 }
 
 void JoinedClient::hand_over(Instant now) {
-  for (const auto& member : members_) {
-    if (!handover_.idle()) handover_.review(*member->client, now);
-  }
+  for (size_t index = 0; index < members_.size() && !handover_.idle(); ++index)
+    handover_.review(index, *members_[index]->client, now);
   while (const auto done = handover_.next_to_withdraw()) {
     for (const size_t member : done->second) members_[member]->wake().withdraw(done->first);
   }
@@ -216,7 +215,7 @@ void JoinedClient::hand_over(Instant now) {
     std::vector<Handover::Way> ways;
     ways.reserve(members_.size());
     for (const auto& member : members_)
-      ways.push_back({member->client->hops(now).has_value(), member->exposed});
+      ways.push_back({&*member->client, member->client->hops(now).has_value(), member->exposed});
     // Even a relay that is cut off from the mesh is better than none.
     if (std::ranges::none_of(ways, &Handover::Way::works)) {
       for (size_t index = 0; index < ways.size(); ++index)

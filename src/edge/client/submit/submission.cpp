@@ -115,6 +115,16 @@ bool Submission::put_off(Instant now) const {
   return any;
 }
 
+std::set<wire::RelayId> Submission::sated_relays(Instant now) const {
+  std::set<wire::RelayId> relays;
+  for (const Target& target : targets_) {
+    if (target.taker->relay() && target.state.value_or(State::fetching) != State::fetching &&
+        !target.needs_pages && target.taker->best_path(now) != nullptr)
+      relays.insert(*target.taker->relay());
+  }
+  return relays;
+}
+
 bool Submission::was_answered_by(const Taker& taker) const {
   const auto target = std::ranges::find(targets_, &taker, &Target::taker);
   return target != targets_.end() && target->state;
@@ -298,6 +308,11 @@ void Submission::note_delivered(Instant now) {
   }
 }
 
+void Submission::note_withheld(wire::RelayId relay) {
+  if (withholders_.insert(relay).second && !carried)
+    context_.listener.on_withheld(prepared_->hash(), relay);
+}
+
 void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, Instant now) {
   const auto target = std::ranges::find(targets_, &taker, &Target::taker);
   if (target == targets_.end() || result_) return;
@@ -308,9 +323,11 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
   accepted_ |= status.state == State::received;
   if (status.state == State::received || status.state == State::deferred) note_delivered(now);
-  if (std::ranges::equal(status.reason, bytes_of_text(wire::kSideBranchReason)) &&
-      !std::exchange(target->withholds, true) && !carried)
-    context_.listener.on_withheld(prepared_->hash(), *taker.relay());
+  target->needs_pages = std::ranges::equal(status.reason, bytes_of_text(wire::kDeepForkReason));
+  if (std::ranges::equal(status.reason, bytes_of_text(wire::kSideBranchReason))) {
+    target->withholds = true;
+    note_withheld(*taker.relay());
+  }
   if (status.state != State::rejected || !receipts_.empty()) return;
   follows_ = false;
   rejected_because_[*taker.relay()] = printable(status.reason);
@@ -325,6 +342,15 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   std::erase_if(receipts_, [&](const auto& other) { return other.second < now - kReceiptLife; });
   receipts_[receipt.relay] = *asked;
   if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");
+}
+
+void Submission::on_withholding(const wire::Withholding& withholding, Instant now) {
+  if (result_ || withholding.body_bytes != prepared_->info().body_bytes ||
+      !context_.stamps.made_within(withholding.nonce, options_.timeout, now)) {
+    return;
+  }
+  deferred_because_ = wire::kSideBranchReason;
+  note_withheld(withholding.relay);
 }
 
 void Submission::on_rejection(const wire::Rejection& rejection, Instant now) {

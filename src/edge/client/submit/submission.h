@@ -52,7 +52,8 @@ class Submission {
   void on_status(const Taker& taker, const wire::OfferStatus& status, Instant now);
   // `receipt` has been verified.
   void on_receipt(const wire::Receipt& receipt, Instant now);
-  // So has this.
+  // So have these.
+  void on_withholding(const wire::Withholding& withholding, Instant now);
   void on_rejection(const wire::Rejection& rejection, Instant now);
   Instant advance(const Company& company, Instant now);
 
@@ -70,6 +71,9 @@ class Submission {
   bool withheld() const;
   // By the last word of each relay in reach, whatever one that is gone has said.
   bool put_off(Instant now) const;
+  // Those in reach that, by their last word, need no more of it.
+  std::set<wire::RelayId> sated_relays(Instant now) const;
+  bool is_withheld_by(wire::RelayId relay) const { return withholders_.contains(relay); }
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.
   bool stalled(Instant now) const;
@@ -92,6 +96,7 @@ class Submission {
     uint32_t pushes = 0;
     std::optional<wire::OfferStatus::State> state;
     bool withholds = false;
+    bool needs_pages = false;
   };
 
   // No relay has it. Nor has a neighbour answered, if it is carried.
@@ -115,6 +120,7 @@ class Submission {
   void advance_deposits(const Company& company, Instant now);
   void note_answer(Instant now);
   void note_delivered(Instant now);
+  void note_withheld(wire::RelayId relay);
   std::set<wire::RelayId> rejecters() const;
   Instant review_rejections(Instant now);
   void end(SubmitResult::State state, std::string reason);
@@ -141,6 +147,7 @@ class Submission {
   Instant delivered_at_ = kNever;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
+  std::set<wire::RelayId> withholders_;
   std::set<wire::RelayId> signed_rejecters_;
   std::map<wire::RelayId, std::string> rejected_because_;
   Instant rejected_at_ = kNever;  // by enough relays

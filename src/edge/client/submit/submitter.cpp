@@ -88,23 +88,25 @@ void Submitter::on_status(const Route& route, const wire::OfferStatus& status, I
 }
 
 void Submitter::on_receipt(ByteView signed_receipt, Instant now) {
-  if (const auto rejection = wire::peek<wire::Rejection>(signed_receipt)) {
-    const auto about =
-        boost::make_iterator_range(by_hash_.equal_range(rejection->offered.header.hash()));
-    if (about.empty() || !wire::verify<wire::Rejection>(signed_receipt, *context_.options.roster))
-      return;
-    for (const auto& entry : about) entry.second->on_rejection(*rejection, now);
-  }
-  const std::optional<wire::Receipt> claimed = wire::peek<wire::Receipt>(signed_receipt);
+  const std::optional<wire::Receipt> claimed = wire::peek_answer(signed_receipt);
   if (!claimed) return;
+  const wire::Roster& roster = *context_.options.roster;
   for (const auto& [hash, submission] :
        boost::make_iterator_range(by_hash_.equal_range(claimed->block))) {
     if (submission->result()) continue;
-    if (const auto receipt =
-            wire::verify<wire::Receipt>(signed_receipt, *context_.options.roster)) {
+    if (const auto receipt = wire::verify<wire::Receipt>(signed_receipt, roster))
       submission->on_receipt(*receipt, now);
-    }
+    if (const auto rejection = wire::verify<wire::Rejection>(signed_receipt, roster))
+      submission->on_rejection(*rejection, now);
+    if (submission->is_withheld_by(claimed->relay)) continue;
+    if (const auto withholding = wire::verify<wire::Withholding>(signed_receipt, roster))
+      submission->on_withholding(*withholding, now);
   }
+}
+
+std::set<wire::RelayId> Submitter::sated_relays(const ledger::Hash& block, Instant now) const {
+  const auto found = by_hash_.find(block);
+  return found != by_hash_.end() ? found->second->sated_relays(now) : std::set<wire::RelayId>{};
 }
 
 bool Submitter::has_handed_on(const ledger::Hash& block) const {

@@ -1,5 +1,7 @@
 #include "slowpath/intake/receipts.h"
 
+#include "wire/branch.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -23,9 +25,15 @@ void send_status(wire::Channel& channel, uint64_t nonce, const ledger::Hash& blo
   channel.pass = 0;
 }
 
-void Receipts::answer(Waiter& waiter) {
-  const wire::Receipt receipt{context_.identity.id, waiter.block, waiter.nonce};
-  const Bytes bytes = wire::sign(receipt, context_.roster().chain, context_.signing_key());
+void Receipts::answer(Waiter& waiter, const Quarantine::Item* withheld) {
+  const auto sign = [&](const auto& word) {
+    return wire::sign(word, context_.roster().chain, context_.signing_key());
+  };
+  const wire::RelayId self = context_.identity.id;
+  const Bytes bytes = withheld != nullptr
+                          ? sign(wire::Withholding{self, waiter.block, waiter.nonce,
+                                                   withheld->arrival.prepared->info().body_bytes})
+                          : sign(wire::Receipt{self, waiter.block, waiter.nonce});
   waiter.channel.send(wire::SignedReceipt{bytes});
   if (waiter.party.kind == SenderKind::peer) return;
   std::vector<Peer*> peers;
@@ -101,7 +109,9 @@ void Receipts::ask(const wire::Channel& channel, const Party& party, const ledge
     waiters_.erase(earlier);
   }
   const bool held = inventory_.describe(block).has_value();
-  if (held) answer(waiter);
+  const Quarantine::Item* item = held ? nullptr : quarantine_.find(block);
+  if (held || (item != nullptr && item->waits_because == wire::kSideBranchReason))
+    answer(waiter, item);
   if (held && party.kind == SenderKind::peer) return;
   std::erase_if(waiters_, [&](const Waiter& other) { return other.expires < now; });
   if (waiters_.size() == kMostWaiters) forget_one();
@@ -109,7 +119,7 @@ void Receipts::ask(const wire::Channel& channel, const Party& party, const ledge
 }
 
 void Receipts::on_peer_receipt(ByteView signed_receipt) {
-  const std::optional<wire::Receipt> receipt = wire::peek<wire::Receipt>(signed_receipt);
+  const std::optional<wire::Receipt> receipt = wire::peek_answer(signed_receipt);
   if (!receipt) return;
   for (Waiter& waiter : waiters_) {
     // A submitter's later nonces lie just above its earlier ones.

@@ -1,9 +1,11 @@
 // Tells submitters what became of their blocks. A receipt is signed only for a block that is
 // validated and on disk. Two peers' receipts are passed on, so a submitter that reaches one relay
 // can still learn that its block is saved: the nearest peer's, and another's in turn for each
-// offer. An offer therefore draws three receipts at most.
+// offer. An offer therefore draws three receipts at most. Word that a block is withheld goes the
+// same ways.
 #pragma once
 
+#include "slowpath/intake/quarantine.h"
 #include "slowpath/intake/ration.h"
 #include "slowpath/mesh/mesh.h"
 #include "wire/body_sizes.h"
@@ -16,8 +18,8 @@ void send_status(wire::Channel& channel, uint64_t nonce, const ledger::Hash& blo
 
 class Receipts {
  public:
-  Receipts(Context& context, const Inventory& inventory, Mesh& mesh)
-      : context_(context), inventory_(inventory), mesh_(mesh) {}
+  Receipts(Context& context, const Inventory& inventory, const Quarantine& quarantine, Mesh& mesh)
+      : context_(context), inventory_(inventory), quarantine_(quarantine), mesh_(mesh) {}
 
   // Answers now if the block is held, and otherwise if it soon is.
   void ask(const wire::Channel& channel, const Party& party, const ledger::Hash& block,
@@ -46,10 +48,12 @@ class Receipts {
   };
   bool may_sign_for(const Party& party, Instant now);
   void forget_one();
-  void answer(Waiter& waiter);
+  // With a receipt, unless the block is `withheld`.
+  void answer(Waiter& waiter, const Quarantine::Item* withheld = nullptr);
 
   Context& context_;
   const Inventory& inventory_;
+  const Quarantine& quarantine_;
   Mesh& mesh_;
   std::vector<Waiter> waiters_;
   std::vector<ledger::Hash> newly_held_;
