@@ -82,7 +82,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     keeper_.on_forgotten(old);
   }
   void on_gap(ledger::Height first, ledger::Height last) override {
-    joined_.debt_.on_gap(index_, chain()->lacking(first, last));
+    joined_.debt_.on_gap(index_, chain()->lacking(*client->headers().best(), first, last));
   }
   void on_first_debt() override {
     const ledger::Height from = client->memory().owed_from.value();

@@ -127,11 +127,12 @@ void JointChain::on_unavailable(const Entry& entry) {
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);
 }
 
-transfer::RangeSet JointChain::lacking(ledger::Height first, ledger::Height last) const {
+transfer::RangeSet JointChain::lacking(const Entry& top, ledger::Height first,
+                                       ledger::Height last) const {
   transfer::RangeSet heights({first, last + 1});
   const Delivered::Places& all = had_.places();
   for (auto had = all.lower_bound({first, {}}); had != all.end() && had->first <= last; ++had) {
-    const Entry* on_chain = HeaderTree::ancestor(&tip(), had->first);
+    const Entry* on_chain = HeaderTree::ancestor(&top, had->first);
     if (on_chain == nullptr || on_chain->hash == had->second)
       heights.remove({had->first, had->first + 1});
   }

@@ -37,8 +37,9 @@ class JointChain {
   void extend_complete();
   const ledger::Work& complete_work() const { return complete_work_; }
 
-  // Those of these heights, both included, at which the user has had no block of the tip's chain.
-  transfer::RangeSet lacking(ledger::Height first, ledger::Height last) const;
+  // Those of these heights, both included, at which the user has had no block of `top`'s chain.
+  transfer::RangeSet lacking(const ledger::Entry& top, ledger::Height first,
+                             ledger::Height last) const;
 
   const ledger::HeaderTree& headers() const { return tree_; }
   // The root, if the tip is not in the tree.
