@@ -13,6 +13,7 @@ constexpr size_t kMaxAnnounced = 8;
 constexpr size_t kEnoughBacklog = size_t{1} << 20;
 constexpr size_t kMaxTimings = 16;
 constexpr Duration kRefetchAfter = 2s;
+constexpr Duration kRepeatAfter = 5s;
 
 }  // namespace
 
@@ -27,7 +28,9 @@ void BlockSender::on_getheaders(const Locator& locator) {
 }
 
 void BlockSender::on_getblocks(const Locator& locator) {
-  const auto entries = relays_.chain().after(locator, kMaxBlocksListed);
+  auto entries = relays_.chain().after(locator, kMaxBlocksListed);
+  // The node has that one, and bcoin would answer with the same request.
+  if (!entries.empty() && entries.back()->hash == locator.stop) entries.pop_back();
   if (entries.size() == kMaxBlocksListed) continue_after_ = entries.back()->hash;
   if (!entries.empty()) send_inventory(entries);
 }
@@ -114,6 +117,12 @@ void BlockSender::announce_tip(std::optional<Instant> since) {
   } else {
     announce(entries);
   }
+}
+
+void BlockSender::repeat_tip(Instant now) {
+  if (!requested_.empty() || now < std::max(progressed_, repeated_) + kRepeatAfter) return;
+  repeated_ = now;
+  send_inventory({&relays_.chain().tip()});
 }
 
 void BlockSender::announce_side_block(const Entry& entry) { announce({&entry}); }

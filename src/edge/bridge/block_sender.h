@@ -41,6 +41,9 @@ class BlockSender {
 
   // From the relays. `since` is when the bridge had the tip, if that is news to the node.
   void announce_tip(std::optional<Instant> since);
+  // For a node that lags, unless it is at work. It may hold the tip as an orphan, and wait for
+  // this.
+  void repeat_tip(Instant now);
   void announce_side_block(const ledger::Entry& entry);
   void on_block(const ledger::BlockPtr& block);
   void on_unavailable(const ledger::Hash& block);
@@ -90,6 +93,7 @@ class BlockSender {
   std::map<ledger::Hash, Slot> window_;
   Instant progressed_{};
   Instant refetched_{};
+  Instant repeated_ = kLongAgo;
   bool warned_of_pruning_ = false;
   std::deque<Timing> timings_;
   uint64_t pings_ = 0;

@@ -221,6 +221,7 @@ void Peer::advance(Instant now) {
   }
   sender_.advance(now);
   if (lag_.advance(collector_.node_work(), now)) collector_.compare_soon();
+  if (lags()) sender_.repeat_tip(now);
   collector_.advance(now);
   refill_.advance(collector_.base_of_news(), now);
   transactions_.advance(now);

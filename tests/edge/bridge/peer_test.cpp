@@ -262,6 +262,22 @@ TEST_F(PeerTest, ANodeThatLacksTheTipForLongIsReportedAndOneThatHasItIsNot) {
   EXPECT_THAT(warnings, ElementsAre(testing::StartsWith("lags"), testing::HasSubstr("height 2")));
 }
 
+TEST_F(PeerTest, ANodeThatLagsAndAsksForNothingIsToldOfTheTipAgain) {
+  new_tip(all[0]);
+  wait(1s);
+  take("inv");
+  for (int second = 0; second < 12; ++second) wait(1s);
+  const Bytes tip = items_of(all.first(1), Item::kBlock);
+  EXPECT_THAT(take("inv"), ElementsAre(tip, tip));
+}
+
+TEST_F(PeerTest, AListOfBlocksEndsBeforeItsStop) {
+  relays_have(all);
+  take("inv");
+  say("getblocks", encode(Locator{{all[0]->hash()}, all[4]->hash()}));
+  EXPECT_THAT(take("inv"), ElementsAre(items_of(all.subspan(1, 3), Item::kBlock)));
+}
+
 TEST_F(PeerTest, AMempoolIsAskedForInPortionsAsTheNodeAnswers) {
   std::vector<Item> mempool(kMaxInventory, {Item::kTransaction});
   for (uint32_t i = 0; i < mempool.size(); ++i) mempool[i].hash = ledger::sha256(bytes_of(i));
