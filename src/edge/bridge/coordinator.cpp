@@ -272,7 +272,7 @@ void Coordinator::drop(uint64_t node, const std::string& reason) {
 
 void Coordinator::tick() {
   const runner::Snapshot client = runner_.snapshot();
-  update_services(client.lowest_block);
+  update_services(client);
   update_relay_tips(client.relays);
   update_in_step();
   drive_all({});
@@ -506,10 +506,15 @@ bool Coordinator::awaits_older_headers() const {
                       (!relay_tips_.empty() && services_.lowest() < root));
 }
 
-void Coordinator::update_services(std::optional<ledger::Height> lowest) {
+void Coordinator::update_services(const runner::Snapshot& client) {
+  std::optional<ledger::Height> lowest = client.lowest_block;
+  // A node may connect before the first tip has come.
+  ledger::Height tip = chain_.tip().height;
+  for (const client::RelayView& relay : client.relays)
+    tip = std::max(tip, relay.height.value_or(0));
   // A node must be served although no relay answers.
   if (!lowest && !services_.truth() && monotonic_now() - started_ >= kRelaysTime) lowest = 1;
-  if (lowest) services_.set_held(*lowest, chain_.tip().height);
+  if (lowest) services_.set_held(*lowest, tip);
 }
 
 bool Coordinator::claim_transaction(const ledger::Hash& txid) {

@@ -71,7 +71,7 @@ class Coordinator : private client::Listener {
   void fetch(const ledger::Hash& block);
   void reach_back();
   bool awaits_older_headers() const;
-  void update_services(std::optional<ledger::Height> lowest);
+  void update_services(const runner::Snapshot& client);
   void update_relay_tips(const std::vector<client::RelayView>& relays);
   bool make_room_for_node();
   bool claim_transaction(const ledger::Hash& txid);
