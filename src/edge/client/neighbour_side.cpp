@@ -193,7 +193,7 @@ void NeighbourSide::on_announcement(const Contact& contact) {
 void NeighbourSide::on_receipt(ByteView signed_receipt, Instant arrived) {
   if (neighbours::Server* server = neighbours_.server()) {
     server->port.set_time(arrived);
-    server->offers.on_receipt(signed_receipt);
+    server->offers.on_receipt(signed_receipt, arrived);
   }
 }
 

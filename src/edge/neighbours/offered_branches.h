@@ -38,7 +38,7 @@ class OfferedBranches {
     bool worth_fetching = false;     // by rule 2
     bool placed = false;             // It has had a place or a receipt, so its children may follow.
     Instant waits_until = kLongAgo;  // for a place
-    Instant handed_on = kLongAgo;    // when it gave up its place, since the next hop had it
+    Instant handed_on = kLongAgo;    // when the next hop or a relay was last known to have it
   };
 
   explicit OfferedBranches(const Setup& setup) : setup_(setup) {}

@@ -284,7 +284,7 @@ void Offers::send_rejections(wire::Channel& carrier, const wire::BlockInfo& offe
 }
 
 // The same one may come by several ways, and round a loop.
-void Offers::on_receipt(ByteView signed_receipt) {
+void Offers::on_receipt(ByteView signed_receipt, Instant now) {
   const auto claimed = wire::peek_answer(signed_receipt);
   if (!claimed) return;
   const auto rejection = wire::peek<wire::Rejection>(signed_receipt);
@@ -309,8 +309,10 @@ void Offers::on_receipt(ByteView signed_receipt) {
                  : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
     return;
   }
-  if (OfferedBranches::Offered* offered = rejection ? nullptr : branches_.find(claimed->block))
+  if (OfferedBranches::Offered* offered = rejection ? nullptr : branches_.find(claimed->block)) {
     offered->placed = true;
+    offered->handed_on = now;
+  }
   for (Waiter& waiter : waiters_) {
     if (!lacks(waiter)) continue;
     append(waiter.receipts[verdict], signed_receipt);

@@ -45,7 +45,7 @@ class Offers final : transfer::Fetcher::Owner {
     fetcher_.on_status(status, arrived);
   }
   // It is passed down, if an offerer waits for it.
-  void on_receipt(ByteView signed_receipt);
+  void on_receipt(ByteView signed_receipt, Instant now);
   Instant advance(Instant now, WallTime wall);
 
   // A block has lately been offered, and is on its way up.
