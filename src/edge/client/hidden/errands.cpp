@@ -31,6 +31,10 @@ bool Errands::works(size_t index, const Client& client, Instant now) {
 void Errands::change_runner(size_t runner, Instant now) {
   runner_ = runner;
   begins_at_ = runner == 0 ? now : now + secret_delay_;
+  give_all_again();
+}
+
+void Errands::give_all_again() {
   asked_for_headers_ = false;
   ungiven_.clear();
   for (const auto& [block, height] : open_) ungiven_.push_back(block);

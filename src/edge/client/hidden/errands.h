@@ -36,6 +36,9 @@ class Errands {
   // That client has fetched the block, or has found that no relay has it.
   void on_ended(size_t client, const ledger::Hash& block, Instant now);
 
+  // A client has another tree, and has dropped the errands that are not in it.
+  void give_all_again();
+
   // Client 0 is the public one.
   Orders advance(std::span<const Client* const> clients, Instant now);
   size_t runner() const { return runner_; }

@@ -77,6 +77,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     if (chain() == nullptr) return;
     keeper_.on_root(root, tip);
     chain()->on_root(*client);
+    joined_.errands_.give_all_again();
   }
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override {
     keeper_.on_forgotten(old);
