@@ -10,6 +10,14 @@ nodes do not validate a loser (bridge-12). After 7 s it left from the hidden add
 **Fix.** A block exposes no address once two relays have themselves said that they hold it on a side branch. Other reasons for `deferred` do not
 count: two relays that lag would then keep a block from the others.
 
-**Left.** No neighbour passes that word on, and one relay's may be a lie. So a pool that reaches fewer than two relays directly still uses its hidden address.
+That left a pool which reaches fewer than two relays directly, and other blocks that no relay will save:
 
-**Test.** `Cases.validator_loser_exposes_hidden`, which was expected to fail before.
+| Block | Fix |
+|---|---|
+| A withheld loser, behind a neighbour or with one relay in reach | A relay signs a `Withholding`, and passes on those of two peers. It goes down a chain as a receipt does. |
+| One that all relays put off, as for a missing parent | It stays if each relay that the hidden address could reach has itself said that it needs no more of it. |
+| A fork over 100 deep with too little work | It stays until its branch shows more work, by the hidden client's own headers. |
+
+**Cost.** A new kind of statement in `SignedReceipt`. Older programs ignore it, and older serving clients do not pass it on.
+
+**Test.** `Cases.validator_loser_exposes_hidden`, with its two variants, `Hidden.NorDoesOneThatEveryRelayPutsOff` and `Hidden.NorDoesADeepForkUntilItHasMoreWork`. All failed before.

@@ -7,4 +7,7 @@
 **Cause,** by reading. That server keeps only its newest headers, and has no certificate. A newer client believes no other start, and the server
 cannot give it the chain from the genesis. Nothing safe can be taken from it, so the changelog has servers upgraded first.
 
-**Test.** None, since it needs the programs of 0.2.0.
+**Why no client can mend it.** Announcements of one tip by over half of the relays would be as good as a certificate. But that server keeps one signature for each
+tip, and a receipt names no height or work. What is left is one relay's word, which P6 forbids.
+
+**Test.** `Cases.new_client_behind_old_server`, expected to fail. A present server stands in, with questions for its certificate dropped.

@@ -1,13 +1,20 @@
-# neighbour-16: through a neighbour, relays on a shorter deep fork are not refilled
+# neighbour-16: through a neighbour, relays on a shorter deep fork were not refilled
 
-**Open.** Rank 2. What is left of neighbour-8. **Found by** a model tester, trying to break that fix.
+Rank 2. What was left of neighbour-8. **Found by** a model tester, trying to break that fix.
 
-**How it shows.** The relays in reach are on a branch with less work that forks 150 deep, and the pool has only a neighbour, which has the better one. After 76 s, and
-in one run 151 s, they had not moved. The bridge says `fresh`, and its new blocks are not saved. A fork 60 deep took 6 s, and a direct path 3 s.
+**How it showed.** The relays in reach were on a branch with less work that forks 150 deep, and the pool had only a neighbour, which had
+seen all or part of the better one. After 76 s they had not moved, and the pool's new blocks were not saved.
 
-**Cause,** by reading. The relays defer such a fork until they are shown its headers. A server asks for pages only of a branch that it does not know, and takes blocks with
-less work than the relays' tip for ones that they hold.
+**Cause.** The relays defer such a fork until they are shown its headers. A server asked for pages only of a branch that it did not know, and took
+each block with less work than the relays' tip for one that they hold.
 
-**Not tried yet.** Telling what the relays lack by their tip's chain, and showing them the branch from the server's own headers.
+**Fix.** A server tells what the relays lack by their tip's chain. It carries such blocks in order, with the headers that lead on to more work than
+theirs, from its tree and from what it has been offered. If those do not suffice it asks for pages. A bridge behind neighbours reads
+headers ahead up to its own tip's work, and no longer only the first 2,000.
 
-**Test.** `Cases.deep_refill_through_neighbour`, expected to fail.
+**Wrong guess.** Pages alone. A block that is under way already keeps the options of its first submission, which may have no branch. With a server that had seen 120 blocks,
+nothing moved until those had timed out, which took 53 to 69 s.
+
+**Cost.** None. Through one server 400 empty blocks took 33 s, and through two they are slower (deadline-9).
+
+**Test.** `Cases.deep_refill_through_neighbour`, with variants for two hops and for a server that has seen a part. Those two failed before too.

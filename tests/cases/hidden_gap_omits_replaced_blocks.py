@@ -32,4 +32,6 @@ heal()
 assert until(lambda: runs[0].at(new[-1]), 30)
 time.sleep(10)
 gaps = [(line["from_height"], line["to_height"]) for line in runs[0].of("gap")]
-verdict(not untold(runs, new), f"gaps {gaps}; neither told nor delivered: {spans(untold(runs, new))}")
+verdict(
+    not untold(runs, new), f"gaps {gaps}; neither told nor delivered: {spans(untold(runs, new))}"
+)

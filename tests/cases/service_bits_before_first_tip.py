@@ -30,6 +30,8 @@ node = PeerNode(follows=False)
 node.connect()
 assert until(lambda: "status: fresh" in output("bridge"), 15)
 time.sleep(8)
-bits = [struct.unpack_from("<Q", body, 4)[0] for command, body in node.heard if command == "version"]
+bits = [
+    struct.unpack_from("<Q", body, 4)[0] for command, body in node.heard if command == "version"
+]
 closed = ("closed", b"") in node.heard
 verdict(bits[0] & 1024 or closed, f"service bits {bits[0]:#x}; the bridge hung up: {closed}")
