@@ -53,6 +53,7 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, 
   open_.push_back({std::move(block), std::move(options), now, now, wall});
   Open& open = open_.back();
   open.came = came;
+  open.known_work = known_work_;
   branches_.add(*open.block, open.options.branch);
 }
 
@@ -120,10 +121,12 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
     if (is_later) open.tips_since[announcement.relay] = tip;
     if (!names(holdings, *open.block)) continue;
     open.announcers.insert(announcement.relay);
+    open.recent |= names_as_leaf(holdings, *open.block);
     on_delivered(open.block->hash(), now);
     if (is_later) add_holder(open, announcement.relay, now);
   }
   clocks_.on_announcement(announcement, now);
+  known_work_ = std::max(known_work_, holdings.work);
   heard_[{client, announcement.relay}] = {holdings, now};
 }
 
