@@ -19,5 +19,6 @@ lasted, so after a long cut it jumped to a snapshot, even one on a lost branch; 
 
 **Cost.** Such a relay replays the whole chain if the snapshot is shallow. A server that is replaced together with `floor_dir` still counts as new.
 
-**Tests.** `Cases.emptied_relays_lose_history/--retain`, `Cases.emptied_while_holder_restarts`, `Cases.cut_off_relay_jumps_to_snapshot`.
+**Tests.** `Cases.emptied_relays_lose_history/--retain`, `Cases.emptied_while_holder_restarts`, `Cases.cut_off_relay_jumps_to_snapshot`;
+`Cases.emptied_relay_uses_deep_snapshot` for the quick start that remains.
 Three cases that emptied a relay to have it start from a snapshot now remove the floor's copy too.
