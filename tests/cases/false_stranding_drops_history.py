@@ -13,7 +13,7 @@ import time
 from kit import chain
 from kit.harness import CONTROL, DIR, ready, relay, settings, verdict
 from kit.meters import submit_all
-from kit.operators import add_setting, command, height, home, lowest_block, network, own, soon, stop
+from kit.operators import add_setting, command, height, lowest_block, network, own, soon, stop
 from kit.stores import padded
 
 network(3)
