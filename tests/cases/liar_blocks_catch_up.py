@@ -6,9 +6,10 @@ A third describes every block that it is asked about, and sends none. A `follow`
 for 1,500 blocks must still get those that the honest relays hold, report the rest, and become
 `fresh`.
 
---control: the third denies them. --trickle: it answers each request with one byte.
+--control: the third denies them. --trickle: it answers each request with one byte, or with BYTES.
 """
 # Variant: --trickle
+# Variant: BYTES=600 --trickle
 import os
 import signal
 import sys
@@ -16,20 +17,20 @@ import time
 
 from kit import wire
 from kit.followers import Run, padded_chain, spans, untold
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, settings, sha2, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, settings, sha2, until, verdict
 from kit.meters import submit_all
 
 DESCRIBE, DESCRIPTION, ASK_BLOCKS = 0x24, 0x25, 0x3E
 TRICKLE = "--trickle" in sys.argv
-if TRICKLE:
-    known_bug("client-25")
+BYTES = int(os.environ.get("BYTES", 1))
 
 
 class Liar(wire.StandInRelay):
     def on_other(self, kind, payload, send):
         if TRICKLE and kind in (wire.REQUEST, wire.ARCHIVE_REQUEST) and payload[40] == 0:
             at = int.from_bytes(payload[45:49], "little")
-            piece = wire.u32(at) + wire.u16(1) + by_hash[payload[:32]].raw[at : at + 1]
+            some = by_hash[payload[:32]].raw[at : at + BYTES]
+            piece = wire.u32(at) + wire.u16(len(some)) + some
             self.socket.sendto(
                 bytes([1, wire.DATA]) + bytes(4) + payload[32:40] + piece, self.asker
             )

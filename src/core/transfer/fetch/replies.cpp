@@ -280,6 +280,8 @@ void Download::end_flight(size_t index, Instant now) {
   if (flight.pushed) return;
   if (flight.train.received < expected) note_loss(source, lacking, now);
   source.path.on_delivery(1 - static_cast<double>(lacking) / flight.bytes);
+  if (flight.datagrams == count_datagrams(flight.ranges))
+    source.note_reply(flight.bytes, lacking, now);
   if (lacking <= flight.bytes / 2) {
     if (suspect_ == 0) feed.doubts = 0;
     source.delivered = now;

@@ -28,6 +28,11 @@ struct Source {
   uint32_t ignored = 0;
   Instant ignored_at = kLongAgo;
 
+  // Of its last replies, in bytes. Polls and a block's short last piece hardly mend this.
+  double asked = 0;
+  double brought = 0;
+  Instant replied = kLongAgo;
+
   // Another client. It holds only what it claims, and its uplink may be the bottleneck.
   bool neighbour = false;
   bool guide = false;   // With no relay in reach, it is the way to one.
@@ -41,6 +46,14 @@ struct Source {
   bool delivers(Instant now) const { return now < delivered + 1500ms; }
   // Its last requests have brought next to nothing.
   bool barren(Instant now) const { return !delivers(now) && path.delivery() < 0.25; }
+  void note_reply(uint32_t bytes, uint32_t lacking, Instant now) {
+    constexpr double kMemory = 15.0 / 16;
+    asked = asked * kMemory + bytes;
+    brought = brought * kMemory + (bytes - lacking);
+    replied = now;
+  }
+  // It answers, but with no more than half, which the promises call no path.
+  bool stints() const { return asked > 0 && 2 * brought <= asked; }
   void note_wait(Duration told, Instant now) { std::tie(wait, reported) = std::pair(told, now); }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const {

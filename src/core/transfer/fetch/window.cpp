@@ -24,6 +24,9 @@ constexpr double kRequestSeconds = 0.04;
 // link's queue, which is taken to hold 100 ms.
 constexpr Duration kWindowMargin = 70ms;
 
+// Longer than any queue of the link.
+constexpr Duration kLongestDebt = 500ms;
+
 // An overflowing queue loses more of a burst than this; a poor line loses less.
 constexpr double kCongestedLoss = 0.35;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
@@ -112,6 +115,12 @@ void Link::review_period(Instant now) {
 // Where relays prune, most requests for old blocks may be denied.
 void Link::on_denied(uint32_t bytes) {
   if (bulk_) pacer_.refund(static_cast<size_t>(bytes / kPacingGain));
+}
+
+// Thousands of answers may come far faster than a rate that a liar has lowered. They have passed,
+// so requests must not wait for them.
+void Link::on_overhead(uint32_t bytes, Instant now) {
+  if (free_at() < now + kLongestDebt) pacer_.charge(bytes, now);
 }
 
 void Link::on_request(uint32_t bytes, Instant now) {

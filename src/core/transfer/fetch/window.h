@@ -55,7 +55,7 @@ class Link {
   void on_denied(uint32_t bytes);
   void on_request(uint32_t bytes, Instant now);
   // Something else takes this much of the link.
-  void on_overhead(uint32_t bytes, Instant now) { pacer_.charge(bytes, now); }
+  void on_overhead(uint32_t bytes, Instant now);
   // They have come, or never will.
   void on_settled(uint32_t bytes) { in_flight_ -= bytes; }
 

@@ -25,7 +25,10 @@ struct Holder {
   Source* path(Instant now) const { return best_path(paths, now); }
   // With a second margin, as the slow path answers after it has seen to new blocks.
   Duration timeout(Instant now) const;
+  // By a path that does not stint.
   Instant last_delivery() const;
+  // It has lately answered requests, but only by paths that stint.
+  bool trickles(Instant now) const;
 };
 using Holders = std::map<HolderId, Holder>;
 

@@ -368,13 +368,22 @@ Instant Tracker::survey_downloads(Instant now) {
   for (const Fetcher::Job& job : fetcher_.jobs()) {
     if (gets_on(job)) supplying |= job.describers;
   }
+  std::bitset<wire::kMaxRelays> trickling;
   for (const auto& [id, holder] : holders_) {
-    if (is_relay(id) && now < holder.last_delivery() + BlockTable::kLongestStep) supplying.set(id);
+    if (!is_relay(id)) break;
+    if (now < holder.last_delivery() + BlockTable::kLongestStep) supplying.set(id);
+    trickling[id] = holder.trickles(now);
   }
   for (const Fetcher::Job& job : fetcher_.jobs()) {
     if (job.offerer) continue;
     const Download& download = *job.download;
     Survey& survey = downloads_[download.hash()];
+    next = std::min(next, Fetcher::forgotten_at(job));
+    if (job.old && job.describers.any() && (job.describers & ~trickling).none()) {
+      survey.state = State::doubted;
+      survey.suspect = true;
+      continue;
+    }
     if (now < download.excused_until()) {
       survey.state = State::waiting;
       next = std::min(next, now + kRetryLimit);
@@ -390,7 +399,6 @@ Instant Tracker::survey_downloads(Instant now) {
       survey.bytes += download.contradicted() ? 0 : download.info().body_bytes;
       survey.moving |= download.bytes_received() > 0 && !download.in_doubt();
     }
-    next = std::min(next, Fetcher::forgotten_at(job));
   }
   return next;
 }

@@ -13,7 +13,8 @@
 // link's rate may not be known well enough to share it.
 //
 // A relay that has described an old block, and then sent next to nothing for kSilenceLimit, is not
-// believed about old blocks for as long again, or until it sends something.
+// believed about old blocks for as long again, or until it sends something. So it is with one whose
+// replies lack half of what was asked, however many they are.
 #pragma once
 
 #include "transfer/fetch/fetcher.h"
