@@ -1,6 +1,8 @@
 #include "client_cli/submit.h"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <bitset>
 #include <condition_variable>
@@ -15,6 +17,7 @@
 #include "client_cli/output.h"
 #include "client_cli/status.h"
 #include "neighbours/neighbourhood.h"
+#include "runner/neighbour_file.h"
 #include "runner/state.h"
 #include "runner/worker.h"
 
@@ -90,10 +93,23 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
   return std::nullopt;
 }
 
+// Nothing if the directory is free for this process. Another user could not read what it wrote.
+std::optional<std::vector<wire::Endpoint>> owners_neighbours(const std::filesystem::path& state) {
+  if (auto running = running_clients_neighbours(state)) return running;
+  struct stat about{};
+  if (stat(state.c_str(), &about) != 0 || about.st_uid == geteuid() ||
+      access(state.c_str(), X_OK) != 0)
+    return std::nullopt;
+  std::vector<wire::Endpoint> stored;
+  for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
+    stored.push_back(neighbour.address);
+  return stored;
+}
+
 // A client that starts without state during a hijack finds no neighbours. The state stays the
-// running client's.
-void share_with_running_client(runner::Options& options) {
-  auto theirs = running_clients_neighbours(options.state);
+// other client's.
+void share_with_owner(runner::Options& options) {
+  auto theirs = owners_neighbours(options.state);
   if (!theirs) return;
   options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
@@ -296,7 +312,7 @@ int submit(runner::Options options, const client::SubmitOptions& submit,
   mark_ends_of_branches(*jobs);
   link_to_parents(*jobs);
   options.follow = false;
-  if (!options.state.empty()) share_with_running_client(options);
+  if (!options.state.empty()) share_with_owner(options);
   options.on_state_error = [](std::string_view cause) {
     if (!cause.empty()) log_line("tessera-client: {}; going on without the state", cause);
   };

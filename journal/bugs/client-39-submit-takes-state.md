@@ -1,0 +1,13 @@
+# client-39: root's `submit --state` keeps a stopped bridge from starting
+
+**Found by** a model tester.
+
+**How it showed.** `sudo tessera-client submit --state DIR` ran while that bridge was down. Its next start ended with "cannot read DIR/memory: Permission denied".
+
+**Cause.** With no client running there, `submit` took the directory as its own, and wrote files that only root can read.
+
+**Fix.** It only reads a directory of another user, as it does a running client's.
+
+**Cost.** None.
+
+**Test.** `Cases.submit_takes_another_users_state`, which failed before.

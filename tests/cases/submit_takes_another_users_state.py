@@ -1,0 +1,32 @@
+#!/usr/bin/python3
+"""`sudo tessera-client submit --state DIR`, while the bridge of DIR is down, must not keep that
+bridge from starting again. With --control the bridge is up at that moment.
+"""
+import shutil
+
+from kit import chain
+from kit.bridges import stop, tail
+from kit.harness import BIN, CONTROL, DIR, ROSTER, output, sh, start, submit, until, verdict
+from kit.neighbours import relays
+
+relays()
+shutil.copy(BIN / "tessera-client", DIR)
+sh(f"chmod 755 {DIR} && install -m 644 {ROSTER} {DIR} && install -d -o 65534 {DIR}/state")
+
+
+def bridge(label):
+    user = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
+    flags = ["--roster", DIR / "roster.toml", "--state", DIR / "state"]
+    return start(label, DIR / "tessera-client", "bridge", *flags, before=user)
+
+
+first = bridge("first")
+assert until(lambda: "fresh" in output("first"), 10), output("first")
+if not CONTROL:
+    stop(first)
+assert submit(chain.mine(chain.GENESIS).raw, "--state", DIR / "state").returncode == 0
+if CONTROL:
+    stop(first)
+second = bridge("second")
+good = until(lambda: "fresh" in output("second"), 10)
+verdict(good, f"exit {second.poll()}: {tail('second', 1)}")
