@@ -96,9 +96,11 @@ Instant Egress::room_at(double left) const {
   return now_ + from_seconds(lacking / budget_.per_s) + 1us;
 }
 
-Instant Egress::probe_at() const { return room_at(kLeftByUpkeep); }
+Instant Egress::probe_at() const { return room_at(kLeftByUpkeep + budget_.for_carriers); }
 Instant Egress::takes_request_at() const {
-  return earned_ > 0 ? kLongAgo : std::min(room_at(kLeftByRequests), asked_ + kRequestGap);
+  return earned_ > 0
+             ? kLongAgo
+             : std::min(room_at(kLeftByRequests + budget_.for_carriers), asked_ + kRequestGap);
 }
 
 bool Egress::is_question(ByteView datagram) {
@@ -126,7 +128,8 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
     const size_t count = transfer::datagrams_in(train, stride);
     const Type type = *wire::type_of(own);
     const bool straight_poll = type == Type::poll && wire::type_of(train) == Type::poll;
-    const double most = budget_.depth - left_by(type) - (straight_poll ? budget_.for_carriers : 0);
+    const bool yields = straight_poll || left_by(type) > kLeftByPolls;
+    const double most = budget_.depth - (left_by(type) + (yields ? budget_.for_carriers : 0));
     const bool asks = count == 1 && (type == Type::request || type == Type::archive_request);
     const bool insisted = std::exchange(insists_, false);
     if (asks && earned_ > 0) {

@@ -41,7 +41,7 @@ class Egress final : public wire::Outbox {
   struct Budget {
     double per_s = 0;
     double depth = 0;
-    double for_carriers = 0;  // of that depth, which polls that go straight leave alone
+    double for_carriers = 0;  // of that depth, which straight polls and all below them leave
   };
   static Budget budget_for(const Duties& duties);
   static bool is_question(ByteView datagram);

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "client/egress_model.h"
-#include "support/known_bug.h"
 
 namespace tessera::client {
 namespace {
@@ -18,8 +17,7 @@ TEST(Egress, KeepsThemWhileItSeeksCarriers) {
   struct Seeking : EgressModel {
     explicit Seeking(Script script) : EgressModel(script, true) {}
   };
-  known_bug("client-34",
-            [] { EXPECT_NO_THROW(EXPECT_GT(play_seeds<Seeking>(200, 2000)["dropped"], 1000U)); });
+  EXPECT_GT(play_seeds<Seeking>(200, 2000)["dropped"], 1000U);
 }
 
 class Budgeting : public testing::Test {
