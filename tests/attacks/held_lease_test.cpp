@@ -95,31 +95,42 @@ INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, HeldLease,
 
 class ThrottledPath : public HeldLease {
  protected:
-  void TearDown() override {
-    known_bug("deadline-14", [this] {
-      EXPECT_TRUE(got_out);
-      HeldLease::TearDown();
-    });
+  // From then on, the path to relay 0 carries two fifths of the uplink's rate.
+  Interference throttle(Time from) {
+    const auto shape = [this, from, free_at = Time{}](Packet& packet) mutable {
+      if (!is_upload(packet) || world.now() < from) return true;
+      const auto bits = static_cast<double>(packet.bytes.size()) * 8;
+      free_at = std::max(free_at, world.now()) + from_seconds(bits / (0.4e6 * mbit));
+      world.network.inject(packet, free_at - world.now());
+      return false;
+    };
+    return apply({{only(submitter.host()), only(0), Harm::impairs, shape}});
   }
-
-  bool got_out = false;
 };
 
 TEST_P(ThrottledPath, ThatCarriesTwoFifthsOfTheUplinkIsLeft) {
   world.run_for(3s);
-  Time free_at{};
-  const auto shape = [&](Packet& packet) {
-    if (!is_upload(packet)) return true;
-    const auto bits = static_cast<double>(packet.bytes.size()) * 8;
-    free_at = std::max(free_at, world.now()) + from_seconds(bits / (0.4e6 * mbit));
-    world.network.inject(packet, free_at - world.now());
-    return false;
-  };
-  const auto shaper = apply({{only(submitter.host()), only(0), Harm::impairs, shape}});
-  got_out = a_block_gets_out();
+  const auto shaper = throttle(world.now());
+  EXPECT_TRUE(a_block_gets_out());
 }
 INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, ThrottledPath,
-                         testing::Values(std::tuple(false, 5.0), std::tuple(true, 3.0)));
+                         testing::Values(std::tuple(false, 5.0), std::tuple(true, 3.0),
+                                         std::tuple(false, 10.0), std::tuple(true, 10.0)));
+
+class LateThrottle : public ThrottledPath {
+ protected:
+  void TearDown() override {
+    known_bug("deadline-14", [this] { ThrottledPath::TearDown(); });
+  }
+};
+
+TEST_P(LateThrottle, ThatBeginsASecondIntoTheUploadIsLeft) {
+  world.run_for(3s);
+  const auto shaper = throttle(world.now() + 1s);
+  a_block_gets_out();
+  world.run_for(5s);
+}
+INSTANTIATE_TEST_SUITE_P(OfAPool, LateThrottle, testing::Values(std::tuple(true, 3.0)));
 
 }  // namespace
 }  // namespace tessera::sim

@@ -20,11 +20,27 @@ constexpr size_t kMostQueued = 1024;
 constexpr uint32_t kSampleBytes = transfer::Link::kLeastTrain * wire::kPieceBytes;
 
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
-// A holder keeps up a third of the uplink's rate, but no path need carry more than this.
+// No path need carry more than this.
 constexpr double kMostDemandedRate = transfer::mbit_to_bytes_per_s(16);
 // How far a holder may get ahead of that, and how long one that fell behind leaves to the others.
 // The next block's first push may wait as long in the queue.
 constexpr Duration kPatience = 400ms;
+
+// Of the uplink's rate, which a holder must keep up. Another would start from nothing, and all
+// paths may be as slow, so much is asked only in the first moments of a long upload.
+double share_due(const TakerPath& route, const Uploads::Item& item, double rate) {
+  constexpr double kTrialSeconds = 0.7;
+  double acknowledged = 0;
+  bool has_choice = false;
+  for (const auto& [path, account] : item.accounts) {
+    acknowledged += account.acknowledged;
+    has_choice |= path != route.path && !account.awaited;
+  }
+  const bool on_trial = route.taker->relay() && has_choice &&
+                        item.info.body_bytes > rate * kTrialSeconds &&
+                        acknowledged < rate * kTrialSeconds;
+  return on_trial ? 0.75 : 1.0 / 3;
+}
 
 // A relay asks again after a third of the wait.
 void refuse(const wire::Request& request, transfer::Source& path) {
@@ -211,7 +227,7 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
   const bool own_lease = lease_ && lease_->route == route;
   if (own_lease && now < lease_ends()) {
     if (bytes == 0) return;
-    const double rate_due = std::min(rate() / 3, kMostDemandedRate);
+    const double rate_due = std::min(rate() * share_due(route, item, rate()), kMostDemandedRate);
     lease_->urgent |= item.urgent();
     lease_->silent_at = now + patience_with(route);
     lease_->earned =

@@ -5,7 +5,7 @@
 // others get what is spare, and usually have the block from the holder first.
 //
 // - Acknowledged bytes renew the lease. It lapses when none come within the path's timeout, or
-//   when they come at under a third of the uplink's rate.
+//   when they come at under a third of the uplink's rate, or at first three quarters.
 // - A path that has acknowledged a sample takes a lapsed lease.
 // - A lease for a neighbour, or for a block that some relay has, never holds up a relay that is
 //   taking in a new block.
