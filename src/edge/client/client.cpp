@@ -129,6 +129,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   }
   void on_tree_replaced(ledger::HeaderTree old, Instant now);
   void want_anew(Instant now);
+  void owe_from(ledger::Height height, Instant now);
   void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
 
@@ -378,6 +379,15 @@ void Client::Impl::want_anew(Instant now) {
   }
 }
 
+void Client::Impl::owe_from(ledger::Height height, Instant now) {
+  const Entry& best = tracker_.best_tip();
+  progress_.owe_from(height);
+  want_anew(now);
+  // What only neighbours have told of is not told again until it changes.
+  if (best.parent != nullptr) tracker_.on_tip_known(best, now);
+  contacts_due_ = kLongAgo;
+}
+
 void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
   catch_up_offers_.forget();
   want_anew(now);
@@ -529,7 +539,12 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, fetcher_.advance(now));
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, latest));
-  next = std::min({next, progress_.advance(now), advance_contacts(now)});
+  next = std::min(next, progress_.advance(now));
+  if (const auto height = progress_.take_earlier_start()) {
+    owe_from(*height, now);
+    next = now;
+  }
+  next = std::min(next, advance_contacts(now));
   if (now >= review_at_) review(now);
   diagnoser_.advance(now, wall);
   review_route(now);
@@ -586,14 +601,7 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
 
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
 
-void Client::owe_from(ledger::Height height, Instant now) {
-  const Entry& best = impl_->tracker_.best_tip();
-  impl_->progress_.owe_from(height);
-  impl_->want_anew(now);
-  // What only neighbours have told of is not told again until it changes.
-  if (best.parent != nullptr) impl_->tracker_.on_tip_known(best, now);
-  impl_->contacts_due_ = kLongAgo;
-}
+void Client::owe_from(ledger::Height height, Instant now) { impl_->owe_from(height, now); }
 
 void Client::reach_back() { impl_->anchoring_.reach_back(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }

@@ -54,7 +54,9 @@ void Notifier::on_tip_announced(const ledger::Entry& entry) {
 }
 
 void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  if (entry.work <= block_work_) return;
+  // What comes before a new client's first tip may be an old race's loser.
+  const bool is_old = !tip_ && entry.work < header_work_;
+  if (entry.work <= block_work_ || (is_old && block_work_ == ledger::Work{})) return;
   block_work_ = entry.work;
   on_tip_announced(entry);  // A block can come by another way than an announcement.
   if (publisher_) publisher_->publish("rawblock", block->bytes());

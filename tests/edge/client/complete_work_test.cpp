@@ -1,6 +1,7 @@
 // Up to where a client lacks nothing, which is what its freshness rests on.
 #include <gtest/gtest.h>
 
+#include "client/chain/lineage.h"
 #include "client/chain/progress.h"
 #include "miner/miner.h"
 
@@ -58,6 +59,35 @@ TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   for (const Entry* entry : {rival.parent, &rival, &first, &next}) progress.on_held(*entry, now);
   progress.advance(now + 5s);
   EXPECT_EQ(progress.complete_work(), next.work);
+}
+
+TEST_F(CompleteWork, AnOldRacesLoserIsNotANewClientsFirstTip) {
+  const Entry& loser = mine_on(*base);
+  const Entry& tip = mine_on(mine_on(mine_on(*base)));
+  Progress progress(tree, {}, listener);
+  progress.on_tip_heard(tip);
+  progress.on_held(loser, now);
+  progress.advance(now + 5s);
+  ASSERT_FALSE(progress.has_tip());
+
+  // Unless some relay has it as its tip, since the other may never come.
+  progress.on_tip_heard(loser);
+  EXPECT_EQ(&progress.tip(), &loser);
+  EXPECT_EQ(progress.take_earlier_start(), loser.height);
+}
+
+TEST_F(CompleteWork, AnOldTipThatIsHeardFirstAfterARestartMakesNothingOwed) {
+  const Entry& old = mine_on(*base);
+  const Entry& tip = mine_on(mine_on(mine_on(old)));
+  for (const Memory& memory :
+       {Memory{.confirmed_work = tip.work},
+        Memory{.owed_from = tip.height, .lineage = lineage_of(tip), .confirmed_work = tip.work}}) {
+    Progress progress(tree, {.memory = memory}, listener);
+    for (const Entry* heard : {&old, &tip}) progress.on_tip_heard(*heard);
+    progress.on_held(tip, now);
+    EXPECT_FALSE(progress.lacks(*tip.parent));
+    EXPECT_EQ(progress.complete_work(), tip.work);
+  }
 }
 
 }  // namespace

@@ -221,6 +221,14 @@ std::vector<const Entry*> Progress::owe_again(const Entry& tip) {
   return owed;
 }
 
+// A relay that is cut off or dead may be heard first, with a tip that the client has long passed.
+const Entry* Progress::start_for(const Entry& heard) const {
+  if (heard.work >= most_work_) return &heard;
+  const Entry* had = has_tip() ? tip_ : tree_.best();
+  while (had->parent != nullptr && had->work > most_work_) had = had->parent;
+  return had->work > heard.work ? had : &heard;
+}
+
 // At the first tip of each tree.
 void Progress::begin(const Entry& tip) {
   const bool was_new = is_new();
@@ -241,19 +249,23 @@ void Progress::begin(const Entry& tip) {
 
 std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
   const bool begins = complete_ == nullptr;
-  if (begins) begin(entry);
+  const Entry& start = begins ? *start_for(entry) : entry;
+  if (begins) begin(start);
   if (!first_hash_) {
-    first_hash_ = entry.hash;
-    first_tip_ = &entry;
+    first_hash_ = start.hash;
+    first_tip_ = &start;
   }
-  if (!begins && entry.work > tip_->work && below_complete(entry) && entry.parent != nullptr) {
+  if (entry.work > tip_->work && (below_complete(entry) || precedes_start(entry)) &&
+      entry.parent != nullptr) {
     lesser_tips_.insert(&entry);
+    const auto mark = marks_.find({entry.height, entry.hash});
+    if (precedes_start(entry) && mark != marks_.end() && mark->second.held) move_tip(entry);
   }
   std::vector<const Entry*> hidden = owe_again(entry);
   if (std::exchange(tip_heard_, true)) return hidden;
   settle(marks_.begin());
   for (const auto& [place, mark] : marks_) {
-    if (mark.held && mark.entry->work > best_->work) best_ = mark.entry;
+    if (mark.held && mark.entry->work > best_->work && may_be_tip(*mark.entry)) best_ = mark.entry;
     if (!mark.rooted) hidden.push_back(mark.entry->parent);
   }
   if (best_ != tip_) jump_at_ = kLongAgo;
@@ -301,9 +313,16 @@ void Progress::on_no_older_headers() {
   held_below_root_.clear();
 }
 
+bool Progress::precedes_start(const Entry& entry) const {
+  return most_work_ == ledger::Work{} && complete_ != nullptr && &entry != complete_ &&
+         entry.work <= complete_->work;
+}
+
 void Progress::move_tip(const Entry& entry) {
   if (entry.work <= tip_->work) return;
   if (entry.work < most_work_ || (entry.work == most_work_ && tip_dropped_)) return;
+  if (!may_be_tip(entry)) return;
+  if (precedes_start(entry)) earlier_start_ = HeaderTree::fork_point(&entry, complete_)->height + 1;
   tip_ = &entry;
   most_work_ = entry.work;
   gaps_.on_tip(entry.height);
@@ -355,7 +374,7 @@ void Progress::mark(const Entry& entry, bool held, Instant now) {
   }
   if (!lacks(entry)) return;
 
-  if (held && entry.work > best_->work) {
+  if (held && entry.work > best_->work && may_be_tip(entry)) {
     best_ = &entry;
     const bool waits =
         !has_history_ || &entry != first_tip_ || std::min(history_, entry.height) <= kShortHistory;

@@ -4,6 +4,9 @@
 // Blocks arrive in any order; the tip follows them in chain order, unless ancestors keep it
 // waiting. Every block that is owed is delivered once, or reported as part of a gap.
 //
+// A new client owes all above its first tip. So a block from before its start becomes that only if
+// some relay has announced it as a tip, and the start then moves back.
+//
 // This is the one record of what is owed: freshness, gaps and the next start all follow from it.
 #pragma once
 
@@ -37,6 +40,8 @@ class Progress {
   std::vector<const ledger::Entry*> seek_gaps(ledger::Height lowest_block);
   // A tip must then be heard again.
   void owe_from(ledger::Height height);
+  // Its first tip has turned out lower than the first that it heard of, so it must owe from here.
+  std::optional<ledger::Height> take_earlier_start() { return std::exchange(earlier_start_, {}); }
 
   // The height at which the tree should begin, if blocks are owed that are not above its root.
   std::optional<ledger::Height> wanted_root() const;
@@ -74,6 +79,7 @@ class Progress {
 
   void load(const Memory& memory);
   void reload(Memory memory);
+  const ledger::Entry* start_for(const ledger::Entry& heard) const;
   void begin(const ledger::Entry& tip);
   bool is_history(const ledger::Entry& entry) const { return has_history_ && is_backlog(entry); }
   bool current(const ledger::Entry& entry) const;
@@ -88,6 +94,10 @@ class Progress {
   void mark(const ledger::Entry& entry, bool held, Instant now);
   void settle(Marks::iterator from);
   void complete_to(const ledger::Entry& entry);
+  bool precedes_start(const ledger::Entry& entry) const;
+  bool may_be_tip(const ledger::Entry& entry) const {
+    return !precedes_start(entry) || lesser_tips_.contains(&entry);
+  }
   void move_tip(const ledger::Entry& entry);
 
   const ledger::HeaderTree& tree_;
@@ -114,6 +124,7 @@ class Progress {
   std::vector<ledger::Hash> held_below_root_;
   // Other relays' tips below the first that was heard of, whose block may never come.
   std::set<const ledger::Entry*> lesser_tips_;
+  std::optional<ledger::Height> earlier_start_;
   ledger::Height forgotten_ = 0;  // Marks of the chain below this height have been dropped.
   bool tip_heard_ = false;        // since the tree was new
   // With an old tree. Otherwise a host that withheld its tip may hear of it again.
