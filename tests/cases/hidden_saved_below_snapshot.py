@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from kit.bridges import call
 from kit.followers import padded_chain
 from kit.harness import CONTROL, DIR, ROSTER, output, ready, relay, sh, start, until, verdict
-from kit.operators import add_setting, command, home, network, own, save, status, stop
+from kit.operators import add_setting, command, make_new, network, own, save, status, stop
 from kit.stores import flip, place_of
 
 network(2)
@@ -40,7 +40,7 @@ else:
     shutil.copy(own(0), own(1))
     for i in 1, 0:
         stop(relays[i])
-        shutil.rmtree(home(i) / "data")
+        make_new(i)
         add_setting(i, "retain_blocks = 100")
         relay(i)
         assert command(i, "status", "--wait", 30).returncode == 0
