@@ -9,6 +9,6 @@ follower stayed `stale`, and the node got none of those blocks.
 the server did not know.
 
 **Fix.** A block that is still unknown a second after the first question about it makes the server read older headers too. That is bounded as
-before: one week's, once.
+before: one week's, once. The first fix missed the root itself, as another model tester found.
 
-**Test.** `Cases.new_server_lacks_old_headers`.
+**Test.** `Cases.new_server_lacks_old_headers`, also with `NODE_HAS=863`.

@@ -7,6 +7,10 @@ and a reload changed nothing.
 
 **Cause.** The holder answered that it could continue that chain, although it knew of the damage. So the asker never counted as stranded.
 
-**Fix.** Damage on the best chain that has not been mended in 10 s counts like the end of what was pruned. A quicker "no" could cost the asker its history.
+**Fix.** Damage on the best chain that has not been mended in 10 s is a hole, and a relay says "no" to an asker whose next block is that one.
+A quicker "no" could cost the asker its history.
 
-**Test.** `Cases.damaged_history_blocks_snapshot`.
+**The first fix** said "no" anywhere below a hole. A model tester showed a relay on a slow link that then took the snapshot 200 blocks too early, and gave up
+the only copy of block 1, although another peer could have filled the hole.
+
+**Tests.** `Cases.damaged_history_blocks_snapshot`, `Cases.far_damage_drops_history`.

@@ -5,6 +5,7 @@ The server has started lately, so its headers begin at a checkpoint. A follower 
 caught up, and a bridge's node is 300 blocks behind. Both clients have the headers, and are now cut
 off from the relays. With --control the server has run since the first block.
 """
+import os
 import time
 
 from kit.bridges import save, start_bridge
@@ -12,6 +13,9 @@ from kit.followers import Run, padded_chain, spans, untold
 from kit.harness import CONTROL, DIR, output, sh, until, verdict
 from kit.neighbours import RELAYS, cut, relays
 from kit.peer_node import PeerNode
+
+# The first block that this node lacks is the server's checkpoint.
+# Variant: NODE_HAS=863
 
 relays()
 serving = ["--bind", "127.0.1.1", "--serve", "127.0.1.1:8405"]
@@ -37,17 +41,18 @@ runs[1].end()
 sh("tc qdisc del dev lo root")
 
 cut("127.0.2.1", RELAYS)
-runs.append(Run(*flags, "--state", DIR / "state"))
 node = PeerNode()
-for block in best[:700]:
+for block in best[: int(os.environ.get("NODE_HAS", 700))]:
     node.take(block.raw)
 node.connect()
+alone = "NODE_HAS" not in os.environ or until(lambda: len(node.bodies) >= 1000, 30)
+runs.append(Run(*flags, "--state", DIR / "state"))
 for block in best[1000:]:
     assert save([block]).returncode == 0
     until(lambda: len(node.bodies) >= block.height and runs[2].at(block), 12)
 lacking = untold(runs, best[700:])
 verdict(
-    not lacking and len(node.bodies) == len(best),
+    alone and not lacking and len(node.bodies) == len(best),
     f"the follower is {runs[2].state()} and lacks {spans(lacking)}; the node has"
-    f" {len(node.bodies)} of {len(best)} blocks",
+    f" {len(node.bodies)} of {len(best)} blocks; it needed no help from the follower: {alone}",
 )

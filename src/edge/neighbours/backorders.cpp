@@ -24,7 +24,8 @@ void Backorders::on_asked(const wire::Channel& asker, const ledger::Hash& hash, 
     return each.block == hash && each.channel.path == asker.path;
   });
   orders_.add({asker, hash, now + kOrderLife, first_asked});
-  if (now >= first_asked + kWaitForHeader && setup_.tree.find(hash) == nullptr) {
+  const ledger::Entry* entry = setup_.tree.find(hash);
+  if (now >= first_asked + kWaitForHeader && (entry == nullptr || entry->parent == nullptr)) {
     setup_.host.reach_back();
   }
   budget_.on_cut_off(wire::network_of(asker.path.remote), now);

@@ -101,16 +101,22 @@ void Snapshots::serve(const wire::Channel& back, const snapshot::Ask& ask, Insta
       });
 }
 
-// A block of a branch that has lost leads nowhere, though it is held. Nor does one below damage
-// that nobody mends.
+// A block of a branch that has lost leads nowhere, though it is held. An asker is led up to damage
+// that nobody mends, where other peers get their turn.
 snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const {
   const ledger::Anchor base = setup_.chain.base();
-  const auto continues = [&](const ledger::Hash& block) {
-    if (block == base.header.hash()) return base.height >= highest_lost_;
-    return setup_.chain.note(block) && setup_.height_on_best_chain(block) >= highest_lost_;
+  const auto height_of = [&](const ledger::Hash& block) -> std::optional<ledger::Height> {
+    if (block == base.header.hash()) return base.height;
+    return setup_.chain.note(block) ? setup_.height_on_best_chain(block) : std::nullopt;
   };
-  return {ask.nonce, std::ranges::any_of(ask.blocks, continues), continues(ask.snapshot),
-          std::max(base.height, highest_lost_) + 1};
+  std::optional<ledger::Height> shared;
+  for (const ledger::Hash& block : ask.blocks) shared = std::max(shared, height_of(block));
+  const bool at_hole = shared && holes_.contains(*shared + 1);
+  const std::optional<ledger::Height> snapshot = height_of(ask.snapshot);
+  return {.nonce = ask.nonce,
+          .continues = shared && !at_hole,
+          .continues_snapshot = snapshot && holes_.upper_bound(*snapshot) == holes_.end(),
+          .lowest_block = (at_hole ? *shared + 1 : base.height) + 1};
 }
 
 void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const {
@@ -126,9 +132,9 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_
 }
 
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
-  highest_lost_ = 0;
+  holes_.clear();
   for (const ledger::Hash& block : damage_.observe(setup_.chain.damaged(), now)) {
-    highest_lost_ = std::max(highest_lost_, setup_.height_on_best_chain(block).value_or(0));
+    if (const auto height = setup_.height_on_best_chain(block)) holes_.insert(*height);
   }
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
   if (report.events.contains("accepted")) situation.accepted = report.events.at("accepted");

@@ -11,6 +11,8 @@
 // owed them back, so it cuts its replay short only by a snapshot below all that it is to retain.
 #pragma once
 
+#include <set>
+
 #include "daemon/host.h"
 #include "daemon/peer_channels.h"
 #include "daemon/snapshot_fetch.h"
@@ -65,7 +67,7 @@ class Snapshots {
   size_t reads_waiting_ = 0;
   snapshot::HistoryCheck history_;
   snapshot::LastingDamage damage_;
-  ledger::Height highest_lost_ = 0;  // On the best chain.
+  std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
   bool refilling_;  // It began with no block, and has not yet advertised.
   bool spares_replay_ = false;
