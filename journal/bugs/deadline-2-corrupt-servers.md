@@ -1,6 +1,6 @@
 # deadline-2: corrupt servers make clients late
 
-**Found by** `bench/world/run` with `rogue-corrupt`, repeated by a model tester: 222 clients late, and 7.4 s at worst. Rank 2. **Partly open.**
+**Found by** `bench/world/run` with `rogue-corrupt`, repeated by a model tester: 222 clients late, and 7.4 s at worst. Rank 2.
 
 **Tried.** The simulator's crowds got `--corrupt`. Where the relays could carry a block alone, three corrupt
 servers in ten made nobody late (2.1 s). One cut-off node with 15 corrupt neighbours of 16 had a full block after 3.1 s,
@@ -14,7 +14,13 @@ second. The stripe then went to the relays. In the test's crowd they sent nodes 
 The test's late deliveries fell from 178 to 12, and its last client from 6.67 to 5.44 s; two other seeds went from 5.77 and 6.45 s to 4.66 and 5.16 s.
 At worst a stripe now waits for three slow rogues, where it waited for two.
 
-**Open.** The last client's window was full of two requests that stood for 3.5 s, so it had not asked for its other six stripes. Taking
-standing requests out of the window after 0.2, 0.5 or 1 s made more clients late. An earlier, void run broke some rule of P8; the small crowds break none.
+**The larger cause** was in the mesh. The pool had given the block to six relays, and each pushed it whole to its peers. A push ended only when its peer
+offered the block, and a peer makes no offer to one that has offered first. So those ports sent little else for up to 3 s, though every relay held the block
+after 0.75 s. Notices and the owners' stripes waited behind that, which left no time to make up for the rogues.
 
-**Test.** `Crowds.CorruptServersMakeNobodyLate`, expected to fail. A wrong `fresh` fails it outright.
+**Fix.** A push also ends when the peer's heartbeat shows the block. The test's last client went from 5.92 to 2.94 s, and three other seeds take 2.8 to 3.1 s.
+It costs nothing. These figures are the simulator's.
+
+**Wrong guess.** That requests which stand at owners fill a client's window. They do, but they stood only because the owners got nothing.
+
+**Test.** `Crowds.CorruptServersMakeNobodyLate`.

@@ -13,6 +13,7 @@
 #include "slowpath/intake/early_checks.h"
 #include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
+#include "slowpath/mesh/right_of_way.h"
 #include "slowpath/mesh/roster_watch.h"
 #include "slowpath/mesh/usage_exchange.h"
 #include "wire/dispatch.h"
@@ -115,6 +116,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::SendQueue to_peers_{context_.port, {}};  // It waits for nothing else on the port.
   Mesh mesh_{context_, inventory_, tracker_};
+  RightOfWay right_of_way_{mesh_, context_.port};
   UsageExchange usage_{context_, mesh_};
   Resync resync_;
   Forecast forecast_{context_, mempool_};
@@ -297,12 +299,14 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       [&](const wire::Testimony& testimony) { resync_.on_testimony(peer, testimony, now); });
   if (restarting) return "";
   if (by_detour || peer.paths.empty()) return "unexpected";
+  if (sealed->type() == Type::request) peer.requested = now;
   const bool taken =
       from_anyone(*sealed, *sender, peer.channel(), now) ||
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) {
             mesh_.on_heartbeat(peer, heartbeat, sealed->envelope.id, now);
+            intake_.on_holdings(peer);
           },
           [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
           [&](const wire::TallyAnswer& answer) { mesh_.on_tally_answer(peer, answer, now); },
@@ -365,6 +369,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   }
   next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));
   next = std::min({next, to_peers_.advance(now), mesh_.advance(now), usage_.advance(now)});
+  next = std::min(next, right_of_way_.advance(inventory_.tip().work, now));
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});

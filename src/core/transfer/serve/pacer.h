@@ -30,6 +30,14 @@ class Pacer {
     }
   }
 
+  // Senders that wait for it wait until then at least.
+  void reserve_until(Instant until) {
+    Instant seen = free_at();
+    while (seen < until &&
+           !free_at_.compare_exchange_weak(seen, until, std::memory_order_relaxed)) {
+    }
+  }
+
   // They were charged, and will not pass after all. Not while another thread charges.
   void refund(size_t bytes) { free_at_ = free_at() - time_for(bytes); }
 

@@ -49,6 +49,8 @@ Instant Port::review(Instant now, double small_loss) {
   const double load = to_seconds(time_for(all_bytes)) / to_seconds(kPeriod);
   load_ = std::max(load, load_ * kMemory);
   if (load * rate() > ceiling_ / kDeepestCut) used_at_ = now;
+  if (sent_now * kWireBytesPerDatagram > to_seconds(kPeriod) * ceiling_ / kDeepestCut)
+    served_at_ = now;
   peak_ = std::max(peak_, rate());
   if (sent == 0 || busy < kPeriod * kBusyShare) {
     set_rate(std::min(rate() * kIdleGrowth, ceiling_));

@@ -59,6 +59,8 @@ class Port : public Pacer {
   double load() const { return load_; }
   // When it last sent more than the deepest cut would allow.
   Instant used_at() const { return used_at_; }
+  // The same, to its askers alone.
+  Instant served_at() const { return served_at_; }
   // Within a minute it has had a long queue, or loss that a cut removed.
   bool strained(Instant now) const { return now < strained_at_.load() + 60s; }
 
@@ -80,6 +82,7 @@ class Port : public Pacer {
   uint32_t sent_before_ = 0;
   size_t other_bytes_ = 0;
   Instant used_at_ = kLongAgo;
+  Instant served_at_ = kLongAgo;
   double load_ = 0;
   double peak_ = ceiling_;  // the highest rate since the last cut()
   Level before_cuts_;       // No rate: the last period was clean.

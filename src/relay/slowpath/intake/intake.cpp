@@ -310,13 +310,24 @@ void Intake::on_branch(const fastpath::Sender& sender, wire::Channel& channel,
   channel.send(taken);
 }
 
+void Intake::stop_forwarding(const Hash& block, const Peer& peer) {
+  for (const Forward& forward : forwards_) {
+    if (forward.peer == peer.id && forward.block == block) to_peers_.cancel(forward.job);
+  }
+}
+
+// A peer makes no offer of a block to one that has offered it first, so only this ends that push.
+void Intake::on_holdings(const Peer& peer) {
+  if (to_peers_.idle()) return;
+  stop_forwarding(peer.holdings.tip.header.hash(), peer);
+  for (const Hash& side : peer.holdings.sides) stop_forwarding(side, peer);
+}
+
 void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                            Instant now) {
   const Hash hash = offer.info.header.hash();
   peer_offers_.push_back({hash, peer.id});
-  for (const Forward& forward : forwards_) {
-    if (forward.peer == peer.id && forward.block == hash) to_peers_.cancel(forward.job);
-  }
+  stop_forwarding(hash, peer);
   size_t units = 0;
   for (const Job& job : fetcher_.jobs()) units += job.offerer ? 0 : units_of(job.download->info());
   const Party party = Party::of(sender, {});

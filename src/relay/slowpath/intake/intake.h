@@ -36,6 +36,8 @@ class Intake {
                  const wire::BranchPage& page, Instant now);
   void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                      Instant now);
+  // The peer has told what it holds.
+  void on_holdings(const Peer& peer);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
   void on_small_block(uint32_t peer, const ledger::Hash& hash, const ledger::ParsedBlock& parsed,
                       Instant now);
@@ -91,6 +93,7 @@ class Intake {
                  Instant now);
   transfer::RangeSet likely_lacking(const Arrival& arrival, Instant now) const;
   void forward(const Arrival& arrival, bool with_data, Instant now);
+  void stop_forwarding(const ledger::Hash& block, const Peer& peer);
 
   Context& context_;
   Inventory& inventory_;

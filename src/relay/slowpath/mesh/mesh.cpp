@@ -72,8 +72,7 @@ void Mesh::reload() {
 
 uint64_t Mesh::heard_since(Instant sent) const {
   uint64_t mask = uint64_t{1} << context_.identity.id;
-  for (const auto& [id, peer] : peers_)
-    mask |= uint64_t{peer.heard() && peer.heard_until >= sent + kHeardFor} << id;
+  for (const auto& [id, peer] : peers_) mask |= uint64_t{peer.heard() && peer.echoed >= sent} << id;
   return mask;
 }
 
@@ -96,7 +95,7 @@ void Mesh::beat(Peer& peer, Instant now) {
                             .edition = peer.edition,
                             .holdings = inventory_.holdings()};
   // When the path in use falters, all are tried, and the echo tells which one works.
-  const bool faltering = peer.heard_until - now < kHeardFor / 2;
+  const bool faltering = now > peer.echoed + kHeardFor / 2;
   const wire::Path in_use = peer.channel().path;
   for (size_t i = 0; i < peer.paths.size(); ++i) {
     if (!faltering && peer.paths[i] != in_use) continue;
@@ -185,7 +184,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t s
   const bool was_heard = std::exchange(source.usable, true);
   source.path.on_answer(sample);
   source.channel.pass = wire::Stamps::shorten(heartbeat.stamp);
-  peer.heard_until = std::max(peer.heard_until, *echoed + kHeardFor);
+  peer.echoed = std::max(peer.echoed, *echoed);
   if (const size_t path = stamps_.tag_of(heartbeat.echo);
       path < peer.paths.size() && *echoed > peer.path_won) {
     source.channel.path = peer.paths[path];
@@ -300,7 +299,7 @@ Instant Mesh::advance(Instant now) {
   Instant next = beat_at_;
   gossip_.set_rate(context_.port.rate() * kGossipPart);
   for (auto& [id, peer] : peers_) {
-    peer.source->usable = now < peer.heard_until;
+    peer.source->usable = now < peer.echoed + kHeardFor;
     next = std::min(next, choose_path(peer, beats, now));
     if (beats) beat(peer, now);
     if (peer.heard())
