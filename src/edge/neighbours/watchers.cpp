@@ -12,6 +12,10 @@ constexpr ptrdiff_t kLatestPolls = 64;
 // liars sign must leave room for the eighth's.
 constexpr double kWavesPerSecond = 12;
 constexpr Duration kWavesAhead = 1500ms;
+// Blocks on each other's heels would bring a burst of waves. Word of the best tip never waits, but
+// that of a lesser one keeps this far from a large wave.
+constexpr size_t kLargeWave = 32;
+constexpr Duration kRestAfterWave = 1s;
 // A path that returns leaves the block 3 s of its 5. By the end the watcher has polled.
 constexpr Duration kLongestRepeatGap = 2s;
 constexpr Duration kRepeatedFor = wire::kWatchLife / 3;
@@ -182,6 +186,12 @@ Instant Watchers::advance(Instant now) {
     const Told due = item.told == Told::whole || stock_.holds(item.tip) ? Told::whole : Told::news;
     const bool only_seconds = item.told == due;
     if (only_seconds && (due != Told::whole || item.seconded || item.words.size() < 2)) continue;
+    if (due == Told::whole && !item.whole_at) item.whole_at = rested_;
+    const auto is_better = [&](const Item& other) { return other.work > item.work; };
+    if (now < item.whole_at && std::ranges::any_of(items_, is_better)) {
+      next = std::min(next, item.whole_at.value());
+      continue;
+    }
     const auto waves = [&](const Word& signer) -> transfer::Pacer& {
       return waves_.try_emplace(signer.relay, kWavesPerSecond).first->second;
     };
@@ -199,11 +209,13 @@ Instant Watchers::advance(Instant now) {
     item.seconded |= signer->relay != item.first_told;
     if (misdescribes(item)) continue;
     const wire::Have have = have_of(item, signer - item.words.begin());
+    size_t told = 0;
     for (Watcher& watcher : watchers_) {
       if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
       if (only_seconds && watcher.interest < Interest::news) continue;
       port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
       if (!only_seconds) await_note(watcher, item, now);
+      if (++told == kLargeWave && due == Told::whole) rested_ = now + kRestAfterWave;
     }
   }
   return std::min(next, repeat(now));

@@ -61,6 +61,7 @@ class Watchers {
     ledger::Work work;
     // Of all who have said so. A watcher may not know one's key, or may have revoked it.
     std::vector<Word> words{};
+    std::optional<Instant> whole_at{};  // when its wave may leave, if a better tip is known
     Told told = Told::nothing;
     std::vector<ledger::Hash> sides{};
     std::optional<wire::RelayId> first_told{};  // whose word went first
@@ -85,6 +86,7 @@ class Watchers {
   const Requests& requests_;
   Places<Watcher> watchers_{kMostWatchers};
   std::vector<Item> items_;
+  Instant rested_ = kLongAgo;                                          // from the last large wave
   std::map<wire::RelayId, std::pair<ledger::Work, uint64_t>> latest_;  // its work and seq
   std::map<wire::RelayId, transfer::Pacer> waves_;                     // of what each has signed
 };
