@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fastpath/seniority.h"
+
 namespace tessera::fastpath {
 namespace {
 
@@ -22,6 +24,8 @@ constexpr uint32_t kMostMendingDatagrams = 24;
 // than their part. Honest nodes must fit: an elder that passes them sees no queue, and stays at a
 // relay that is all they have. See journal/order-of-service.md.
 constexpr Duration kSeniorsQueue = 1500ms;
+// A reply that is lost whole is asked for again only when the wait that was told is over.
+constexpr Duration kLongestTold = kDeadline / 2;
 // A crowd can make an older junior wait this long for each of a whole block's six requests.
 constexpr Duration kJuniorsQueue = 500ms;
 // A port on which a first copy waits this long has no time to spare for forecasts.
@@ -47,11 +51,17 @@ transfer::Pace Scheduler::pace(Instant now) const {
           std::max(kWireBytesPerDatagram / setup_.port.rate(), busy_seconds_ / busy_datagrams_)};
 }
 
-// Elders that pass younger seniors would see a short queue at the busiest relay, and stay.
+Place Scheduler::last_timely() const {
+  const uint32_t cohorts = Seniority::timely_cohorts(setup_.cache);
+  return cohorts == 0 ? Order::kSeniors : Order::kJuniors + cohorts - 1;
+}
+
+// Elders that pass younger nodes would see a short queue at the busiest relay, and stay.
 Duration Scheduler::least_told(const Job& job, Instant now) const {
-  if (job.place != Order::kSeniors) return {};
-  const uint64_t all = table_.ahead_of(kFirstSeniors + Cohorts::kSeniorParts - 1);
-  return pace(now).time_for(all) > kSeniorsQueue ? kSeniorsQueue : Duration{};
+  const Place last = last_timely();
+  if (job.place == Order::kPools || job.place > last) return {};
+  const Duration all = pace(now).time_for(table_.ahead_of(lane_of(last + 1, {}) - 1));
+  return all > kSeniorsQueue ? std::min(all, kLongestTold) : Duration{};
 }
 
 Duration Scheduler::expected_wait(const wire::Credential& ticket) const {
@@ -169,13 +179,19 @@ void Scheduler::tidy(Instant now) {
   tidied_ = now;
   const Lane unconfirmed = lane_of(Order::kUnconfirmed, {});
   const transfer::Pace current = pace(now);
-  const auto fit = [&](Duration time) {
-    return static_cast<uint64_t>(to_seconds(time) / current.seconds_per_datagram);
+  // As a pool drains, ever younger lanes fit in it, whose requests may all have come earlier.
+  const auto pool = [&](Lane first, Lane limit, Duration time) {
+    Lane end = first;
+    while (end < limit) {
+      const Entry* front = table_.front(end++);
+      if (front != nullptr && now > front->arrived + time) break;
+    }
+    return Table::Pool{first, end,
+                       static_cast<uint64_t>(to_seconds(time) / current.seconds_per_datagram)};
   };
   const Place youngest = setup_.order.place_by_age({.admitted = UINT32_MAX - 1});
-  table_.set_pools(
-      {{{kFirstSeniors, kFirstSeniors + Cohorts::kSeniorParts, fit(kSeniorsQueue)},
-        {lane_of(Order::kJuniors, {}), lane_of(youngest + 1, {}), fit(kJuniorsQueue)}}});
+  table_.set_pools({pool(kFirstSeniors, kFirstSeniors + Cohorts::kSeniorParts, kSeniorsQueue),
+                    pool(lane_of(Order::kJuniors, {}), lane_of(youngest + 1, {}), kJuniorsQueue)});
   for (Entry* entry = nullptr;
        (entry = table_.front(unconfirmed)) != nullptr && now >= entry->job.confirmed;) {
     move(*entry, entry->job.place);

@@ -2,10 +2,10 @@
 //
 // 1. Requests go by their askers' places in the Order, and within a place by arrival.
 // 2. Seniors share one place for as long as their requests fit in 1.5 s of the port. Beyond that
-//    the youngest wait, so a crowd among the seniors takes little from its elders. Those are then
-//    told of 1.5 s all the same, so that they leave the port to nodes that have no other.
-//    Juniors likewise share the next place while they fit in half a second. Whoever is passed gets
-//    no true promise, asks again, and may be served twice.
+//    the youngest wait, so a crowd among the seniors takes little from its elders.
+//    Juniors likewise share the next place while they fit in half a second. A request that has
+//    waited as long shares with nobody younger. Whoever is passed gets no true promise, asks again,
+//    and may be served twice.
 // 3. A request is paid for when it enters, and refunded if it is not served. When its turn comes,
 //    it goes back if its asker has run into debt meanwhile, here or at other relays. When it is
 //    repeated, it goes forward by the debt that time has paid.
@@ -17,6 +17,9 @@
 //    So does a small request for what was lost, which would cost a whole turn in the queue. But
 //    no junior passes a senior, and a block that is long overdue passes only its like.
 // 6. No port idles while anything but background work waits.
+// 7. The *timely* are the seniors, and as many more as the ports have time for while blocks are
+//    small. Once their requests fill 1.5 s, even the eldest is told of that whole queue, and so
+//    leaves the port to nodes that have no other.
 //
 // For one thread at a time, but for expected_wait(). It sends nothing: callers do that after
 // leaving their lock.
@@ -80,6 +83,7 @@ class Scheduler {
   static constexpr transfer::Lane kLanes = 2 + Order::kPlaces + Cohorts::kSeniorParts - 1;
   transfer::Lane lane_of(Place place, const wire::Credential& ticket) const;
   transfer::Pace pace(Instant now) const;
+  Place last_timely() const;
   Duration least_told(const Job& job, Instant now) const;
   void charge(const Job& job, int64_t datagrams, Instant now) const;
   void drop(const Entry& entry, Instant now) const;

@@ -47,6 +47,14 @@ void Seniority::witness(const wire::Credential& ticket, Instant now) {
   ++slot.datagrams;
 }
 
+uint32_t Seniority::timely_cohorts(const Cache& cache) {
+  constexpr uint32_t kMost = std::tuple_size_v<decltype(Cohorts::ends)> - Cohorts::kSeniorParts;
+  uint32_t cohorts = 0;
+  auto bytes = static_cast<double>(cache.largest_bytes());
+  while (cohorts < kMost && (bytes *= kCohortGrowth) <= kUsualBlockBytes) ++cohorts;
+  return cohorts;
+}
+
 void Seniority::review(Instant now) {
   if (now < reviewed_.load() + kTick) return;
   const std::unique_lock lock(reviewing_, std::try_to_lock);

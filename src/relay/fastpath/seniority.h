@@ -27,6 +27,9 @@ class Seniority {
   // Counts a node's ticket as in use. One from the future shows that the wall clock was behind at
   // the start. The admission clock moves up to it, or newcomers would pass for the oldest.
   void witness(const wire::Credential& ticket, Instant now);
+  // How many cohorts behind the seniors also get a block in half the deadline, if it is no larger
+  // than the recent ones.
+  static uint32_t timely_cohorts(const Cache& cache);
   // Draws the cohorts again, once in a tick.
   void review(Instant now);
 

@@ -130,8 +130,7 @@ TEST_F(Crowds, NewcomersMakeNoAdmittedNodeLate) {
   options.block_s = 2.3;
   options.load = 0.46;
   options.patience_s = 10;
-  const CrowdResult result = run_safely(options);
-  known_bug("deadline-1", [&] { EXPECT_EQ(result.reach, 1); });
+  EXPECT_EQ(run_safely(options).reach, 1);
 }
 
 TEST_F(Crowds, AHerdWithNeighboursKeepsEveryPromise) {
@@ -150,15 +149,22 @@ TEST_F(Crowds, CorruptServersMakeNobodyLate) {
   options.block_s = 9;
   options.blocks = 2;
   options.load = 1.3;
-  const CrowdResult result = run_safely(options);
-  known_bug("deadline-2", [&] { EXPECT_EQ(result.broken("P2"), 0U); });
+  EXPECT_EQ(run_safely(options).broken("P2"), 0U);
 }
 
-TEST_F(Crowds, ThreeHerdsAtOnceWithNeighboursKeepEveryPromise) {
-  CrowdOptions options = shaped(Shape::herd, 17, honest);
+void expect_three_herds_to_keep_every_promise(uint64_t seed) {
+  CrowdOptions options = shaped(Shape::herd, seed, honest);
   options.serving = 0.3;
   options.load = 10;
   expect_every_promise(options);
+}
+
+TEST_F(Crowds, ThreeHerdsAtOnceWithNeighboursKeepEveryPromise) {
+  expect_three_herds_to_keep_every_promise(17);
+}
+
+TEST_F(Crowds, ThreeHerdsAtOnceKeepTheBusiestServerWithinItsBound) {
+  known_bug("deadline-20", [] { expect_three_herds_to_keep_every_promise(18); });
 }
 
 TEST_F(Crowds, PortsStayUsefulAfterAHijack) {
@@ -178,13 +184,8 @@ TEST_F(Crowds, ABacklogThatThePortsCanCarryArrivesInTime) {
 }
 
 TEST_F(Crowds, AnEntryThatDropsPacketsBreaksNoPromise) {
-  std::vector<Violation> late;
-  for (const uint64_t seed : {1, 20}) {
-    const CrowdResult result = run_safely(shaped(Shape::slow_entry, seed, packets));
-    EXPECT_EQ(result.broken("P8"), 0U);
-    std::ranges::copy(result.outcome.violations, std::back_inserter(late));
-  }
-  known_bug("deadline-6", [&] { EXPECT_THAT(late, testing::IsEmpty()); });
+  for (const uint64_t seed : {1, 20})
+    expect_every_promise(shaped(Shape::slow_entry, seed, packets));
 }
 
 TEST_F(Crowds, ASlowEntryBreaksNoPromise) {

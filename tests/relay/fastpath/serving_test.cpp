@@ -603,6 +603,19 @@ TEST_F(Serving, JuniorsGoByArrivalWhileTheyFitInHalfASecond) {
   EXPECT_LT(wait_behind(90), 100ms);
 }
 
+TEST_F(Serving, AJuniorWhoHasWaitedHalfASecondIsPassedByNoNewcomer) {
+  std::vector<Caller> admitted = admit_many(100);
+  run(1s);
+  std::vector<Caller> newcomers = admit_many(30);
+  run(1s);
+  for (Caller& caller : newcomers) ask(caller);
+  now += 1us;
+  for (Caller& caller : admitted) ask(caller);
+  run(2s);
+  ASSERT_EQ(served.size(), fates.size());
+  EXPECT_EQ(served[admitted.size() - 1], fates.size() - 1);
+}
+
 TEST_F(Serving, SeniorsWhoFillASecondOfThePortStillGoByArrival) {
   state.peers_heard = 7;
   Caller elder = admit_many(10).front();
