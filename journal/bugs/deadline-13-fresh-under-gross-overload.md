@@ -5,16 +5,25 @@
 **How it shows.** The ports are given ten times their capacity, and their relays believe them three times as fast as they are.
 A client said `fresh` for 7 s or more after a relay in its reach had announced a block that it lacked. P8 allows 6 s.
 
-**Cause.** In the one that was traced, only two of eight relays had the block, and their ports dropped the notices and polls. The
-client heard of it 2 s late, and counted its 4.5 s from then, while the other relays vouched for the old tip. A relay that is
-polled only every third second does the same with one lost notice and no overload.
+**Causes.** Only one or two of eight relays have the block for seconds, and their ports drop the notices and polls. The others vouch for the old tip.
 
-**Fix.** A block dates from its relay's last answer without it. Relays that do not announce it within 1.5 s then vouch for no longer
-than 4.5 s from that answer.
+1. The client counted its 4.5 s from when it heard of the block.
+2. A lost poll of a seldom polled relay was repeated only at its next regular time, 3 or 7 s later.
+3. If the other relays announced the block within 1.5 s of the client's hearing of it, or if its relay had been silent for 8 s, it still passed for new.
 
-**Cost.** Such a block, if it takes over 1.5 s, may show as a moment of `stale`.
+**Fixes.**
 
-**What is left.** The crowd still shows it for some clients, one of them for 12 s; that one was not traced. No rule can help a client
-to which the ports drop all word of the block, and the checker counts a path through such a port as whole.
+1. A block dates from its relay's last answer without it. Relays that do not announce it within 1.5 s vouch for no longer than 4.5 s from that answer.
+2. Such a poll is repeated each second, five times.
+3. If polls of the relay that first tells of a block were lost, no word counts for over 5.8 s from that relay's last answer. One lost poll is enough, or two of a crowded relay.
 
-**Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`; four of its six phases failed before. The crowd's is expected to fail.
+**Cost.** Such a block, if it takes over 1.5 s, may show as a moment of `stale`; after a longer silence it does so at once. A few more polls.
+
+**What is left.** Clients that no word of the block reaches in time, or only that of a relay which got it late. In the run that was traced, the
+holder's port dropped nearly all of its heartbeats for 6 s, and all of one client's polls or their answers for 6.6 s. That client cannot tell this from
+a relay that is cut off, beside which P8 requires `fresh`. The promises call such a path none, but the checker does not see a port's drops and counts it as whole.
+
+**Tried.** Keeping clients off the port while the peers lack the block ([deadline-6](deadline-6-slow-entry.md)) does not end it: the mesh's own traffic overflows these ports.
+
+**Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`, and `SeldomPolled.NorWhenTheOthersAnnounceItRightAfterPollsWereLost`, whose six
+phases fail without the second fix or without the third. The crowd's is expected to fail.

@@ -35,6 +35,25 @@ TEST_P(SeldomPolled, ARelaysBlockIsNotTakenForNewWhenItIsHeardLate) {
   EXPECT_TRUE(becomes(node, Status::stale, 6s));
   EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::block_overdue);
 }
+
+// All word of the block is lost for 4 s. The other relays then get it too, but the node never does.
+TEST_P(SeldomPolled, NorWhenTheOthersAnnounceItRightAfterPollsWereLost) {
+  world.network.link(node.host(), 2).delay = 100ms;
+  world.run_for(10s + GetParam() * 500ms);
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto slow_mesh = apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
+  auto overflow = apply({{only(2), victim(), Harm::none, [](Packet&) { return false; }}});
+  const Block& block = mine();
+  const Time due = world.now() + 6s;
+  pool.submit(block, {.first = {2}, .only_first = true});
+  world.run_for(4s);
+  overflow.lift();
+  ASSERT_TRUE(world.run_until(
+      [&] { return node.client().relays(node.clock.now())[2].held_tip == block.hash; }, 2s));
+  slow_mesh.lift();
+  world.run_for(due - world.now());
+  EXPECT_EQ(node.status(), Status::stale);
+}
 INSTANTIATE_TEST_SUITE_P(Phases, SeldomPolled, testing::Range(0, 6));
 
 // The way to the node is open only in the moments after every slow path has stopped. The checker

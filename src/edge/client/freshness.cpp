@@ -16,6 +16,8 @@ constexpr size_t kMostTips = 16;
 constexpr Duration kTimeToAgree = 1500ms;
 // A relay that is polled seldom answers within this. After longer it was out of reach.
 constexpr Duration kLongestPollGap = (kCrowdedPeriods + 1) * kPollPeriod;
+// P8 allows 6 s from any one relay's announcement, and a timer may be a little late.
+constexpr Duration kLongestUnheard = 5800ms;
 
 }  // namespace
 
@@ -49,9 +51,21 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   tips.back().work = work;
 }
 
+void Freshness::on_told(size_t relay, const ledger::Header& tip, const ledger::Work& work,
+                        Instant now) {
+  if (twin_) twin_->on_told(relay, tip, work, now);
+  Relay& its = relays_[relay];
+  const size_t known = its.tips.size();
+  on_announced(relay, tip, work, now);
+  if (!its.missed || its.tips.size() == known) return;
+  const Instant last_word = std::max(its.answered.any - kProofLife, its.attested.any - kWordLife);
+  its.tips.back().due = last_word + kLongestUnheard;
+}
+
 void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
   if (twin_) twin_->on_polled(relay, proof, hears_half, answer_due);
   if (proof.answered() == kLongAgo) return;
+  relays_[relay].missed = proof.missed();
   relays_[relay].answered = Until::of(proof.answered_until(), hears_half);
   relays_[relay].prove(proof.work(), Until::of(proof.answered() + kWordLife, hears_half));
   confirmed_.extend(Until::of(proof.confirmed_until(), hears_half));
@@ -156,7 +170,9 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   }
   const Instant heard = lacking ? lacking->heard : kNever;
   const bool was_stale = status_.value_or(Status::stale) == Status::stale;
-  const Instant behind_at = heard == kNever ? kNever : was_stale ? now : heard + kWordLife;
+  const Instant behind_at = !lacking    ? kNever
+                            : was_stale ? now
+                                        : std::min(heard + kWordLife, lacking->due);
   behind_ = behind_at <= now || (lacking && now >= std::max(heard + kTimeToAgree, until.any));
   until.limit({behind_at, behind_at});
 

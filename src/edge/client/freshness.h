@@ -10,7 +10,8 @@
 //      work than the client has ends all freshness kWordLife after it was heard, since the relays
 //      that know nothing of it may be the liars. From a relay that had not answered lately it may
 //      be seconds old already. So the answers of relays that do not soon announce it too count
-//      only for kWordLife from that relay's last.
+//      only for kWordLife from that relay's last. If polls of it were lost meanwhile, no word
+//      counts for more than 6 s from then: the others may have got the block as late as the client.
 //   3. A client that has started or is stale stays so until it has every such header's block.
 //   4. A polled relay must also go on answering: see Proof.
 //
@@ -35,6 +36,8 @@ class Freshness {
   // It is validly signed, and came by any way. Pass each tip here before any proof of it; a client
   // that passes none lacks nothing.
   void on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
+  // The same, from that relay itself.
+  void on_told(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
   // How the polls of that relay stand, by whatever ways they went. It may be repeated. If no answer
   // has come by `answer_due`, a regular poll and its repeat have been lost.
   void on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due);
@@ -78,13 +81,15 @@ class Freshness {
     ledger::Header header;
     ledger::Work work;  // as claimed
     Instant heard;
-    Instant born_after;  // as far as polls tell; kNever if they do not
-    Until proven{};      // by proofs that the relay had no more
+    Instant born_after;    // as far as polls tell; kNever if they do not
+    Until proven{};        // by proofs that the relay had no more
+    Instant due = kNever;  // if word of it may have been lost
   };
   struct Relay {
     std::vector<Tip> tips;  // by work: the best that the client holds, and those that it lacks
     Until answered;
     Until attested;
+    bool missed = false;  // polls, since its last answer
 
     void prove(const ledger::Work& work, const Until& until);
     Until current(const ledger::Work& held) const;

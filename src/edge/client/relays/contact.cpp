@@ -427,6 +427,8 @@ Instant Contact::next_poll(size_t path) const {
   if (!covered_ || polling.unproven > 0 ||
       (polling.unanswered == 0 && polling.poll_at != polling.phase))
     return polling.poll_at;
+  // It may hold a block that no other has, and another such gap would outlast P8's 6 s.
+  if (polling.unanswered > 0 && polling.unanswered <= kQuickRepeats) return polling.phase;
   return polling.phase +
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
@@ -511,7 +513,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (due_ != kLongAgo && due_ < now && due_ < answer_due_) answer_due_ += now - due_;
   due_ = kNever;
   if (sources_.empty()) return due_;
-  bool ignored = true;
+  uint32_t unanswered = UINT32_MAX;  // on the best path
   serves_ = serves_directly_ = false;
   for (size_t path = 0; path < sources_.size() && has_session(); ++path) {
     const auto poll_at = [&] {
@@ -524,7 +526,7 @@ Instant Contact::advance(const Company& company, Instant now) {
     };
     if (now >= poll_at()) poll(path, now);
     due_ = std::min({due_, poll_at(), last_chance_ ? hurry_carriers(path, now) : kNever});
-    ignored &= polling_[path].unanswered > kQuickRepeats || polling_[path].spare;
+    if (!polling_[path].spare) unanswered = std::min(unanswered, polling_[path].unanswered);
     if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
     serves_ |= sources_[path]->usable;
     serves_directly_ |= sources_[path]->usable && polling_[path].unanswered <= 1 &&
@@ -533,7 +535,9 @@ Instant Contact::advance(const Company& company, Instant now) {
   serves_ &= announcement_ && announcement_->hears_half();
   serves_directly_ &= serves_;
   update_steady();
-  if (!ignored) return due_;
+  // A crowded relay's last answer is old at the best of times, so one chance loss must not count.
+  if (unanswered > (announcement_ && announcement_->crowded ? 2U : 1U)) proof_.on_missed();
+  if (unanswered <= kQuickRepeats) return due_;
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
   const Instant hello_at = identity_.advance(context_.outbox, routes_, company.alone, now);

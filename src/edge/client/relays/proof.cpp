@@ -10,6 +10,7 @@ constexpr Duration kGap = 2s;
 
 bool Proof::on_answer(Instant sent, Instant arrived, const ledger::Work& work) {
   const bool ends_gap = std::exchange(cut_, false) || sent > std::max(answered_, confirmed_) + kGap;
+  missed_ = false;
   if (sent >= answered_) work_ = work;
   answered_ = std::max(answered_, sent);
   while (!unconfirmed_.empty() && sent >= unconfirmed_.front().confirmable) {

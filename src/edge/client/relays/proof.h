@@ -23,12 +23,16 @@ class Proof {
   // For an answer that is not overdue. The relay's tip had no more than this work. Returns
   // whether it ends a gap: its confirmation should then not wait for the regular polls.
   bool on_answer(Instant sent, Instant arrived, const ledger::Work& work);
+  // Polls have been lost, on every path.
+  void on_missed() { missed_ = true; }
   // The path has been closed since the last answer, so no later one can confirm it.
   void on_cut();
 
   // When the last poll that was answered was sent, and the work in that answer.
   Instant answered() const { return answered_; }
   const ledger::Work& work() const { return work_; }
+  // Polls have been lost since the last answer.
+  bool missed() const { return missed_; }
   Instant answered_until() const { return answered_ + kProofLife; }
   Instant confirmed_until() const { return confirmed_ + kConfirmationLife; }
 
@@ -43,6 +47,7 @@ class Proof {
   Instant confirmed_;
   ledger::Work work_;
   bool cut_ = false;
+  bool missed_ = false;
 };
 
 }  // namespace tessera::client
