@@ -18,4 +18,12 @@ reply was lost too, the client waited 0.5 s.
 **What remains.** With `--block-time 1.45` the payload alone takes 4.4 s, and the last client waits 5.0 to 5.5 s. Polls, sketches,
 headers and the mesh share the ports, the return takes 0.25 s, and the ports end up to 0.5 s apart.
 
+| Tried, and taken out again | Seed 18, s | Seed 19, s |
+|---|---|---|
+| Nothing | 5.04 | 5.61 |
+| A download's last requests look for an idle relay, as a stripe's do | 4.91 | 5.45 |
+| A small mend does not wait for room in the client's window | 5.00 | 5.44 |
+
+Neither ends it, and each made three seeds of the longer backlog slower, by up to 0.2 s.
+
 **Test.** `Crowds.ABacklogThatThePortsCanCarryArrivesInTime`, expected to fail.

@@ -15,9 +15,13 @@
 **Could the ports have carried it?** The load counts only the bytes that clients lack. With `packets`, 0.7, 2 and `--sends`, the ports sent
 656,000 datagrams of data, and sent or received about 190,000 polls, requests, statuses, notices and heartbeats. A port that counts packets is
 thus at 0.9 of its capacity at a load of 0.7, and at 1.15 at a load of 0.9, which no order can carry. `tessera-plan capacity --port-packets-per-s`
-counts the requests and polls but not the rest, and so still calls such ports sufficient. The `true` ports at 0.9 have room.
+called such ports sufficient, since it counted only data, requests and polls. It now counts statuses, notices, subscriptions and heartbeats too, and calls them
+overloaded at 0.9 (`Plan.SmallDatagramsOverloadAPortThatHasRoomForTheBlocks`). The `true` ports at 0.9 have room.
 
-**Cause** of the long waits: once a port is behind, the youngest wait behind each new block. No fix was tried.
+**Cause** of the long waits: once a port is behind, the youngest wait behind each new block. The rest of an overtaken block passes with only an eighth of the port.
+
+**Tried:** half of the port for that, and all of it. On `true` ports at 0.9, either raised the reach of seeds 2 and 3 from 78.7 and 95.8% to 93.0 and 99.0%.
+Clients still waited up to 12.7 s, and a crowd of juniors could then take 2.5 s from older juniors, so it was taken out again.
 
 **Tests.** `Crowds.SmoothedAt90PercentReachEveryone`, `SmoothedAt150Percent`, `SmoothedAt300Percent` and
 `PacketsAt300Percent`, expected to fail. Each still fails outright on a wrong answer.

@@ -26,26 +26,32 @@ constexpr double kFramingBytesV6 = kFramingBytesV4 + 20;
 constexpr double kMbitPerByte = 8 / 1e6;
 // A node polls its nearest relay every second, and the others every third.
 constexpr double kFarPollsPerSecond = 1.0 / 3;
+// It renews two subscriptions every 7.2 s, and they bring it three notices of a block.
+constexpr double kRenewalsPerSecond = 2 / 7.2;
+constexpr double kNoticesPerBlock = 3;
+// To a peer and from it, every 150 ms.
+constexpr double kHeartbeatsPerSecond = 2 / 0.15;
 constexpr uint64_t kLargestCrowd = uint64_t{1} << 50;
 
 // What a network asks of the ports, in one unit: Mbit sent, or packets in and out together.
 struct Load {
   double total(double crowd) const { return clients * each + crowd * whole; }
-  // Of one relay, each second.
-  double polls(double up, double crowd) const {
-    return (clients + crowd) * poll * (1 + (up - 1) * kFarPollsPerSecond) / up;
+  // Of one relay, each second, with or without blocks.
+  double upkeep(double up, double crowd) const {
+    const double of_a_client = poll * (1 + (up - 1) * kFarPollsPerSecond) + renewals;
+    return (clients + crowd) * of_a_client / up + (up - 1) * heartbeats;
   }
   double mean(double up, double crowd = 0) const {
-    return polls(up, crowd) + std::max(each, total(crowd) / up) / interval_s;
+    return upkeep(up, crowd) + std::max(each, total(crowd) / up) / interval_s;
   }
   // However fast the neighbours are, each relay's port carries one copy.
   double rate_needed(double up, double crowd = 0) const {
     const double burst = std::max(each, (total(crowd) - neighbours * deadline_s) / up);
-    return std::max(mean(up, crowd), polls(up, crowd) + burst / deadline_s);
+    return std::max(mean(up, crowd), upkeep(up, crowd) + burst / deadline_s);
   }
-  // For one block. Infinite if the polls alone fill the port.
+  // For one block. Infinite if the upkeep alone fills the port.
   double seconds(double up) const {
-    const double room = port - polls(up, 0);
+    const double room = port - upkeep(up, 0);
     return room > 0 ? std::max(each / room, total(0) / (up * room + neighbours)) : INFINITY;
   }
 
@@ -55,6 +61,9 @@ struct Load {
   double whole;  // A block.
   double each;   // What a client lacks of it.
   double poll;
+  // These two are for each second, of a client and of a peer. They are too small to count in bits.
+  double renewals = 0;
+  double heartbeats = 0;
   double neighbours;  // All of them, each second.
   double port;
 };
@@ -67,8 +76,9 @@ class Ports {
     const auto in_mbit = [&](double bytes) {
       return (bytes + pieces(bytes) * (kDatagramHeaderBytes + framing_bytes)) * kMbitPerByte;
     };
+    // A request that queues is answered with word of its wait.
     const auto in_packets = [&](double bytes) {
-      return pieces(bytes) + std::ceil(bytes / wire::kMaxRequestBytes);
+      return pieces(bytes) + 2 * std::ceil(bytes / wire::kMaxRequestBytes) + kNoticesPerBlock;
     };
     const double whole = command.block_bytes;
     const double lacking = whole * (1 - command.known_tx_percent / 100);
@@ -85,6 +95,8 @@ class Ports {
     packets.whole = in_packets(whole);
     packets.each = in_packets(lacking);
     packets.poll = 2;
+    packets.renewals = kRenewalsPerSecond;
+    packets.heartbeats = kHeartbeatsPerSecond;
     packets.neighbours *= lacking > 0 ? packets.each / mbit.each : packets.whole / mbit.whole;
     packets.port = command.port_packets_per_s.value_or(INFINITY);
   }

@@ -204,7 +204,8 @@ TEST_F(Plan, CapacityGivesTheFloors) {
   EXPECT_GT(ipv6["gbit_per_block"], floors["gbit_per_block"]);
   // 4,305 neighbours at 200 Mbit/s beside 80 Gbit/s of ports, less the replies to polls.
   const Json idle = json("capacity --known-tx-percent 100");
-  EXPECT_NEAR(idle["mean_packets_per_s_per_relay"], 2 * 14350 * (1 + 7.0 / 3) / 8, 1e-6);
+  const double of_a_client = 2 * (1 + 7.0 / 3) + 2 / 7.2 + 3.0 / 30;  // polls, renewals, notices
+  EXPECT_NEAR(idle["mean_packets_per_s_per_relay"], 14350 * of_a_client / 8 + 7 * 2 / 0.15, 1e-6);
   const double polls_gbit = 8 * idle["mean_mbit_per_relay"].get<double>() / 1000;
   EXPECT_NEAR(json("capacity --serving-percent 30")["by_relays_up"][0]["time_to_all_s"],
               floors["gbit_per_block"].get<double>() / (80 - polls_gbit + 861), 1e-9);
@@ -246,6 +247,18 @@ TEST_F(Plan, ThePortThatCapacityCallsEnoughIsJustEnoughByAllItsOtherFigures) {
     EXPECT_TRUE(short_of_bits["fewest_relays"].is_null() ||
                 short_of_bits["fewest_relays"] > relays);
   }
+}
+
+// As the simulator's crowds. Blocks of 200 datagrams alone take 90% of these ports.
+TEST_F(Plan, SmallDatagramsOverloadAPortThatHasRoomForTheBlocks) {
+  const auto keeps_up = [&](double load) {
+    return json(
+        fmt::format("capacity --clients 287 --block-bytes 236000 --port-packets-per-s 2500 "
+                    "--interval-s {}",
+                    287.0 * 200 / 8 / 2500 / load))["by_relays_up"][0]["keeps_up"];
+  };
+  EXPECT_EQ(keeps_up(0.9), false);
+  EXPECT_EQ(keeps_up(0.7), true);
 }
 
 TEST_F(Plan, TheLargestCrowdJustFillsThePorts) {
