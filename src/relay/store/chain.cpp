@@ -14,6 +14,8 @@ using ledger::Violation;
 
 // Enough to keep an SSD busy: 7,000 coins that are not in memory take 45 ms at 100 us each.
 constexpr unsigned kReaderThreads = 16;
+// A few megabytes each.
+constexpr size_t kMostSearches = 4;
 
 Outcome invalid(std::string_view reason) {
   return {.kind = Outcome::Kind::invalid, .reason = std::string(reason)};
@@ -261,18 +263,26 @@ class Chain::Impl {
     return outcome;
   }
 
+  CoinState::Search& search_for(const ledger::Block& block, const Entry* parent) {
+    for (auto& [hash, search] : searches_) {
+      if (hash == block.hash() && search.at == parent) return search;
+    }
+    std::erase_if(searches_, [](const auto& each) { return each.second.wanted.empty(); });
+    if (searches_.size() == kMostSearches) searches_.pop_front();
+    searches_.push_back({block.hash(), {.at = parent, .wanted = ledger::earlier_inputs(block)}});
+    return searches_.back().second;
+  }
+
   // Nothing if it was interrupted.
   std::optional<ledger::CheckedBlock> check_spending(const ledger::Block& block,
                                                      const Entry* parent,
                                                      const std::stop_token& interrupt) {
     keep_up();
-    if (std::exchange(searched_for_, block.hash()) != block.hash() || search_.at != parent) {
-      search_ = {.at = parent, .wanted = ledger::earlier_inputs(block)};
-    }
+    CoinState::Search& search = search_for(block, parent);
     bool finished = false;
-    coins.mending(parent, [&] { finished = coins.run(search_, interrupt); });
+    coins.mending(parent, [&] { finished = coins.run(search, interrupt); });
     if (!finished) return std::nullopt;
-    return ledger::check_spending(block, held.context_after(parent), held.params(), search_.found);
+    return ledger::check_spending(block, held.context_after(parent), held.params(), search.found);
   }
 
   Outcome validate_and_store(const ledger::BlockPtr& block, const Entry* parent, ByteView note,
@@ -338,9 +348,8 @@ class Chain::Impl {
     return outcome;
   }
 
-  // The inputs of the block that was validated last, kept in case that was interrupted.
-  ledger::Hash searched_for_;
-  CoinState::Search search_;
+  // For the inputs of the block that was validated last, and of those that were interrupted.
+  std::deque<std::pair<ledger::Hash, CoinState::Search>> searches_;
 };
 
 Chain::Chain(Disk& disk, const ledger::ChainParams& params, Options options) {

@@ -101,6 +101,21 @@ TEST_F(Views, ASideBlockGivesWayAfterOneBlocksReadingAndStillGetsThrough) {
   EXPECT_GT(attempts, 30);
 }
 
+TEST_F(Views, ASideBlockGetsThroughBetweenTheBlocksThatInterruptIt) {
+  const BlockPtr side = mine({.parent = fork, .bytes = 2000});
+  for (int attempts = 0; !chain->holds(side->hash()); ++attempts) {
+    ASSERT_LT(attempts, 60);
+    std::stop_source interrupt;
+    log_reads = 0;
+    disk.on_read = [&](const std::string& name) {
+      if (name.ends_with(".log") && ++log_reads == 12) interrupt.request_stop();
+    };
+    chain->accept(side, {}, {}, interrupt.get_token());
+    disk.on_read = nullptr;
+    ASSERT_THAT(chain->accept(mine({})), IsAccepted());
+  }
+}
+
 TEST_F(Views, AnInterruptedCheckOfSignaturesPassesNothing) {
   const BlockPtr bad = mine({.bytes = 2000, .flaw = miner::Flaw::bad_signature});
   ASSERT_THAT(chain->accept(bad), IsInvalid("signature"));  // Its coins are found by now.

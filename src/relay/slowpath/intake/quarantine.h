@@ -2,7 +2,7 @@
 // neither see nor fetch them.
 //
 // One block is validated at a time: a child of the tip first, and then the one with most work.
-// Either interrupts a side block. Far behind, a child of the tip takes a run of small descendants
+// Either interrupts a side block, as does a write of the floor. Far behind, a child of the tip takes a run of small descendants
 // with it, for one sync. A block whose parent is missing, that is early by the local clock, or that
 // the store cannot take now, waits and is tried again.
 //

@@ -39,6 +39,7 @@ class Floor {
 
   // Writes what has changed.
   Instant advance(Instant now);
+  bool writing() const { return writing_; }
   const std::string& trouble() const { return trouble_; }
 
  private:
