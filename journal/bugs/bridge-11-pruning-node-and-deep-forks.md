@@ -21,6 +21,9 @@
 - **How it showed:** That fix believed the first peer. In `validator_pruned_lying_peer` a relay served 295 bytes of a block of 440.
 - **Fix:** `BodyVotes` asks every peer for its description, and takes the body that most hold. One vote is enough only if all other
   peers say that they lack the block, or for a body with witnesses of spends, which cannot be made up.
-- **Cost:** A block with a commitment and no such witnesses waits while the votes tie, or while one peer holds it and another is down.
+- **Wrong guess:** That votes alone would do. A model tester stopped all saving with an ordinary empty block and one relay of three
+  down. BIP 141 stays in force, so a body with witnesses now needs no vote if one of its last 16 ancestors has some
+  (`Chain.AnAncestorWithWitnessesSettlesThatABlockHasItsOwn`).
+- **Cost:** Any other block with a commitment waits while the votes tie, or while one peer holds it and another is down.
 - **Limit:** If only one relay holds the block, there is nobody else to ask, and it is believed.
 - **Tests:** `validator_pruned_lying_peer`, also `--nonce`. Both failed before.

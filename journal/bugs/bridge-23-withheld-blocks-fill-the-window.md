@@ -13,3 +13,10 @@
 - **Left too:** A model tester stalled a branch of 237 MB for minutes, three times in three, and a second `submit` did not help. By reading, the
   quarantine's 160 MiB push out withheld blocks, and the node is shown a block only while its parent is there.
 - **Tests:** `validator_deep_reorg_crawls` with `DEPTH=600`, also `--bridge`. Both failed before.
+
+**Still open.** `validator_large_branch_stalls` is expected to fail: a submitter keeps each block until it is saved, and only 256 MiB
+of them. A fix needs submitters that let go of withheld blocks and read them again.
+
+For the relay's part, a quarantine was tried that remembers which blocks the node has seen, and drops those first. It was not kept. With
+a mock node the stall under 256 MiB did not show: branches of 200 and 240 MB were saved in four runs of four without the change, and
+one run with it stalled at 96 blocks of 240, for a cause that was not found.

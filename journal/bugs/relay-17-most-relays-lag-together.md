@@ -13,6 +13,11 @@ A minority on a branch that the relay has rejected does not count. The file `rej
 be pruned by the next start.
 
 **Cost.** Two lying peers can make a relay say that it is behind, where it took most. It still serves every block.
+So can two whose clocks are hours fast, once they hold a block from the future, until the chain has as much work. That is the
+mirror image of three slow clocks, and cannot be told from it.
+
+**Wrong guess.** That a chain whose median time is ahead of the clock shows it to be slow. A model tester made four sound relays behind
+with one fast peer and times five minutes ahead. It now takes an hour.
 
 **Limit.** A lone peer cannot be told from a liar if it has no headers that link its tip to the relay's chain, or if every other clock is slow and
 the chain does not show it.

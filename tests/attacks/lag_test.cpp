@@ -116,6 +116,8 @@ TEST_F(Lagging, WithASlowClockBesideAPeerWhoseDiskIsFull) {
 }
 
 TEST_F(Lagging, NotByOnePeerWithABlockFromTheFuture) {
+  for (int made = 0; made < 6; ++made)
+    publish(mine({.bytes = 1000, .time = block_time(world.now() + 5min + made * 1s)}));
   const Block& early = mine({.bytes = 1000, .time = block_time(world.now() + 5h)});
   const Interference lies = peers_claim(only(world.relays[1].host()), early.header);
   expect_never_behind();

@@ -16,6 +16,8 @@ using ledger::Violation;
 constexpr unsigned kReaderThreads = 16;
 // A few megabytes each.
 constexpr size_t kMostSearches = 4;
+// Longer than any run of empty blocks.
+constexpr size_t kBlocksSearchedForWitnesses = 16;
 
 Outcome invalid(std::string_view reason) {
   return {.kind = Outcome::Kind::invalid, .reason = std::string(reason)};
@@ -25,16 +27,17 @@ Outcome unavailable(std::string reason) {
   return {.kind = Outcome::Kind::unavailable, .reason = std::move(reason)};
 }
 
-std::optional<Outcome> refusal_of(const Verdict& verdict, bool vouched) {
-  const bool body_unknown = verdict.kind == Verdict::Kind::body_unknown;
-  if (verdict.kind == Verdict::Kind::valid || (body_unknown && vouched)) return std::nullopt;
+bool has_witnesses(const ledger::Block& block) { return block.weight() < 4 * block.bytes().size(); }
+
+std::optional<Outcome> refusal_of(const Verdict& verdict) {
+  if (verdict.kind == Verdict::Kind::valid) return std::nullopt;
   if (verdict.kind == Verdict::Kind::invalid) return invalid(verdict.reason);
   if (verdict.kind == Verdict::Kind::wrong_body) {
     return Outcome{.kind = Outcome::Kind::wrong_body, .reason = verdict.reason};
   }
   Outcome outcome = unavailable(verdict.reason);
   outcome.inconclusive = verdict.kind == Verdict::Kind::inconclusive;
-  outcome.body_unknown = body_unknown;
+  outcome.body_unknown = verdict.kind == Verdict::Kind::body_unknown;
   return outcome;
 }
 
@@ -83,7 +86,7 @@ class Chain::Impl {
                  const std::stop_token& interrupt, bool vouched) {
     if (const Entry* entry = held.find(block->hash())) {
       if (options.validator && block->witnesses_in_doubt(held.params().witness_time)) {
-        if (auto refusal = refusal_of(options.validator->verdict(*block), vouched)) return *refusal;
+        if (auto refusal = ask_validator(*block, entry->parent, vouched)) return *refusal;
       }
       // The hash fixes every byte, so a new copy of a damaged block is as valid as the old was.
       if (held.is_damaged(entry->hash)) {
@@ -100,7 +103,7 @@ class Chain::Impl {
     if (auto refusal = check_header_and_size(*block)) return *refusal;
     if (!options.validator) return validate_and_store(block, parent, note, state, interrupt);
 
-    if (auto refusal = refusal_of(options.validator->verdict(*block), vouched)) return *refusal;
+    if (auto refusal = ask_validator(*block, parent, vouched)) return *refusal;
     log.begin_block(block->bytes());
     return accepted(block, commit(*block, note, std::nullopt, state));
   }
@@ -251,6 +254,26 @@ class Chain::Impl {
     }
     const Violation size = ledger::check_size(block, held.params());
     return size != Violation::none ? std::optional(invalid(to_string(size))) : std::nullopt;
+  }
+
+  // Once BIP141 is in force it stays so, and of a hash's two bodies the one with witnesses is
+  // valid.
+  bool shows_witnesses(const Entry* chain) const {
+    for (size_t read = 0; chain && read < kBlocksSearchedForWitnesses;
+         ++read, chain = chain->parent) {
+      const ledger::BlockPtr block = held.read_block(chain);
+      if (block && has_witnesses(*block)) return true;
+    }
+    return false;
+  }
+
+  std::optional<Outcome> ask_validator(const ledger::Block& block, const Entry* parent,
+                                       bool vouched) const {
+    const Verdict verdict = options.validator->verdict(block);
+    if (verdict.kind == Verdict::Kind::body_unknown &&
+        (vouched || (has_witnesses(block) && shows_witnesses(parent))))
+      return std::nullopt;
+    return refusal_of(verdict);
   }
 
   // A full node validates a side branch only once it has the descendants that make it the best.

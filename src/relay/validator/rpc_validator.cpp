@@ -194,8 +194,8 @@ Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
   const auto copy = look_up(node_, "getblock", json::array({block.hash().hex(), 0}));
   if (!copy) {
     return {Kind::body_unknown,
-            "the validating node cannot show its copy of the block, and the peers have not settled "
-            "whether it has witnesses"};
+            "the validating node cannot show its copy of the block, and too few peers agree on its "
+            "witnesses; start or remove any that is down"};
   }
   if (copy->get<std::string>() == to_hex(block.bytes())) return {Kind::valid};
   return {Kind::wrong_body, "the validating node holds this block with other witnesses"};

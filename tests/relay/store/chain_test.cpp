@@ -237,6 +237,14 @@ TEST(Chain, ARelaysWordSettlesOnlyWhichBodyIsTheValidOne) {
   EXPECT_THAT(rig.chain->accept(block, {}, std::nullopt, {}, true), IsAccepted());
 }
 
+TEST(Chain, AnAncestorWithWitnessesSettlesThatABlockHasItsOwn) {
+  const auto validator = std::make_shared<ScriptedValidator>();
+  Rig rig({.validator = validator});
+  rig.grow(1);
+  validator->next = {Verdict::Kind::body_unknown};
+  EXPECT_THAT(rig.chain->accept(rig.miner.mine({.bytes = Rig::kBlockBytes}).block), IsAccepted());
+}
+
 TEST(Chain, HoldsOnlyWhatAnExternalValidatorCallsValid) {
   const auto validator = std::make_shared<ScriptedValidator>();
   Rig rig({.validator = validator});

@@ -2,9 +2,9 @@
 // neither see nor fetch them.
 //
 // One block is validated at a time: a child of the tip first, and then the one with most work.
-// Either interrupts a side block, as does a write of the floor. Far behind, a child of the tip takes a run of small descendants
-// with it, for one sync. A block whose parent is missing, that is early by the local clock, or that
-// the store cannot take now, waits and is tried again.
+// Either interrupts a side block, as does a write of the floor. Far behind, a child of the tip
+// takes a run of small descendants with it, for one sync. A block whose parent is missing, that is
+// early by the local clock, or that the store cannot take now, waits and is tried again.
 //
 // An external validator is shown each block of a side branch once, and judges them when the branch
 // overtakes. Showing one again goes behind all else. If it has pruned a block whose hash has two

@@ -49,19 +49,19 @@ bool Lag::is_early(const ledger::Header& header, WallTime clock) const {
   return clock < WallTime((int64_t{header.time} - context_.roster().chain.max_future_s) * 1s);
 }
 
-// The relay's own chain may show that its clock is slow. Otherwise it takes a second peer's clock.
+// The relay's own chain shows that its clock is slow if it is further ahead than miners run by
+// chance. Otherwise it takes a second peer's clock.
 bool Lag::is_kept_out_by_own_clock(const Tip& tip, Instant now) const {
   const WallTime clock = context_.block_clock;
   if (!is_early(tip.header, clock)) return false;
   const ledger::Entry& own = inventory_.tip();
   const WallTime median(std::chrono::seconds(inventory_.tree().median_time(&own)));
-  return clock < median || is_early(own.header, clock) ||
-         std::ranges::any_of(
-             mesh_.peers() | std::views::values,
-             [&](const Peer& peer) {
-               return peer.id != tip.holder && peer.heard() && peer.clock.seq != 0 &&
-                      !is_early(tip.header, peer.clock.at(now));
-             });
+  return clock + context_.roster().chain.max_future_s / 2 * 1s < median ||
+         is_early(own.header, clock) ||
+         std::ranges::any_of(mesh_.peers() | std::views::values, [&](const Peer& peer) {
+           return peer.id != tip.holder && peer.heard() && peer.clock.seq != 0 &&
+                  !is_early(tip.header, peer.clock.at(now));
+         });
 }
 
 // To feign either, a liar would have to outmine the network for a whole fork window.
