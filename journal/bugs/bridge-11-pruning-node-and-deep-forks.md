@@ -23,7 +23,9 @@
   peers say that they lack the block, or for a body with witnesses of spends, which cannot be made up.
 - **Wrong guess:** That votes alone would do. A model tester stopped all saving with an ordinary empty block and one relay of three
   down. BIP 141 stays in force, so a body with witnesses now needs no vote if one of its last 16 ancestors has some
-  (`Chain.AnAncestorWithWitnessesSettlesThatABlockHasItsOwn`).
-- **Cost:** Any other block with a commitment waits while the votes tie, or while one peer holds it and another is down.
-- **Limit:** If only one relay holds the block, there is nobody else to ask, and it is believed.
+  (`Chain.AnAncestorWithWitnessesSettlesThatABlockHasItsOwn`). One vote is enough for a body like the last with a commitment, or
+  with witnesses if there is none (`validator_pruned_lying_peer --down`).
+- **Cost:** A block waits while the votes tie. One that is unlike those before it also waits while one peer holds it and another is down.
+- **Limit:** If only one relay holds the block, there is nobody else to ask, and it is believed. So is a liar with the usual
+  kind of body while every honest holder is down, at the first block with a commitment or the first under BIP 141.
 - **Tests:** `validator_pruned_lying_peer`, also `--nonce`. Both failed before.

@@ -3,39 +3,45 @@
 `fresh`, also if they are the most.
 
 Relays 0 and 1 of three are stopped while relay 2 takes 400 blocks and prunes the first. With
---clock, relays 0 to 2 of five have clocks that are three hours slow, and the others take three
+--clock, relays 0 to 2 of five have their clocks set back three hours, and the others take three
 blocks. With --control nothing is pruned and no clock is slow, so all must stay ready.
 
 With --invalid, relay 2 has a validator that takes anything, and the 400 blocks build on one that
-the others have rejected before their stop. They must then stay ready.
+the others have rejected before their stop. They must then stay ready. So they must with --fast,
+where the clocks of relays 3 and 4 and the three blocks are three hours ahead instead.
 """
 # Variant: --clock
+# Variant: --fast
 # Variant: --invalid
 import re
 import sys
 import time
 
+from kit import chain
 from kit.chain import empty_chain, mine
 from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, state, until, verdict
 from kit.mock_node import MockNode
-from kit.operators import add_setting, headline, height, is_ready, save, send, status, stop
+from kit.operators import add_setting, headline, height, is_ready, reload, save, send, status, stop
 
-CLOCK, INVALID = "--clock" in sys.argv, "--invalid" in sys.argv
+FAST, INVALID = "--fast" in sys.argv, "--invalid" in sys.argv
+CLOCK = FAST or "--clock" in sys.argv
 RELAYS, LAGGING = (5, 3) if CLOCK else (3, 2)
 init(RELAYS)
-if CLOCK and not CONTROL:
-    for i in range(LAGGING):
-        add_setting(i, "[lab]\nclock_skew_s = -10800")
-elif not CONTROL:
+if not CLOCK and not CONTROL:
     add_setting(2, "retain_blocks = 100")
 if INVALID:
     MockNode(2)
 running = [relay(i) for i in range(RELAYS)]
 assert ready(20, RELAYS)
+save(main := empty_chain(5))
+assert until(lambda: all(height(i) == 5 for i in range(RELAYS)), 10)
 if CLOCK:
-    save(empty_chain(3))
+    for i in () if CONTROL else range(LAGGING, RELAYS) if FAST else range(LAGGING):
+        add_setting(i, f"[lab]\nclock_skew_s = {10800 if FAST else -10800}")
+        reload(i)
+    chain.START = int(time.time()) + (10800 if FAST and not CONTROL else 0)
+    save(empty_chain(3, main[-1]))
 else:
-    save(main := empty_chain(5))
     if INVALID:
         main.append(mine(main[-1], extra_reward=1))
         send(main[-1:], timeout=3)
@@ -59,7 +65,7 @@ for i in range(LAGGING, RELAYS):
 (DIR / "lagging.toml").write_text("[[relay]]".join([head, *entries]))
 start("client", "tessera-client", "follow", "--roster", DIR / "lagging.toml")
 time.sleep(5)
-current = CONTROL or INVALID
+current = CONTROL or INVALID or FAST
 verdict(
     until(lambda: {state("client") == "fresh", *map(is_ready, range(LAGGING))} == {current}, 8),
     f"relay 0 is at {height(0)} of {height(RELAYS - 1)}, and its client is {state('client')}."

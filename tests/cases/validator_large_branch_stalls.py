@@ -55,7 +55,8 @@ for block in run_of(LENGTH, GENESIS, lambda parent: padded(parent, 990_000)):
     files.append(DIR / f"{block.hash}.raw")
     files[-1].write_bytes(block.raw)
 start("submit", "tessera-client", "submit", "--roster", ROSTER, "--timeout", 600, *files)
+until(lambda: any(len(node.branches) > 1.95 * LENGTH for node in nodes), 120)
 verdict(
-    until(lambda: height(0) == height(1) == LENGTH, 25),
+    until(lambda: height(0) == height(1) == LENGTH, 15),
     f"the nodes were shown {[len(node.branches) - LENGTH for node in nodes]} of {LENGTH} blocks",
 )

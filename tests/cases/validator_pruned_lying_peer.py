@@ -5,7 +5,10 @@ Relay 1's node takes anything, so that relay holds a block without its witnesses
 true bytes, and is down when relay 0 starts to catch up. Relay 0 must wait for it, and then serve
 the true bytes. With --nonce the block's only witness is the coinbase's, so the two votes tie, and
 relay 3 must break that. With --control relay 1 holds the true bytes too.
+
+With --down it does so as well, the block is as with --nonce, and the other peers stay down.
 """
+# Variant: --down
 # Variant: --nonce
 import sys
 import time
@@ -29,7 +32,8 @@ def bare(tx, witness_bytes):
     return tx.raw[:4] + tx.raw[6 : -4 - witness_bytes] + tx.raw[-4:]
 
 
-NONCE = "--nonce" in sys.argv
+DOWN = "--down" in sys.argv
+NONCE = DOWN or "--nonce" in sys.argv
 RELAYS = 4 if NONCE else 3
 init(RELAYS)
 nodes = [Node(i) for i in range(RELAYS)]
@@ -45,7 +49,7 @@ unsigned = bare(payment, len(payment.raw) - 84)
 true = mine(main[-1], [Tx(payment.txid, unsigned, payment.values) if NONCE else payment])
 stripped = Block(true.hash, true.height, true.raw[:81] + bare(true.coinbase, 34) + unsigned)
 for i in range(1, RELAYS):
-    block = stripped if i == 1 and not CONTROL else true
+    block = stripped if i == 1 and not (CONTROL or DOWN) else true
     nodes[i].copy = block.raw
     alone = relay(i)
     assert until(lambda: height(i) == 4 or not send([block], timeout=1), 20)
@@ -53,7 +57,7 @@ for i in range(1, RELAYS):
 
 nodes[0].chain.append(true.hash)
 running = [relay(0)]
-for i in range(1, RELAYS):
+for i in range(1, 2 if DOWN else RELAYS):
     running.append(relay(i))
     time.sleep(3)
 assert until(lambda: height(0) == 4 and status(0)["advertising"], 20), headline(0)

@@ -27,8 +27,6 @@ Outcome unavailable(std::string reason) {
   return {.kind = Outcome::Kind::unavailable, .reason = std::move(reason)};
 }
 
-bool has_witnesses(const ledger::Block& block) { return block.weight() < 4 * block.bytes().size(); }
-
 std::optional<Outcome> refusal_of(const Verdict& verdict) {
   if (verdict.kind == Verdict::Kind::valid) return std::nullopt;
   if (verdict.kind == Verdict::Kind::invalid) return invalid(verdict.reason);
@@ -256,24 +254,27 @@ class Chain::Impl {
     return size != Violation::none ? std::optional(invalid(to_string(size))) : std::nullopt;
   }
 
-  // Once BIP141 is in force it stays so, and of a hash's two bodies the one with witnesses is
-  // valid.
-  bool shows_witnesses(const Entry* chain) const {
+  // Of the last block with a commitment, if one is near.
+  std::optional<bool> had_witnesses(const Entry* chain) const {
     for (size_t read = 0; chain && read < kBlocksSearchedForWitnesses;
          ++read, chain = chain->parent) {
       const ledger::BlockPtr block = held.read_block(chain);
-      if (block && has_witnesses(*block)) return true;
+      if (block && block->witnesses_in_doubt(ledger::kNoWitnessTime))
+        return !block->lacks_witnesses();
     }
-    return false;
+    return std::nullopt;
   }
 
   std::optional<Outcome> ask_validator(const ledger::Block& block, const Entry* parent,
                                        bool vouched) const {
-    const Verdict verdict = options.validator->verdict(block);
-    if (verdict.kind == Verdict::Kind::body_unknown &&
-        (vouched || (has_witnesses(block) && shows_witnesses(parent))))
-      return std::nullopt;
-    return refusal_of(verdict);
+    std::optional<Outcome> refusal = refusal_of(options.validator->verdict(block));
+    if (!refusal || !refusal->body_unknown) return refusal;
+    if (vouched) return std::nullopt;
+    const std::optional<bool> before = had_witnesses(parent);
+    // Once BIP141 is in force it stays so, and the body with witnesses is the valid one.
+    if (before == true && !block.lacks_witnesses()) return std::nullopt;
+    refusal->body_usual = before.value_or(true) != block.lacks_witnesses();
+    return refusal;
   }
 
   // A full node validates a side branch only once it has the descendants that make it the best.

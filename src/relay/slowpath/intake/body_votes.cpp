@@ -34,7 +34,7 @@ void BodyVotes::on_description(wire::RelayId peer, const wire::Description& desc
   const bool held = description.held && description.info.header == block.header() &&
                     transfer::plausible(description.info, context_.roster().chain);
   votes->second[peer] = held ? std::optional(description.info) : std::nullopt;
-  if (!are_for(votes->second, block)) return;
+  if (!are_for(votes->second, *item)) return;
   quarantine_.vouch_for(block.hash());
   open_.erase(votes);
 }
@@ -52,10 +52,11 @@ BodyVotes::Count BodyVotes::count(const Votes& votes, size_t body_bytes) const {
   return count;
 }
 
-bool BodyVotes::are_for(const Votes& votes, const ledger::Block& block) const {
+bool BodyVotes::are_for(const Votes& votes, const Quarantine::Item& item) const {
+  const ledger::Block& block = *item.arrival.prepared->block();
   const auto [same, other, awaited, absent] = count(votes, block.bytes().size());
   if (has_witnesses_of_spends(block)) return same > 0 && same >= other + awaited;
-  return same > other + awaited && (same > 1 || absent == 0);
+  return same > other + awaited && (same > 1 || absent == 0 || item.body_usual);
 }
 
 // In a tie, the longer body may turn out to have witnesses of spends.

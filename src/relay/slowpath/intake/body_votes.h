@@ -2,8 +2,8 @@
 // its copy. Every peer is asked to describe the body that it has validated; the two differ in size.
 //
 // A body counts once it has more votes than the other can still get from the peers that are heard.
-// A single vote is enough only if every other peer on the roster has said that it lacks the block.
-// So a lying peer cannot outvote an honest one, nor use its absence: the block waits instead.
+// A single vote is enough for a body like those before it, so that a relay may be down. For any
+// other it is enough only if every other peer on the roster has said that it lacks the block.
 //
 // Anyone can strip a block, or add a nonce, but nobody can make up witnesses of spends that fit the
 // commitment. A body with such witnesses needs one vote, and wins a tie.
@@ -34,7 +34,7 @@ class BodyVotes {
   };
 
   Count count(const Votes& votes, size_t body_bytes) const;
-  bool are_for(const Votes& votes, const ledger::Block& block) const;
+  bool are_for(const Votes& votes, const Quarantine::Item& item) const;
   void fetch_rival(const Votes& votes, const ledger::Block& block, Instant now);
   void ask(const Peer& peer) const;
 

@@ -330,6 +330,7 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
     item.waits_because = outcome.reason;
     item.inconclusive = outcome.inconclusive;
     item.body_unknown = outcome.body_unknown;
+    item.body_usual = outcome.body_usual;
     if (item.body_unknown) owner_.on_body_unknown(entry.hash);
     const bool can_wait = (item.body_unknown && !item.vouched) ||
                           (item.inconclusive && entry.work <= inventory_.tip().work);

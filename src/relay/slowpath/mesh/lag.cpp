@@ -50,18 +50,17 @@ bool Lag::is_early(const ledger::Header& header, WallTime clock) const {
 }
 
 // The relay's own chain shows that its clock is slow if it is further ahead than miners run by
-// chance. Otherwise it takes a second peer's clock.
+// chance. Otherwise it takes most of the clocks.
 bool Lag::is_kept_out_by_own_clock(const Tip& tip, Instant now) const {
   const WallTime clock = context_.block_clock;
-  if (!is_early(tip.header, clock)) return false;
   const ledger::Entry& own = inventory_.tip();
   const WallTime median(std::chrono::seconds(inventory_.tree().median_time(&own)));
+  const auto finds_timely = [&](const Peer& peer) {
+    return peer.heard() && peer.clock.seq != 0 && !is_early(tip.header, peer.clock.at(now));
+  };
+  const size_t timely = std::ranges::count_if(mesh_.peers() | std::views::values, finds_timely);
   return clock + context_.roster().chain.max_future_s / 2 * 1s < median ||
-         is_early(own.header, clock) ||
-         std::ranges::any_of(mesh_.peers() | std::views::values, [&](const Peer& peer) {
-           return peer.id != tip.holder && peer.heard() && peer.clock.seq != 0 &&
-                  !is_early(tip.header, peer.clock.at(now));
-         });
+         is_early(own.header, clock) || 2 * timely > mesh_.peers().size() + 1;
 }
 
 // To feign either, a liar would have to outmine the network for a whole fork window.
@@ -87,7 +86,9 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) c
   for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
     if (++holders > heard / 2) return tip;
     if (is_rejected(tip)) continue;
-    if (++sound == 2 || is_kept_out_by_own_clock(tip, now) || is_out_of_reach(tip)) return tip;
+    if (is_early(tip.header, context_.block_clock) ? is_kept_out_by_own_clock(tip, now)
+                                                   : ++sound == 2 || is_out_of_reach(tip))
+      return tip;
   }
   if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
   return std::nullopt;

@@ -3,11 +3,11 @@
 // It is behind when it has lacked, for kGrace, work that peers hold, and one of these has been so
 // all the while:
 //   - more than half of the peers that it hears are ahead;
-//   - two are, on no branch that it has found invalid;
-//   - one such is, and the obstacle is the relay's own: it has the blocks and cannot take them, its
+//   - two are, with tips that are neither early nor on a branch that it has found invalid;
+//   - one is, and the obstacle is the relay's own: it has the blocks and cannot take them, its
 //     clock is shown to be slow, or the headers prove a lead so long that either may have pruned.
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
-// peer that withholds a block, or shows one from the future.
+// peer that withholds a block, or a minority with one from the future.
 //
 // A relay that is behind goes on announcing and serving what it has. It only proves no freshness.
 // So even peers that all lie can take no block from its clients.
