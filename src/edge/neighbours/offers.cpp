@@ -309,10 +309,7 @@ void Offers::on_receipt(ByteView signed_receipt, Instant now) {
                  : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
     return;
   }
-  if (OfferedBranches::Offered* offered = rejection ? nullptr : branches_.find(claimed->block)) {
-    offered->placed = true;
-    offered->handed_on = now;
-  }
+  if (!rejection) branches_.on_receipt(claimed->block, now);
   for (Waiter& waiter : waiters_) {
     if (!lacks(waiter)) continue;
     append(waiter.receipts[verdict], signed_receipt);
