@@ -204,8 +204,11 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
 
 void Link::on_slowed_train(const Train& train, uint32_t expected, Instant now) {
   const bool at_once = train.timed >= kLeastTrain && train.last <= train.first;
-  if (samples_taken_ == 0 || at_once || train.rate() >= pacer_.rate() / 2)
-    on_train_ended(train, expected, now);
+  if (samples_taken_ > 0 && !at_once && train.rate() < pacer_.rate() / 2) return;
+  // A sender's pause is as long as the burst before it, so that burst counts too.
+  Train whole = train;
+  whole.count_at_first = std::min(train.count_at_first, train.count_at_last + 1 - train.timed);
+  on_train_ended(whole, expected, now);
 }
 
 }  // namespace tessera::transfer
