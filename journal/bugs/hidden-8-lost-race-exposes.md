@@ -18,6 +18,9 @@ That left a pool which reaches fewer than two relays directly, and other blocks 
 | One that all relays put off, as for a missing parent | It stays if each relay that the hidden address could reach has itself said that it needs no more of it. |
 | A fork over 100 deep with too little work | It stays until its branch shows more work, by the hidden client's own headers. |
 
+**Wrong guess.** That an address with a direct path reaches no other relays. A model tester showed that it does through its neighbours, and lost a block so
+(`Hidden.ABlockThatTheRelaysInReachPutOff…`).
+
 **Cost.** A new kind of statement in `SignedReceipt`. Older programs ignore it, and older serving clients do not pass it on.
 
 **Test.** `Cases.validator_loser_exposes_hidden`, with its two variants, `Hidden.NorDoesOneThatEveryRelayPutsOff` and `Hidden.NorDoesADeepForkUntilItHasMoreWork`. All failed before.

@@ -15,6 +15,9 @@ headers ahead up to its own tip's work, and no longer only the first 2,000.
 **Wrong guess.** Pages alone. A block that is under way already keeps the options of its first submission, which may have no branch. With a server that had seen 120 blocks,
 nothing moved until those had timed out, which took 53 to 69 s.
 
-**Cost.** None. Through one server 400 empty blocks took 33 s, and through two they are slower (deadline-9).
+A block that has just been saved is not taken again. At first one receipt counted for that. A model tester showed that this keeps the block from a second relay
+(`Cases.second_relay_through_neighbour`).
+
+**Cost.** None. Through one server 400 empty blocks took 33 s. Through two they took 50 s in one run, and over 76 s in another.
 
 **Test.** `Cases.deep_refill_through_neighbour`, with variants for two hops and for a server that has seen a part. Those two failed before too.

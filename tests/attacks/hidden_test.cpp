@@ -190,6 +190,15 @@ TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOff) {
   EXPECT_TRUE(arrives(child, 5s));
 }
 
+TEST_F(Hidden, ABlockThatTheRelaysInReachPutOffLeavesForThoseBehindANeighbour) {
+  const auto apart = separate(only(hider.host()) | lines(), only(2));
+  const auto alone = separate(only(hider.host()), only(server.host()));
+  world.run_for(8s);
+  hider.submit(mine_on(mine()));
+  world.run_for(9s);
+  EXPECT_EQ(exposed(), 1);
+}
+
 TEST_F(Hidden, ABlockThatCameThereLeavesIfTheRelaysInReachLackIt) {
   const Block& block = mine();
   {

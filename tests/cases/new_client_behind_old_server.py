@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A new client gets the tip from a server that has no certificate, as one of release 0.2.0 (P2).
 
-The server starts on a long chain, so it keeps only the newest headers. Questions for its certificate
-are dropped, as that release drops them. --control lets them through.
+The server starts on a long chain, so it keeps only the newest headers. Questions for its
+certificate are dropped, as that release drops them. --control lets them through.
 """
 from kit.bridges import save
 from kit.chain import empty_chain

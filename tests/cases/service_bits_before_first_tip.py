@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A node that connects as the bridge starts is told NODE_NETWORK_LIMITED if the relays hold the newest
-288 blocks (K18).
+"""A node that connects as the bridge starts is told NODE_NETWORK_LIMITED if the relays hold the
+newest 288 blocks (K18).
 
 They keep 300, and the tip takes 1.5 s on a 5 Mbit/s line. With --control it connects after the tip.
 """

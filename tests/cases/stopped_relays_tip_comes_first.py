@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A bridge that restarts behind a serving client, and lacks nothing, fetches no old blocks (P8, K4).
+"""A bridge that restarts behind a server, and lacks nothing, fetches no old blocks (P8, K4).
 
 One relay of three has been down for 150 blocks. --control leaves it up.
 """

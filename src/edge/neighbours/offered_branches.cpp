@@ -11,7 +11,7 @@ constexpr Duration kShowingGap = 1s;
 constexpr size_t kMostPagedHeaders = 20'160;
 // Word of the relays may be this many blocks old, with nothing wrong.
 constexpr ledger::Height kUsualLag = 16;
-// Its relay may have gone since.
+// The relays may have gone since.
 constexpr Duration kReceiptLife = 10s;
 
 // It is of a branch that leaves their chain below their fork window.
@@ -28,25 +28,25 @@ OfferedBranches::Offered* OfferedBranches::find(const ledger::Hash& hash) {
   return found != offered_.end() ? &*found : nullptr;
 }
 
-void OfferedBranches::on_receipt(const ledger::Hash& hash, Instant now) {
+void OfferedBranches::on_saved(const ledger::Hash& hash, Instant now) {
   if (Offered* offered = find(hash)) {
     offered->placed = true;
     offered->handed_on = now;
   }
   const ledger::Entry* entry = setup_.tree.find(hash);
-  if (entry == nullptr || (has_receipt(*entry) && hash != receipted_)) return;
-  receipted_ = hash;
-  receipted_at_ = now;
+  if (entry == nullptr || (is_saved(*entry) && hash != saved_)) return;
+  saved_ = hash;
+  saved_at_ = now;
 }
 
-bool OfferedBranches::has_receipt(const ledger::Entry& entry) const {
-  return ledger::HeaderTree::ancestor(setup_.tree.find(receipted_), entry.height) == &entry;
+bool OfferedBranches::is_saved(const ledger::Entry& entry) const {
+  return ledger::HeaderTree::ancestor(setup_.tree.find(saved_), entry.height) == &entry;
 }
 
 bool OfferedBranches::may_be_held(const ledger::Hash& hash) const {
   const ledger::Entry* entry = setup_.tree.find(hash);
   if (entry == nullptr) return false;
-  if (has_receipt(*entry)) return true;
+  if (is_saved(*entry)) return true;
   const RelaysTip relays = setup_.host.relays_tip();
   return !is_deep_for(relays, *entry) &&
          (entry->work <= relays.work || entry->height + kUsualLag > setup_.host.tip().height);
@@ -58,7 +58,7 @@ bool OfferedBranches::is_signed(const ledger::Hash& hash) const {
 
 // A client does not read a branch that ends far below its own, so that may fork anywhere.
 bool OfferedBranches::may_be_deferred(const ledger::Entry& entry) const {
-  if (has_receipt(entry)) return false;
+  if (is_saved(entry)) return false;
   const RelaysTip relays = setup_.host.relays_tip();
   return relays.entry != nullptr ? is_deep_for(relays, entry)
                                  : relays.work < setup_.host.tip().work;
@@ -235,7 +235,7 @@ void OfferedBranches::show_branch(Offered& end, Instant now) {
 }
 
 Instant OfferedBranches::advance(const PassUp& pass_up, Instant now) {
-  if (now >= receipted_at_ + kReceiptLife) receipted_ = {};
+  if (now >= saved_at_ + kReceiptLife) saved_ = {};
   for (; !unshown_.empty() && shown_.free_at() <= now + 20ms; unshown_.pop_back()) {
     shown_.charge(1, now);
     pass_up({.info = unshown_.back()}, now);

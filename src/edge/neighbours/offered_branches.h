@@ -36,7 +36,7 @@ class OfferedBranches {
     ledger::Hash base;               // its nearest ancestor in the tree, when it was first offered
     bool deep = false;               // Its branch leaves the chain below the fork window.
     bool worth_fetching = false;     // by rule 2
-    bool placed = false;             // It has had a place or a receipt, so its children may follow.
+    bool placed = false;             // It has had a place or is saved, so its children may follow.
     Instant waits_until = kLongAgo;  // for a place
     Instant handed_on = kLongAgo;    // when the next hop or a relay was last known to have it
   };
@@ -50,8 +50,8 @@ class OfferedBranches {
   uint8_t on_page(const wire::Channel& channel, const wire::BranchPage& page, WallTime wall);
   // A branch with this header in it that the relays must be shown. Null if none is known.
   BranchPtr branch_of(const ledger::Header& header);
-  // A relay in reach has the block, and so its ancestors.
-  void on_receipt(const ledger::Hash& hash, Instant now);
+  // Two relays in reach have the block, and so its ancestors.
+  void on_saved(const ledger::Hash& hash, Instant now);
   Offered* find(const ledger::Hash& hash);
   // A relay has stood for it, and those in reach are not known to lack it.
   bool may_be_held(const ledger::Hash& hash) const;
@@ -77,7 +77,7 @@ class OfferedBranches {
   };
 
   bool follows_a_waiting_refill(const Offered& offered, Instant now) const;
-  bool has_receipt(const ledger::Entry& entry) const;
+  bool is_saved(const ledger::Entry& entry) const;
   bool may_be_deferred(const ledger::Entry& entry) const;
   bool builds_on(const Offered& offered, const ledger::Entry& entry) const;
   std::optional<ledger::Hash> better_end_of(const ledger::Entry& entry) const;
@@ -89,8 +89,8 @@ class OfferedBranches {
   const Setup& setup_;
   Places<Offered> offered_{2048};
   Places<Paged> paged_{16};
-  ledger::Hash receipted_;  // the highest block of the tree that has lately had one
-  Instant receipted_at_ = kLongAgo;
+  ledger::Hash saved_;  // the highest block of the tree that was lately saved
+  Instant saved_at_ = kLongAgo;
   std::weak_ptr<BranchPtr::element_type> joined_;
   std::vector<wire::BlockInfo> unshown_;  // by rule 3, the highest first
   transfer::Pacer shown_{200};

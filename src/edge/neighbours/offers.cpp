@@ -30,6 +30,7 @@ constexpr double kPassedPerSecond = 10;
 constexpr Duration kFirstTurn = 1s;
 // As for the submitter.
 constexpr size_t kRejectionsNeeded = 2;
+constexpr ptrdiff_t kReceiptsNeeded = 2;
 constexpr ptrdiff_t kWithholdingsNeeded = 2;
 
 }  // namespace
@@ -292,6 +293,7 @@ void Offers::on_receipt(ByteView signed_receipt, Instant now) {
   const std::pair verdict(claimed->relay, rejection  ? Word::rejection
                                           : withheld ? Word::withholding
                                                      : Word::receipt);
+  const auto holds = [](const auto& each) { return each.first.second == Word::receipt; };
   const auto withholds = [](const auto& each) { return each.first.second == Word::withholding; };
   const auto lacks = [&](const Waiter& waiter) {
     return waiter.nonce == claimed->nonce && waiter.hash == claimed->block &&
@@ -309,11 +311,12 @@ void Offers::on_receipt(ByteView signed_receipt, Instant now) {
                  : !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
     return;
   }
-  if (!rejection) branches_.on_receipt(claimed->block, now);
   for (Waiter& waiter : waiters_) {
     if (!lacks(waiter)) continue;
     append(waiter.receipts[verdict], signed_receipt);
     waiter.channel.send(wire::SignedReceipt{signed_receipt});
+    if (std::ranges::count_if(waiter.receipts, holds) >= kReceiptsNeeded)
+      branches_.on_saved(waiter.hash, now);
   }
   for (Place& place : places_) {
     if (!learns(place)) continue;

@@ -40,7 +40,8 @@ bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
 // Through neighbours it may reach any, and so it may if its only one lies.
 bool may_reach_others(const Client& client, const std::set<wire::RelayId>& relays, Instant now) {
   if (relays.empty()) return true;
-  const bool knows_its_relays = client.hops(now) == 0 && relays.size() >= 2;
+  const bool knows_its_relays = client.hops(now) == 0 && relays.size() >= 2 &&
+                                std::ranges::none_of(client.neighbours(), &NeighbourView::answers);
   return std::ranges::any_of(client.relays(now), [&](const RelayView& relay) {
     return !relays.contains(relay.id) && (relay.reachable || !knows_its_relays);
   });
