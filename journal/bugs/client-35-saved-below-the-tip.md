@@ -8,10 +8,11 @@ said `duplicate`, and the log said `saved`.
 **Cause.** Such a pool takes a relay's answers to polls for receipts, and counted every block within 100 of that relay's tip as held.
 
 **Fix.** A descendant stands for a block only if the block was itself announced as a tip or side block around the submission, or has come as a new block since.
-Any other needs receipts.
+Any other needs receipts. A lagging relay's tip stands for that relay alone: another model tester got the false `saved` back with one
+that was cut off at block 15.
 
 **A wrong guess.** The suspicion named a side branch's announcement, from which nothing was inferred.
 
 **Cost.** While its public address is cut off, a pool that submits a block from below the relays' tips gets no success for it.
 
-**Test.** `Cases.hidden_saved_below_snapshot`, also with `--damaged`. Both failed before.
+**Test.** `Cases.hidden_saved_below_snapshot`, also with `--damaged` and `--lagging`. Each failed before its fix.

@@ -11,4 +11,4 @@ every block since that relay's tip again, and told old gaps again. Behind a neig
 
 **Cost.** None known.
 
-**Test.** `CompleteWork.AnOldTipThatIsHeardFirst*`. The tester's two scripts with pruning relays pass too.
+**Test.** `CompleteWork.AnOldTipThatIsHeardFirst*`, which fails without the fix. The tester's two scripts with pruning relays pass too.

@@ -5,24 +5,30 @@ Both relays have started from a snapshot that is 10 blocks deep, and hold no blo
 pool submits one of those, which is an ancestor of their tip. --control submits one above it.
 
 --damaged: the relays have all blocks instead, but that one has rotted on both disks, and no
-upload gets through to mend it.
+upload gets through to mend it. --lagging: a third relay is cut off with that block as its tip.
 """
 # Variant: --damaged
+# Variant: --damaged --lagging
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from kit.bridges import call
+from kit.bridges import call, cut, ports
 from kit.followers import padded_chain
 from kit.harness import CONTROL, DIR, ROSTER, output, ready, relay, sh, start, until, verdict
-from kit.operators import add_setting, command, make_new, network, own, save, status, stop
+from kit.operators import add_setting, command, height, make_new, network, own, save, status, stop
 from kit.stores import flip, place_of
 
-network(2)
-relays = [relay(i) for i in range(2)]
-assert ready()
+count = 3 if "--lagging" in sys.argv else 2
+network(count)
+relays = [relay(i) for i in range(count)]
+assert ready(relays=count)
 made = padded_chain(30, 2000)
-save(made)
+save(made[:15])
+if count == 3:
+    assert until(lambda: all(height(i) == 15 for i in range(3)), 10)
+    cut(ports("mesh_addresses")[2])
+save(made[15:], "--relay", 0)
 flags = "--key", DIR / "net/pool.key", "--bind", "127.0.0.2", "--hidden-bind", "127.0.0.3"
 pool = start("pool", "tessera-client", "bridge", "--roster", ROSTER, "--rpc", 8404, *flags)
 assert until(lambda: "fresh" in output("pool"), 15)

@@ -60,6 +60,7 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
   EXPECT_THAT(receive(),
               ElementsAre("tipheader", to_hex(bytes_of(entry.header)) + to_hex(bytes_of(count + 1)),
                           to_hex(bytes_of(count))));
+  notifier.on_block(chain[0], add(chain[0]));  // An old one that comes first is no news.
   notifier.on_block(block, entry);
   EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
   notifier.on_tip(entry);

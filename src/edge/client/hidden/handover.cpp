@@ -49,12 +49,12 @@ bool may_reach_others(const Client& client, const std::set<wire::RelayId>& relay
 
 }  // namespace
 
-void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now,
-                      WallTime wall) {
+void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came,
+                      const ledger::Work& known_work, Instant now, WallTime wall) {
   open_.push_back({std::move(block), std::move(options), now, now, wall});
   Open& open = open_.back();
   open.came = came;
-  open.known_work = known_work_;
+  open.known_work = known_work;
   branches_.add(*open.block, open.options.branch);
 }
 
@@ -122,17 +122,17 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
     if (is_later) open.tips_since[announcement.relay] = tip;
     if (!names(holdings, *open.block)) continue;
     open.announcers.insert(announcement.relay);
-    open.recent |= names_as_leaf(holdings, *open.block);
+    const bool is_leaf = names_as_leaf(holdings, *open.block);
+    open.recent |= is_leaf && holdings.work >= open.known_work;
     on_delivered(open.block->hash(), now);
-    if (is_later) add_holder(open, announcement.relay, now);
+    if (is_later && (is_leaf || open.recent)) add_holder(open, announcement.relay, now);
   }
   clocks_.on_announcement(announcement, now);
-  known_work_ = std::max(known_work_, holdings.work);
   heard_[{client, announcement.relay}] = {holdings, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
-  if (!open.recent || has(open.holders, relay)) return;
+  if (has(open.holders, relay)) return;
   open.holders.push_back(relay);
   const ledger::Hash& block = open.block->hash();
   on_delivered(block, now);
@@ -170,7 +170,9 @@ void Handover::review(size_t index, const Client& client, Instant now) {
       const auto is_above = [&](const ledger::Entry* end) { return descends(end, entry); };
       if ((is_current || is_recent) && (named || std::ranges::any_of(ends, is_above)))
         open.announcers.insert(relay.id);
-      open.recent |= (is_current || is_recent) && names_as_leaf(heard.holdings, *open.block);
+      const bool is_leaf = names_as_leaf(heard.holdings, *open.block);
+      open.recent |= (is_current || is_recent) && is_leaf && heard.holdings.work >= open.known_work;
+      if (!is_leaf && !open.recent) continue;
       const auto since = open.tips_since.find(relay.id);
       if ((is_current && (named || holds(ends.front(), entry))) ||
           (since != open.tips_since.end() && holds(tree.find(since->second), entry)))

@@ -15,7 +15,7 @@
 // - the relay holds it, and has answered a poll that was sent since, from any address; or
 // - its announcement of it was signed since, by this host's clock and by the relays' (see
 //   RelayClocks), and came to a client that is fresh.
-// A descendant stands for it only if the block itself has just been announced, or has just come
+// A descendant stands for it only if the block itself has just been announced, or has come,
 // as a new one. An older one may lie below the relay's snapshot, or be damaged.
 // Other announcements may be of any age, and prove no more than that it has got out. That goes
 // also for those which a hidden client heard within kLongPatience before the submission.
@@ -63,7 +63,9 @@ class Handover {
   explicit Handover(Listener& listener) : listener_(listener) {}
 
   // The caller gives it to client 0. `came` if a hidden client has it already.
-  void submit(ledger::BlockPtr block, SubmitOptions options, bool came, Instant now, WallTime wall);
+  // `known_work` is that of the pool's best header.
+  void submit(ledger::BlockPtr block, SubmitOptions options, bool came,
+              const ledger::Work& known_work, Instant now, WallTime wall);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_withheld(const ledger::Hash& block, wire::RelayId relay);
   void on_submitted(size_t client, const SubmitResult& result, Instant now);
@@ -128,7 +130,6 @@ class Handover {
 
   Listener& listener_;
   RelayClocks clocks_;
-  ledger::Work known_work_;  // the most that has been announced
   SubmittedBranches branches_;
   std::map<std::pair<size_t, wire::RelayId>, Heard> heard_;  // the last, by client and relay
   std::list<Open> open_;                                     // the oldest first

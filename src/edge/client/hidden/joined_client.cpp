@@ -316,7 +316,8 @@ void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant
   if (chain_) {
     const auto has_it = [&](const auto& member) { return member->has(block->hash()); };
     handover_.submit(block, options, std::ranges::any_of(std::span(members_).subspan(1), has_it),
-                     now, wall_ + std::chrono::floor<WallTime::duration>(now - wall_at_));
+                     chain_->headers().best()->work, now,
+                     wall_ + std::chrono::floor<WallTime::duration>(now - wall_at_));
   }
   own().submit(std::move(block), std::move(options), now);
 }
