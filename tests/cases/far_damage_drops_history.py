@@ -9,11 +9,11 @@ import shutil
 import time
 
 from kit import chain
-from kit.bridges import ports
 from kit.harness import CONTROL, ROSTER, ready, relay, sh, start, verdict
 from kit.operators import (
     add_setting,
     command,
+    cut_link,
     height,
     lowest_block,
     network,
@@ -41,10 +41,7 @@ for first in range(120, 420, 50):
 assert command(1, "snapshot", "--update-roster", "--depth", 90).returncode == 0
 shutil.copy(own(1), own(2))
 
-sh("nft 'add table inet cut; add chain inet cut in { type filter hook input priority 0; }'")
-pair = ports("mesh_addresses")[:2]
-for source, target in pair, pair[::-1]:
-    sh(f"nft add rule inet cut in udp sport {source} udp dport {target} drop")
+cut_link(0, 1)
 if not CONTROL:
     file, at = place_of(0, blocks[324])
     flip(file, at + 90)

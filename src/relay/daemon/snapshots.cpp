@@ -27,9 +27,9 @@ constexpr uint64_t kCopiesOfCoins = 3;
 Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
-      refilling_(setup.chain.below_best(0).height == 0),
-      starting_(usable_snapshot() != nullptr && !keeps_every_block() && refilling_ &&
-                !slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.base())),
+      refilling_(slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.below_best(0))),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ &&
+                setup.chain.below_best(0).height == 0),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
 const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
@@ -68,7 +68,7 @@ void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) 
       [&](const snapshot::AskHistory& ask) {
         if (auto back = setup_.peers.back(*received)) back->send(history_for(ask));
       },
-      [&](const snapshot::History& history) { history_.receive(received->peer, history); });
+      [&](const snapshot::History& history) { on_history(received->peer, history); });
 }
 
 void Snapshots::serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now) {
@@ -119,6 +119,16 @@ snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const 
           .lowest_block = (at_hole ? *shared + 1 : base.height) + 1};
 }
 
+// A question about the snapshot alone has its name for a nonce.
+void Snapshots::on_history(wire::RelayId peer, const snapshot::History& answer) {
+  history_.receive(peer, answer);
+  const wire::RosterSnapshot* named = usable_snapshot();
+  if (named != nullptr && answer.continues_snapshot &&
+      answer.nonce == snapshot::name_of(named->digest)) {
+    continued_snapshot_ = named->digest;
+  }
+}
+
 void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const {
   snapshot::AskHistory ask{.nonce = nonce};
   if (const auto* snapshot = usable_snapshot()) ask.snapshot = snapshot->anchor.header.hash();
@@ -143,7 +153,8 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   awaited_peers_.clear();
   std::optional<uint64_t> lowest_tip;
   for (const slowpath::Report::Peer& peer : report.peers) {
-    if (!peer.heard) awaited_peers_.push_back(peer.id);
+    if (!peer.heard && (keeps_every_block() || report.advertising || !peer.only_by_detour))
+      awaited_peers_.push_back(peer.id);
     if (!peer.heard || peer.work <= report.work) continue;
     situation.peers_ahead.push_back(peer.id);
     lowest_tip = std::min<uint64_t>(lowest_tip.value_or(peer.height), peer.height);
@@ -152,8 +163,14 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   const bool holds_nothing_to_retain =
       !keeps_every_block() && lowest_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
   if (holds_nothing_to_retain && !refilling_) awaited_peers_.clear();
-  spares_replay_ = refilling_ && !keeps_every_block() && snapshot != nullptr &&
-                   lowest_tip >= uint64_t{snapshot->anchor.height} + setup_.config.retain_blocks;
+  const bool deep_enough =
+      refilling_ && !keeps_every_block() && snapshot != nullptr &&
+      lowest_tip >= uint64_t{snapshot->anchor.height} + setup_.config.retain_blocks;
+  spares_replay_ = deep_enough && continued_snapshot_ == snapshot->digest;
+  if (deep_enough && !spares_replay_) {
+    for (const wire::RelayId peer : situation.peers_ahead)
+      ask_history(peer, snapshot::name_of(snapshot->digest), 0);
+  }
   history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
 }
 

@@ -4,7 +4,7 @@
 // when it is stranded (see history_check.h) and hears every peer. Its slow path must then start
 // again.
 //
-// A relay that prunes does the same, but waits for the peers that it does not hear only while it
+// A relay that prunes does the same, but waits for peers that are down only while it
 // refills an empty disk, or if it would give up blocks that it is to retain. If it is new, it asks
 // for the snapshot before its slow path starts. If some answer and none has the right bytes, it
 // replays the chain instead. While none answers it keeps asking. One that has lost its blocks is
@@ -59,6 +59,7 @@ class Snapshots {
   void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
   snapshot::History history_for(const snapshot::AskHistory& ask) const;
   std::string remedy(const snapshot::HistoryCheck::Stranded& stranded) const;
+  void on_history(wire::RelayId peer, const snapshot::History& answer);
   void ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const;
   const wire::RosterSnapshot* usable_snapshot() const;
   void on_fetch_ended(Instant now);
@@ -69,7 +70,8 @@ class Snapshots {
   snapshot::LastingDamage damage_;
   std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
-  bool refilling_;  // It began with no block, and has not yet advertised.
+  bool refilling_;  // It began with less than it has held, and has not yet advertised.
+  std::optional<ledger::Hash> continued_snapshot_;
   bool spares_replay_ = false;
   bool starting_;
   bool replaced_chain_ = false;

@@ -420,7 +420,8 @@ Report SlowPath::Impl::report(Instant now) const {
   }
   for (const auto& [id, peer] : mesh_.peers()) {
     report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height,
-                            peer.holdings.work, peer.about});
+                            peer.holdings.work, peer.about,
+                            resync_.reached_only_by_detour(peer, now)});
   }
   report.pools = pools_.report(now);
   report.census = census_.counts();

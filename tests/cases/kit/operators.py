@@ -6,7 +6,7 @@ import re
 import shutil
 import time
 
-from kit.harness import DIR, ROSTER, init, run, settings
+from kit.harness import DIR, ROSTER, init, run, settings, sh
 
 
 def soon(holds, seconds):
@@ -148,6 +148,14 @@ def send(some, *flags, roster=None, timeout=10, program="tessera-client"):
 def save(some, *flags, **more):
     result = send(some, *flags, **more)
     assert result.returncode == 0, said(result)[-600:]
+
+
+def cut_link(i, j):
+    """Drops all that these two relays send each other."""
+    ports = re.findall(r'mesh_addresses = \["[\d.]+:(\d+)', ROSTER.read_text())
+    sh("nft 'add table inet cut; add chain inet cut in { type filter hook input priority 0; }'")
+    for source, target in (i, j), (j, i):
+        sh(f"nft add rule inet cut in udp sport {ports[source]} udp dport {ports[target]} drop")
 
 
 def make_new(i):
