@@ -15,7 +15,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [store-8](store-8-lost-disk-announces-less.md) | A relay that lost its disk announced less work |  |
 | [store-9](store-9-failed-sync-believed.md) | A sync that had failed was believed after a restart |  |
 | [store-10](store-10-false-witness.md) | A stolen key silenced its relay for good |  |
-| [store-11](store-11-retention-frees-nothing.md) | A new `retain_blocks` freed nothing on a full disk | yes |
+| [store-11](store-11-retention-frees-nothing.md) | A new `retain_blocks` freed nothing on a full disk |  |
 | [store-12](store-12-pruned-into-dead-branch.md) | A relay that caught up pruned the winning branch's fork |  |
 | [store-13](store-13-regained-blocks-were-pruned.md) | A relay held blocks again whose logs it had deleted |  |
 | [store-14](store-14-scrub-stalls-on-undo.md) | After a log was lost, the scrub stalled on undo records |  |
@@ -25,6 +25,9 @@ among the README's [known issues](../../README.md#known-issues).
 | [store-18](store-18-bad-sector-at-the-end-of-the-log.md) | A bad sector at the end of the newest log stopped all new blocks |  |
 | [store-19](store-19-restart-keeps-pruned-logs.md) | A restart just after a pruning left the pruned logs on the disk |  |
 | [store-20](store-20-a-scan-skips-a-table.md) | One flipped bit dropped a whole coin table from snapshots and images |  |
+| [store-21](store-21-cut-lifts-pruning-limit.md) | A short cut during a catch-up let pruning pass a fork |  |
+| [store-22](store-22-blocks-above-a-snapshot.md) | A start from a snapshot left the stored blocks above it unheld |  |
+| [store-23](store-23-old-side-block-in-the-way.md) | An old side block started over for each new tip, and held up the floor |  |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -41,6 +44,8 @@ among the README's [known issues](../../README.md#known-issues).
 | [relay-14](relay-14-full-relay-swallows-uploads.md) | A relay whose disk had long been full swallowed each new block |  |
 | [relay-15](relay-15-refill-gives-up-block.md) | A relay gave up an old block during a peer's read error |  |
 | [relay-16](relay-16-mesh-flees-to-slower-path.md) | The mesh fled from a lossy path to a far slower one |  |
+| [relay-17](relay-17-most-relays-lag-together.md) | Relays that lagged together stayed ready, and kept their clients `fresh` |  |
+| [relay-30](relay-30-sealed-trains-mistimed.md) | A relay replayed full blocks at 35 Mbit/s on an unlimited link |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -51,7 +56,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [bridge-8](bridge-8-many-chain-tips.md) | Relays stayed on a losing branch once their node knew 11,100 stale tips |  |
 | [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
 | [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge | yes |
-| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled | yes |
+| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled |  |
 | [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
@@ -59,6 +64,8 @@ among the README's [known issues](../../README.md#known-issues).
 | [bridge-21](bridge-21-dials-itself.md) | A bridge that waited for its node could take the node's port |  |
 | [bridge-22](bridge-22-false-trouble-after-catch-up.md) | A false `trouble (node)` for a minute after bcoin had caught up |  |
 | [bridge-23](bridge-23-withheld-blocks-fill-the-window.md) | With a validator, a fork's first blocks kept back those that they waited for | yes |
+| [bridge-24](bridge-24-orphan-tip-stalls-bcoin.md) | With the peer port and `--node-rpc`, bcoin did not catch up after a long outage |  |
+| [bridge-25](bridge-25-service-bits-before-the-tip.md) | False service bits before the first tip |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -78,16 +85,21 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-22](client-22-key-change-ends-one-way-paths.md) | A key change takes a running node's one-way paths |  |
 | [client-23](client-23-zeromq-topics-fill-memory.md) | One ZeroMQ subscriber can fill the memory |  |
 | [client-24](client-24-slow-clock-wrong-reason.md) | A slow clock is reported as `small_datagrams_only` |  |
-| [client-25](client-25-trickled-old-block.md) | A relay that trickled old blocks kept a returning client `stale` | yes |
+| [client-25](client-25-trickled-old-block.md) | A relay that trickled old blocks kept a returning client `stale` |  |
 | [client-26](client-26-zeromq-endless-message.md) | A ZeroMQ subscriber can fill the memory with one endless message |  |
 | [client-27](client-27-last-hook-at-a-stop.md) | A stop could still lose `--on-tip` runs in silence |  |
 | [client-28](client-28-other-shapers.md) | History still delayed new tips behind slow or bursty shapers |  |
 | [client-29](client-29-moment-of-loss.md) | Half a second of heavy loss could make a tip seconds late |  |
-| [client-30](client-30-submit-waits-behind-loser.md) | `submit LOSER NEXT` holds the new tip for 60 s | yes |
+| [client-30](client-30-submit-waits-behind-loser.md) | `submit LOSER NEXT` holds the new tip for 60 s |  |
 | [client-31](client-31-serving-clock-holds-block.md) | A serving client's slow clock holds a cut-off client's block |  |
 | [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owed blocks below a checkpoint stayed `stale` |  |
 | [client-33](client-33-low-serving-cap.md) | Behind a serving cap near 3 Mbit/s, a client paced itself to 0.8 |  |
-| [client-34](client-34-upkeep-passes-straight-polls.md) | While a client seeks carriers, upkeep can take the tokens of its polls | yes |
+| [client-34](client-34-upkeep-passes-straight-polls.md) | While a client sought carriers, upkeep could take the tokens of its polls |  |
+| [client-35](client-35-saved-below-the-tip.md) | A pool with a hidden address is told `saved` of a block that no relay holds |  |
+| [client-36](client-36-blocks-printed-twice.md) | A client that starts during a split prints blocks twice |  |
+| [client-37](client-37-old-loser-as-first-tip.md) | A new client's first tip is an old race's loser, and it is `fresh` with holes |  |
+| [client-38](client-38-old-tip-heard-first.md) | An old tip that is heard first makes a returning client owe all since |  |
+| [client-39](client-39-submit-takes-state.md) | Root's `submit --state` keeps a stopped bridge from starting |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -95,8 +107,11 @@ among the README's [known issues](../../README.md#known-issues).
 | [hidden-5](hidden-5-stale-on-the-right-tip.md) | A pool was `stale` on the right tip |  |
 | [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
 | [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
-| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address | yes |
+| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address |  |
 | [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacked nothing was `stale` while its hidden address caught up |  |
+| [hidden-10](hidden-10-exposed-by-what-is-out.md) | Blocks that were out exposed the hidden address, and one that was lost never left |  |
+| [hidden-11](hidden-11-gap-omits-replaced-blocks.md) | A gap left out the blocks that had replaced the tip |  |
+| [hidden-12](hidden-12-errands-lost-with-the-tree.md) | A node's requests were lost when the header tree was replaced |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -112,7 +127,11 @@ among the README's [known issues](../../README.md#known-issues).
 | [neighbour-13](neighbour-13-one-host-fills-its-network.md) | One host could take all directory places of its network |  |
 | [neighbour-14](neighbour-14-server-without-a-certificate.md) | Behind a serving client of 0.2.0, a newer client gets no tip | yes |
 | [neighbour-15](neighbour-15-uploads-past-the-budget.md) | A cut-off volunteer's guide drew a block as an upload without end |  |
-| [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork are not refilled | yes |
+| [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork were not refilled |  |
+| [neighbour-17](neighbour-17-old-tip-first.md) | A server told new clients first of a stopped relay's tip |  |
+| [neighbour-18](neighbour-18-half-of-a-low-cap.md) | Behind a low serving cap, a client now and then used half of it |  |
+| [neighbour-30](neighbour-30-new-server-lacks-old-headers.md) | A server that had started lately fetched no block below its checkpoint |  |
+| [neighbour-31](neighbour-31-forgotten-best-tip.md) | After dropping old headers, a cut-off server fetched nothing until the next block |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -129,12 +148,21 @@ among the README's [known issues](../../README.md#known-issues).
 | [operator-14](operator-14-removal-noted-during-a-fetch.md) | A relay that was still fetching editions took a stolen key back |  |
 | [operator-15](operator-15-new-key-and-moved-peers.md) | A relay with a new key and no editions never found peers that had moved |  |
 | [operator-16](operator-16-check-ignored-floor-dir.md) | `check` did not look at `floor_dir` |  |
+| [operator-17](operator-17-emptied-pruning-relays.md) | Emptying relays with `retain_blocks` lost blocks that they were to retain |  |
+| [operator-18](operator-18-move-holds-back-editions.md) | A move that could not be bound held back every later edition |  |
+| [operator-19](operator-19-check-stops-at-bad-sector.md) | Under the packaged unit, one bad sector kept a relay down |  |
+| [operator-20](operator-20-reload-and-restart.md) | `reload` misjudged what needs a restart |  |
+| [operator-21](operator-21-false-stranding.md) | A relay thought itself stranded, and gave up all its blocks |  |
+| [operator-22](operator-22-damaged-only-copy.md) | A damaged only copy of an old block kept a returning relay behind for good |  |
+| [operator-23](operator-23-old-roster-meets-snapshot-relay.md) | A client whose roster is mostly out of date gets no tip from relays that began at a snapshot | yes |
+| [operator-24](operator-24-wrong-reason-for-no-snapshot.md) | A stranded relay with no room blamed its peers |  |
+| [operator-25](operator-25-leading-zero.md) | A leading zero made a number on the command line octal |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive | yes |
 | [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins | yes |
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
-| [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late | yes |
+| [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late |  |
 | [deadline-7](deadline-7-load-below-capacity.md) | Honest load below the ports' capacity makes clients late | yes |
 | [deadline-8](deadline-8-carrier-tries-its-guide.md) | A carrier tries only its own guide |  |
 | [deadline-9](deadline-9-rare-seeds.md) | Some fresh seeds miss a deadline or send too much | yes |
@@ -144,6 +172,10 @@ among the README's [known issues](../../README.md#known-issues).
 | [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long | yes |
 | [deadline-14](deadline-14-throttled-upload.md) | A throttled path holds an upload beside a sound one | yes |
 | [deadline-15](deadline-15-liars-beside-crowded-relays.md) | Lying relays can hold a node back for 7 s while the honest ones are crowded | yes |
+| [deadline-16](deadline-16-seeds-depend-on-the-compiler.md) | A seed was another run with another compiler |  |
+| [deadline-17](deadline-17-storm-of-greetings.md) | Replays kept two servers greeting each other |  |
+| [deadline-18](deadline-18-replay-one-block-at-a-time.md) | A relay replayed from a slow peer one block at a time |  |
+| [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
