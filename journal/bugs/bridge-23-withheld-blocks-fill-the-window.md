@@ -10,13 +10,17 @@
 - **Cost:** None measured.
 - **Left:** Beyond 3,500 blocks or 256 MB, the next blocks go only as the first time out, and `submit` must be run again.
   A node that has the branch from its own peers is not affected.
-- **Left too:** A model tester stalled a branch of 237 MB for minutes, three times in three, and a second `submit` did not help. By reading, the
-  quarantine's 160 MiB push out withheld blocks, and the node is shown a block only while its parent is there.
 - **Tests:** `validator_deep_reorg_crawls` with `DEPTH=600`, also `--bridge`. Both failed before.
 
-**Still open.** `validator_large_branch_stalls` is expected to fail: a submitter keeps each block until it is saved, and only 256 MiB
-of them. A fix needs submitters that let go of withheld blocks and read them again.
+## A branch that overfills the quarantine
 
-For the relay's part, a quarantine was tried that remembers which blocks the node has seen, and drops those first. It was not kept. With
-a mock node the stall under 256 MiB did not show: branches of 200 and 240 MB were saved in four runs of four without the change, and
-one run with it stalled at 96 blocks of 240, for a cause that was not found.
+- **Found by:** A model tester, with a branch of 237 MB.
+- **How it showed:** The nodes were shown some 90 blocks of 1 MB and no more, while the relays fetched and dropped the others without end.
+- **Cause:** The oldest waiting blocks gave way first, and those were the next to be shown. Nor was a block shown once its parent had gone.
+- **Fix:** Blocks that the node has seen give way first. They are remembered, and taken again when their turn is near. Of the others the highest goes.
+- **Wrong guess:** That remembering them was enough. One run still stalled at 96 blocks of 240.
+- **Cost:** What does not fit is uploaded twice.
+- **Tests:** `validator_large_branch_stalls`, which failed twice in two runs before.
+
+**Still open.** With `--huge` that case is expected to fail. The nodes are shown 272 blocks of 285, since a submitter keeps each block
+until it is saved, and only 256 MiB of them. A fix needs submitters that let go of withheld blocks and read them again, which was not tried.

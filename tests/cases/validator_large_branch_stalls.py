@@ -2,8 +2,12 @@
 """Relays with external validators must take a better branch of any size, though the node judges
 none of its blocks before it has been shown them all (P1).
 
-The branch has more than the 256 MiB that a submitter keeps under way. With --control it has 40 MB.
+The branch has 267 MB, and the nodes are down until it has overfilled the quarantines. With --huge
+it has more than the 256 MiB that a submitter keeps under way. With --control it has 40 MB.
 """
+# Variant: --huge
+import sys
+
 from kit.chain import GENESIS, empty_chain, run_of
 from kit.harness import (
     CONTROL,
@@ -19,7 +23,7 @@ from kit.harness import (
     verdict,
 )
 from kit.mock_node import MockNode
-from kit.operators import height, save
+from kit.operators import height, save, status
 from kit.stores import padded
 
 
@@ -42,8 +46,10 @@ class ForkingNode(MockNode):
         return super().answer(method, params)
 
 
-known_bug("bridge-23")
-LENGTH = 40 if CONTROL else 285
+HUGE = "--huge" in sys.argv
+if HUGE:
+    known_bug("bridge-23")
+LENGTH = 40 if CONTROL else 285 if HUGE else 270
 init()
 nodes = [ForkingNode(i) for i in range(2)]
 relay(0)
@@ -54,9 +60,16 @@ files = []
 for block in run_of(LENGTH, GENESIS, lambda parent: padded(parent, 990_000)):
     files.append(DIR / f"{block.hash}.raw")
     files[-1].write_bytes(block.raw)
+for node in nodes:
+    node.down = True
 start("submit", "tessera-client", "submit", "--roster", ROSTER, "--timeout", 600, *files)
+assert CONTROL or until(
+    lambda: all(status(i)["events"]["slow"].get("pushed_out", 0) > 60 for i in (0, 1)), 120
+)
+for node in nodes:
+    node.down = False
 until(lambda: any(len(node.branches) > 1.95 * LENGTH for node in nodes), 120)
 verdict(
-    until(lambda: height(0) == height(1) == LENGTH, 15),
+    until(lambda: height(0) == height(1) == LENGTH, 10 if HUGE else 120),
     f"the nodes were shown {[len(node.branches) - LENGTH for node in nodes]} of {LENGTH} blocks",
 )

@@ -92,6 +92,10 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
     return Answer{item->waits_because.empty() ? State::received : State::deferred,
                   item->waits_because};
   }
+  if (const Entry* entry = inventory_.tree().find(hash);
+      entry != nullptr && quarantine_.is_shelved(*entry) && !quarantine_.has_room_for(*entry)) {
+    return Answer{State::deferred, std::string(wire::kSideBranchReason)};
+  }
   if (!transfer::plausible(info, chain)) {
     return Answer{State::rejected,
                   fmt::format("a block of {} bytes is outside the chain's limit of {}",

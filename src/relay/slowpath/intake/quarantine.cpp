@@ -67,23 +67,38 @@ const std::string* Quarantine::verdict_on_body(const wire::BlockInfo& info) cons
   return nullptr;
 }
 
-// Higher blocks do not count, or offered ones that wait for this very block would hold it up.
+// Higher blocks do not count, or offered ones that wait for this very block would hold it up. Nor
+// do those that wait for the validator to see it.
 bool Quarantine::has_room_for(const Entry& entry) const {
   if (inventory_.validated(*entry.parent)) return true;
   if (entry.height >= inventory_.tip().height + kMostItems / kCatchUpShare) return false;
-  size_t items = by_height_.size();
-  size_t bytes = bytes_by_height_;
+  const bool seen = is_shelved(entry);
+  size_t items = by_height_.size() - (seen ? 0 : inconclusive_items_);
+  size_t bytes = bytes_by_height_ - (seen ? 0 : inconclusive_bytes_);
   for (auto top = by_height_.rbegin();
        items >= kMostItems / kCatchUpShare || bytes >= kMostBytes / kCatchUpShare; ++top) {
     if (top->first.first <= entry.height) return false;
+    if (!seen && top->second->inconclusive) continue;
     --items;
     bytes -= size_of(*top->second);
   }
   return true;
 }
 
+void Quarantine::set_inconclusive(Item& item, bool inconclusive) {
+  if (std::exchange(item.inconclusive, inconclusive)) {
+    --inconclusive_items_;
+    inconclusive_bytes_ -= size_of(item);
+  }
+  if (inconclusive) {
+    ++inconclusive_items_;
+    inconclusive_bytes_ += size_of(item);
+  }
+}
+
 void Quarantine::erase(Item& item) {
   const Hash hash = hash_of(item);
+  set_inconclusive(item, false);
   if (item.entry != nullptr) {
     line_.erase(&item);
     by_height_.erase({item.entry->height, hash});
@@ -118,14 +133,17 @@ void Quarantine::make_room(const Item* added) {
   // ahead.
   const auto worth = [&](const auto& entry) {
     const Item& item = entry.second;
+    const int64_t height = item.entry != nullptr ? item.entry->height : INT64_MAX;
     const Duration since = item.since.time_since_epoch();
     return std::tuple(item.validating, is_news(item), item.rooted && descends(item, &tip),
-                      item.rooted && descends(item, window), item.rooted,
-                      item.from.kind != fastpath::SenderKind::node, item.rooted ? -since : since);
+                      item.rooted && descends(item, window), item.rooted, !item.inconclusive,
+                      item.rooted ? 0 : -height, item.from.kind != fastpath::SenderKind::node,
+                      item.rooted ? -since : since);
   };
   while (items_.size() > kMostItems || bytes_ > kMostBytes) {
     const auto least = std::ranges::min_element(items_, {}, worth);
     const Hash hash = least->first;
+    if (least->second.inconclusive) shelved_.insert(least->second.entry);
     erase(least->second);
     context_.count("pushed_out");
     owner_.on_lost(hash);
@@ -196,6 +214,7 @@ bool Quarantine::is_ready(Item& item, Instant now) {
       return false;
     }
     item.entry = tree.find(hash);
+    shelved_.erase(item.entry);
     item.waits_because.clear();
     by_height_.emplace(std::pair(item.entry->height, hash), &item);
     bytes_by_height_ += size_of(item);
@@ -204,7 +223,8 @@ bool Quarantine::is_ready(Item& item, Instant now) {
   const bool parent_valid = inventory_.validated(*item.entry->parent);
   item.rooted = !item.inconclusive && (parent_valid || (parent != nullptr && parent->rooted));
   // An external validator judges the loser of a race only once it has been shown a child.
-  const bool parent_done = parent_valid || (parent != nullptr && parent->inconclusive);
+  const bool parent_done =
+      parent_valid || (parent != nullptr ? parent->inconclusive : is_shelved(*item.entry->parent));
   if (!parent_done) {
     item.waits_because = parent != nullptr ? parent->waits_because : "its parent block is missing";
   }
@@ -328,7 +348,7 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
   if (outcome.interrupted) return;
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;
-    item.inconclusive = outcome.inconclusive;
+    set_inconclusive(item, outcome.inconclusive);
     item.body_unknown = outcome.body_unknown;
     item.body_usual = outcome.body_usual;
     if (item.body_unknown) owner_.on_body_unknown(entry.hash);

@@ -11,10 +11,11 @@
 // bodies, the block waits for the peers' votes (body_votes.h).
 //
 // A block is looked at when it or its parent changes, and all are five times a second, for the
-// clock and for headers that came by other ways. Memory is bounded: blocks that wait for a parent
-// or the clock give way first, oldest first; then deep forks, then recent ones, and the tip's
-// descendants last. The best header's block stays, to be forwarded, and so does a rival of it until
-// the next comes. A block that forks below what the store has kept is dropped.
+// clock and for headers that came by other ways. Memory is bounded. Blocks that the validator has
+// seen give way first, and come again when their turn is near, so a branch need not fit. Next go
+// those that wait for a parent or the clock, highest first; then deep forks, then recent ones, and
+// the tip's descendants last. The best header's block stays, to be forwarded, and so does a rival
+// of it until the next comes. A block that forks below what the store has kept is dropped.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -87,6 +88,8 @@ class Quarantine {
   const std::string* verdict_on_body(const wire::BlockInfo& info) const;
   void condemn(const ledger::Hash& hash, const std::string& reason, std::string_view sender);
   bool has_room_for(const ledger::Entry& entry) const;
+  // The validator has seen it, and its bytes have given way.
+  bool is_shelved(const ledger::Entry& entry) const { return shelved_.contains(&entry); }
   // Whether it has every block of a branch with more work than the tip.
   bool holds_better_tip() const;
   Instant advance(Instant now);
@@ -103,6 +106,7 @@ class Quarantine {
   };
 
   void erase(Item& item);
+  void set_inconclusive(Item& item, bool inconclusive);
   void make_room(const Item* added);
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
   bool is_ready(Item& item, Instant now);
@@ -126,6 +130,9 @@ class Quarantine {
   std::multimap<ledger::Hash, Item*> children_;  // by parent, in order of arrival
   std::map<std::pair<ledger::Height, ledger::Hash>, const Item*> by_height_;  // if it has an entry
   size_t bytes_by_height_ = 0;
+  size_t inconclusive_items_ = 0;
+  size_t inconclusive_bytes_ = 0;
+  std::set<const ledger::Entry*> shelved_;  // It grows no faster than the header tree.
   std::set<const Item*, GoesBefore> line_;  // of those that can be validated now
   std::deque<ledger::Hash> changed_;        // to be reviewed
   std::multimap<Instant, ledger::Hash> retries_;
