@@ -14,5 +14,10 @@
 
 **Test.** `ThrottledPath.*`, which failed before at 3 and 5 Mbit/s.
 
+**An uplink that is slower than it seems** made each holder fall behind in turn, so that the relays shared it. Once all have had the lease, the one
+that has got furthest now keeps it (`OverratedUplink.*`, which failed before). A holder may also be silent for up to 0.2 s longer, since behind a shaper
+the lease was seen to move at each short pause. That is what a path that dies now costs more. With five real relays and a shaper of 3 Mbit/s
+(bursts of 64 KB, 20 ms), 980 KB took 4.3 to 6.3 s before and 2.9 to 3.5 s after, where P1 allows 4.6.
+
 **Open.** A path that is throttled only later is still kept at a third. The next relay would start from nothing, so a strict rule throughout would send
 the block to each relay in turn wherever all paths are slow. `LateThrottle.*` is expected to fail.

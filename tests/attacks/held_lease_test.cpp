@@ -117,6 +117,31 @@ INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, ThrottledPath,
                          testing::Values(std::tuple(false, 5.0), std::tuple(true, 3.0),
                                          std::tuple(false, 10.0), std::tuple(true, 10.0)));
 
+// A shaper that saves up credit lets the probe pass, so the uplink seems far faster than it is.
+class OverratedUplink : public HeldLease {};
+
+TEST_P(OverratedUplink, IsNotSharedOutAmongTheRelays) {
+  constexpr double kBitsPerS = 3e6;
+  world.run_for(3s);
+  Time free_at{};
+  const auto shape = [&](Packet& packet) {
+    if (!is_upload(packet)) return true;
+    if (free_at > world.now() + 100ms) return false;
+    const auto bits = static_cast<double>(packet.bytes.size()) * 8;
+    free_at = std::max(free_at, world.now()) + from_seconds(bits / kBitsPerS);
+    world.network.inject(packet, free_at - world.now());
+    return false;
+  };
+  const auto shaper = apply({{only(submitter.host()), relays(), Harm::impairs, shape}});
+  const Block& block = mine({.bytes = kBytes});
+  submitter.submit(block);
+  const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::any_of(world.relays, held); },
+                              kMeshDeadline + from_seconds(kBytes * 8 / kBitsPerS)));
+}
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, OverratedUplink,
+                         testing::Combine(testing::Bool(), testing::Values(30)));
+
 class LateThrottle : public ThrottledPath {
  protected:
   void TearDown() override {

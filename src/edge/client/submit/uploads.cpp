@@ -25,6 +25,8 @@ constexpr double kMostDemandedRate = transfer::mbit_to_bytes_per_s(16);
 // How far a holder may get ahead of that, and how long one that fell behind leaves to the others.
 // The next block's first push may wait as long in the queue.
 constexpr Duration kPatience = 400ms;
+// A queue of 64 KB at 3 Mbit/s, and a little more.
+constexpr Duration kLongestGrace = 200ms;
 
 // Of the uplink's rate, which a holder must keep up. Another would start from nothing, and all
 // paths may be as slow, so much is asked only in the first moments of a long upload.
@@ -40,6 +42,18 @@ double share_due(const TakerPath& route, const Uploads::Item& item, double rate)
                         item.info.body_bytes > rate * kTrialSeconds &&
                         acknowledged < rate * kTrialSeconds;
   return on_trial ? 0.75 : 1.0 / 3;
+}
+
+// Every taker that asks has had the lease, and none has got further than this path.
+bool is_best_of_all(const TakerPath& route, const Uploads::Item& item) {
+  std::set<const Taker*> asking;
+  std::set<const Taker*> tried;
+  for (const auto& [path, account] : item.accounts) {
+    if (account.acknowledged > item.accounts.at(route.path).acknowledged) return false;
+    if (account.first_asked != kNever) asking.insert(account.taker);
+    if (account.leased) tried.insert(account.taker);
+  }
+  return tried.size() > 1 && tried == asking;
 }
 
 // A relay asks again after a third of the wait.
@@ -225,20 +239,24 @@ bool Uploads::bars(const Route& route, const Item& item, Instant now) const {
 // The path has just acknowledged so many more bytes of the block.
 void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Instant now) {
   const bool own_lease = lease_ && lease_->route == route;
+  Account& own = item.accounts[route.path];
+  // A shaper's queue makes a holder pause, and what it has got would be lost with its lease.
+  const Duration grace = std::min(from_seconds(own.acknowledged / rate()), kLongestGrace);
   if (own_lease && now < lease_ends()) {
     if (bytes == 0) return;
-    const double rate_due = std::min(rate() * share_due(route, item, rate()), kMostDemandedRate);
+    const double most = is_best_of_all(route, item) ? kAssumedRate / 3 : kMostDemandedRate;
+    const double rate_due = std::min(rate() * share_due(route, item, rate()), most);
     lease_->urgent |= item.urgent();
-    lease_->silent_at = now + patience_with(route);
-    lease_->earned =
-        std::min(lease_->earned + from_seconds(bytes / rate_due), lease_->silent_at + kPatience);
+    lease_->silent_at = now + patience_with(route) + grace;
+    lease_->earned = std::min(lease_->earned + from_seconds(bytes / rate_due),
+                              now + patience_with(route) + kPatience);
     return;
   }
-  Account& own = item.accounts[route.path];
   if (!own.renewed || !own.has_measured() || bars(route, item, now)) return;
   // One that fell behind lets the others try first.
   if (own_lease && lease_->earned < lease_->silent_at && now < lease_->earned + kPatience) return;
   own.renewed = false;
+  own.leased = true;
   grant(route, item.urgent(), now);
   if (uplink_.wide()) return;
   queue_.cancel_if([&](Lane lane, const Transmission& job) {

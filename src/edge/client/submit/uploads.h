@@ -4,8 +4,10 @@
 // sent what it asks for at once: its taker measures the uplink, and paces its own requests. The
 // others get what is spare, and usually have the block from the holder first.
 //
-// - Acknowledged bytes renew the lease. It lapses when none come within the path's timeout, or
-//   when they come at under a third of the uplink's rate, or at first three quarters.
+// - Acknowledged bytes renew the lease. It lapses when none come within the path's timeout and a
+//   grace, or when they come at under a third of the uplink's rate, or at first three quarters.
+// - Once every taker has had it, the uplink is slower than it seems. The path that has got furthest
+//   then keeps it at the rate of an unmeasured one.
 // - A path that has acknowledged a sample takes a lapsed lease.
 // - A lease for a neighbour, or for a block that some relay has, never holds up a relay that is
 //   taking in a new block.
@@ -53,6 +55,7 @@ class Uploads {
     uint32_t acknowledged = 0;  // of those; twice the block at most
     bool renewed = false;       // It has acknowledged more since it last took the lease.
     bool awaited = false;       // It has acknowledged none of what was sent last.
+    bool leased = false;        // It has had the lease.
     std::set<uint64_t> tokens;  // of its requests
 
     // A copy of a small request must not buy a large reply again.
