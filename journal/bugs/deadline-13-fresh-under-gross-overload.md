@@ -19,11 +19,12 @@ A client said `fresh` for 7 s or more after a relay in its reach had announced a
 
 **Cost.** Such a block, if it takes over 1.5 s, may show as a moment of `stale`; after a longer silence it does so at once. A few more polls.
 
-**What is left.** Clients that no word of the block reaches in time, or only that of a relay which got it late. In the run that was traced, the
+**What is left.** Of 20 such crowds on ports that count packets, 7 still show it, where 9 did.
+Nothing helps clients that no word of the block reaches in time, or only that of a relay which got it late. In the run that was traced, the
 holder's port dropped nearly all of its heartbeats for 6 s, and all of one client's polls or their answers for 6.6 s. That client cannot tell this from
 a relay that is cut off, beside which P8 requires `fresh`. The promises call such a path none, but the checker does not see a port's drops and counts it as whole.
 
 **Tried.** Keeping clients off the port while the peers lack the block ([deadline-6](deadline-6-slow-entry.md)) does not end it: the mesh's own traffic overflows these ports.
 
 **Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`, and `SeldomPolled.NorWhenTheOthersAnnounceItRightAfterPollsWereLost`, whose six
-phases fail without the second fix or without the third. The crowd's is expected to fail.
+phases fail without the second fix or without the third. `SmallCrowd.NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock` is expected to fail.

@@ -217,13 +217,18 @@ TEST(SmallCrowd, ALightLoadOnTruePortsIsDeliveredWholeAndTheSameEachTime) {
 }
 
 // The blocks need 40 s of the ports, so no rules can do better.
-void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
+CrowdOptions gross_overload(uint32_t blocks) {
   CrowdOptions options = kSmall;
   options.block_bytes = 400'000;
   options.block_s = 40.0 / blocks;
   options.blocks = blocks;
   options.load = 10;
   options.claim = 3;
+  return options;
+}
+
+void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
+  CrowdOptions options = gross_overload(blocks);
   std::vector<CrowdResult> results;
   for (const PortKind port : {packets, smoothed, slow}) {
     options.port = port;
@@ -249,6 +254,14 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
 
 // The mesh's heartbeats nearly fill these, and P2 is not owed for a block that no relay gets.
 TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4, "P1"); }
+
+TEST(SmallCrowd, NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock) {
+  CrowdOptions options = gross_overload(4);
+  options.port = smoothed;
+  options.seed = 3;
+  const CrowdResult result = run_and_print(options);
+  known_bug("deadline-13", [&] { expect_no_wrong_answer(result); });
+}
 
 }  // namespace
 }  // namespace tessera::sim
