@@ -6,9 +6,11 @@ pool submits one of those, which is an ancestor of their tip. --control submits 
 
 --damaged: the relays have all blocks instead, but that one has rotted on both disks, and no
 upload gets through to mend it. --lagging: a third relay is cut off with that block as its tip.
+--tip: the rotten block is their tip.
 """
 # Variant: --damaged
 # Variant: --damaged --lagging
+# Variant: --damaged --tip
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +21,7 @@ from kit.harness import CONTROL, DIR, ROSTER, output, ready, relay, sh, start, u
 from kit.operators import add_setting, command, height, make_new, network, own, save, status, stop
 from kit.stores import flip, place_of
 
+LACKED = 29 if "--tip" in sys.argv else 14
 count = 3 if "--lagging" in sys.argv else 2
 network(count)
 relays = [relay(i) for i in range(count)]
@@ -34,7 +37,7 @@ pool = start("pool", "tessera-client", "bridge", "--roster", ROSTER, "--rpc", 84
 assert until(lambda: "fresh" in output("pool"), 15)
 if "--damaged" in sys.argv:
     for i in range(2):
-        file, at = place_of(i, made[14])
+        file, at = place_of(i, made[LACKED])
         flip(file, at + 1000)
     assert until(lambda: all(status(i)["store"]["damaged_blocks"] for i in range(2)), 30)
     sh(
@@ -52,7 +55,7 @@ else:
         assert command(i, "status", "--wait", 30).returncode == 0
         assert status(i)["store"]["lowest_block"] == 21
 
-block = made[24 if CONTROL else 14]
+block = made[24 if CONTROL else LACKED]
 answer = ThreadPoolExecutor().submit(call, 8404, "submitblock", block.raw.hex())
 said = answer.result() if until(answer.done, 6) else "nothing"
 pool.kill()

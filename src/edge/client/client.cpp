@@ -630,6 +630,9 @@ ledger::Work Client::relays_work() const { return impl_->neighbours_.relays_tip(
 std::set<wire::RelayId> Client::sated_relays(const ledger::Hash& block, Instant now) const {
   return impl_->submitter_.sated_relays(block, now);
 }
+bool Client::is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const {
+  return impl_->submitter_.is_answered_by(block, relay, now);
+}
 
 std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }
 std::optional<ServingView> Client::serving(Instant now) const {

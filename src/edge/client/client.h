@@ -330,6 +330,8 @@ class Client {
   ledger::Work relays_work() const;
   // Those in reach that need no more of this submitted block: they have it, or cannot take it.
   std::set<wire::RelayId> sated_relays(const ledger::Hash& block, Instant now) const;
+  // That relay is in reach, and has answered an offer of this submitted block.
+  bool is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;

@@ -128,7 +128,9 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
     if (is_later && (is_leaf || open.recent)) add_holder(open, announcement.relay, now);
   }
   clocks_.on_announcement(announcement, now);
-  heard_[{client, announcement.relay}] = {holdings, now};
+  Heard& last = heard_[{client, announcement.relay}];
+  if (holdings.work > last.holdings.work || announcement.seq > last.seq)
+    last = {holdings, announcement.seq, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
@@ -150,7 +152,7 @@ void Handover::on_block(size_t client, const ledger::Entry& block) {
   }
 }
 
-void Handover::review(size_t index, const Client& client, Instant now) {
+void Handover::review(size_t index, const Client& client, const Client& own, Instant now) {
   const ledger::HeaderTree& tree = client.headers();
   for (const RelayView& relay : client.relays(now)) {
     const auto found = heard_.find({index, relay.id});
@@ -174,7 +176,11 @@ void Handover::review(size_t index, const Client& client, Instant now) {
       open.recent |= (is_current || is_recent) && is_leaf && heard.holdings.work >= open.known_work;
       if (!is_leaf && !open.recent) continue;
       const auto since = open.tips_since.find(relay.id);
-      if ((is_current && (named || holds(ends.front(), entry))) ||
+      // Then its receipt decides, for a relay goes on announcing a tip that it has found damaged.
+      if (own.is_answered_by(open.block->hash(), relay.id, now)) continue;
+      const bool is_kept = std::ranges::any_of(ends, is_above) &&
+                           entry->height + wire::kForkWindow > heard.holdings.height;
+      if ((is_current && (named || is_kept)) ||
           (since != open.tips_since.end() && holds(tree.find(since->second), entry)))
         add_holder(open, relay.id, now);
     }

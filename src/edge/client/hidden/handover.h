@@ -73,8 +73,8 @@ class Handover {
                        Instant now);
   // A hidden client has it, on a relay's word.
   void on_block(size_t client, const ledger::Entry& block);
-  // Takes note of what the relays that answer this client hold.
-  void review(size_t index, const Client& client, Instant now);
+  // Takes note of what the relays that answer this client hold. `own` is the public one.
+  void review(size_t index, const Client& client, const Client& own, Instant now);
 
   bool idle() const { return open_.empty(); }
   // A block that the caller must now give to that client. `ways` is by client.
@@ -113,6 +113,7 @@ class Handover {
   };
   struct Heard {
     wire::Holdings holdings;
+    uint64_t seq = 0;
     Instant at;
   };
 

@@ -208,7 +208,7 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
 
 void JoinedClient::hand_over(Instant now) {
   for (size_t index = 0; index < members_.size() && !handover_.idle(); ++index)
-    handover_.review(index, *members_[index]->client, now);
+    handover_.review(index, *members_[index]->client, *members_[0]->client, now);
   while (const auto done = handover_.next_to_withdraw()) {
     for (const size_t member : done->second) members_[member]->wake().withdraw(done->first);
   }

@@ -125,6 +125,13 @@ std::set<wire::RelayId> Submission::sated_relays(Instant now) const {
   return relays;
 }
 
+bool Submission::is_answered_by(wire::RelayId relay, Instant now) const {
+  return std::ranges::any_of(targets_, [&](const Target& target) {
+    return target.taker->relay() == relay && target.state &&
+           target.taker->best_path(now) != nullptr;
+  });
+}
+
 bool Submission::was_answered_by(const Taker& taker) const {
   const auto target = std::ranges::find(targets_, &taker, &Target::taker);
   return target != targets_.end() && target->state;

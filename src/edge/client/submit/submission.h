@@ -73,6 +73,8 @@ class Submission {
   bool put_off(Instant now) const;
   // Those in reach that, by their last word, need no more of it.
   std::set<wire::RelayId> sated_relays(Instant now) const;
+  // It is in reach, and has answered an offer.
+  bool is_answered_by(wire::RelayId relay, Instant now) const;
   bool is_withheld_by(wire::RelayId relay) const { return withholders_.contains(relay); }
   // The relays have had their head start, and the block is not getting through to any, or their
   // receipts are not getting back.

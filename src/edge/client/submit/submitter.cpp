@@ -109,6 +109,11 @@ std::set<wire::RelayId> Submitter::sated_relays(const ledger::Hash& block, Insta
   return found != by_hash_.end() ? found->second->sated_relays(now) : std::set<wire::RelayId>{};
 }
 
+bool Submitter::is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const {
+  const auto found = by_hash_.find(block);
+  return found != by_hash_.end() && found->second->is_answered_by(relay, now);
+}
+
 bool Submitter::has_handed_on(const ledger::Hash& block) const {
   const auto [first, last] = by_hash_.equal_range(block);
   return std::all_of(first, last, [](const auto& entry) { return entry.second->handed_on(); });

@@ -42,6 +42,7 @@ class Submitter {
   // Some taker has all of it, or it is not under way.
   bool has_handed_on(const ledger::Hash& block) const;
   std::set<wire::RelayId> sated_relays(const ledger::Hash& block, Instant now) const;
+  bool is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const;
   bool idle() const { return submissions_.empty(); }
   bool stalled(Instant now) const {
     return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stalled(now); });
