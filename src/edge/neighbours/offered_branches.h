@@ -39,6 +39,7 @@ class OfferedBranches {
     bool placed = false;             // It has had a place or is saved, so its children may follow.
     Instant waits_until = kLongAgo;  // for a place
     Instant handed_on = kLongAgo;    // when the next hop or a relay was last known to have it
+    uint32_t unasked_fetches = 0;    // of its body, since a submitter last asked for receipts
   };
 
   explicit OfferedBranches(const Setup& setup) : setup_(setup) {}

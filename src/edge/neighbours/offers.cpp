@@ -28,6 +28,8 @@ constexpr double kBytesOfASafeSpell = 200'000;
 constexpr double kPassedPerSecond = 10;
 // Of one of two bodies. A block's place is gone before its fifth.
 constexpr Duration kFirstTurn = 1s;
+// Carriers would otherwise hand each other a block that no relay judges, for ever.
+constexpr uint32_t kMostUnaskedFetches = 2;
 // As for the submitter.
 constexpr size_t kRejectionsNeeded = 2;
 constexpr ptrdiff_t kReceiptsNeeded = 2;
@@ -207,13 +209,16 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   };
   // The offer goes on, since the relays may hold that branch as one that has lost.
   branches_.needs_pages(hash) ? ask_for_pages() : carry_anew(hash);
+  if (OfferedBranches::Offered* asked = offer.nonce != 0 ? branches_.find(hash) : nullptr)
+    asked->unasked_fetches = 0;
   const bool whole = is_whole(offer.info);
   bool went_ahead = false;
   if (!whole) {
     OfferedBranches::Offered* offered = transfer::plausible(offer.info, setup_.roster->chain)
                                             ? branches_.on_offer(channel, offer, now, wall_)
                                             : nullptr;
-    if (offered == nullptr) return answer(State::deferred);
+    if (offered == nullptr || offered->unasked_fetches >= kMostUnaskedFetches)
+      return answer(State::deferred);
     if (!offered->worth_fetching) return ask_for_pages();
     went_ahead = now < offered->handed_on + kHandingOn && offered->offer.info == offer.info;
     if (!went_ahead && !take(*offered, channel, offer, now) && !branches_.may_be_held(hash))
@@ -273,6 +278,7 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   place.block = block;
   place.active = now;
   ++carried_;
+  if (OfferedBranches::Offered* offered = branches_.find(place.hash)) ++offered->unasked_fetches;
   place.source->channel.send(wire::OfferStatus{place.hash, State::received});
   carry_by_turns(now);
   pass_up(place.hash, now);
