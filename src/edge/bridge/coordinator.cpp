@@ -274,6 +274,10 @@ void Coordinator::tick() {
   const runner::Snapshot client = runner_.snapshot();
   update_services(client);
   update_relay_tips(client.relays);
+  // A refill alone is not worth a hidden address.
+  for (const runner::Snapshot::Hidden& address : client.hidden) {
+    if (relay_tips_.empty() && address.blocks_sent > 0) update_relay_tips(address.relays);
+  }
   update_in_step();
   drive_all({});
   arrivals_.advance(monotonic_now());

@@ -240,9 +240,10 @@ class Runner::Impl : public Reporter {
       Snapshot::Hidden& view = hidden_views_[i];
       view.route = hidden.route();
       view.neighbours = hidden.neighbours().size();
+      view.relays = hidden.relays(now);
       if (view.blocks_sent > 0) found.push_back(exposure_of(view.address));
       // One that works through neighbours is doing what it is there for.
-      if (!hidden.hops(now)) std::ranges::move(hidden.relays(now), std::back_inserter(paths));
+      if (!hidden.hops(now)) std::ranges::copy(view.relays, std::back_inserter(paths));
     }
     snapshot_.hidden = hidden_views_;
     snapshot_.route = client_.route();

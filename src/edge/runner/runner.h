@@ -102,6 +102,7 @@ struct Snapshot {
     uint64_t blocks_sent = 0;            // Any may have exposed it.
     uint64_t blocks_brought = 0;         // before any other address did
     size_t neighbours = 0;
+    std::vector<client::RelayView> relays;
   };
   std::vector<Hidden> hidden;
   ledger::Work work;  // of the tip
