@@ -15,7 +15,7 @@ constexpr uint64_t kSeedsPerBatch = 10;
 constexpr uint64_t kSeedsPerBatch = 100;
 #endif
 
-// About one such seed in 300 shows test-3, and which ones do changes with any change of timing.
+// A rare seed may show test-3, and which one does changes with any change of timing.
 void expect_promises_to_pools(uint64_t seed) {
   for (const Violation& violation : run_seed(seed, {}, Family::pools).violations) {
     const auto fail = [&] {
@@ -159,8 +159,9 @@ TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
 }
 
-TEST(Seed, ThatFailsTellsAHiddenPoolThatItsBlockIsSaved) {
-  expect_known_bug("test-3", Family::pools, {1019, 2092, 4082});
+TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
+  for (const uint64_t seed : {1019, 2092, 4082})
+    EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;
 }
 
 // Seeds with chains are otherwise held only to kLooseSendBounds.
