@@ -15,9 +15,10 @@ A client said `fresh` for 7 s or more after a relay in its reach had announced a
 
 1. A block dates from its relay's last answer without it. Relays that do not announce it within 1.5 s vouch for no longer than 4.5 s from that answer.
 2. Such a poll is repeated each second, five times.
-3. If polls of the relay that first tells of a block were lost, no word counts for over 5.8 s from that relay's last answer. One lost poll is enough, or two of a crowded relay.
+3. If the first word of a block is the answer to a poll, and polls of that relay were lost before it, no word counts for over 5.8 s from that relay's last answer. One lost poll is enough, or two of a crowded relay.
 
 **Cost.** Such a block, if it takes over 1.5 s, may show as a moment of `stale`; after a longer silence it does so at once. A few more polls.
+At first the third rule held for notices too. A model tester showed that a one-way cut to one relay then gave `stale` at every block (`Staleness.NoticesOf*`).
 
 **What is left.** Of 20 such crowds on ports that count packets, 7 still show it, where 9 did.
 Nothing helps clients that no word of the block reaches in time, or only that of a relay which got it late. In the run that was traced, the

@@ -14,6 +14,9 @@ and the tallies by which the relay would have cut its rate.
 
 **Wrong guess.** That the seven peers starved each other.
 
-**Cost.** Peers that lie, or are cut off just then, can take 1.5 s of a busy port from its clients for each block.
+**Cost.** Peers that lie, or that no block data reaches, can take 1.5 s of a busy port from its clients for each block. A one-way cut that has just begun takes 0.5 s.
+
+**A fault of the first fix,** found by a model tester: peers that had just died counted as starving, so a client on 3 Mbit/s waited 5.6 s. A peer now counts only if its heartbeats
+still come (`LostPeers.*`).
 
 **Test.** That test, which no longer counts as expected to fail.

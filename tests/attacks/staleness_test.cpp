@@ -20,6 +20,15 @@ TEST_F(Staleness, AQuietSpellIsNotStale) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 2min));
 }
 
+TEST_F(Staleness, NoticesOfARelayThatNoPollReachesAreNews) {
+  for (const size_t far : {1, 2}) world.network.link(node.host(), far).delay = 60ms;
+  world.run_for(10s);
+  const auto hijack = apply({cut(victim(), only(0)), block_bodies(only(0), victim())});
+  world.run_for(7s);
+  pool.submit(mine(), {.first = {0}});
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 5s));
+}
+
 // The node polls relay 2 seldom, and its notices are lost. The other relays hear it, but never get
 // its block.
 class SeldomPolled : public Staleness, public testing::WithParamInterface<int> {};

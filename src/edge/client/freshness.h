@@ -36,7 +36,7 @@ class Freshness {
   // It is validly signed, and came by any way. Pass each tip here before any proof of it; a client
   // that passes none lacks nothing.
   void on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
-  // The same, from that relay itself.
+  // The same, in answer to a poll. Unlike a notice, that may come long after the block.
   void on_told(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
   // How the polls of that relay stand, by whatever ways they went. It may be repeated. If no answer
   // has come by `answer_due`, a regular poll and its repeat have been lost.

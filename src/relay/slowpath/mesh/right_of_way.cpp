@@ -18,8 +18,12 @@ bool RightOfWay::most_peers_starve(Instant now) const {
   for (const auto& [id, peer] : mesh_.peers()) {
     if (!peer.heard()) continue;
     ++heard;
-    starving += peer.holdings.work < work_ && (now < since_ + kPatience || peer.echoed < since_ ||
-                                               peer.requested >= since_ + kPatience / 2);
+    const Instant told = since_ + kPatience / 2;
+    // If it still hears nothing once the port has been quiet, the port is not at fault.
+    const bool deaf =
+        peer.echoed < since_ && peer.stamp_arrived >= told && now < since_ + 2 * kPatience;
+    starving +=
+        peer.holdings.work < work_ && (now < since_ + kPatience || deaf || peer.requested >= told);
   }
   return starving > std::max<size_t>(heard / 2, 1);
 }

@@ -4,9 +4,10 @@
 // them the reports by which the relay would learn to slow down. So the clients' data waits while:
 //   - the port has been busy for clients since the block came;
 //   - most peers that are heard, and two at least, still lack the block after kPatience;
-//   - and those are not merely validating it: they ask for bytes, or have heard nothing since.
+//   - and those are neither gone nor merely validating it: they ask for bytes, or their heartbeats
+//     show that they have heard nothing since. That counts for one more kPatience.
 //
-// It ends with the block's deadline. So peers that lie or are cut off cost the clients 1.5 s of
+// It ends with the block's deadline. So peers that lie cost the clients at most 1.5 s of
 // this one port for a block, and only while it is busy.
 #pragma once
 
