@@ -17,11 +17,13 @@ that snapshot. It now waits for them.
 for the last word; it now waits for every peer, as does any that would give up blocks that it is to retain. And a relay counted as emptied for as long as its first run
 lasted, so after a long cut it jumped to a snapshot, even one on a lost branch; that now ends when it first advertises.
 
-**Three of the second,** found by a third. With one mesh link down the relay waited for ever; a peer that has answered its resync only through others is no longer
-awaited. (At first any answer counted, and the test failed every other run: a starting peer answers just before it is heard.) A restart in the middle of a refill ended the waiting; a refill is now known by a floor above the tip. And a deep snapshot was taken even from a lost branch;
+**Two of the second,** found by a third. A restart in the middle of a refill ended the waiting; a refill is now known by a floor above the tip. And a deep snapshot was taken even from a lost branch;
 a peer must now say that it can go on from there.
 
-**Cost.** Such a relay replays the whole chain if the snapshot is shallow. A server that is replaced together with `floor_dir` still counts as new.
+**Tried and undone.** That tester also saw the relay wait for as long as one mesh link was down. So a peer that had answered its resync only through others was not awaited.
+A fourth tester then lost the old blocks to a cut of 10 s. Waiting is the lesser harm, and the test of the link now asks for it.
+
+**Cost.** An emptied relay whose peers in reach have pruned waits until it hears the others, unless the snapshot is `retain_blocks` deep. Such a relay replays the whole chain if the snapshot is shallow. A server that is replaced together with `floor_dir` still counts as new.
 
 **Tests.** `Cases.emptied_relays_lose_history/--retain`, `Cases.emptied_while_holder_restarts`, `Cases.emptied_relay_meets_fault`, `Cases.cut_off_relay_jumps_to_snapshot`;
 `Cases.emptied_relay_uses_deep_snapshot` for the quick start that remains.

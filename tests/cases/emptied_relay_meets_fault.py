@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""An emptied relay with `retain_blocks` comes back, with all that a peer in its reach can give it.
+"""An emptied relay with `retain_blocks` comes back, with all that it is to retain.
 
-FAULT=link: its link to one peer is down, and both have pruned.
+FAULT=link: its link to the only peer with old blocks is down for 10 s.
 FAULT=restart: it restarts during the refill, while the only peer with old blocks is down for 6 s.
 FAULT=lost: the roster's snapshot is on a branch that has lost, and the peers keep every block.
 --control leaves the fault out.
@@ -11,7 +11,7 @@ import shutil
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, ready, relay, sh, until, verdict
 from kit.meters import submit_all
 from kit.operators import (
     add_setting,
@@ -33,7 +33,7 @@ from kit.operators import (
 
 FAULT = os.environ.get("FAULT", "link")
 RETAINED, LENGTH = {
-    "link": ((100, 100, 100), 450),
+    "link": ((300, 100_000, 100), 450),
     "restart": ((300, 100_000, 100), 8000),
     "lost": ((100, 0, 0), 5000),
 }[FAULT]
@@ -61,6 +61,9 @@ shutil.rmtree(home(0) / "data")
 if FAULT == "link" and not CONTROL:
     cut_link(0, 1)
 emptied = relay(0)
+if FAULT == "link":
+    time.sleep(10)
+    sh("nft flush ruleset")
 if FAULT == "restart":
     assert until(lambda: height(0) > 0, 30)
     stop(relays[1])
@@ -72,6 +75,6 @@ if FAULT == "restart":
 
 back = soon(lambda: is_ready(0) and height(0) == len(blocks), 60)
 verdict(
-    back and (FAULT == "link" or lowest_block(0) <= len(blocks) - RETAINED[0] + 1),
+    back and lowest_block(0) <= len(blocks) - RETAINED[0] + 1,
     f"relay 0 has {lowest_block(0)} to {height(0)} of {len(blocks)}: {headline(0)}",
 )

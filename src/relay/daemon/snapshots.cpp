@@ -153,8 +153,7 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   awaited_peers_.clear();
   std::optional<uint64_t> lowest_tip;
   for (const slowpath::Report::Peer& peer : report.peers) {
-    if (!peer.heard && (keeps_every_block() || report.advertising || !peer.only_by_detour))
-      awaited_peers_.push_back(peer.id);
+    if (!peer.heard) awaited_peers_.push_back(peer.id);
     if (!peer.heard || peer.work <= report.work) continue;
     situation.peers_ahead.push_back(peer.id);
     lowest_tip = std::min<uint64_t>(lowest_tip.value_or(peer.height), peer.height);

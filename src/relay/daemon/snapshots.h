@@ -4,7 +4,7 @@
 // when it is stranded (see history_check.h) and hears every peer. Its slow path must then start
 // again.
 //
-// A relay that prunes does the same, but waits for peers that are down only while it
+// A relay that prunes does the same, but waits for peers that it does not hear only while it
 // refills an empty disk, or if it would give up blocks that it is to retain. If it is new, it asks
 // for the snapshot before its slow path starts. If some answer and none has the right bytes, it
 // replays the chain instead. While none answers it keeps asking. One that has lost its blocks is

@@ -420,8 +420,7 @@ Report SlowPath::Impl::report(Instant now) const {
   }
   for (const auto& [id, peer] : mesh_.peers()) {
     report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height,
-                            peer.holdings.work, peer.about,
-                            resync_.reached_only_by_detour(peer, now)});
+                            peer.holdings.work, peer.about});
   }
   report.pools = pools_.report(now);
   report.census = census_.counts();

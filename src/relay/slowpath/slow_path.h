@@ -114,7 +114,6 @@ struct Report {
     uint32_t height = 0;
     ledger::Work work;
     std::optional<wire::About> about;  // Release 0.1.0 sends none.
-    bool only_by_detour = false;       // It has answered the resync, but its link is dead.
   };
   struct Pool {
     std::string name;

@@ -80,12 +80,6 @@ void Resync::inquire(Instant now) {
   }
 }
 
-bool Resync::reached_only_by_detour(const Peer& peer, Instant now) const {
-  const auto answer = answers_.find(peer.id);
-  return answer != answers_.end() && now >= answer->second.arrived + kNoProgress &&
-         peer.echoed < started_;
-}
-
 std::string Resync::missing_answers() const {
   std::vector<int> missing;
   bool one_advertises = false;

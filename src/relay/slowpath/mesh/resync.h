@@ -20,7 +20,6 @@ class Resync {
 
   bool done() const { return silent_because_.empty(); }
   const std::string& silent_because() const { return silent_because_; }
-  bool reached_only_by_detour(const Peer& peer, Instant now) const;
 
   void start_again(Instant now);
   void on_witness(ByteView signed_announcement, Instant now);
