@@ -89,6 +89,42 @@ TEST_F(LongLine, OfCarriersWhoseOwnPathsDropABlockGetsItOut) {
   world.run_for(10s);
 }
 
+// Every server has had it from that relay, and so none takes it to be carried.
+TEST_F(LongLine, OfServersThatHaveALostLoserBringsItBackToTheRelays) {
+  const Block& parent = publish(mine());
+  publish(mine_on(parent));
+  const auto line = line_up();
+  RelayHost& holder = world.relay(0);
+  holder.back_up_disk();
+  auto kept = apply({block_bodies(~Hosts{}, only(1) | only(2))});
+  const Block& loser = mine_on(parent);
+  node.submit(loser);
+  world.run_for(12s);  // No server carries it any more.
+  ASSERT_TRUE(holder.holds(loser));
+  const auto attack = apply({block_bodies(stranded(), relays())});
+  holder.harm_disk(DiskFault::old);
+  holder.start();
+  kept.lift();
+  EXPECT_TRUE(world.run_until([&] { return holder.holds(loser); }, 5s));
+}
+
+// The guide passes on attestations, which cover only the tip. The second server would carry.
+TEST_F(HardWays, ARacesLoserArrivesThoughTheGuideNeverNamesIt) {
+  bug = "deadline-3";
+  const Block& parent = publish(mine());
+  publish(mine_on(parent));
+  const Hosts victim = only(node.host());
+  const auto no_news = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::have;
+  };
+  const auto attack = apply({cut(victim, relays()),
+                             cut(~relays() & ~server(0), victim),
+                             {server(0), victim, Harm::impairs, no_news}});
+  world.run_for(40s);
+  pool.submit(mine_on(parent));
+  world.run_for(10s);
+}
+
 // Each hop must have found its guide before the next can.
 TEST_F(HardWays, TheEndOfALongChainStaysFreshAsAHijackBegins) {
   bug = "deadline-4";
@@ -362,6 +398,30 @@ TEST_F(LastRelay, GetsABlockFromAHiddenAddressThoughItHearsNoPeer) {
   const Block& block = mine();
   hider.submit(block);
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 9s));
+}
+
+using OnlyHolder = Story;
+
+// The hidden address has had the block from that relay, so it seemed to have got out.
+TEST_F(OnlyHolder, OfARacesLoserLosesItsDiskAndAHiddenAddressSendsItAgain) {
+  ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 1});
+  hider.start();
+  world.run_for(5s);
+  const Block& parent = publish(mine());
+  publish(mine_on(parent));
+  RelayHost& holder = world.relay(0);
+  holder.back_up_disk();
+  auto kept = apply({block_bodies(~Hosts{}, only(1) | only(2))});
+  const Block& loser = mine_on(parent);
+  hider.submit(loser);
+  world.run_for(4s);
+  ASSERT_TRUE(holder.holds(loser));
+  const auto hijack = separate(only(hider.host()), relays());
+  holder.harm_disk(DiskFault::old);
+  holder.start();
+  world.run_for(1s);
+  kept.lift();
+  EXPECT_TRUE(world.run_until([&] { return holder.holds(loser); }, 12s));
 }
 
 class Impostor : public ChainStory {

@@ -87,7 +87,7 @@ void Neighbours::on_announcement(const wire::Announcement& announcement,
 
 Neighbourhood::Members Neighbours::upstream(Instant now) const {
   Neighbourhood::Members upstream;
-  if (direct(now)) return upstream;
+  if (direct(now) && !(server_ && server_->offers.stalled(now))) return upstream;
   std::ranges::copy_if(
       neighbourhood_.members(), std::back_inserter(upstream),
       [&](const auto& each) { return each->answers() && each->attested != kLongAgo; });

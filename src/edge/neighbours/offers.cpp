@@ -21,6 +21,8 @@ constexpr Duration kKeptFor = 10s;
 constexpr Duration kHandingOn = 3s;
 // An offer is repeated sooner, until its block is saved.
 constexpr Duration kBusyFor = 2s;
+// Receipts for a block that the relays have take less.
+constexpr Duration kSavedIn = 1s;
 // A first upload that brings this much in each kSafeFor, or 2.3 Mbit/s, never has to yield.
 constexpr double kBytesOfASafeSpell = 200'000;
 // By each of the two rations. An offerer needs two. Each brings up to four receipts, and a client
@@ -232,6 +234,9 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   // the first may be through a rogue. Offers that leave together have the same nonce.
   waiters_.remove_if([&](const Waiter& each) { return now >= each.expires; });
   Waiter waiter{channel, hash, offer.nonce, now + kKeptFor};
+  const auto first = std::ranges::find(waiters_, hash, &Waiter::hash);
+  if (first != waiters_.end() && first->expires + kSavedIn <= waiter.expires && has_come_down(hash))
+    stalled_until_ = now + kBusyFor;
   for (const Waiter& each : waiters_) {
     if (each.nonce != offer.nonce || each.hash != hash) continue;
     if (each.channel.path == channel.path) return;

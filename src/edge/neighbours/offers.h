@@ -50,6 +50,8 @@ class Offers final : transfer::Fetcher::Owner {
 
   // A block has lately been offered, and is on its way up.
   bool busy(Instant now) const { return now < busy_until_; }
+  // One that has come down is still offered, so the relays may have lost it and not be getting it.
+  bool stalled(Instant now) const { return now < stalled_until_; }
   uint64_t carried() const { return carried_; }
 
  private:
@@ -120,6 +122,7 @@ class Offers final : transfer::Fetcher::Owner {
   Usage passed_by_network_{4s};
   Usage passed_by_block_{4s};
   Instant busy_until_ = kLongAgo;
+  Instant stalled_until_ = kLongAgo;
   WallTime wall_{};
   uint64_t carried_ = 0;
 };

@@ -159,6 +159,16 @@ TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
 }
 
+// The simulator takes so many for a storm that the replays have caused.
+TEST(Seed, ThatFailsHasADeafPoolSendARelayUnder2000DatagramsASecond) {
+  const std::vector<Violation> violations = run_seed(310017395, {}, Family::pools).violations;
+  for (const Violation& violation : violations)
+    EXPECT_TRUE(violation.severity != Severity::wrong_answer ||
+                violation.promise == "amplification")
+        << violation;
+  known_bug("deadline-9", [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
+}
+
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
   for (const uint64_t seed : {1019, 2092, 4082})
     EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;

@@ -37,6 +37,18 @@ bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
   return descends(tip, block) && block->height + wire::kForkWindow > tip->height;
 }
 
+bool surely_lacks(const wire::Holdings& holdings, const ledger::Hash& block,
+                  const ledger::HeaderTree& tree) {
+  const ledger::Entry* entry = tree.find(block);
+  const auto is_without = [&](const ledger::Hash& hash) {
+    const ledger::Entry* end = tree.find(hash);
+    return end != nullptr && entry->height + wire::kForkWindow > end->height &&
+           !descends(end, entry);
+  };
+  return entry != nullptr && holdings.side_count == holdings.sides.size() &&
+         is_without(holdings.tip.header.hash()) && std::ranges::all_of(holdings.sides, is_without);
+}
+
 // Through neighbours it may reach any, and so it may if its only one lies.
 bool may_reach_others(const Client& client, const std::set<wire::RelayId>& relays, Instant now) {
   if (relays.empty()) return true;
@@ -189,7 +201,14 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
     open.came |= !has(open.tried, index) && descends(&client.tip(), tree.find(open.block->hash()));
 }
 
-void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) {
+void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) const {
+  std::optional<bool> on_no_branch;
+  for (const auto& [from, heard] : heard_) {
+    if (const Way& way = ways[from.first]; way.works) {
+      on_no_branch = on_no_branch.value_or(true) &&
+                     surely_lacks(heard.holdings, open.block->hash(), way.client->headers());
+    }
+  }
   std::optional<ledger::Work> its;
   std::optional<ledger::Work> theirs;
   for (const Way& way : ways) {
@@ -197,7 +216,8 @@ void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) {
       its = entry->work;
     if (way.works) theirs = std::max(theirs, std::optional(way.client->relays_work()));
   }
-  if (theirs) open.lacked_since = its > theirs ? std::min(open.lacked_since, now) : kNever;
+  const bool lacked = its > theirs || on_no_branch.value_or(false);
+  if (theirs) open.lacked_since = lacked ? std::min(open.lacked_since, now) : kNever;
 }
 
 Instant Handover::lost_at(const Open& open) {

@@ -21,7 +21,8 @@
 // also for those which a hidden client heard within kLongPatience before the submission.
 // - after one announcement, only kLongPatience applies;
 // - after two, or once a hidden client has it, it exposes no address, even if it ends unsaved.
-//   That ends once all relays in reach have had less work than it for kLongPatience.
+//   That ends once all relays in reach have lacked it for kLongPatience: they have less work, or
+//   name all their branches and it is on none.
 //
 // Nor does a block expose an address by which it would get no further:
 // - two relays say that they have it and withhold it, as a race's loser;
@@ -119,7 +120,7 @@ class Handover {
 
   void add_holder(Open& open, wire::RelayId relay, Instant now);
   void let_descendants_wait(const Open& open, Instant now);
-  static void note_lack(Open& open, std::span<const Way> ways, Instant now);
+  void note_lack(Open& open, std::span<const Way> ways, Instant now) const;
   bool is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
                            Instant now) const;
   static Instant caught_up_at(const Open& open);

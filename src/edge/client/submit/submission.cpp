@@ -79,7 +79,13 @@ bool Submission::stalled(Instant now) const {
 
 bool Submission::lacks_a_way() const {
   const auto has_next_hop = [](const Target& each) { return !each.taker->relay() && each.state; };
-  return !delivered() && !(carried && std::ranges::any_of(targets_, has_next_hop));
+  const auto a_relay_says = [&](State state) {
+    return std::ranges::any_of(
+        targets_, [&](const Target& each) { return each.taker->relay() && each.state == state; });
+  };
+  const bool lost = a_relay_says(State::fetching) && !a_relay_says(State::received) &&
+                    !a_relay_says(State::deferred);
+  return (!delivered() || lost) && !(carried && std::ranges::any_of(targets_, has_next_hop));
 }
 
 Duration Submission::head_start() const { return carried ? kCarriersHeadStart : kHeadStart; }
