@@ -17,15 +17,20 @@
 | 320005834 | A rogue guide passes on attestations and keeps a race's loser back. The node lacks no work, so it sought no one-way path. | A loser that has been sought for 1.5 s counts too. | `RogueGuide.NorARacesLoser` |
 | `--neighbours` 340017624 | The only carrier had not measured its uplink, and took it for 1 Mbit/s. What it served and carried took all of that, so its uploads hardly left. | That is charged only to a measured uplink. | `OnlyNeighbour.UploadsABlockWhile*` |
 | `--neighbours` 310013957 | The only carrier had garbled its upload, and the relays went on refusing that block from it. | A relay forgets a bad body after 3 s. | `OnlyNeighbour.WhoseFirstUpload*` |
+| 450004530, 440002616 | The only relay that had a race's loser lost its disk. The block had come to the hidden address, so the pool took it to be out. | That ends once every relay in reach has named all its branches, without the block, for 7 s. | `OnlyHolder.*` |
+| `--neighbours` 510004077 | The same loss, with servers that had the block from that relay. They passed its offers only to the relays, on paths that drop blocks. | After 1 s such offers go to neighbours too. | `LongLine.OfServers*` |
 
 Each story failed before its fix.
 
 **Wrong guesses.** Deposits first waited until no relay held the lease, and then had the last lane of the uplink. Relays that get nothing
-ask without end, and the answers to them left that lane no time.
+ask without end, and the answers to them left that lane no time. With a better lane, deposits to three carriers followed each other and kept the real
+upload off a 4 Mbit/s line, as a model tester found: 10 to 13 s for 990 KB, where it had been 4. A rest now follows each, and nine runs took 3.7 to 5.2 s (`SoundCarriers.*`).
 
-**Open.** Seed 320019604 now gets its block out 0.6 s late. A rogue guide that never names a loser still keeps it from a cut-off client that no relay
-pushes to: an attestation covers only the tip, and every such client would have to keep a one-way path beside its chain.
+**Open.** Blocks are deposited three at a time, so five of 100 KB took 5.1 s through three such carriers. A rogue guide that never names a loser still keeps it from a cut-off client that no relay
+pushes to: an attestation covers only the tip, and every such client would have to keep a one-way path beside its chain
+(`HardWays.ARacesLoser*`, expected to fail).
 
 **Cost.** A cut-off client whose block takes over 1.5 s sends some more polls through its neighbours, and may go on by a carrier although its chain was only slow.
 A pool whose own upload has stood still for 2 s now polls through its neighbours too, who then see that it is a pool.
 A stalled block goes once more to each carrier in use, and again after 1, 2, 4 and every 8 s. Senders that prove no address can hold three of a server's eight places for offers.
+A guide that shows a hidden address only announcements from before a race's loser can have that block sent from there.

@@ -26,10 +26,6 @@ fetching passed on a header that only a lying relay had listed, which broke P5 (
 | A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: a description or denial for each block and asker, headers, receipts, and what it carries. |
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
 | One `--impostors` seed in 50 has a relay that is silent too long. | It has lost 1,200 blocks. The checker allows 3 s. Where a job is drawn to take 20 ms, 400 blocks took 5 to 8 s, and otherwise 0.3 to 1.7 s. Such a run now goes on until the relay has them. The reason shown is the first of that silence. |
-| `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused. |
+| `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused: two blocks of 355 KB together, down each path twice a second. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.
-
-**Also open.** Built with Clang and a sanitizer, `--rogues` seed 19 has a serving port send 933 datagrams beyond its rate, where 700 are allowed, the last a carried
-one. That is marked as expected to fail. The seed passed before the fixes of one-way paths, which may have made such bursts more common. With GCC it is
-another run from its first datagram on, and passes. Neither is traced.

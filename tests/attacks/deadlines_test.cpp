@@ -73,6 +73,28 @@ class HardWays : public ChainStory {
   std::string_view bug;
 };
 
+class SoundCarriers : public ChainStory {
+ protected:
+  static constexpr size_t kLarge = 990'000;
+
+  SoundCarriers() : ChainStory(3, {.block_bytes = kLarge}) {}
+};
+
+// The block needs 2 s on this uplink, whose rate the node does not know.
+TEST_F(SoundCarriers, GetNoDepositsThatCrowdOutAnUploadAfterItsStall) {
+  world.network.set_line(node.host(), {.down_mbit = 100, .up_mbit = 4});
+  const Hosts victim = only(node.host());
+  const auto only_small = [](Packet& packet) { return packet.bytes.size() < 1000; };
+  const auto attack = apply({cut(victim, relays()), cut(~relays(), victim)});
+  world.run_for(20s);
+  auto stall = apply({{victim, ~Hosts{}, Harm::impairs, only_small}});
+  const Block& block = mine({.bytes = kLarge});
+  node.submit(block);
+  world.run_for(2s);
+  stall.lift();
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 4s));
+}
+
 class LongLine : public ChainStory {
  protected:
   LongLine() : ChainStory(6) {}
@@ -87,6 +109,16 @@ TEST_F(LongLine, OfCarriersWhoseOwnPathsDropABlockGetsItOut) {
   world.run_for(20s);
   node.submit(mine());
   world.run_for(10s);
+}
+
+TEST_F(LongLine, OfSuchCarriersTakesThreeBlocksInTheTimeOfOne) {
+  const Hosts victim = only(node.host());
+  const auto line = line_up();
+  const auto attack =
+      apply({cut(victim, relays()), cut(~relays(), victim), block_bodies(stranded(), relays())});
+  world.run_for(20s);
+  for (int count = 0; count < 3; ++count) node.submit(mine());
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(world.blocks.best()); }, 5s));
 }
 
 // Every server has had it from that relay, and so none takes it to be carried.

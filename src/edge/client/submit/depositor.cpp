@@ -5,6 +5,8 @@ namespace {
 
 // A round trip by way of a few carriers is shorter.
 constexpr Duration kStandstill = 700ms;
+// Twice what a deposit takes at 1 Mbit/s.
+constexpr Duration kRestPerByte = 16us;
 // Between two deposits with one carrier. It doubles so many times.
 constexpr Duration kFirstGap = 1s;
 constexpr uint32_t kDoublings = 3;
@@ -26,19 +28,31 @@ void Depositor::advance(std::span<const wire::Path> carriers, bool for_another, 
     if (std::ranges::count(accounts_, carrier, &Account::carrier) == 0)
       accounts_.push_back({carrier});
   }
+  // A deposit may overrun the uplink, and the relays must get their samples through afterwards.
+  if (uploads_.deposits())
+    rests_until_ = now + std::min(kStandstill, kRestPerByte * block_->info().body_bytes);
   const auto next = std::ranges::min_element(accounts_, {}, &Account::due);
-  if (next == accounts_.end() || now < next->due || uploads_.deposits(block_->hash())) return;
+  if (next == accounts_.end() || now < std::max(next->due, rests_until_)) return;
+  next->due = now + kFirstGap * (1 << std::min(next->deposits++, kDoublings));
+  deposit(next->carrier, for_another, now);
+}
+
+void Depositor::follow(const Depositor& parent, bool for_another, Instant now) {
+  if (parent.last_.at == now && last_.at < now) deposit(parent.last_.carrier, for_another, now);
+}
+
+void Depositor::deposit(const wire::Path& carrier, bool for_another, Instant now) {
   const uint32_t bytes = block_->info().body_bytes;
   auto plan = std::make_shared<transfer::SendPlan>(block_);
   plan->add_protected(wire::Part::body, {{0, bytes}}, kLoss);
-  const Duration time = kFirstPush * (1 << next->deposits % (2 * kDoublings));
-  next->due = now + kFirstGap * (1 << std::min(next->deposits++, kDoublings));
-  if (!for_another || uploads_.may_give(next->carrier, plan->datagrams(), now))
-    uploads_.deposit(next->carrier, std::move(plan), bytes / to_seconds(time), now);
+  const Duration time = kFirstPush * (1 << deposits_++ % (2 * kDoublings));
+  last_ = {carrier, now};
+  if (!for_another || uploads_.may_give(carrier, plan->datagrams(), now))
+    uploads_.deposit(carrier, std::move(plan), bytes / to_seconds(time), now);
 }
 
 void Depositor::stop() {
-  if (!accounts_.empty()) uploads_.stop_deposit(block_->hash());
+  if (deposits_ > 0) uploads_.stop_deposit(block_->hash());
 }
 
 }  // namespace tessera::client

@@ -19,6 +19,8 @@ class Depositor {
   // Call it while no relay has the block, with the carriers that are in use. It has no
   // timer, since offers are repeated more often. `for_another`: the serving budget pays.
   void advance(std::span<const wire::Path> carriers, bool for_another, Instant now);
+  // In its place, while the parent is on its way: the block goes right behind each of its deposits.
+  void follow(const Depositor& parent, bool for_another, Instant now);
   void stop();
 
  private:
@@ -27,10 +29,19 @@ class Depositor {
     uint32_t deposits = 0;
     Instant due = kLongAgo;
   };
+  struct Last {
+    wire::Path carrier;
+    Instant at = kLongAgo;
+  };
+
+  void deposit(const wire::Path& carrier, bool for_another, Instant now);
 
   transfer::PreparedBlockPtr block_;
   Uploads& uploads_;
   std::vector<Account> accounts_;
+  uint32_t deposits_ = 0;
+  Last last_;
+  Instant rests_until_ = kLongAgo;
   uint64_t acknowledged_ = 0;  // bytes, by all takers
   Instant moved_ = kNever;     // when those last changed
 };

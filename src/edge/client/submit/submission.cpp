@@ -25,6 +25,8 @@ constexpr Duration kReceiptLife = 1500ms;
 constexpr size_t kSubmissionsAtFullPace = 32;
 // A block is offered to two neighbours at once. While it is not saved, two more join in turn.
 constexpr uint32_t kNeighboursAtOnce = 2;
+// A carrier has places for so many.
+constexpr size_t kDepositsAtOnce = 3;
 constexpr double kExpectedLoss = 0.005;
 constexpr double kBlindLoss = 0.05;
 // 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
@@ -477,7 +479,12 @@ Instant Submission::advance_blind(Instant now) {
 
 // A neighbour that answers offers needs none.
 void Submission::advance_deposits(const Company& company, Instant now) {
-  if (company.parent != nullptr || options_.only_first || !lacks_a_way()) return depositor_.stop();
+  if (options_.only_first || !lacks_a_way()) return depositor_.stop();
+  if (company.parent != nullptr) {
+    if (company.older < kDepositsAtOnce)
+      depositor_.follow(company.parent->depositor_, carried, now);
+    return;
+  }
   std::vector<wire::Path> carriers;
   for (const Target& target : targets_) {
     for (const transfer::SourcePtr& path : target.taker->paths()) {

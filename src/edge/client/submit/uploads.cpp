@@ -199,8 +199,9 @@ void Uploads::deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, dou
   send(Priority::deposit, std::move(transmission), now);
 }
 
-bool Uploads::deposits(const ledger::Hash& hash) {
-  return queue_.holds(is_in(lane_of(Priority::deposit), hash));
+bool Uploads::deposits() {
+  return queue_.holds(
+      [](Lane lane, const Transmission&) { return lane == lane_of(Priority::deposit); });
 }
 
 void Uploads::stop_deposit(const ledger::Hash& hash) {

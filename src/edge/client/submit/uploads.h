@@ -109,7 +109,7 @@ class Uploads {
   void stop_blind_pushes();
   // Sends a held block as a deposit. `guess` is its rate if the uplink's is not known.
   void deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess, Instant now);
-  bool deposits(const ledger::Hash& hash);
+  bool deposits();
   void stop_deposit(const ledger::Hash& hash);
   // Charges a serving client's budget with so much for a neighbour. False if it has no room.
   bool may_give(const wire::Path& path, uint32_t datagrams, Instant now);
