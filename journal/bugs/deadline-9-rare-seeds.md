@@ -16,6 +16,9 @@
 datagrams in 5 s (seed 310016835). After three failed downloads a block's backoff now goes on across them.
 `TwoAddresses.OfARelayThatSendsOnlyWrongBytes*` failed without that. Two causes of slow forks are under [deadline-3](deadline-3-never-delivered.md).
 
+A pool whose paths drop blocks repeated the offer of each of 105 blocks on every path: 3,401 datagrams beyond its rate in `--neighbours` 439,
+which `Seeds.*` run. Now only the first four of a long run try all paths.
+
 A server also lists the headers below the side blocks that its announcements name, which spares it many repeated reads. Listing all that it was
 fetching passed on a header that only a lying relay had listed, which broke P5 (`Seed.ThatOnceHadAServerList*`).
 

@@ -84,10 +84,11 @@ class SoundCarriers : public ChainStory {
 TEST_F(SoundCarriers, GetNoDepositsThatCrowdOutAnUploadAfterItsStall) {
   world.network.set_line(node.host(), {.down_mbit = 100, .up_mbit = 4});
   const Hosts victim = only(node.host());
-  const auto only_small = [](Packet& packet) { return packet.bytes.size() < 1000; };
+  for (HostId relay = 0; relay < world.relays.size(); ++relay)
+    world.network.link(node.host(), relay).delay = 200us;
   const auto attack = apply({cut(victim, relays()), cut(~relays(), victim)});
   world.run_for(20s);
-  auto stall = apply({{victim, ~Hosts{}, Harm::impairs, only_small}});
+  auto stall = apply({block_bodies(~relays(), relays())});
   const Block& block = mine({.bytes = kLarge});
   node.submit(block);
   world.run_for(2s);

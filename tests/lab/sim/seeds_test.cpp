@@ -143,10 +143,8 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
 }
 
 TEST(Seed, ThatOnceLostABlockAmongCarriersDeliversIt) {
-  for (const Violation& violation : run_seed(270119492, {}, Family::pools).violations) {
-    EXPECT_GT(violation.severity, Severity::undelivered) << violation;
-    known_bug("deadline-9", [&] { ADD_FAILURE() << violation; });
-  }
+  for (const Violation& violation : run_seed(270119492, {}, Family::pools).violations)
+    ADD_FAILURE() << violation;
 }
 
 // A lying relay had listed the header, and none had signed for it.

@@ -23,6 +23,7 @@ constexpr Duration kReceiptLife = 1500ms;
 // Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
 // no answer comes, and that calls for more repeats.
 constexpr size_t kSubmissionsAtFullPace = 32;
+constexpr size_t kSubmissionsOnAllPaths = 4;
 // A block is offered to two neighbours at once. While it is not saved, two more join in turn.
 constexpr uint32_t kNeighboursAtOnce = 2;
 // A carrier has places for so many.
@@ -255,10 +256,13 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
 }
 
 // Until some path is seen to carry the block, the one that is best for polls may be one that
-// does not.
-void Submission::repeat_offer(const Target& target, transfer::Source& best, Instant now) const {
+// does not. Of a long run, the first blocks find that out for all.
+void Submission::repeat_offer(const Target& target, transfer::Source& best, const Company& company,
+                              Instant now) const {
   const std::optional<Route> holder = uploads_.holder(now);
-  const bool settled = target.state && (holder || target.state != State::fetching);
+  const bool led =
+      company.older >= kSubmissionsOnAllPaths && company.count > kSubmissionsAtFullPace;
+  const bool settled = led || (target.state && (holder || target.state != State::fetching));
   const transfer::Source* chosen = holder && holder->taker == target.taker ? holder->path : &best;
   for (const transfer::SourcePtr& path : target.taker->paths()) {
     if (settled && path.get() != chosen) continue;
@@ -297,7 +301,7 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
         fresh.push_back({target.taker, best});
       } else {
         if (target.unanswered_since != kNever) target.taker->mend(target.unanswered_since, now);
-        repeat_offer(target, *best, now);
+        repeat_offer(target, *best, company, now);
       }
       target.unanswered_since = now;
       target.timeout = uploads_.backlog() + best->path.timeout();

@@ -114,7 +114,8 @@ class Submission {
   void push(const Route& route, transfer::SendPlanPtr plan, Uploads::Priority priority, Instant now,
             double most_bytes_per_s = HUGE_VAL);
   void first_pushes(std::vector<Route> routes, Instant now);
-  void repeat_offer(const Target& target, transfer::Source& best, Instant now) const;
+  void repeat_offer(const Target& target, transfer::Source& best, const Company& company,
+                    Instant now) const;
   bool push_was_lost(const Target& target) const;
   Instant next_offer(const Target& target, const Company& company, Instant now) const;
   Instant advance_offers(const Company& company, Instant now);
