@@ -11,6 +11,7 @@ and a reload changed nothing.
 A quicker "no" could cost the asker its history.
 
 **The first fix** said "no" anywhere below a hole. A model tester showed a relay on a slow link that then took the snapshot 200 blocks too early, and gave up
-the only copy of block 1, although another peer could have filled the hole.
+the only copy of block 1, although another peer could have filled the hole. The second left a relay stuck whose tip was a race's loser just below the hole, since it
+named only its own best chain. It now also names its highest block of the peer's.
 
-**Tests.** `Cases.damaged_history_blocks_snapshot`, `Cases.far_damage_drops_history`.
+**Tests.** `Cases.damaged_history_blocks_snapshot`, also with `--loser`, and `Cases.far_damage_drops_history`.

@@ -4,9 +4,11 @@
 Relay 0 keeps everything; relays 1 and 2 prune. Relay 2 is down for 400 blocks. One bit of block 60,
 which only relay 0 still has, flips. Relay 2 returns, and the operator follows the manual.
 
+--loser: relay 2 goes down with the loser of a race for height 59 as its tip.
 --control: relay 0 prunes too, so that block 60 is gone in the ordinary way.
 """
 import shutil
+import sys
 
 from kit import chain
 from kit.harness import CONTROL, ready, relay, verdict
@@ -25,14 +27,17 @@ from kit.operators import (
 )
 from kit.stores import flip, place_of
 
+# Variant: --loser
+
 network(3)
 for i in range(0 if CONTROL else 1, 3):
     add_setting(i, "retain_blocks = 100")
 relays = [relay(i) for i in range(3)]
 assert ready(20, relays=3)
 blocks = chain.empty_chain(421)
-save(blocks[:20])
-assert soon(lambda: height(2) == 20, 10)
+had = [*blocks[:58], chain.mine(blocks[57], tag=1)] if "--loser" in sys.argv else blocks[:20]
+save(had)
+assert soon(lambda: height(2) == len(had), 10)
 stop(relays[2])
 for first in range(20, 420, 50):
     save(blocks[first : first + 50])

@@ -426,10 +426,7 @@ class SlowDaemon {
   Host host_{config_, chain_, mailbox_, resources_.editions_file(), opening_};
   PeerChannels peers_{config_, resources_.keyring(), mesh_};
   EditionSearch editions_{config_, peers_, host_};
-  Snapshots snapshots_{
-      {config_, chain_, peers_, shared_.port, host_, mailbox_, [this](const ledger::Hash& block) {
-         return logic_ ? logic_->height_on_best_chain(block) : std::nullopt;
-       }}};
+  Snapshots snapshots_{{config_, chain_, peers_, shared_.port, host_, mailbox_, logic_}};
   Scrub scrub_{chain_};
   std::optional<slowpath::SlowPath> logic_;
 

@@ -107,7 +107,7 @@ snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const 
   const ledger::Anchor base = setup_.chain.base();
   const auto height_of = [&](const ledger::Hash& block) -> std::optional<ledger::Height> {
     if (block == base.header.hash()) return base.height;
-    return setup_.chain.note(block) ? setup_.height_on_best_chain(block) : std::nullopt;
+    return setup_.chain.note(block) ? height_on_best_chain(block) : std::nullopt;
   };
   std::optional<ledger::Height> shared;
   for (const ledger::Hash& block : ask.blocks) shared = std::max(shared, height_of(block));
@@ -134,6 +134,7 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_
   if (const auto* snapshot = usable_snapshot()) ask.snapshot = snapshot->anchor.header.hash();
   const ledger::Height next = setup_.chain.below_best(0).height + 1;
   ask.blocks.push_back(setup_.chain.below_best(next - std::min(next, lowest_block)).header.hash());
+  ask.blocks.push_back(setup_.logic.value().last_held_of(peer));
   for (uint32_t depth = 0; ask.blocks.size() < ask.blocks.capacity(); depth = 2 * depth + 1) {
     ask.blocks.push_back(setup_.chain.below_best(depth).header.hash());
   }
@@ -144,7 +145,7 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
   holes_.clear();
   for (const ledger::Hash& block : damage_.observe(setup_.chain.damaged(), now)) {
-    if (const auto height = setup_.height_on_best_chain(block)) holes_.insert(*height);
+    if (const auto height = height_on_best_chain(block)) holes_.insert(*height);
   }
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
   if (report.events.contains("accepted")) situation.accepted = report.events.at("accepted");

@@ -31,7 +31,7 @@ class Snapshots {
     transfer::Pacer& port;
     slowpath::Host& host;
     Mailbox& mailbox;
-    std::function<std::optional<ledger::Height>(const ledger::Hash&)> height_on_best_chain;
+    const std::optional<slowpath::SlowPath>& logic;
   };
   explicit Snapshots(const Setup& setup);
 
@@ -59,6 +59,9 @@ class Snapshots {
   void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
   snapshot::History history_for(const snapshot::AskHistory& ask) const;
   std::string remedy(const snapshot::HistoryCheck::Stranded& stranded) const;
+  std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const {
+    return setup_.logic ? setup_.logic->height_on_best_chain(block) : std::nullopt;
+  }
   void on_history(wire::RelayId peer, const snapshot::History& answer);
   void ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const;
   const wire::RosterSnapshot* usable_snapshot() const;

@@ -58,6 +58,20 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
       return std::nullopt;
     return entry->height;
   }
+  Hash last_held_of(wire::RelayId id) const {
+    const auto peer = mesh_.peers().find(id);
+    const Entry* theirs = peer == mesh_.peers().end()
+                              ? nullptr
+                              : inventory_.tree().find(peer->second.holdings.tip.header.hash());
+    if (theirs == nullptr) return inventory_.tip().hash;
+    const Entry* held = ledger::HeaderTree::fork_point(&inventory_.tip(), theirs);
+    while (held != theirs) {
+      const Entry* next = ledger::HeaderTree::ancestor(theirs, held->height + 1);
+      if (!inventory_.validated(*next)) break;
+      held = next;
+    }
+    return held->hash;
+  }
   Listing& listing() { return listing_; }
   void count_drop(std::string_view reason) {
     if (!reason.empty()) ++drops_[reason];
@@ -451,5 +465,6 @@ Report SlowPath::report(Instant now) const { return impl_->report(now); }
 std::optional<ledger::Height> SlowPath::height_on_best_chain(const Hash& block) const {
   return impl_->height_on_best_chain(block);
 }
+Hash SlowPath::last_held_of(wire::RelayId peer) const { return impl_->last_held_of(peer); }
 
 }  // namespace tessera::slowpath

@@ -164,6 +164,8 @@ class SlowPath {
   void set_as_map(std::shared_ptr<const directory::AsMap> map);
   Report report(Instant now) const;
   std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const;
+  // Of that peer's best chain, the highest block that is held. The tip, if that chain is unknown.
+  ledger::Hash last_held_of(wire::RelayId peer) const;
 
  private:
   class Impl;

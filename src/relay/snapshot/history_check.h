@@ -19,7 +19,7 @@ namespace tessera::snapshot {
 struct AskHistory {
   static constexpr wire::Type kType = wire::Type::ask_history;
   uint64_t nonce = 0;
-  wire::List<ledger::Hash, 24> blocks;  // the tip, and some of its ancestors
+  wire::List<ledger::Hash, 24> blocks;  // the tip, and some other held blocks
   ledger::Hash snapshot{};              // the block of the roster's snapshot
   TESSERA_FIELDS(nonce, blocks, snapshot)
 };
