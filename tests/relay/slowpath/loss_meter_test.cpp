@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "support/known_bug.h"
 #include "transfer/coding/packer.h"
 
 namespace tessera::slowpath {
@@ -42,6 +43,7 @@ class Tallies : public testing::Test, wire::Outbox {
   double capacity = 1;
   double demand = 1;
   double lowest = 1;
+  bool counts_bytes = false;  // The bottleneck then always has room for a small datagram.
 
  private:
   void beat(wire::RelayId id, size_t datagrams) {
@@ -54,7 +56,8 @@ class Tallies : public testing::Test, wire::Outbox {
   }
   void send_train(const wire::Path& path, ByteView train, size_t /*stride*/) override {
     Peer& peer = peers[path.remote.port];
-    if (!std::bernoulli_distribution((1 - port_loss_) * (1 - peer.path_loss))(dice_)) return;
+    const double port_loss = counts_bytes && train.size() < 400 ? 0 : port_loss_;
+    if (!std::bernoulli_distribution((1 - port_loss) * (1 - peer.path_loss))(dice_)) return;
     peer.received += train.size();
     const wire::Sealed sealed = wire::Sealed::split(train).value();
     if (sealed.type() == wire::Type::tally)
@@ -103,6 +106,19 @@ TEST_F(Tallies, CutsThatDoNotLowerTheLossAreUndone) {
   run(30s);
   EXPECT_LT(lowest, 0.5);
   EXPECT_EQ(rate(), 1);
+}
+
+TEST_F(Tallies, CutsEndSoonAfterTheThrottleThatCausedThem) {
+  counts_bytes = true;
+  capacity = 0.008;
+  run(10s);
+  ASSERT_LT(rate(), 0.02);
+  capacity = 1;
+  demand = 0;
+  run(10s);
+  demand = 1;
+  run(5s);
+  known_bug("deadline-21", [&] { EXPECT_GT(rate(), 0.1); });
 }
 
 TEST_F(Tallies, ABriefOutageCutsNothing) {
