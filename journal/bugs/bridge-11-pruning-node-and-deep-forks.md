@@ -22,10 +22,13 @@
 - **Fix:** `BodyVotes` asks every peer for its description, and takes the body that most hold. One vote is enough only if all other
   peers say that they lack the block, or for a body with witnesses of spends, which cannot be made up.
 - **Wrong guess:** That votes alone would do. A model tester stopped all saving with an ordinary empty block and one relay of three
-  down. BIP 141 stays in force, so a body with witnesses now needs no vote if one of its last 16 ancestors has some
+  down. BIP 141 stays in force, so a body with witnesses now needs no vote if one of its last 16 ancestors has witnesses of spends
   (`Chain.AnAncestorWithWitnessesSettlesThatABlockHasItsOwn`). One vote is enough for a body like the last with a commitment, or
   with witnesses if there is none (`validator_pruned_lying_peer --down`).
+- **Wrong guess:** That an ancestor's nonce proves as much. A model tester showed that one false nonce then beat the honest votes on every later
+  block (`validator_pruned_false_nonce`). Nor does a peer now count as down in a relay's first 2 s.
 - **Cost:** A block waits while the votes tie. One that is unlike those before it also waits while one peer holds it and another is down.
-- **Limit:** If only one relay holds the block, there is nobody else to ask, and it is believed. So is a liar with the usual
-  kind of body while every honest holder is down, at the first block with a commitment or the first under BIP 141.
+- **Still open:** If only one relay holds the block, there is nobody else to ask, and it is believed. So is a liar with the usual
+  kind of body while every honest holder is down, at a block with a commitment after 16 without, or the first under BIP 141.
+  `validator_pruned_false_nonce --both` is expected to fail. Waiting for those peers closes it, and stops all saving meanwhile.
 - **Tests:** `validator_pruned_lying_peer`, also `--nonce`. Both failed before.

@@ -17,8 +17,9 @@ be pruned by the next start.
 **Wrong guess.** That a chain whose median time is ahead of the clock shows it to be slow. A model tester made four sound relays behind
 with one fast peer and times five minutes ahead. It now takes an hour. Likewise that two peers with an early tip are enough: two fast clocks of five did the same.
 
-**Limit.** A lone peer cannot be told from a liar if it has no headers that link its tip to the relay's chain. If most clocks are hours slow
+**Still open.** A lone peer cannot be told from a liar if it has no headers that link its tip to the relay's chain. If most clocks are hours slow
 and the chain does not show it, as after hours without a block, a relay sees just what it would if the few were fast, and stays ready.
+`--clock --gap` is expected to fail. The first fix passed that form, and failed `--fast`.
 
 **Tests.** `Cases.most_relays_lag_together`, also `--clock`, `Lagging.WhenMostClocksAreHoursSlowAndOnePeerGoesOn` and
 `Lagging.WithASlowClockBesideAPeerWhoseDiskIsFull` failed before. `--invalid`, `--fast` and `Lagging.NotBy*` guard the other side.

@@ -9,8 +9,11 @@ blocks. With --control nothing is pruned and no clock is slow, so all must stay 
 With --invalid, relay 2 has a validator that takes anything, and the 400 blocks build on one that
 the others have rejected before their stop. They must then stay ready. So they must with --fast,
 where the clocks of relays 3 and 4 and the three blocks are three hours ahead instead.
+
+With --clock --gap the chain before is hours old, and so does not show which clocks are wrong.
 """
 # Variant: --clock
+# Variant: --clock --gap
 # Variant: --fast
 # Variant: --invalid
 import re
@@ -19,13 +22,28 @@ import time
 
 from kit import chain
 from kit.chain import empty_chain, mine
-from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, state, until, verdict
+from kit.harness import (
+    CONTROL,
+    DIR,
+    ROSTER,
+    init,
+    known_bug,
+    ready,
+    relay,
+    start,
+    state,
+    until,
+    verdict,
+)
 from kit.mock_node import MockNode
 from kit.operators import add_setting, headline, height, is_ready, reload, save, send, status, stop
 
 FAST, INVALID = "--fast" in sys.argv, "--invalid" in sys.argv
 CLOCK = FAST or "--clock" in sys.argv
 RELAYS, LAGGING = (5, 3) if CLOCK else (3, 2)
+if "--gap" in sys.argv:
+    known_bug("relay-17")
+    chain.START -= 10800
 init(RELAYS)
 if not CLOCK and not CONTROL:
     add_setting(2, "retain_blocks = 100")

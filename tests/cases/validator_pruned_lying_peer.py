@@ -15,17 +15,8 @@ import time
 
 from kit.chain import COIN, Block, Tx, empty_chain, mine, spend
 from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, until, verdict
-from kit.mock_node import MockNode
+from kit.mock_node import PruningNode
 from kit.operators import headline, height, save, send, status, stop
-
-
-class Node(MockNode):
-    copy = None
-
-    def answer(self, method, params):
-        if method != "getblock":
-            return super().answer(method, params)
-        return (self.copy.hex(), None) if self.copy else (None, {"code": -1, "message": "pruned"})
 
 
 def bare(tx, witness_bytes):
@@ -36,7 +27,7 @@ DOWN = "--down" in sys.argv
 NONCE = DOWN or "--nonce" in sys.argv
 RELAYS = 4 if NONCE else 3
 init(RELAYS)
-nodes = [Node(i) for i in range(RELAYS)]
+nodes = [PruningNode(i) for i in range(RELAYS)]
 running = [relay(i) for i in range(RELAYS)]
 assert ready(20, RELAYS)
 save(main := empty_chain(3))

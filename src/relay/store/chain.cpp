@@ -254,26 +254,21 @@ class Chain::Impl {
     return size != Violation::none ? std::optional(invalid(to_string(size))) : std::nullopt;
   }
 
-  // Of the last block with a commitment, if one is near.
-  std::optional<bool> had_witnesses(const Entry* chain) const {
-    for (size_t read = 0; chain && read < kBlocksSearchedForWitnesses;
-         ++read, chain = chain->parent) {
-      const ledger::BlockPtr block = held.read_block(chain);
-      if (block && block->witnesses_in_doubt(ledger::kNoWitnessTime))
-        return !block->lacks_witnesses();
-    }
-    return std::nullopt;
-  }
-
   std::optional<Outcome> ask_validator(const ledger::Block& block, const Entry* parent,
                                        bool vouched) const {
     std::optional<Outcome> refusal = refusal_of(options.validator->verdict(block));
     if (!refusal || !refusal->body_unknown) return refusal;
     if (vouched) return std::nullopt;
-    const std::optional<bool> before = had_witnesses(parent);
-    // Once BIP141 is in force it stays so, and the body with witnesses is the valid one.
-    if (before == true && !block.lacks_witnesses()) return std::nullopt;
-    refusal->body_usual = before.value_or(true) != block.lacks_witnesses();
+    std::optional<bool> last_lacked;
+    for (size_t read = 0; parent && read < kBlocksSearchedForWitnesses;
+         ++read, parent = parent->parent) {
+      const ledger::BlockPtr before = held.read_block(parent);
+      if (!before || !before->witnesses_in_doubt(ledger::kNoWitnessTime)) continue;
+      // Once BIP141 is in force it stays so, and the body with witnesses is the valid one.
+      if (has_witnesses_of_spends(*before) && !block.lacks_witnesses()) return std::nullopt;
+      if (!last_lacked) last_lacked = before->lacks_witnesses();
+    }
+    refusal->body_usual = last_lacked.value_or(false) == block.lacks_witnesses();
     return refusal;
   }
 

@@ -1,6 +1,8 @@
 // The seam for a ledger with its own transaction rules.
 #pragma once
 
+#include <algorithm>
+
 #include "ledger/block.h"
 
 namespace tessera::store {
@@ -17,6 +19,12 @@ struct Verdict {
   Kind kind = Kind::unavailable;
   std::string reason;
 };
+
+// Unlike a coinbase's nonce, these cannot be made up for a block that had none.
+inline bool has_witnesses_of_spends(const ledger::Block& block) {
+  return std::any_of(block.transactions().begin() + 1, block.transactions().end(),
+                     [](const ledger::BlockTx& tx) { return tx.wtxid != tx.txid; });
+}
 
 class Validator {
  public:

@@ -58,3 +58,14 @@ class MockNode:
         if method == "getchaintips":
             return [{"hash": chain[-1], "height": len(chain) - 1, "status": "active"}], None
         return None, {"code": -32601, "message": "Method not found"}
+
+
+class PruningNode(MockNode):
+    """It shows `copy` for any block. Without one, it has pruned them all."""
+
+    copy = None
+
+    def answer(self, method, params):
+        if method != "getblock":
+            return super().answer(method, params)
+        return (self.copy.hex(), None) if self.copy else (None, {"code": -1, "message": "pruned"})

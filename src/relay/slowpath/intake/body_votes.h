@@ -44,6 +44,9 @@ class BodyVotes {
   transfer::Fetcher& fetcher_;
   std::map<ledger::Hash, Votes> open_;  // Only of blocks in the quarantine.
   Instant round_at_ = kNever;
+  // Just after a start, a peer that is not heard need not be down.
+  Instant listens_until_ = kNever;
+  bool has_listened_ = false;
 };
 
 }  // namespace tessera::slowpath
