@@ -19,6 +19,8 @@
 - **Cause:** The oldest waiting blocks gave way first, and those were the next to be shown. Nor was a block shown once its parent had gone.
 - **Fix:** Blocks that the node has seen give way first. They are remembered, and taken again when their turn is near. Of the others the highest goes.
 - **Wrong guess:** That remembering them was enough. One run still stalled at 96 blocks of 240.
+- **Wrong guess:** That a node keeps what it has seen. A model tester's lost some in a crash, and the relay stayed silent. A block is now
+  shown again if its child gets no verdict (`--crash`).
 - **Cost:** What does not fit is uploaded twice.
 - **Tests:** `validator_large_branch_stalls`, which failed twice in two runs before.
 

@@ -4,7 +4,9 @@ none of its blocks before it has been shown them all (P1).
 
 The branch has 267 MB, and the nodes are down until it has overfilled the quarantines. With --huge
 it has more than the 256 MiB that a submitter keeps under way. With --control it has 40 MB.
+With --crash each node once forgets the last blocks that it was shown.
 """
+# Variant: --crash
 # Variant: --huge
 import sys
 
@@ -31,9 +33,14 @@ class ForkingNode(MockNode):
     def __init__(self, relay):
         super().__init__(relay)
         self.branches = {GENESIS.hash: self.chain}
+        self.will_crash = "--crash" in sys.argv
 
     def answer(self, method, params):
         if method == "submitblock":
+            if self.will_crash and len(self.branches) == 2 * LENGTH - 20:
+                self.will_crash = False
+                for _ in range(3):
+                    self.branches.popitem()
             header = bytes.fromhex(params[0][:160])
             block, below = sha2(header)[::-1].hex(), self.branches.get(header[4:36][::-1].hex())
             if below is None:

@@ -352,6 +352,8 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
     item.body_unknown = outcome.body_unknown;
     item.body_usual = outcome.body_usual;
     if (item.body_unknown) owner_.on_body_unknown(entry.hash);
+    // The validator may have lost the parent in a crash.
+    if (!item.inconclusive && shelved_.erase(entry.parent) > 0) owner_.on_lost(entry.parent->hash);
     const bool can_wait = (item.body_unknown && !item.vouched) ||
                           (item.inconclusive && entry.work <= inventory_.tip().work);
     item.retry_at = now + (can_wait ? 5 * kRetry : kRetry);
