@@ -16,3 +16,8 @@ that was cut off at block 15.
 **Cost.** While its public address is cut off, a pool that submits a block from below the relays' tips gets no success for it.
 
 **Test.** `Cases.hidden_saved_below_snapshot`, also with `--damaged` and `--lagging`. Each failed before its fix.
+So did `--damaged --tip --next`, in which a
+child's announcement counted for a relay that was still asking for the body.
+
+**Open.** If the public address is cut off, a tip that has rotted on both disks is still called saved. Only polls tell of it, and relays go on
+announcing such a tip. To doubt every older tip was tried, and left a sound one unsaved. `--damaged --tip --hijack` is expected to fail.

@@ -13,3 +13,6 @@ owes all above it. ZeroMQ's first `rawblock` is no such block either.
 **Cost.** Beside a lagging relay a new client may fetch all that the relay lacks, as it does when it hears that relay first.
 
 **Tests.** `Cases.first_tip_is_old_loser`, also with `--lagging`; both failed before. `CompleteWork.AnOldRacesLoser*`.
+
+**Two holes in that fix**, found by another model tester: the earlier start reached the disk up to a second after the tip, and a pool's other addresses
+never learnt of it. Both are now told before the tip (`--lagging --kill` and `--lagging --hidden`, which failed before).

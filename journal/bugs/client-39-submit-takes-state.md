@@ -6,8 +6,9 @@
 
 **Cause.** With no client running there, `submit` took the directory as its own, and wrote files that only root can read.
 
-**Fix.** It only reads a directory of another user, as it does a running client's.
+**Fix.** It only reads a directory of another user, as it does a running client's. The owner of `memory` decides, since
+another model tester showed it again with a directory of root's that the bridge's group may write to.
 
 **Cost.** None.
 
-**Test.** `Cases.submit_takes_another_users_state`, which failed before.
+**Test.** `Cases.submit_takes_another_users_state`, also with `--group`. Both failed before.

@@ -21,3 +21,5 @@ the lease was seen to move at each short pause. That is what a path that dies no
 
 **Open.** A path that is throttled only later is still kept at a third. The next relay would start from nothing, so a strict rule throughout would send
 the block to each relay in turn wherever all paths are slow. `LateThrottle.*` is expected to fail.
+
+Behind that shaper a model tester still saw 4 of 20 uploads late, by up to 3.3 s, where 10 of 20 had been. That is not traced. `Cases.shaped_upload_is_late` is expected to fail.

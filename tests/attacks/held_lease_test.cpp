@@ -152,7 +152,7 @@ class LateThrottle : public ThrottledPath {
 TEST_P(LateThrottle, ThatBeginsASecondIntoTheUploadIsLeft) {
   world.run_for(3s);
   const auto shaper = throttle(world.now() + 1s);
-  a_block_gets_out();
+  known_bug("deadline-14", [this] { EXPECT_TRUE(a_block_gets_out()); });
   world.run_for(5s);
 }
 INSTANTIATE_TEST_SUITE_P(OfAPool, LateThrottle, testing::Values(std::tuple(true, 3.0)));

@@ -6,18 +6,33 @@ pool submits one of those, which is an ancestor of their tip. --control submits 
 
 --damaged: the relays have all blocks instead, but that one has rotted on both disks, and no
 upload gets through to mend it. --lagging: a third relay is cut off with that block as its tip.
---tip: the rotten block is their tip.
+--tip: the rotten block is their tip. --next: its child comes during the call. --hijack: the public
+address is cut off.
 """
 # Variant: --damaged
 # Variant: --damaged --lagging
 # Variant: --damaged --tip
+# Variant: --damaged --tip --next
+# Variant: --damaged --tip --hijack
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from kit.bridges import call, cut, ports
 from kit.followers import padded_chain
-from kit.harness import CONTROL, DIR, ROSTER, output, ready, relay, sh, start, until, verdict
+from kit.harness import (
+    CONTROL,
+    DIR,
+    ROSTER,
+    known_bug,
+    output,
+    ready,
+    relay,
+    sh,
+    start,
+    until,
+    verdict,
+)
 from kit.operators import add_setting, command, height, make_new, network, own, save, status, stop
 from kit.stores import flip, place_of
 
@@ -56,7 +71,12 @@ else:
         assert status(i)["store"]["lowest_block"] == 21
 
 block = made[24 if CONTROL else LACKED]
+if "--hijack" in sys.argv:
+    known_bug("client-35")
+    sh("nft add rule ip t in ip saddr 127.0.0.2 meta l4proto udp drop")
 answer = ThreadPoolExecutor().submit(call, 8404, "submitblock", block.raw.hex())
+if "--next" in sys.argv and not until(answer.done, 2):
+    save(padded_chain(1, 10, made[-1]))
 said = answer.result() if until(answer.done, 6) else "nothing"
 pool.kill()
 verdict(

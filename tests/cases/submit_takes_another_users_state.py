@@ -1,8 +1,12 @@
 #!/usr/bin/python3
 """`sudo tessera-client submit --state DIR`, while the bridge of DIR is down, must not keep that
 bridge from starting again. With --control the bridge is up at that moment.
+
+--group: the directory is root's, and the bridge's group may write to it.
 """
+# Variant: --group
 import shutil
+import sys
 
 from kit import chain
 from kit.bridges import stop, tail
@@ -11,7 +15,8 @@ from kit.neighbours import relays
 
 relays()
 shutil.copy(BIN / "tessera-client", DIR)
-sh(f"chmod 755 {DIR} && install -m 644 {ROSTER} {DIR} && install -d -o 65534 {DIR}/state")
+rights = "-g 65534 -m 2770" if "--group" in sys.argv else "-o 65534"
+sh(f"chmod 755 {DIR} && install -m 644 {ROSTER} {DIR} && install -d {rights} {DIR}/state")
 
 
 def bridge(label):

@@ -97,9 +97,9 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
 std::optional<std::vector<wire::Endpoint>> owners_neighbours(const std::filesystem::path& state) {
   if (auto running = running_clients_neighbours(state)) return running;
   struct stat about{};
-  if (stat(state.c_str(), &about) != 0 || about.st_uid == geteuid() ||
-      access(state.c_str(), X_OK) != 0)
-    return std::nullopt;
+  const bool has_owner = stat((state / "memory").c_str(), &about) == 0 ||
+                         (geteuid() == 0 && stat(state.c_str(), &about) == 0);
+  if (!has_owner || about.st_uid == geteuid()) return std::nullopt;
   std::vector<wire::Endpoint> stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
     stored.push_back(neighbour.address);

@@ -123,6 +123,7 @@ void Progress::write(Memory& memory, size_t most_held) const {
 
 void Progress::save(Memory& memory) const {
   write(memory, Memory::kMostHeld);
+  if (earlier_start_) memory.owed_from = std::min(memory.owed_from, earlier_start_);
   gaps_.save(memory);
   if (owed_from_) {
     memory.lineage = thinned(former_);
@@ -322,7 +323,10 @@ void Progress::move_tip(const Entry& entry) {
   if (entry.work <= tip_->work) return;
   if (entry.work < most_work_ || (entry.work == most_work_ && tip_dropped_)) return;
   if (!may_be_tip(entry)) return;
-  if (precedes_start(entry)) earlier_start_ = HeaderTree::fork_point(&entry, complete_)->height + 1;
+  if (precedes_start(entry)) {
+    earlier_start_ = HeaderTree::fork_point(&entry, complete_)->height + 1;
+    listener_.on_first_debt();
+  }
   tip_ = &entry;
   most_work_ = entry.work;
   gaps_.on_tip(entry.height);

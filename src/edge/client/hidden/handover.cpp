@@ -137,7 +137,7 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
     const bool is_leaf = names_as_leaf(holdings, *open.block);
     open.recent |= is_leaf && holdings.work >= open.known_work;
     on_delivered(open.block->hash(), now);
-    if (is_later && (is_leaf || open.recent)) add_holder(open, announcement.relay, now);
+    if (is_later && (is_leaf || open.recent)) open.named_since.insert(announcement.relay);
   }
   clocks_.on_announcement(announcement, now);
   Heard& last = heard_[{client, announcement.relay}];
@@ -192,7 +192,7 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
       if (own.is_answered_by(open.block->hash(), relay.id, now)) continue;
       const bool is_kept = std::ranges::any_of(ends, is_above) &&
                            entry->height + wire::kForkWindow > heard.holdings.height;
-      if ((is_current && (named || is_kept)) ||
+      if ((is_current && (named || is_kept)) || open.named_since.contains(relay.id) ||
           (since != open.tips_since.end() && holds(tree.find(since->second), entry)))
         add_holder(open, relay.id, now);
     }

@@ -101,6 +101,7 @@ class Handover {
     Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
     std::set<wire::RelayId> announcers;  // of it, or of a descendant
     std::map<wire::RelayId, ledger::Hash> tips_since;  // signed after it was submitted
+    std::set<wire::RelayId> named_since;
     std::vector<wire::RelayId> holders;
     std::set<wire::RelayId> withholders;
     bool came = false;     // before it was submitted, or to a client that was not given it

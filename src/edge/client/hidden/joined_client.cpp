@@ -67,7 +67,12 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   }
   void on_tip(const Entry& entry) override {
     keeper_.on_tip(entry);
-    if (chain() != nullptr) chain()->on_tip(*client, entry);
+    if (chain() == nullptr) return;
+    if (chain()->work() == ledger::Work{}) {
+      const ledger::Height from = client->memory().owed_from.value_or(entry.height);
+      if (joined_.debt_.on_first_tip(index_, from, joined_.now_)) joined_.listener_.on_first_debt();
+    }
+    chain()->on_tip(*client, entry);
   }
   void on_unavailable(const Entry& entry) override {
     joined_.errands_.on_ended(index_, entry.hash, joined_.now_);

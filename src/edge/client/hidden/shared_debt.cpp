@@ -14,6 +14,14 @@ bool SharedDebt::on_first_debt(size_t client, ledger::Height from, Instant now) 
   return first_ == client;
 }
 
+bool SharedDebt::on_first_tip(size_t client, ledger::Height from, Instant now) {
+  if (first_ && from >= shares_[*first_].from) return false;
+  shares_[client].from = from;
+  first_ = client;
+  if (std::exchange(settled_, false)) settles_at_ = now;
+  return true;
+}
+
 void SharedDebt::on_gap(size_t client, const transfer::RangeSet& heights) {
   for (const wire::Range& range : heights.ranges()) shares_[client].untold.add(range);
   shares_[client].untold.remove(told_);

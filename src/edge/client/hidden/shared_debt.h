@@ -22,6 +22,9 @@ class SharedDebt {
 
   // `from` is the lowest height that the client owes. True if the user's debt begins there.
   bool on_first_debt(size_t client, ledger::Height from, Instant now);
+  // The same, when that client gives the user its first tip, which may be below where the debt
+  // began.
+  bool on_first_tip(size_t client, ledger::Height from, Instant now);
   // Those of its gap's heights that the user has not had.
   void on_gap(size_t client, const transfer::RangeSet& heights);
   // The user has had the best chain's block of this height.
