@@ -190,6 +190,14 @@ TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOff) {
   EXPECT_TRUE(arrives(child, 5s));
 }
 
+TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOffButOneThatIsDown) {
+  world.relay(2).kill();
+  world.run_for(8s);
+  hider.submit(mine_on(mine()));
+  world.run_for(15s);
+  known_bug("hidden-8", [this] { EXPECT_EQ(exposed(), 0); });
+}
+
 TEST_F(Hidden, ABlockThatTheRelaysInReachPutOffLeavesForThoseBehindANeighbour) {
   const auto apart = separate(only(hider.host()) | lines(), only(2));
   const auto alone = separate(only(hider.host()), only(server.host()));
