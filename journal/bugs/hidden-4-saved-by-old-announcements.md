@@ -23,8 +23,8 @@ Polls alone were too strict: behind a neighbour there are none, and a saved bloc
 The host's clock was not enough either, as a model tester showed. With that a minute slow, and other relays to keep the client `fresh`,
 announcements 20 s old counted. Now the times that the relays have signed before must agree too (`relay_clocks.h`; `Cases.hidden_saved_with_slow_clock`, which failed before).
 
-A model tester also showed `saved` for a tip that had rotted on both disks, since relays go on announcing it. A relay that asks the public address
-for the body no longer counts by its polls (`Cases.hidden_saved_below_snapshot --damaged --tip`, which failed before).
+A model tester also showed `saved` for a tip that had rotted on both disks, since relays go on announcing it. A relay that answers the public address's
+offers now counts only by its receipt (`Cases.hidden_saved_below_snapshot --damaged --tip`, which failed before).
 
 **Cost.** Where the public address hears nothing and the host's clock is fast, `saved` comes with the next poll of a second relay,
 and not through neighbours alone.

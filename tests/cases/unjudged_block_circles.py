@@ -33,4 +33,5 @@ while time.time() < min(changed + 15, began + 120):
     time.sleep(1)
     if count != (count := subprocess.getoutput("nft list chain ip t in")):
         changed = time.time()
+assert "packets 0 " not in count, "nothing was uploaded"
 verdict(changed < began + 100, f"the last upload was after {changed - began:.0f} s")
