@@ -1,5 +1,6 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
 #include "attacks/story.h"
+#include "client/freshness.h"
 
 namespace tessera::sim {
 namespace {
@@ -456,6 +457,25 @@ TEST_P(LyingRelay, DoesNotKeepBlocksFromAClientThoughItIsTheNearest) {
   }
 }
 INSTANTIATE_TEST_SUITE_P(EachLie, LyingRelay, testing::Range<size_t>(0, kLies));
+
+// The later tip came by a quicker way, and does not connect without the earlier one.
+TEST_F(Staleness, ATipThatWasOvertakenOnItsWayStillEndsFreshness) {
+  const Block& held = publish(mine());
+  const Block& earlier = mine();
+  const Block& later = mine();
+  const Instant heard = node.clock.now();
+  client::Freshness freshness(node.client().headers(), 2, heard);
+  const auto status_at = [&](Instant now) {
+    freshness.on_attested(1, {.hears_half = true, .tip = held.header, .work = held.work}, now, now);
+    freshness.update(held.work, now);
+    return freshness.status();
+  };
+  ASSERT_EQ(status_at(heard), Status::fresh);
+  freshness.on_announced(0, later.header, later.work, heard);
+  freshness.on_announced(0, earlier.header, earlier.work, heard);
+  EXPECT_EQ(status_at(heard + 1s), Status::fresh);
+  EXPECT_EQ(status_at(heard + 5s), Status::stale);
+}
 
 }  // namespace
 }  // namespace tessera::sim

@@ -43,7 +43,12 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
                              Instant now) {
   if (twin_) twin_->on_announced(relay, tip, work, now);
   std::vector<Tip>& tips = relays_[relay].tips;
-  if (!tips.empty() && work <= tips.back().work) return;
+  if (const auto next = std::ranges::lower_bound(tips, work, {}, &Tip::work); next != tips.end()) {
+    // It was overtaken on its way, and may be the only one whose header connects.
+    if (held_ < work && work < next->work && tips.size() < kMostTips)
+      tips.insert(next, {tip, work, next->heard, next->born_after, {}, next->due});
+    return;
+  }
   const Instant asked = relays_[relay].answered.any - kProofLife;
   if (tips.size() < kMostTips)
     return tips.push_back({tip, work, now, now < asked + kLongestPollGap ? asked : kNever});
@@ -57,7 +62,7 @@ void Freshness::on_told(size_t relay, const ledger::Header& tip, const ledger::W
   Relay& its = relays_[relay];
   const size_t known = its.tips.size();
   on_announced(relay, tip, work, now);
-  if (!its.missed || its.tips.size() == known) return;
+  if (!its.missed || its.tips.size() == known || its.tips.back().work != work) return;
   const Instant last_word = std::max(its.answered.any - kProofLife, its.attested.any - kWordLife);
   its.tips.back().due = last_word + kLongestUnheard;
 }
