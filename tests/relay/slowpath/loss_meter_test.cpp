@@ -108,6 +108,17 @@ TEST_F(Tallies, CutsThatDoNotLowerTheLossAreUndone) {
   EXPECT_EQ(rate(), 1);
 }
 
+TEST_F(Tallies, ABusyPortRegainsItsRateAfterARunOfCuts) {
+  counts_bytes = true;
+  run(2s);
+  capacity = 0.008;
+  run(5s);
+  ASSERT_LT(rate(), 0.02);
+  capacity = 1;
+  run(15s);
+  EXPECT_GT(rate(), 0.4);
+}
+
 TEST_F(Tallies, CutsEndSoonAfterTheThrottleThatCausedThem) {
   counts_bytes = true;
   capacity = 0.008;

@@ -47,6 +47,8 @@ class Port : public Pacer {
   // The reviewer has its own proof of overflow. The rate is divided by so much, which no trial
   // of the port's undoes.
   void cut(double factor);
+  // Growth is cautious only above this rate, until the next cut or the end of a loss.
+  void set_knee(double bytes_per_s) { knee_ = bytes_per_s; }
   // `small_loss`: the share of peers' heartbeats that are missing. A port that counts packets drops
   // small ones first, and the reports with them. Returns when it is next due.
   Instant review(Instant now, double small_loss = 0);
