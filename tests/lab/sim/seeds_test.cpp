@@ -142,6 +142,10 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
+TEST(Seed, ThatFailsDeliversABlockBesideFalseSizesUnderHeavyLoss) {
+  expect_known_bug("deadline-30", Family::rogues, {530012316});
+}
+
 TEST(Seed, ThatOnceLostABlockAmongCarriersDeliversIt) {
   for (const Violation& violation : run_seed(270119492, {}, Family::pools).violations)
     ADD_FAILURE() << violation;
