@@ -6,9 +6,9 @@
 block when the run ends, over 10 s later. It says `stale`.
 
 **What the trace shows.** The download of the true size gets three of five pieces. Its request for the rest is lost, and it asks nobody again, although a
-neighbour and three relays describe the block. Downloads of false sizes for the two blocks above it go on asking all that time.
+neighbour and three relays describe the block. Requests for the two blocks above it go on all that time, although the client has both.
 
-**Cause.** Not found. The wait for a rival was ruled out by reading, since it needs another header. Whether the false downloads hold the link or the budget was not
+**Cause.** Not found. The wait for a rival was ruled out by reading, since it needs another header. Whether those requests hold the link or the budget was not
 tested, and no fix was tried.
 
 **Test.** `Seed.ThatFailsDeliversABlockBeside*`, expected to fail. No story shows it.

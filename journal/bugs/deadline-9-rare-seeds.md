@@ -19,6 +19,8 @@ datagrams in 5 s (seed 310016835). After three failed downloads a block's backof
 A pool whose paths drop blocks repeated the offer of each of 105 blocks on every path: 3,401 datagrams beyond its rate in `--neighbours` 439,
 which `Seeds.*` run. Now only the first four of a long run try all paths.
 
+Since [deadline-18](deadline-18-replay-one-block-at-a-time.md), none of 600 `--impostors` seeds has a relay that is silent too long. One in 50 had.
+
 A server also lists the headers below the side blocks that its announcements name, which spares it many repeated reads. Listing all that it was
 fetching passed on a header that only a lying relay had listed, which broke P5 (`Seed.ThatOnceHadAServerList*`).
 
@@ -28,7 +30,6 @@ fetching passed on a header that only a lying relay had listed, which broke P5 (
 |---|---|
 | A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: a description or denial for each block and asker, headers, receipts, and what it carries. |
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
-| One `--impostors` seed in 50 has a relay that is silent too long. | It has lost 1,200 blocks. The checker allows 3 s. Where a job is drawn to take 20 ms, 400 blocks took 5 to 8 s, and otherwise 0.3 to 1.7 s. Such a run now goes on until the relay has them. The reason shown is the first of that silence. |
 | `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused: two blocks of 355 KB together, down each path twice a second. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.

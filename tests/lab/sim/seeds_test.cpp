@@ -201,8 +201,8 @@ TEST(Seed, GivesNoWrongAnswerBesideARelayThatMakesUpAChainAndItsCheckpoints) {
   }
 }
 
-TEST(Seed, ThatFailsKeepsItsDeadlinesOnALongChain) {
-  expect_known_bug("deadline-9", Family::impostors, {41});
+TEST(Seed, ThatOnceFailedKeepsItsDeadlinesOnALongChain) {
+  EXPECT_THAT(run_seed(41, {}, Family::impostors).violations, testing::IsEmpty());
 }
 
 TEST(Replay, ASeedGivesTheSameRunAgainAndAnotherSeedDoesNot) {
