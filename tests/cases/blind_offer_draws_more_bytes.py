@@ -28,8 +28,8 @@ def offer(n):
 
 
 def received(seconds: float) -> int:
-    total, end = 0, time.time() + seconds
-    while select.select([door], [], [], max(end - time.time(), 0))[0]:
+    total, end = 0, time.monotonic() + seconds
+    while select.select([door], [], [], max(end - time.monotonic(), 0))[0]:
         total += len(door.recv(2000))
     return total
 

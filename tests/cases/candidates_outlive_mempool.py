@@ -47,8 +47,8 @@ class Announcer(PeerNode):
         self.send(
             self.links[0], "inv", count(len(txs)) + b"".join(u32(1) + txid for txid, _ in txs)
         )
-        end = time.time() + 3
-        while self.txs and time.time() < end:
+        end = time.monotonic() + 3
+        while self.txs and time.monotonic() < end:
             time.sleep(0.002)
         self.heard.clear()
 
@@ -88,13 +88,13 @@ for _ in range(0 if CONTROL else SMALL // 500):
     ordinary.announce([transaction(150) for _ in range(500)])
     time.sleep(0.05)
 time.sleep(1)
-before, sizes, end = [mb(pid) for pid in slow], [], time.time() + 90
+before, sizes, end = [mb(pid) for pid in slow], [], time.monotonic() + 90
 for batch in range(LARGE // 10):
     other.announce([transaction(390_000) for _ in range(10)])
     time.sleep(0.1)
     if batch % 50 == 49:
         sizes.append(max(mb(pid) - was for pid, was in zip(slow, before)))
-    if time.time() > end:
+    if time.monotonic() > end:
         break
 time.sleep(5)
 grown = max(mb(pid) - was for pid, was in zip(slow, before))

@@ -22,21 +22,21 @@ made = chain.empty_chain(3000)
 made += padded_chain(202, 900_000, made[-1])
 submit_all(made[:-2])
 time.sleep(2)
-given = {made[-3].height: time.time()}
+given = {made[-3].height: time.monotonic()}
 runs = [
     Run(
         "--blocks",
         DIR / f"blocks-{n}",
         *(["--history", 0] if CONTROL else []),
         before=there,
-        on_line=lambda r, line: line.update(at=time.time()),
+        on_line=lambda r, line: line.update(at=time.monotonic()),
     )
     for n, there in enumerate(hosts)
 ]
 for block in made[-2:]:
     time.sleep(10)
     submit_all([block])
-    given[block.height] = time.time()
+    given[block.height] = time.monotonic()
 time.sleep(15)
 waits = [
     [

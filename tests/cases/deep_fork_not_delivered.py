@@ -48,16 +48,16 @@ if BRIDGE:
         node.take(block.raw)
     start("bridge", "tessera-client", "bridge", "--roster", ROSTER, "--listen", 8403, *KEY)
     assert until(lambda: "fresh" in output("bridge"), 90 if DEEPEST else 10)
-    since = time.time()
+    since = time.monotonic()
     node.connect()
     took = watcher.wait(branch[-1], since, 100)
     verdict(took < 40, f"a client had the better tip after {took:.1f} s (inf: not in 100 s)")
 files = [DIR / f"side-{i}" for i in range(depth + 1)]
 for file, block in zip(files, branch[1:]):
     file.write_bytes(block.raw)
-since = time.time()
+since = time.monotonic()
 done = run("tessera-client", "submit", "--roster", ROSTER, *KEY, "--timeout", 30, *files)
-ran = time.time() - since
+ran = time.monotonic() - since
 took = watcher.wait(branch[-1], since, 10)
 verdict(
     done.returncode == 0 and took != NEVER,

@@ -27,7 +27,7 @@ order = branch if CONTROL else sorted(branch, key=lambda block: block.hash)
 files = [DIR / f"{block.hash}.raw" for block in order]
 for file, block in zip(files, order):
     file.write_bytes(block.raw)
-began = time.time()
+began = time.monotonic()
 done = run(
     "tessera-client",
     "submit",
@@ -39,7 +39,7 @@ done = run(
 verdict(
     done.returncode == 0 and until(lambda: height(0) == height(1) == 201, 2),
     (
-        f"submit exited {done.returncode} after {time.time() - began:.0f} s. The relays are at"
+        f"submit exited {done.returncode} after {time.monotonic() - began:.0f} s. The relays are at"
         f" {height(0)} and {height(1)} of 201."
     ),
 )

@@ -31,9 +31,9 @@ early = chain.mine(made[-1])
 chain.START = usual
 after = chain.mine(early)
 submit_all([early, after])
-since = time.time()
+since = time.monotonic()
 came = until(lambda: after.hash in output("client"), 70)
-took = time.time() - since
+took = time.monotonic() - since
 verdict(
     took < 5,
     (

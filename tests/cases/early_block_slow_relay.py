@@ -25,9 +25,9 @@ usual, chain.START = chain.START, int(time.time()) + (7080 if CONTROL else 7190)
 early = chain.mine(main[-1])
 chain.START = usual
 submit_all([early, chain.mine(early)])
-began = time.time()
+began = time.monotonic()
 until(lambda: height(2) == 22, 4)
 why = status(2).get("behind_because")
 until(lambda: height(2) == 22, 70)
-took = time.time() - began
+took = time.monotonic() - began
 verdict(took < 2, f"relay 2 had the two saved blocks after {took:.1f} s. {why or ''}")

@@ -28,9 +28,9 @@ time.sleep(3)
 tip, took = old[-1], []
 for _ in range(4):
     submit_all([tip := padded(tip, 900_000)], "--relay", 0)
-    began = time.time()
+    began = time.monotonic()
     until(lambda: tip_of("client") == tip.hash, 12)
-    took.append(round(time.time() - began, 1))
+    took.append(round(time.monotonic() - began, 1))
 verdict(
     max(took) < 5,
     (

@@ -43,12 +43,12 @@ start(
 )
 assert until(lambda: "fresh" in output("bridge"), 10), output("bridge")
 node.connect()
-began = time.time()
+began = time.monotonic()
 out = until(lambda: tip_of("server") == mined.hash, 40)
 verdict(
     out,
     (
-        f"the node's block is at the relays after {time.time() - began:.1f} s: {out}; the bridge's"
+        f"the node's block is at the relays after {time.monotonic() - began:.1f} s: {out}; the bridge's"
         f" last status: {re.findall('status: (.*)', output('bridge'))[-1]}"
     ),
 )

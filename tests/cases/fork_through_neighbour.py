@@ -32,7 +32,7 @@ results = []
 for depth in 8, DEPTH:
     branch = chain.empty_chain(depth + 1, best[-depth - 1], tag=depth % 251)
     best = best[:-depth] + branch
-    began = time.time()
+    began = time.monotonic()
     for block in branch:
         (DIR / block.hash).write_bytes(block.raw)
     done = run(
@@ -48,7 +48,9 @@ for depth in 8, DEPTH:
         LIMIT,
         *(DIR / b.hash for b in branch),
     )
-    results.append((done.returncode, round(time.time() - began, 1), done.stdout.count("saved")))
+    results.append(
+        (done.returncode, round(time.monotonic() - began, 1), done.stdout.count("saved"))
+    )
 verdict(
     results[0][0] == results[1][0] == 0 and results[0][1] < 5,
     f"(exit, seconds, blocks saved): 8 deep {results[0]}, {DEPTH} deep {results[1]}",

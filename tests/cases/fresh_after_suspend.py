@@ -70,16 +70,16 @@ sh(
     " ip daddr 127.0.0.5 drop'"
 )
 client.send_signal(signal.SIGSTOP)
-stopped = time.time()
+stopped = time.monotonic()
 for _ in range(3):
     assert submit(next(chain)[1]).returncode == 0
-time.sleep(stopped + 15 - time.time())
+time.sleep(stopped + 15 - time.monotonic())
 if not CONTROL:
     set_slept(15)
 client.send_signal(signal.SIGCONT)
-woke = time.time()
+woke = time.monotonic()
 until(lambda: page("ready") != "fresh\n", 10)
-took = time.time() - woke
+took = time.monotonic() - woke
 height = re.search(r"^tessera_bridge_tip_height (\d+)", page("metrics"), re.M)[1]
 verdict(
     took < 0.5,

@@ -78,8 +78,8 @@ assert until(lambda: tip_of("volunteer") == block.hash and state("volunteer") ==
 sh("nft add rule ip t in ip saddr 127.0.1.1 ip daddr 127.0.5.1 counter")
 wanted = os.urandom(32) if CONTROL else bytes.fromhex(block.hash)[::-1]
 asker, session = Asker("127.0.5.1", ("127.0.1.1", 8405)), Session(seen["ticket"], seen["secret"])
-began, n = time.time(), 0
-while time.time() < began + 8 and n < 2000:
+began, n = time.monotonic(), 0
+while time.monotonic() < began + 8 and n < 2000:
     if n % 50 == 0:
         asker.send(OFFER, block_info(block.raw) + u64(0) + b"\0" + u16(1))
     n += 1

@@ -38,6 +38,6 @@ took = []
 for _ in range(2):
     made.append(padded(made[-1], 1_200_000))
     submit_all(made[-1:], "--relays-only")
-    given = time.time()
+    given = time.monotonic()
     took.append([round(c.wait(made[-1], given, 30), 1) for c in clients])
 verdict(max(map(max, took)) < 5, f"seconds for two blocks at caps of {rates}: {took}")

@@ -25,9 +25,9 @@ main = empty_chain(STALE // 200 + 2)
 assert save(main).returncode == 0
 stale = [mine(main[i // 200], tag=1 + i % 200) for i in range(STALE)]
 list(ThreadPoolExecutor().map(lambda port: give(port, stale), (9000, 9001)))
-began = time.time()
+began = time.monotonic()
 tips = len(call(9000, "getchaintips"))
-took = time.time() - began
+took = time.monotonic() - began
 branch = empty_chain(2, main[-2], tag=255)
 done = save(branch, timeout=30)
 verdict(

@@ -70,9 +70,9 @@ else:
     sh(f"nft 'add rule inet t c meta nfproto {family} udp dport {{ {mesh} }} {harm} drop'")
 time.sleep(3)
 block, raw = next(blocks(950_000 if POLICED or SHAPED else 100_000))
-began = time.time()
+began = time.monotonic()
 result = submit(raw)
-took = time.time() - began
+took = time.monotonic() - began
 
 
 def status(i):

@@ -58,10 +58,10 @@ harm = (
 )
 sh(f"nft 'add rule inet t c meta nfproto {family} udp dport {{ {mesh} }} {harm} drop'")
 time.sleep(3)
-began = time.time()
+began = time.monotonic()
 result = submit(padded(chain.GENESIS, 1_500_000).raw)
 shared = until(lambda: height(1) == 1, 25)
-took = time.time() - began
+took = time.monotonic() - began
 verdict(
     result.returncode == 0 and shared and took < 2,
     (

@@ -27,7 +27,8 @@ came, took = {}, []
 client = Run(
     "--relays-only",
     before=there,
-    on_line=lambda _, line: line["event"] == "tip" and came.setdefault(line["hash"], time.time()),
+    on_line=lambda _, line: line["event"] == "tip"
+    and came.setdefault(line["hash"], time.monotonic()),
 )
 assert until(lambda: client.at(made[-1]), 10)
 
@@ -51,7 +52,7 @@ for _ in range(3):
     )
     time.sleep(0.5)
     nft("delete table ip c")
-    whole = time.time()
+    whole = time.monotonic()
     until(lambda: block.hash in came, 30)
     took.append(round(came.get(block.hash, whole + 30) - whole, 1))
 verdict(

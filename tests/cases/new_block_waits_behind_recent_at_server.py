@@ -71,7 +71,7 @@ running = clients()
 first = [round(c.wait(made[-1], c.began, 30), 1) for c in running]
 time.sleep(1)
 mine(1)
-given = time.time()
+given = time.monotonic()
 took = [round(c.wait(made[-1], given, 30), 1) for c in running]
 old = [sum(given < at < c.seen.get(made[-1].hash, 1e99) for at in c.seen.values()) for c in running]
 verdict(

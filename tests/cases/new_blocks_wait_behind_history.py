@@ -24,7 +24,7 @@ follow = Run(
     DIR / "blocks",
     *(["--history", 0] if CONTROL else []),
     before=there,
-    on_line=lambda r, line: line.update(at=time.time()),
+    on_line=lambda r, line: line.update(at=time.monotonic()),
 )
 assert until(lambda: follow.at(made[-1]), 10)
 time.sleep(1)
@@ -37,7 +37,7 @@ for block in new:
     submit_all([block])
     time.sleep(1)
 sh("nft delete table ip cut")
-given = time.time()
+given = time.monotonic()
 until(lambda: not untold([follow], new), 5.5)
 lacking, state = untold([follow], new), follow.state()
 until(lambda: not untold([follow], new), 40)

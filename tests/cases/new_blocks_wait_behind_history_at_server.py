@@ -56,7 +56,7 @@ for i in range(int(os.environ.get("CLIENTS", 1))):
 for _ in range(4):
     time.sleep(8)
     mine(1)
-    given.append((made[-1], time.time()))
+    given.append((made[-1], time.monotonic()))
 until(lambda: all(b.hash in c.seen for b, _ in given for c in clients), 15)
 took = [[round(c.wait(b, at, 0), 1) for c in clients] for b, at in given]
 verdict(

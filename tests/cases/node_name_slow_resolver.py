@@ -55,7 +55,9 @@ class Node(BaseHTTPRequestHandler):
     def do_POST(self):
         call = json.loads(self.rfile.read(int(self.headers["content-length"])))
         if call["method"] == "submitblock":
-            got.setdefault(sha2(bytes.fromhex(call["params"][0][:160]))[::-1].hex(), time.time())
+            got.setdefault(
+                sha2(bytes.fromhex(call["params"][0][:160]))[::-1].hex(), time.monotonic()
+            )
         body = json.dumps(
             {
                 "result": None if call["method"] == "submitblock" else {},
@@ -109,9 +111,9 @@ if not CONTROL:
 time.sleep(15)
 block, raw = next(chain)
 assert submit(raw).returncode == 0
-began = time.time()
+began = time.monotonic()
 until(lambda: block in got, 60)
-took = got.get(block, time.time()) - began
+took = got.get(block, time.monotonic()) - began
 verdict(
     took < 20,
     (

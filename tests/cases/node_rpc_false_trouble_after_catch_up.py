@@ -23,7 +23,7 @@ if CONTROL:
     give(9000, made)
 start_bridge("--state", DIR / "s", *node_rpc(9000))
 assert until(lambda: call(9000, "getbestblockhash") == made[-1].hash, 60)
-level = time.time()
+level = time.monotonic()
 
 
 def troubles():
@@ -34,4 +34,4 @@ def troubles():
 
 time.sleep(8)
 clear = until(lambda: not troubles(), 15)
-verdict(clear, f"{time.time() - level:.0f} s after the node had every block: {troubles()}")
+verdict(clear, f"{time.monotonic() - level:.0f} s after the node had every block: {troubles()}")

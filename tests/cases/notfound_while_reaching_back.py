@@ -41,13 +41,13 @@ assert save(made).returncode == 0
 start_bridge()
 if "--again" in sys.argv:
     assert CONTROL or answer_to(made[10]) == "block"
-    asked = time.time()
+    asked = time.monotonic()
     week = chain.empty_chain(20_200, made[-1])
     for start in range(0, len(week), 2000):
         some = week[start : start + 2000]
         assert save(some).returncode == 0
         assert until(lambda last=some[-1]: f"tip {last.hash}" in output("bridge"), 60)
-    time.sleep(max(3, asked + 10 - time.time()))
+    time.sleep(max(3, asked + 10 - time.monotonic()))
     got = answer_to(made[20])
 else:
     sh("nft 'add table inet cut; add chain inet cut in { type filter hook input priority 0; }'")

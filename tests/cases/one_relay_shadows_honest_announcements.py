@@ -118,7 +118,7 @@ follow("client", *flags)
 assert until(lambda: tip_of("client") == old[-1].hash, 10)
 cut("127.0.2.1", RELAYS)
 time.sleep(8)
-tip, began, got = old[-1], time.time(), []
+tip, began, got = old[-1], time.monotonic(), []
 for _ in range(3):
     submit_all([tip := chain.mine(tip)], "--relay", 0)
     assert until(lambda: tip_of("server") == tip.hash, 5)

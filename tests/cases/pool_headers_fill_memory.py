@@ -25,7 +25,7 @@ time.sleep(1)
 before = mb(slow)
 port = Port(Node(0, "127.0.50.1").session if CONTROL else pool_session(1, 0), 0)
 port.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
-start_of, sizes, end = u32(4) + bytes.fromhex(GENESIS)[::-1], [], time.time() + 70
+start_of, sizes, end = u32(4) + bytes.fromhex(GENESIS)[::-1], [], time.monotonic() + 70
 rest, tail = u32(chain.START) + u32(0x207FFFFF) + u32(0), u32(200) + bytes(132)
 headers = (
     h for n in range(4 * OFFERS) if sha2(h := start_of + n.to_bytes(32, "little") + rest)[31] < 0x7F
@@ -34,7 +34,7 @@ for n, header in zip(range(1, OFFERS + 1), headers):
     port.offer(header + tail)
     if n % (OFFERS // 4) == 0:
         sizes.append(mb(slow) - before)
-    if time.time() > end:
+    if time.monotonic() > end:
         break
 time.sleep(5)
 grown = mb(slow) - before
@@ -50,7 +50,7 @@ watcher = Follower(roster=roster_with("one.toml", {1: ("127.99.0.1", 1000)}))
 until(lambda: watcher.seen, 8)
 thread(lambda: keep_asking(Node(0, "127.0.51.1")))
 time.sleep(3)
-used, began = cpu(slow), time.time()
+used, began = cpu(slow), time.monotonic()
 took = time_to_get_out(watcher, made[200], "--key", pool_key(0), limit=15)
 time.sleep(1)
 verdict(
@@ -58,7 +58,7 @@ verdict(
     (
         f"the slow path grew by {grown} MB ({sizes} after each quarter). A client of that relay"
         f" then had a new block after {took} s; the slow path used"
-        f" {(cpu(slow) - used) / (time.time() - began):.0%} of a core. States:"
+        f" {(cpu(slow) - used) / (time.monotonic() - began):.0%} of a core. States:"
         f" {[state for _, state in watcher.states]}"
     ),
 )

@@ -78,12 +78,12 @@ time.sleep(2)
 relays[2] = relay(2)
 until(lambda: status(0)["quarantined_blocks"] > 0, 2)
 stop(relays[2], 2)  # Its catching up would only compete for the cores.
-began = time.time()
+began = time.monotonic()
 for name, block in ("second", second), ("child", child_of_second):
     (DIR / name).write_bytes(block.raw)
 start("submit", "tessera-client", "submit", "--roster", ROSTER, DIR / "second", DIR / "child")
 until(lambda: height(0) == child_of_second.height, 60)
-took = time.time() - began
+took = time.monotonic() - began
 verdict(
     took < 2,
     (

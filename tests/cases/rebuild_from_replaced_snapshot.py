@@ -100,7 +100,7 @@ submit_all(main[64:66])
 time.sleep(2)
 
 command = begin_snapshot(main[64])
-stalled_at = time.time()
+stalled_at = time.monotonic()
 if CONTROL:
     STALLED.unlink()
     command.wait()
@@ -119,7 +119,7 @@ assert until(
     lambda: tables() or (data(0) / "coindb-incoming").exists(), 30
 ), "the database was not built again"
 STALLED.unlink(missing_ok=True)
-stall = time.time() - stalled_at
+stall = time.monotonic() - stalled_at
 assert command.wait() == 0 and until(lambda: height(0) == 66, 60)
 
 for _ in range(20):

@@ -55,7 +55,7 @@ assert save(empty_chain(DEPTH, main[1], tag=1)).returncode == 0
 start_bridge(*flags, fresh=False) if CONTROL else os.killpg(pool.pid, signal.SIGCONT)
 time.sleep(5)
 answers = [call(8404, "submitblock", block.raw.hex()) for block in main[-2:]]
-began = time.time()
+began = time.monotonic()
 done = until(
     lambda: time.sleep(0.5) or relay_height(1) == relay_height(2) == len(main),
     int(os.environ.get("WAIT", 40)),
@@ -64,7 +64,7 @@ verdict(
     done,
     (
         f"submitblock said {answers}; the node is at {call(9000, 'getblockcount')}; after"
-        f" {time.time() - began:.0f} s the relays are at {relay_height(1)};"
+        f" {time.monotonic() - began:.0f} s the relays are at {relay_height(1)};"
         f" {re.findall('status: .*', output('bridge'))[-1]}; {tail('bridge', 1)}"
     ),
 )

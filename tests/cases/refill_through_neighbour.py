@@ -68,13 +68,13 @@ relay(2)
 assert until(lambda: relay_status(1).get("ready") and relay_status(2).get("ready"), 15)
 time.sleep(8)
 answers = [call(8404, "submitblock", block.raw.hex()) for block in main[-2:]]
-began = time.time()
+began = time.monotonic()
 done = until(lambda: time.sleep(0.5) or relay_height(1) == relay_height(2) == len(main), 130)
 verdict(
     done,
     (
         f"submitblock said {answers}; the node is at {call(9000, 'getblockcount')}; after"
-        f" {time.time() - began:.0f} s the relays are at {relay_height(1)};"
+        f" {time.monotonic() - began:.0f} s the relays are at {relay_height(1)};"
         f" {re.findall('status: .*', output('bridge'))[-1]}"
     ),
 )

@@ -32,10 +32,10 @@ if CONTROL:
     shutil.rmtree(data(1))
 elif "--sound" not in sys.argv:
     (data(1) / "base").unlink()
-began = time.time()
+began = time.monotonic()
 relays[1] = relay(1)
 assert until(lambda: status(1).get("ready") and height(1) == TOP, 60), status(1)
-took = time.time() - began
+took = time.monotonic() - began
 stored = b"".join(file.read_bytes() for file in logs(1))
 absent = sum(block.raw not in stored for block in main[-100:])
 print(
@@ -44,8 +44,8 @@ print(
 )
 if "--watch" in sys.argv:
     new = chain.mine(main[-1])
-    began = time.time()
-    print("new block:", submit(new.raw).returncode, round(time.time() - began, 1))
+    began = time.monotonic()
+    print("new block:", submit(new.raw).returncode, round(time.monotonic() - began, 1))
     for _ in range(8):
         time.sleep(2)
         s = status(1)

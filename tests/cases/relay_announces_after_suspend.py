@@ -32,13 +32,13 @@ submit_all(main[:1])
 assert until(lambda: height(2) == 1, 5)
 port = tomllib.loads(ROSTER.read_text())["relay"][2]["mesh_addresses"][0].rsplit(":")[-1]
 os.killpg(sleeper.pid, signal.SIGSTOP)
-stopped = time.time()
+stopped = time.monotonic()
 sh(
     "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }; add rule"
     f" inet t c udp dport {port} drop'"
 )
 submit_all(main[1:])
-time.sleep(stopped + 15 - time.time())
+time.sleep(stopped + 15 - time.monotonic())
 if not CONTROL:
     set_slept(15)
 os.killpg(sleeper.pid, signal.SIGCONT)

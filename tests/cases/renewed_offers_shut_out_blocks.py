@@ -63,13 +63,13 @@ for i in range(2):
     work = list(zip(ports, headers))
     thread(lambda work=work: keep_offering(work))
 time.sleep(1)
-began, before = time.time(), Port.bytes_sent
+began, before = time.monotonic(), Port.bytes_sent
 took = time_to_get_out(watcher, made[10], *([] if NODE else ["--key", pool_key(0)]), limit=30)
 verdict(
     took < 2,
     (
         f"the valid block got out after {took} s (2 allowed; inf: not in 30 s). The other sender"
-        f" used {(Port.bytes_sent - before) * 8 / (time.time() - began) / 2000:.0f} kbit/s for each"
+        f" used {(Port.bytes_sent - before) * 8 / (time.monotonic() - began) / 2000:.0f} kbit/s for each"
         f" relay. {metric(0, 'offers_put_off')}"
     ),
 )

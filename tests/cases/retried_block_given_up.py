@@ -19,15 +19,15 @@ assert ready()
 start_bridge("--key", DIR / "net/pool.key", "--rpc", 8404)
 block = mine(FIRST)
 cut(*ports("addresses"))
-began = time.time()
+began = time.monotonic()
 if not CONTROL:
     assert call(8404, "submitblock", block.raw.hex()) == "inconclusive"
-time.sleep(began + 55 - time.time())
+time.sleep(began + 55 - time.monotonic())
 answer = call(8404, "submitblock", block.raw.hex())
-answered = time.time()
-time.sleep(began + 66 - time.time())
+answered = time.monotonic()
+time.sleep(began + 66 - time.monotonic())
 mend()
-back = time.time() - answered
+back = time.monotonic() - answered
 got = until(lambda: relay_height(0) == relay_height(1) == 1, 25)
 verdict(
     got or answer != "inconclusive",

@@ -57,16 +57,16 @@ for file in reversed(logs(0)):
     if (at := file.read_bytes().rfind(victim.raw[:400])) >= 0:
         flip(file, at + 5000)
         break
-began, before, was = time.time(), scrub(0), read()
+began, before, was = time.monotonic(), scrub(0), read()
 
 
 def mended():
     return any(victim.raw in file.read_bytes() for file in logs(0)[-1:])
 
 
-while not mended() and time.time() < began + 100:
+while not mended() and time.monotonic() < began + 100:
     time.sleep(2)
-took = time.time() - began
+took = time.monotonic() - began
 verdict(
     mended(),
     (

@@ -36,8 +36,8 @@ rogue.height, rogue.below, rogue.body = (
     150_000,
     new.raw if CONTROL else new.raw[:80] + b"JUNK" * 40_000 + new.raw[160_080:],
 )
-asker, right, wrong, end = Asker("127.0.2.1", ("127.0.1.1", 8405)), 0, [], time.time() + 15
-while time.time() < end and not right and not wrong:
+asker, right, wrong, end = Asker("127.0.2.1", ("127.0.1.1", 8405)), 0, [], time.monotonic() + 15
+while time.monotonic() < end and not right and not wrong:
     asker.send(
         REQUEST,
         sha2(new.raw[:80])

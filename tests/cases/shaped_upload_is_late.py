@@ -23,9 +23,9 @@ burst = 4 if CONTROL else 64
 sh(f"{' '.join(there)} tc qdisc add dev eth0 root tbf rate 3mbit burst {burst}kb latency 100ms")
 for block in padded_chain(8, 990_000):
     (DIR / "block").write_bytes(block.raw)
-    began = time.time()
+    began = time.monotonic()
     flags = "--roster", ROSTER, "--timeout", 10, DIR / "block"
     start("submit", "tessera-client", "submit", *flags, before=there).wait()
-    if (took := time.time() - began) > 5:
+    if (took := time.monotonic() - began) > 5:
         break
 verdict(took <= 5, f"block {block.height} took {took:.1f} s")

@@ -33,7 +33,7 @@ assert until(lambda: state("server") == "fresh", 10)
 cut("127.0.2.1", RELAYS)
 chain.START = int(time.time()) + (7080 if CONTROL else 7190) - 13
 (DIR / "early").write_bytes(chain.mine(made[-1]).raw)
-began = time.time()
+began = time.monotonic()
 done = run(
     "tessera-client",
     "submit",
@@ -45,7 +45,7 @@ done = run(
     "127.0.1.1:8405",
     DIR / "early",
 )
-took = time.time() - began
+took = time.monotonic() - began
 verdict(
     done.returncode == 0 and took < 5,
     f"submit exits {done.returncode} after {took:.1f} s. {done.stderr}",

@@ -41,9 +41,9 @@ time.sleep(1)
 took = []
 for _ in range(2):
     stop(relays[0], 0)
-    began, relays[0] = time.time(), relay(0)
+    began, relays[0] = time.monotonic(), relay(0)
     assert ready(90) and height(0) == tip.height
-    took.append(round(time.time() - began, 1))
+    took.append(round(time.monotonic() - began, 1))
 verdict(
     min(took) < 3.3,
     (

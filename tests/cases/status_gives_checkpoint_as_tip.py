@@ -25,8 +25,8 @@ time.sleep(1.5)
 first.end()
 submit_all(made[10:])
 time.sleep(1)
-second, heights, end = Run("--state", DIR / "state", before=there), [], time.time() + 8
-while time.time() < end:
+second, heights, end = Run("--state", DIR / "state", before=there), [], time.monotonic() + 8
+while time.monotonic() < end:
     report = run("tessera-client", "status", "--state", DIR / "state").stdout
     if (found := re.search(r"(?m)^  height: (\d+)", report.split("\n\n")[0])) and (
         height := int(found[1])

@@ -49,7 +49,7 @@ files = [DIR / "loser", DIR / "next"]
 files[0].write_bytes(chain.mine(made[2], tag=1).raw)
 files[1].write_bytes(made[4].raw)
 flags = "--bind", "127.0.2.1", "--neighbour", "127.0.1.1:8405"
-began = time.time()
+began = time.monotonic()
 done = start(
     "submit",
     "tessera-client",

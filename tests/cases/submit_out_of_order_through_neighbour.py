@@ -22,7 +22,7 @@ assert until(lambda: state("server") == "fresh", 10)
 if "--direct" not in sys.argv:
     cut("127.0.2.1", RELAYS)
 made = chain.empty_chain(3)
-began = time.time()
+began = time.monotonic()
 done = save(
     made if CONTROL else made[::-1],
     "--bind",
@@ -31,7 +31,7 @@ done = save(
     "127.0.1.1:8405",
     timeout=60,
 )
-took = time.time() - began
+took = time.monotonic() - began
 verdict(
     done.returncode == 0 and took < 5,
     (

@@ -25,7 +25,7 @@ time.sleep(1)
 files = [DIR / "loser", DIR / "next"]
 files[0].write_bytes(chain.mine(made[2], tag=1).raw)
 files[1].write_bytes(made[4].raw)
-began = time.time()
+began = time.monotonic()
 start("submit", "tessera-client", "submit", "--roster", ROSTER, *files[:: -1 if CONTROL else 1])
 took = watcher.wait(made[4], began, 70)
 verdict(took < 10, f"the new tip reached a client after {took:.1f} s. {output('submit')}")

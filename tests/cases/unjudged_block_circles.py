@@ -26,12 +26,12 @@ if not CONTROL:
 sh(f"nft add rule ip t in meta l4proto udp @th,72,8 {UPLOAD} counter")
 flags = "--bind", "127.0.99.1", "--neighbour", "127.0.1.1:8405"
 send([padded(old[-1], 100_000)], *flags, roster=cut_off(), timeout=3)
-began = changed = time.time()
+began = changed = time.monotonic()
 count = ""
 # A server keeps a block for 10 s.
-while time.time() < min(changed + 15, began + 120):
+while time.monotonic() < min(changed + 15, began + 120):
     time.sleep(1)
     if count != (count := subprocess.getoutput("nft list chain ip t in")):
-        changed = time.time()
+        changed = time.monotonic()
 assert "packets 0 " not in count, "nothing was uploaded"
 verdict(changed < began + 100, f"the last upload was after {changed - began:.0f} s")

@@ -30,26 +30,26 @@ assert save(main).returncode == 0
 branch = empty_chain(DEPTH + 2, main[-DEPTH - 1], tag=1)
 node(9002)
 give(9002, main)
-began = time.time()
+began = time.monotonic()
 give(9002, branch)
-alone = time.time() - began
+alone = time.monotonic() - began
 files = [DIR / f"branch-{block.height}.raw" for block in branch]
 for file, block in zip(files, branch):
     file.write_bytes(block.raw)
-began = time.time()
+began = time.monotonic()
 if "--bridge" in sys.argv:
     start_bridge()
     peer = PeerNode(follows=False)
     for block in main[:5] + branch:
         peer.take(block.raw)
-    began = time.time()
+    began = time.monotonic()
     peer.connect()
 else:
     start("submit", "tessera-client", "submit", "--roster", ROSTER, *files)
 until(lambda: call(9000, "getblockcount") == DEPTH + 7, 50)
-judged = time.time() - began
+judged = time.monotonic() - began
 got = until(lambda: relay_height(0) == relay_height(1) == DEPTH + 7, 50)
-took = time.time() - began
+took = time.monotonic() - began
 verdict(
     got and took < (20 if DEPTH <= 200 else 40),
     (

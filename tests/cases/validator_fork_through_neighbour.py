@@ -50,9 +50,9 @@ start_bridge(
 rival, ours = chain.mine(base[-1], tag=1), chain.empty_chain(2, base[-1], tag=2)
 assert save([rival]).returncode == 0
 answers = [call(8404, "submitblock", b.raw.hex()) for b in ours]
-began = time.time()
+began = time.monotonic()
 good = until(lambda: tip_of("server") == ours[-1].hash, 70)
-took = time.time() - began
+took = time.monotonic() - began
 print(tail("bridge", 4))
 verdict(
     good and took < 5,

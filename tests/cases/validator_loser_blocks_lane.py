@@ -47,9 +47,9 @@ assert save(winners[1:]).returncode == 0 and until(
     lambda: call(9000, "getbestblockhash") == winners[1].hash, 10
 )
 give(9000, [ours := chain.mine(winners[1], tag=2)])
-began = time.time()
+began = time.monotonic()
 good = until(lambda: tip_of("server") == ours.hash, 70)
-took = time.time() - began
+took = time.monotonic() - began
 print(tail("bridge", 5))
 verdict(
     good and took < 5,

@@ -51,7 +51,7 @@ took = []
 while len(took) < 12 and sum(took) < 30:
     time.sleep(3.3)
     made.append(padded(made[-1], 300_000))
-    began = time.time()
+    began = time.monotonic()
     calls.submit(call, 8404, "submitblock", made[-1].raw.hex())
     took.append(round(watcher.wait(made[-1], began, 60), 1))
 verdict(max(took) < 5, f"seconds until a client had each new tip: {took}")

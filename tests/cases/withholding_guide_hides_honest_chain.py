@@ -48,14 +48,14 @@ for host in stranded:
     cut(host, ROGUE)
     cut(host, HONEST)
 time.sleep(12)
-began = time.time()
+began = time.monotonic()
 for _ in range(3):
     best.append(chain.mine(best[-1]))
     submit_all(best[-1:])
     assert until(lambda: tip_of(HONEST) == best[-1].hash, 5)
     if until(lambda: tip_of("client") == best[-1].hash, 15):
         break
-took, now = time.time() - began, status(DIR / "state")
+took, now = time.monotonic() - began, status(DIR / "state")
 verdict(
     took < 5,
     (

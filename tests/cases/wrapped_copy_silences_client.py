@@ -32,7 +32,7 @@ def path(number: int, front: Address) -> None:
     queue, client, count = [], None, 0
     while True:
         for each in select.select(
-            [door, out], [], [], max(queue[0][0] - time.time(), 0) if queue else 1
+            [door, out], [], [], max(queue[0][0] - time.monotonic(), 0) if queue else 1
         )[0]:
             datagram, sender = each.recvfrom(2000)
             count += 1
@@ -41,7 +41,7 @@ def path(number: int, front: Address) -> None:
             heapq.heappush(
                 queue,
                 (
-                    time.time() + DELAY,
+                    time.monotonic() + DELAY,
                     count,
                     *((out, back) if each is door else (door, client)),
                     datagram,
@@ -57,7 +57,7 @@ def path(number: int, front: Address) -> None:
             )
             if each is door and copying:
                 third.sendto(head + datagram, back)
-        while queue and queue[0][0] <= time.time():
+        while queue and queue[0][0] <= time.monotonic():
             _, _, by, to, datagram = heapq.heappop(queue)
             by.sendto(datagram, to)
 
@@ -74,7 +74,7 @@ copying = True
 time.sleep(2)
 block = coinbase_block(made[-1], u64(0) + chain.sized(b"\x6a" + os.urandom(500_000)), 1)
 submit_all([block])
-took = client.wait(block, time.time(), 20)
+took = client.wait(block, time.monotonic(), 20)
 verdict(
     took < 5 and client.states[-1][1] == "fresh",
     (

@@ -24,10 +24,10 @@ time.sleep(0.2)
 hello = b"\5READY\x0bSocket-Type\0\0\0\3SUB"
 link.sendall(bytes([4, len(hello)]) + hello)
 time.sleep(0.2)
-before, began, sent = mb(it.pid), time.time(), 0
+before, began, sent = mb(it.pid), time.monotonic(), 0
 parts = (bytes([2 if CONTROL else 3]) + struct.pack(">Q", 1000) + b"\1" + bytes(999)) * 1000
 try:
-    while sent < 400 and time.time() < began + 20:
+    while sent < 400 and time.monotonic() < began + 20:
         link.sendall(parts)
         sent += 1
 except OSError:
@@ -37,7 +37,7 @@ grown = mb(it.pid) - before
 verdict(
     grown < 50,
     (
-        f"one subscriber sent {sent} MB in {time.time() - began - 1:.1f} s, and the bridge grew by"
+        f"one subscriber sent {sent} MB in {time.monotonic() - began - 1:.1f} s, and the bridge grew by"
         f" {grown} MB"
     ),
 )

@@ -45,9 +45,9 @@ for _ in range(subscribers):
     threading.Thread(target=subscribe, args=[20_000 // subscribers], daemon=True).start()
 for block in chain.empty_chain(25):
     submit_all([block])
-    began = time.time()
+    began = time.monotonic()
     until(lambda: f"tip {block.hash}" in output("bridge"), 30)
-    worst = max(worst, time.time() - began)
+    worst = max(worst, time.monotonic() - began)
     time.sleep(0.2)
 grown = mb(it.pid) - before
 verdict(

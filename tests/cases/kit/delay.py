@@ -24,11 +24,11 @@ def delay_udp(network, seconds):
 
     def take():
         while packet := os.read(tun, 65536):
-            flying.put((time.time() + seconds, packet))
+            flying.put((time.monotonic() + seconds, packet))
 
     def give():
         for due, packet in iter(flying.get, None):
-            time.sleep(max(0, due - time.time()))
+            time.sleep(max(0, due - time.monotonic()))
             os.write(tun, packet)
 
     for work in take, give:

@@ -93,8 +93,8 @@ def start(label, name, *args, before=(), **more):
 
 
 def until(holds, seconds):
-    end = time.time() + seconds
-    while not holds() and time.time() < end:
+    end = time.monotonic() + seconds
+    while not holds() and time.monotonic() < end:
         time.sleep(0.05)
     return holds()
 

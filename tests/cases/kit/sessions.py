@@ -138,7 +138,7 @@ def time_to_get_out(
 ) -> float:
     """From the start of `submit` until `watcher` has the block."""
     (DIR / "block").write_bytes(block.raw)
-    since = time.time()
+    since = time.monotonic()
     sender = start(
         "submit",
         "tessera-client",
