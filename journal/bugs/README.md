@@ -44,7 +44,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [relay-14](relay-14-full-relay-swallows-uploads.md) | A relay whose disk had long been full swallowed each new block |  |
 | [relay-15](relay-15-refill-gives-up-block.md) | A relay gave up an old block during a peer's read error |  |
 | [relay-16](relay-16-mesh-flees-to-slower-path.md) | The mesh fled from a lossy path to a far slower one |  |
-| [relay-17](relay-17-most-relays-lag-together.md) | Relays that lagged together stayed ready, and kept their clients `fresh` |  |
+| [relay-17](relay-17-most-relays-lag-together.md) | Relays that lagged together stayed ready, and kept their clients `fresh` | yes |
 | [relay-30](relay-30-sealed-trains-mistimed.md) | A relay replayed full blocks at 35 Mbit/s on an unlimited link |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
@@ -56,7 +56,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [bridge-8](bridge-8-many-chain-tips.md) | Relays stayed on a losing branch once their node knew 11,100 stale tips |  |
 | [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
 | [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge | yes |
-| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled |  |
+| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled | yes |
 | [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
@@ -95,11 +95,12 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owed blocks below a checkpoint stayed `stale` |  |
 | [client-33](client-33-low-serving-cap.md) | Behind a serving cap near 3 Mbit/s, a client paced itself to 0.8 |  |
 | [client-34](client-34-upkeep-passes-straight-polls.md) | While a client sought carriers, upkeep could take the tokens of its polls |  |
-| [client-35](client-35-saved-below-the-tip.md) | A pool with a hidden address is told `saved` of a block that no relay holds |  |
+| [client-35](client-35-saved-below-the-tip.md) | A pool with a hidden address is told `saved` of a block that no relay holds | yes |
 | [client-36](client-36-blocks-printed-twice.md) | A client that starts during a split prints blocks twice |  |
 | [client-37](client-37-old-loser-as-first-tip.md) | A new client's first tip is an old race's loser, and it is `fresh` with holes |  |
 | [client-38](client-38-old-tip-heard-first.md) | An old tip that is heard first makes a returning client owe all since |  |
 | [client-39](client-39-submit-takes-state.md) | Root's `submit --state` keeps a stopped bridge from starting |  |
+| [client-40](client-40-false-gap-at-heavy-loss.md) | A false `gap` on a path that loses just under half | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -107,11 +108,12 @@ among the README's [known issues](../../README.md#known-issues).
 | [hidden-5](hidden-5-stale-on-the-right-tip.md) | A pool was `stale` on the right tip |  |
 | [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
 | [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
-| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address |  |
+| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address | yes |
 | [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacked nothing was `stale` while its hidden address caught up |  |
 | [hidden-10](hidden-10-exposed-by-what-is-out.md) | Blocks that were out exposed the hidden address, and one that was lost never left |  |
 | [hidden-11](hidden-11-gap-omits-replaced-blocks.md) | A gap left out the blocks that had replaced the tip |  |
 | [hidden-12](hidden-12-errands-lost-with-the-tree.md) | A node's requests were lost when the header tree was replaced |  |
+| [hidden-13](hidden-13-no-refill-in-a-hijack.md) | In a hijack, relays that had fallen behind were not refilled |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -130,6 +132,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork were not refilled |  |
 | [neighbour-17](neighbour-17-old-tip-first.md) | A server told new clients first of a stopped relay's tip |  |
 | [neighbour-18](neighbour-18-half-of-a-low-cap.md) | Behind a low serving cap, a client now and then used half of it |  |
+| [neighbour-19](neighbour-19-unjudged-block-circles.md) | Serving clients handed each other an unjudged block for ever |  |
 | [neighbour-30](neighbour-30-new-server-lacks-old-headers.md) | A server that had started lately fetched no block below its checkpoint |  |
 | [neighbour-31](neighbour-31-forgotten-best-tip.md) | After dropping old headers, a cut-off server fetched nothing until the next block |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
@@ -175,8 +178,13 @@ among the README's [known issues](../../README.md#known-issues).
 | [deadline-16](deadline-16-seeds-depend-on-the-compiler.md) | A seed was another run with another compiler |  |
 | [deadline-17](deadline-17-storm-of-greetings.md) | Replays kept two servers greeting each other |  |
 | [deadline-18](deadline-18-replay-one-block-at-a-time.md) | A relay replayed from a slow peer one block at a time |  |
+| [deadline-19](deadline-19-overtaken-tip.md) | A tip that was overtaken on its way did not end freshness |  |
 | [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | yes |
+| [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled | yes |
+| [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down | yes |
+| [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
 | [test-5](test-5-failed-once.md) | Tests that failed once |  |
+| [test-6](test-6-cases-timed-by-the-wall-clock.md) | The cases timed their waits by the wall clock |  |

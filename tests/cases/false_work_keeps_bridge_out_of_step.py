@@ -48,7 +48,8 @@ out = until(lambda: tip_of("server") == mined.hash, 40)
 verdict(
     out,
     (
-        f"the node's block is at the relays after {time.monotonic() - began:.1f} s: {out}; the bridge's"
+        f"the node's block is at the relays after {time.monotonic() - began:.1f} s: {out};"
+        " the bridge's"
         f" last status: {re.findall('status: (.*)', output('bridge'))[-1]}"
     ),
 )

@@ -69,7 +69,8 @@ verdict(
     took < 2,
     (
         f"the valid block got out after {took} s (2 allowed; inf: not in 30 s). The other sender"
-        f" used {(Port.bytes_sent - before) * 8 / (time.monotonic() - began) / 2000:.0f} kbit/s for each"
+        f" used {(Port.bytes_sent - before) * 8 / (time.monotonic() - began) / 2000:.0f}"
+        " kbit/s for each"
         f" relay. {metric(0, 'offers_put_off')}"
     ),
 )

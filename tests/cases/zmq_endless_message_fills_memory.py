@@ -37,7 +37,8 @@ grown = mb(it.pid) - before
 verdict(
     grown < 50,
     (
-        f"one subscriber sent {sent} MB in {time.monotonic() - began - 1:.1f} s, and the bridge grew by"
+        f"one subscriber sent {sent} MB in {time.monotonic() - began - 1:.1f} s,"
+        " and the bridge grew by"
         f" {grown} MB"
     ),
 )
