@@ -66,6 +66,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [bridge-23](bridge-23-withheld-blocks-fill-the-window.md) | With a validator, a fork's first blocks kept back those that they waited for | yes |
 | [bridge-24](bridge-24-orphan-tip-stalls-bcoin.md) | With the peer port and `--node-rpc`, bcoin did not catch up after a long outage |  |
 | [bridge-25](bridge-25-service-bits-before-the-tip.md) | False service bits before the first tip |  |
+| [bridge-26](bridge-26-large-backlog-by-rpc-alone.md) | With `--node-rpc` alone, a node that has missed over 64 MB gets none of it | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -99,7 +100,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [client-36](client-36-blocks-printed-twice.md) | A client that starts during a split prints blocks twice |  |
 | [client-37](client-37-old-loser-as-first-tip.md) | A new client's first tip is an old race's loser, and it is `fresh` with holes |  |
 | [client-38](client-38-old-tip-heard-first.md) | An old tip that is heard first makes a returning client owe all since |  |
-| [client-39](client-39-submit-takes-state.md) | Root's `submit --state` keeps a stopped bridge from starting |  |
+| [client-39](client-39-submit-takes-state.md) | Root's `submit --state` keeps a stopped bridge from starting | yes |
 | [client-40](client-40-false-gap-at-heavy-loss.md) | A false `gap` on a path that loses just under half | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
@@ -132,7 +133,7 @@ among the README's [known issues](../../README.md#known-issues).
 | [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork were not refilled |  |
 | [neighbour-17](neighbour-17-old-tip-first.md) | A server told new clients first of a stopped relay's tip |  |
 | [neighbour-18](neighbour-18-half-of-a-low-cap.md) | Behind a low serving cap, a client now and then used half of it |  |
-| [neighbour-19](neighbour-19-unjudged-block-circles.md) | Serving clients handed each other an unjudged block for ever |  |
+| [neighbour-19](neighbour-19-unjudged-block-circles.md) | Serving clients handed each other an unjudged block for ever | yes |
 | [neighbour-30](neighbour-30-new-server-lacks-old-headers.md) | A server that had started lately fetched no block below its checkpoint |  |
 | [neighbour-31](neighbour-31-forgotten-best-tip.md) | After dropping old headers, a cut-off server fetched nothing until the next block |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |

@@ -12,3 +12,6 @@ another model tester showed it again with a directory of root's that the bridge'
 **Cost.** None.
 
 **Test.** `Cases.submit_takes_another_users_state`, also with `--group`. Both failed before.
+
+**A directory in which the bridge has never run.** Taking the owner from the `memory` file lost that case for a submitter other than root, as a model tester found;
+it is mended (`--new`). **Open** if the directory is root's: nothing then shows whose it is to be (`--new --group`, expected to fail).

@@ -23,3 +23,6 @@ and the chain does not show it, as after hours without a block, a relay sees jus
 
 **Tests.** `Cases.most_relays_lag_together`, also `--clock`, `Lagging.WhenMostClocksAreHoursSlowAndOnePeerGoesOn` and
 `Lagging.WithASlowClockBesideAPeerWhoseDiskIsFull` failed before. `--invalid`, `--fast` and `Lagging.NotBy*` guard the other side.
+
+**Open, and brought by the fix.** A model tester found that an emptied relay, which has lost its record of rejections, counts itself behind a lone pruning peer on an
+invalid branch (`--invalid --emptied`, expected to fail). It cannot tell that from being stranded. The fix stays, since a false `fresh` is worse.

@@ -11,12 +11,15 @@ the others have rejected before their stop. They must then stay ready. So they m
 where the clocks of relays 3 and 4 and the three blocks are three hours ahead instead.
 
 With --clock --gap the chain before is hours old, and so does not show which clocks are wrong.
+With --invalid --emptied relay 0 loses its disk, and so its memory of the rejection.
 """
 # Variant: --clock
 # Variant: --clock --gap
 # Variant: --fast
 # Variant: --invalid
+# Variant: --invalid --emptied
 import re
+import shutil
 import sys
 import time
 
@@ -67,6 +70,9 @@ else:
         assert until(lambda: all(status(i)["events"]["slow"].get("rejected") for i in (0, 1)), 10)
     for process in running[:LAGGING]:
         stop(process)
+    if "--emptied" in sys.argv:
+        known_bug("relay-17")
+        shutil.rmtree(DIR / "net/relay-0/data")
     more = empty_chain(400, main[-1])
     # One relay saves nothing, so each try ends at its timeout, perhaps with blocks still unsent.
     assert until(lambda: height(2) == more[-1].height or not send(more, timeout=2), 60)

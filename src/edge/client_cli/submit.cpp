@@ -98,7 +98,7 @@ std::optional<std::vector<wire::Endpoint>> owners_neighbours(const std::filesyst
   if (auto running = running_clients_neighbours(state)) return running;
   struct stat about{};
   const bool has_owner = stat((state / "memory").c_str(), &about) == 0 ||
-                         (geteuid() == 0 && stat(state.c_str(), &about) == 0);
+                         (stat((state / ".").c_str(), &about) == 0 && about.st_uid != 0);
   if (!has_owner || about.st_uid == geteuid()) return std::nullopt;
   std::vector<wire::Endpoint> stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
