@@ -61,7 +61,7 @@ if KILL:
 if HIDDEN:
     sh("tc qdisc add dev lo root tbf rate 100mbit burst 100kb latency 100ms")
 sh("nft flush chain inet t slow")
-assert until(lambda: runs[-1].at(best[-1]), 40)
+assert until(lambda: runs[-1].at(best[-1]), 40 if KILL or HIDDEN else 15)
 if HIDDEN:
     run.end()
     runs.append(Run(*flags))
