@@ -29,6 +29,10 @@ if(TESSERA_SANITIZE MATCHES thread)
   include_directories(BEFORE cmake/tsan)
 endif()
 
+# Paths are hashed as relative to the checkout, so all checkouts on a machine share one cache.
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ccache)
+add_link_options(-fuse-ld=mold)
+
 include(CTest)
 include(GNUInstallDirs)
 include(cmake/Dependencies.cmake)
