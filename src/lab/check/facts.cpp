@@ -19,6 +19,12 @@ void set_from(Duration at, bool holds, Spans& spans) {
   spans = holds ? spans | Span{at} : spans & Span{-kForever, at};
 }
 
+void note_have(const Record& have, BlockFacts& block) {
+  if (block.have[have.who] <= have.at) return;
+  block.have[have.who] = have.at;
+  if (have.arrival) block.arrivals[have.who] = &have;
+}
+
 }  // namespace
 
 Duration ClientFacts::reached(const ledger::Work& work) const {
@@ -66,6 +72,7 @@ void Facts::index_blocks(const History& history) {
       if (index_.contains(record->parent)) block.parent = index_.at(record->parent);
       block.given = block.held = block.damaged = decltype(block.held)(statements.size());
       block.have.assign(clients.size(), kForever);
+      block.arrivals.resize(clients.size());
     }
   }
 }
@@ -115,7 +122,7 @@ void Facts::note(const Record& record) {
       break;
     case Kind::have:
       earliest(client().admitted);
-      if (block) earliest(block->have[record.who]);
+      if (block) note_have(record, *block);
       break;
     case Kind::tip:
       client().tips.push_back(&record);
@@ -137,7 +144,7 @@ void Facts::note(const Record& record) {
       neighbour_bytes += record.amount;
       break;
     case Kind::sends:
-      sends += record.amount;
+      sends[record.reason] += record.amount;
       break;
     case Kind::lag:
       lags[record.reason] = std::max(

@@ -31,8 +31,9 @@ struct BlockFacts {
   std::vector<std::vector<Duration>> given;  // By relay: every time.
   std::vector<std::vector<Duration>> held;
   std::vector<std::vector<Duration>> damaged;
-  std::vector<Duration> have;    // By client: the first time.
-  Duration released = kForever;  // It was first submitted, or at a relay.
+  std::vector<Duration> have;           // By client: the first time.
+  std::vector<const Record*> arrivals;  // By client: that record, if it tells how the block came.
+  Duration released = kForever;         // It was first submitted, or at a relay.
   Duration first_given = kForever;
   Duration saved = kForever;
   Duration announced = kForever;
@@ -81,9 +82,9 @@ struct Facts {
   std::optional<int64_t> start_ms;
   uint64_t egress_bytes = 0;
   uint64_t neighbour_bytes = 0;
-  uint64_t sends = 0;
-  std::map<std::string, Duration> lags;  // The worst, by part of the lab.
-  scenario::RelaySet inspected = 0;      // The relays whose disks were read after the run.
+  std::map<std::string, uint64_t> sends;  // By type.
+  std::map<std::string, Duration> lags;   // The worst, by part of the lab.
+  scenario::RelaySet inspected = 0;       // The relays whose disks were read after the run.
 
  private:
   void index_blocks(const History& history);

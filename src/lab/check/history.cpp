@@ -29,6 +29,8 @@ enum Field : uint16_t {
   kReason = 1 << 8,
   kServers = 1 << 9,
   kPorts = 1 << 10,
+  kArrival = 1 << 11,
+  kType = 1 << 12,
 };
 
 struct Layout {
@@ -45,7 +47,7 @@ constexpr std::array<Layout, 27> kLayouts{{
     {"saved", nullptr, kBlock | kRelays},
     {"held", "relay", kBlock},
     {"announce", "relay", kBlock | kWork | kTime | kSeq},
-    {"have", "client", kBlock},
+    {"have", "client", kBlock | kArrival},
     {"tip", "client", kBlock | kWork},
     {"status", "client", kState},
     {"start", nullptr, kTime},
@@ -63,7 +65,7 @@ constexpr std::array<Layout, 27> kLayouts{{
     {"crash", "relay", kReason},
     {"serves", "client", kPorts},
     {"roster", "client", kSeq},
-    {"sends", nullptr, 0, "count"},
+    {"sends", nullptr, kType, "count"},
     {"hidden_neighbours", "client", kSeq | kServers | kPorts},
     {"left_hidden", "client", kSeq | kBlock},
     {"exposed", "client", kReason},
@@ -94,8 +96,14 @@ void format_line(const Record& record, std::string& line) {
   if (layout.fields & kSeq) number("seq", record.seq);
   if (layout.fields & kState) word("state", kStates[static_cast<size_t>(record.state)]);
   if (layout.amount) number(layout.amount, record.amount);
-  if (layout.fields & kReason) {
-    number("reason", json(record.reason).dump(-1, ' ', false, json::error_handler_t::replace));
+  if (layout.fields & kArrival && record.arrival) {
+    if (record.arrival->relay) number("relay", *record.arrival->relay);
+    number("known_us", record.arrival->known_for / 1us);
+    number("repair_us", record.arrival->repair / 1us);
+  }
+  if (layout.fields & (kReason | kType)) {
+    number(layout.fields & kType ? "type" : "reason",
+           json(record.reason).dump(-1, ' ', false, json::error_handler_t::replace));
   }
   line += "}\n";
 }
@@ -105,6 +113,15 @@ T hex_field(const json& object, const char* key) {
   const std::optional<T> value = T::from_hex(object.at(key).get<std::string>());
   if (!value) throw InputError("{} is not a hexadecimal number of the right length", key);
   return *value;
+}
+
+model::Arrival arrival_in(const json& object) {
+  const auto duration = [&](const char* key) {
+    return std::clamp<int64_t>(object.at(key), 0, scenario::kForever / 1us) * 1us;
+  };
+  model::Arrival arrival{.known_for = duration("known_us"), .repair = duration("repair_us")};
+  if (object.contains("relay")) arrival.relay = object["relay"].get<uint32_t>();
+  return arrival;
 }
 
 std::optional<Record> parse_line(std::string_view line) {
@@ -124,6 +141,8 @@ std::optional<Record> parse_line(std::string_view line) {
   if (layout->fields & kPorts) record.ports = object.value("ports", record.ports);
   if (layout->fields & kSeq) record.seq = object.at("seq");
   if (layout->fields & kReason) record.reason = object.at("reason");
+  if (layout->fields & kType) record.reason = object.value("type", "");
+  if (layout->fields & kArrival && object.contains("known_us")) record.arrival = arrival_in(object);
   if (layout->amount) record.amount = object.value(layout->amount, uint64_t{0});
   if (layout->fields & kRelays) {
     for (const uint32_t relay : object.at("relays").get<std::vector<uint32_t>>()) {

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "client/client.h"
 #include "ledger/work.h"
+#include "model/delivery_trace.h"
 
 namespace tessera::check {
 
@@ -16,7 +17,7 @@ struct Record {
     saved,       // block, relays
     held,        // relay, block
     announce,    // relay, block, work, time_ms, seq: a client first sees it
-    have,        // client, block
+    have,        // client, block; and arrival, unless it is a separate process
     tip,         // client, block, work
     status,      // client, state
     start,       // time_ms: the wall clock at time 0
@@ -34,7 +35,7 @@ struct Record {
     crash,   // relay, reason: a process of it ended, and the scenario did not ask for that
     serves,  // client, ports: its serving port
     roster,  // client, seq: it has taken the signed roster of that serial
-    sends,   // count: by one swarm's clients, from the first block on
+    sends,   // count, reason: by one swarm's clients, of that type, from the first block on
     hidden_neighbours,  // client, seq, servers, ports: as `neighbours`, for that hidden address
     left_hidden,        // client, seq, block: the block leaves from that hidden address
     exposed,            // client, reason: a pool gave an address away, and had no need to
@@ -63,6 +64,7 @@ struct Record {
   uint64_t seq = 0;
   uint64_t amount = 0;  // `bytes`, `count`, `lag_us` or `age_us`.
   uint64_t relays = 0;  // Bit I: relay I. Of a `submit`, if any is set: it may go to no others.
+  std::optional<model::Arrival> arrival;
   std::vector<uint32_t> servers;
   std::vector<std::string> ports;
   std::string reason;

@@ -5,8 +5,14 @@
 
 namespace tessera::check {
 
-// By client: how long after `at` such a datagram from `miner` would arrive, by the
-// quickest way through a live relay. kForever if there is none.
-std::vector<Duration> light_times(const PlannedDuties& duties, uint32_t miner, Duration at);
+// How long after it left its miner it would arrive, by the quickest way through a live relay that
+// is open at that moment. The way to a relay and the way from one need only that direction. A link
+// between neighbours needs both. kForever if there is none.
+struct Light {
+  std::vector<Duration> relays;
+  std::vector<Duration> clients;
+};
+
+Light light_times(const PlannedDuties& duties, uint32_t miner, Duration at);
 
 }  // namespace tessera::check

@@ -1,9 +1,8 @@
 #include "check/timing.h"
 
 #include <cmath>
+#include <numeric>
 #include <set>
-
-#include "check/light.h"
 
 namespace tessera::check {
 namespace {
@@ -79,7 +78,8 @@ BlockTiming time_block(const PlannedDuties& duties, size_t index) {
   timing.coverage = coverage_of(duties, block);
   timing.via_neighbours = !duties.chains.direct()[miner].contains(submitted);
   timing.via_hidden_address = duties.ways_of(miner).hidden_only.contains(submitted);
-  const std::vector<Duration> light = light_times(duties, miner, submitted);
+  timing.light = light_times(duties, miner, submitted);
+  const std::vector<Duration>& light = timing.light.clients;
   WeightedMean pool_delay;
   WeightedMean pool_light;
   for (const Cohort& cohort : duties.cohorts) {
@@ -93,6 +93,7 @@ BlockTiming time_block(const PlannedDuties& duties, size_t index) {
       }
       const Duration wait = done - submitted;
       timing.missing += block.have[client] > plan.run.end;
+      timing.timed.push_back(client);
       timing.clients.add(wait);
       timing.classes[plan.clients[client].client_class].add(wait);
       if (duties.facts.clients[client].process) timing.processes.add(wait);
@@ -119,6 +120,11 @@ double Waits::quantile(double share) const {
   if (!std::exchange(sorted_, true)) std::ranges::sort(waits_);
   const auto rank = static_cast<size_t>(std::ceil(share * static_cast<double>(waits_.size())));
   return waits_[std::clamp<size_t>(rank, 1, waits_.size()) - 1];
+}
+
+double Waits::mean() const {
+  if (waits_.empty()) return 0;
+  return std::accumulate(waits_.begin(), waits_.end(), 0.0) / static_cast<double>(waits_.size());
 }
 
 std::vector<BlockTiming> time_blocks(const PlannedDuties& duties) {

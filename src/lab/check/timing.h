@@ -2,6 +2,7 @@
 #pragma once
 
 #include "check/coverage.h"
+#include "check/light.h"
 
 namespace tessera::check {
 
@@ -14,6 +15,7 @@ class Waits {
   // 0 is the least and 1 the most; 0 if there are none.
   double quantile(double share) const;
   double worst() const { return quantile(1); }
+  double mean() const;
 
  private:
   mutable std::vector<float> waits_;  // Sorted when first read.
@@ -29,6 +31,8 @@ struct BlockTiming {
   Waits clients;
   Waits processes;
   std::vector<Waits> classes;
+  std::vector<uint32_t> timed;
+  Light light;
   size_t missing = 0;  // Timed clients that never got it.
   size_t cut_off = 0;
   Coverage coverage;

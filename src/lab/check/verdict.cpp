@@ -7,16 +7,10 @@
 namespace tessera::check {
 namespace {
 
-double rounded(double value) { return std::round(value * 100) / 100; }
 // So that 100 means everyone.
 double rounded_down(double value) { return std::floor(value * 100 + 1e-9) / 100; }
-double to_ms(Duration duration) { return rounded(to_seconds(duration) * 1000); }
 
 Json or_null(std::optional<double> value) { return value ? Json(rounded(*value)) : Json(); }
-
-Json ms_since(Duration start, Duration moment) {
-  return moment < kForever ? Json(to_ms(moment - start)) : Json();
-}
 
 Json percentiles(const Waits& waits) {
   if (waits.empty()) return {{"count", 0}};
@@ -173,6 +167,20 @@ size_t count_attacker_clients(const PlannedDuties& duties) {
   return count;
 }
 
+// For each client and block: in all, and by type with the most frequent first.
+std::pair<double, Json> describe_sends(const Facts& facts, double deliveries) {
+  std::vector<std::pair<std::string, uint64_t>> types(facts.sends.begin(), facts.sends.end());
+  std::ranges::stable_sort(types, std::greater{}, [](const auto& type) { return type.second; });
+  double all = 0;
+  Json by_type = Json::object();
+  for (const auto& [type, count] : types) {
+    const double each = static_cast<double>(count) / deliveries;
+    all += each;
+    if (!type.empty()) by_type[type] = rounded(each);
+  }
+  return {rounded(all), by_type};
+}
+
 Json summarise(const Verdict& verdict, const Measurements& measured) {
   const scenario::Scenario& scenario = verdict.duties.plan.scenario;
   Json blocks = Json::array();
@@ -198,6 +206,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
     reach = std::min(reach, timing.coverage.percent());
   const double deliveries =
       static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
+  const auto [sends, sends_by_type] = describe_sends(verdict.facts, deliveries);
+  Json time_went = describe_breakdown(verdict.duties, verdict.timings, measured.exchanges);
   Json summary{
       {"scenario", scenario.name},
       {"seed", scenario.seed},
@@ -208,6 +218,7 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"relays", scenario.relays},
       {"clients", scenario.clients()},
       {"time_to_all_ms", worst("time_to_all_ms")},
+      {"floor_ms", time_went["floor_ms"]},
       {"reach_percent", rounded_down(reach)},
       {"pool_delay_ms", mean("pool_delay_ms")},
       {"pool_light_ms", mean("pool_light_ms")},
@@ -220,7 +231,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
        std::llround(static_cast<double>(verdict.facts.egress_bytes) / deliveries)},
       {"neighbour_bytes_per_client",
        std::llround(static_cast<double>(verdict.facts.neighbour_bytes) / deliveries)},
-      {"sends_per_client", rounded(static_cast<double>(verdict.facts.sends) / deliveries)},
+      {"sends_per_client", sends},
+      {"sends_per_client_by_type", sends_by_type},
       {"serving_clients",
        std::ranges::count(verdict.duties.plan.clients, true, &scenario::PlannedClient::serves)},
       {"no_relay_path_clients",
@@ -244,6 +256,7 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
   summary["hijacks"] = describe_hijacks(verdict.duties.plan);
   summary["classes"] = describe_classes(verdict);
   summary["blocks"] = std::move(blocks);
+  summary["time_went"] = std::move(time_went);
   return summary;
 }
 

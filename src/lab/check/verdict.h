@@ -1,14 +1,11 @@
 // All that is concluded from a run.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
+#include "check/breakdown_summary.h"
 #include "check/checker.h"
 #include "check/timing.h"
 
 namespace tessera::check {
-
-using Json = nlohmann::ordered_json;
 
 // Beyond these, a verdict would say more about the host than about the relays. A herd queues work
 // in the swarm even on an idle host, but that can only make the measured times longer. The time
@@ -23,6 +20,7 @@ struct Measurements {
   double flood_packets_per_s = 0;
   double flood_share = 1;         // Of the rate that was ordered.
   Json details = Json::object();  // Copied into the summary.
+  ExchangesOf exchanges;          // May be empty.
 };
 
 struct Verdict {

@@ -226,6 +226,7 @@ void Clients::record(const swarm::Record& seen) {
                        .work = seen.work,
                        .time_ms = seen.time_ms,
                        .seq = seen.seq,
+                       .arrival = seen.arrival,
                        .reason = seen.reason};
   for (const wire::RelayId relay : seen.receipts) record.relays |= scenario::only(relay);
   for (const swarm::ClientId server : seen.servers) record.servers.push_back(clients_[server]);
@@ -290,17 +291,20 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
       {.kind = Kind::neighbour_traffic,
        .at = plan_.run.end,
        .amount = totals.neighbour_bytes + kIpAndUdpHeaderBytes * totals.neighbour_datagrams});
-  check::Record all_sends{.kind = Kind::sends, .at = plan_.run.end};
   for (size_t type = 0; type < totals.sends.size(); ++type) {
     const uint64_t sends = totals.sends[type] - at_first_block_.sends[type];
-    if (sends > 0) counts["sends_by_type"][model::type_name(static_cast<wire::Type>(type))] = sends;
-    all_sends.amount += sends;
+    if (sends == 0) continue;
+    const std::string name = model::type_name(static_cast<wire::Type>(type));
+    counts["sends_by_type"][name] = sends;
+    history.push_back({.kind = Kind::sends, .at = plan_.run.end, .amount = sends, .reason = name});
   }
-  history.push_back(all_sends);
   counts["lag_median_us"] = lag.median / 1us;
   counts["lag_p99_us"] = lag.p99 / 1us;
   counts["lag_worst_us"] = lag.worst / 1us;
   measured.details["swarm"] = std::move(counts);
+  measured.exchanges = [this](uint32_t client) {
+    return swarm_.exchanges(local_id(client).value(), clock_.instant({}));
+  };
 }
 
 }  // namespace tessera::lab

@@ -3,11 +3,12 @@
 
 #include <string>
 
-#include "wire/envelope.h"
+#include "wire/messages.h"
 
 namespace tessera::model {
 
 // The name of its enumerator, such as "poll_reply". For a byte that has none, "0x7f".
 std::string type_name(wire::Type type);
+std::string part_name(wire::Part part);
 
 }  // namespace tessera::model

@@ -1,6 +1,7 @@
 #include "swarm/hosted_client.h"
 
 #include "base/error.h"
+#include "swarm/delivery_log.h"
 
 namespace tessera::swarm {
 namespace {
@@ -64,27 +65,42 @@ struct HiddenNode final : client::Listener {
   bool exposed = false;
 };
 
-class LibraryClient final : public HostedClient, client::Listener {
+class LibraryClient final : public HostedClient, client::Listener, wire::Outbox {
  public:
   LibraryClient(SharedState& shared, ClientId id, std::vector<wire::Endpoint> locals,
                 wire::Outbox& link, SharedChecks& announcements, Counters& counters)
       : shared_(shared),
         id_(id),
+        serving_port_(shared.setup.clients[id].serves_mbit ? locals.size() - 1 : SIZE_MAX),
         assembler_(shared.blocks, shared.share_of(id), announcements, counters),
         middleman_(shared.setup.clients[id].middleman ? shared.setup.clients[id].middleman(link)
                                                       : nullptr),
-        client_(options_of(shared, id, locals), hide(locals, announcements, counters),
-                middleman_ ? *middleman_ : link, assembler_, *this, monotonic_now()) {}
+        link_(middleman_ ? *middleman_ : link),
+        client_(options_of(shared, id, locals), hide(locals, announcements, counters), *this,
+                assembler_, *this, monotonic_now()) {}
 
   void receive(const wire::Path& path, ByteView datagram, Instant arrived) override {
-    if (const auto passed = middleman_ ? middleman_->receive(path, datagram, arrived) : datagram)
-      client_.receive(path, *passed, arrived);
+    const auto passed = middleman_ ? middleman_->receive(path, datagram, arrived) : datagram;
+    if (!passed) return;
+    // The datagram that starts a wait is logged, and so is the one that ends it.
+    const bool logged = logs(path);
+    if (logged) deliveries_.on_receive(path.remote, *passed, arrived);
+    client_.receive(path, *passed, arrived);
+    if (!logged && logs(path)) deliveries_.on_receive(path.remote, *passed, arrived);
   }
   Instant advance(Instant now) override {
     const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;
     return std::min(middleman_due, client_.advance(now, wall_now()));
   }
   client::JoinedClient* client() override { return &client_; }
+  std::vector<model::Exchange> exchanges(Instant origin) const override {
+    Peers peers(*shared_.setup.roster, shared_.book);
+    return deliveries_.exchanges(origin, [&](const wire::Endpoint& remote) {
+      const Peer peer = peers.at(remote);
+      if (peer.kind == Peer::Kind::outsider) return to_string(remote);
+      return fmt::format("{} {}", peer.kind == Peer::Kind::relay ? "relay" : "client", peer.index);
+    });
+  }
   bool has_exposed(size_t hidden) const override { return hidden_[hidden]->exposed; }
 
   uint64_t admitted_by(Instant now) const override {
@@ -102,6 +118,17 @@ class LibraryClient final : public HostedClient, client::Listener {
 
  private:
   using Kind = Record::Kind;
+
+  static Instant now() { return monotonic_now(); }
+  // What it does for others as a server is no part of its own wait.
+  bool logs(const wire::Path& path) const {
+    return deliveries_.lacks_a_block() && path.local != serving_port_;
+  }
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override {
+    if (logs(path)) deliveries_.on_send(path.remote, train, stride, now());
+    link_.send_train(path, train, stride);
+  }
+  Instant takes_request_at() const override { return link_.takes_request_at(); }
 
   std::vector<client::HiddenAddress> hide(std::span<const wire::Endpoint> locals,
                                           SharedChecks& announcements, Counters& counters) {
@@ -126,8 +153,17 @@ class LibraryClient final : public HostedClient, client::Listener {
     shared_.log_neighbours(id_, known);
   }
 
+  void on_announcement(const wire::Announcement& announcement) override {
+    deliveries_.on_announcement(announcement.relay, announcement.holdings.tip.header);
+  }
+  void on_header(const ledger::Entry& entry) override {
+    deliveries_.on_header(entry.header, entry.hash, now());
+  }
   void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
-    shared_.log.add({.kind = Kind::have, .client = id_, .block = entry.hash});
+    shared_.log.add({.kind = Kind::have,
+                     .client = id_,
+                     .block = entry.hash,
+                     .arrival = deliveries_.on_block(entry.hash, now())});
   }
   void on_tip(const ledger::Entry& entry) override {
     shared_.log.add({.kind = Kind::tip, .client = id_, .block = entry.hash, .work = entry.work});
@@ -149,8 +185,11 @@ class LibraryClient final : public HostedClient, client::Listener {
 
   SharedState& shared_;
   ClientId id_;
+  size_t serving_port_;
+  DeliveryLog deliveries_;
   SharedAssembler assembler_;
   std::unique_ptr<Middleman> middleman_;
+  wire::Outbox& link_;
   std::vector<std::unique_ptr<HiddenNode>> hidden_;
   client::JoinedClient client_;
 };

@@ -36,6 +36,8 @@ class HostedClient {
   virtual uint64_t admitted_by(Instant now) const = 0;
   // Null for a process.
   virtual client::JoinedClient* client() = 0;
+  // What it exchanged while it lacked a block, timed from `origin`. Nothing for a process.
+  virtual std::vector<model::Exchange> exchanges(Instant /*origin*/) const { return {}; }
   // Whether a block has left from this hidden address.
   virtual bool has_exposed(size_t /*hidden*/) const { return false; }
 };

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "model/delivery_trace.h"
 #include "swarm/middleman.h"
 #include "swarm/packet.h"
 
@@ -83,7 +84,7 @@ struct Record {
     saved,              // client, block, receipts
     unsaved,            // client, block, reason: the submission was rejected or timed out
     announce,           // relay, block, work, time_ms, seq: once, when a client first sees it
-    have,               // client, block
+    have,               // client, block; and arrival, unless it is a process
     tip,                // client, block, work
     status,             // client, status
     neighbours,         // client, servers, ports: all that it now knows, in this swarm and outside
@@ -102,6 +103,7 @@ struct Record {
   wire::RelayId relay = 0;
   int64_t time_ms = 0;
   uint64_t seq = 0;
+  std::optional<model::Arrival> arrival;
   std::vector<wire::RelayId> receipts;
   std::vector<ClientId> servers;
   std::vector<wire::Endpoint> ports;

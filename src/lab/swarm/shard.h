@@ -44,6 +44,8 @@ class Shard {
   void rebind(uint32_t index);
   void end_processes();
 
+  // Null until it has started.
+  const HostedClient* hosted(uint32_t index) const { return stations_[index].hosted.get(); }
   size_t unadmitted() const;
   size_t unsent_transactions() const;
   std::vector<wire::Endpoint> endpoints() const;

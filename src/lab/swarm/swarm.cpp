@@ -253,6 +253,16 @@ Lag Swarm::take_lag() {
   return all.summary();
 }
 
+std::vector<model::Exchange> Swarm::exchanges(ClientId client, Instant origin) {
+  const Impl::Position position = impl_->positions.at(client);
+  std::vector<model::Exchange> all;
+  position.thread->worker.call([&] {
+    if (const HostedClient* hosted = position.thread->shard.hosted(position.index))
+      all = hosted->exchanges(origin);
+  });
+  return all;
+}
+
 bool Swarm::is_process(ClientId client) const { return impl_->is_process.at(client); }
 
 std::vector<wire::Endpoint> Swarm::endpoints() {

@@ -62,6 +62,8 @@ class Swarm {
   Counters counters();
   // Since the last call.
   Lag take_lag();
+  // What a client exchanged while it lacked a block, timed from `origin`.
+  std::vector<model::Exchange> exchanges(ClientId client, Instant origin);
   bool is_process(ClientId client) const;
   // The public address and port of every started client.
   std::vector<wire::Endpoint> endpoints();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "lab_cli/output/time_tables.h"
+
 namespace tessera::lab {
 namespace {
 
@@ -121,6 +123,49 @@ std::string timeline_chart(const check::Verdict& verdict) {
   top += kShareHeight;
   return picture(kWidth, top + kRow, "Blocks and faults over time",
                  time_axis(x, 0, top, 12, "s") + svg);
+}
+
+std::string step_chart(const check::Json& breakdown) {
+  constexpr double kWidth = 1000;
+  constexpr double kRow = 24;
+  constexpr double kBar = 16;
+  constexpr double kKeyWidth = 100;
+  std::vector<std::pair<std::string, const check::Json*>> rows;
+  for (const check::Json& group : breakdown["classes"])
+    rows.emplace_back(class_name(group), &group);
+  rows.emplace_back("The slowest 1%", &breakdown["slowest_percent"]);
+  const auto mean = [](const check::Json& waits, const std::string& key) {
+    return waits[key].is_null() ? 0 : waits[key]["mean"].get<double>();
+  };
+  double longest_ms = 1;
+  for (const auto& [name, waits] : rows)
+    longest_ms = std::max({longest_ms, mean(*waits, "total_ms"), mean(*waits, "floor_ms")});
+  const Scale x{0, longest_ms * 1.05, 220, kWidth - 20};
+  std::string svg;
+  for (size_t step = 0; step <= check::kSteps.size(); ++step) {
+    const bool floor = step == check::kSteps.size();
+    const double left = x.from + kKeyWidth * static_cast<double>(step);
+    svg += bar(left, left + (floor ? 0 : kBar), 0, kBar,
+               floor ? "step" : fmt::format("step c{}", step), "");
+    svg += label(left + kBar + 5, 12, "start", floor ? "floor" : check::kSteps[step]);
+  }
+  double top = kRow;
+  for (const auto& [name, waits] : rows) {
+    svg += label(x.from - 10, top + 12, "end", name);
+    double at = 0;
+    for (size_t step = 0; step < check::kSteps.size(); ++step) {
+      const double ms = mean(*waits, check::key_of_step(check::kSteps[step]));
+      if (ms == 0) continue;
+      svg += bar(x(at), x(at + ms), top, kBar, fmt::format("step c{}", step),
+                 fmt::format("{}: {:.0f} ms", check::kSteps[step], ms));
+      at += ms;
+    }
+    const double floor = mean(*waits, "floor_ms");
+    svg += bar(x(floor), 0, top - 2, kBar + 4, "step", fmt::format("floor: {:.0f} ms", floor));
+    top += kRow;
+  }
+  return picture(kWidth, top + kRow, "The mean of each step, by class",
+                 time_axis(x, kRow, top, 10, "ms") + svg);
 }
 
 std::string arrival_chart(const check::Verdict& verdict, const check::BlockTiming& timing,

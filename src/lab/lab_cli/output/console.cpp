@@ -2,10 +2,15 @@
 
 #include <fmt/ranges.h>
 
+#include "lab_cli/output/time_tables.h"
+
 namespace tessera::lab {
 namespace {
 
 constexpr size_t kViolationsShown = 12;
+constexpr size_t kBlocksShown = 12;
+// Of a slow client: the first and the last so many.
+constexpr size_t kEventsShown = 15;
 
 std::string ms(const check::Json& value) {
   return grouped(std::llround(value.get<double>())) + " ms";
@@ -17,6 +22,37 @@ std::string with_reach(const check::Json& summary, const std::string& time) {
 
 size_t count_blocks(const check::Verdict& verdict, bool (*test)(const check::BlockFacts&)) {
   return std::ranges::count_if(verdict.facts.blocks, test);
+}
+
+void print_table(const Table& table) {
+  say("\n" + table.title);
+  std::vector<size_t> widths(table.rows.empty() ? 0 : table.rows[0].size());
+  for (const std::vector<std::string>& row : table.rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  for (const std::vector<std::string>& row : table.rows) {
+    std::string line = "  ";
+    for (size_t i = 0; i < row.size(); ++i) line += fmt::format("  {:<{}}", row[i], widths[i]);
+    say(line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+void print_time_went(const check::Json& summary) {
+  const std::vector<const check::Json*> blocks = slowest_blocks(summary);
+  if (blocks.empty()) return;
+  say("\nWhere the time went. The report has each block by class, and all of its slowest clients' "
+      "events.");
+  print_table(time_by_block(summary, kBlocksShown));
+  print_table(time_by_class(summary));
+  for (Table& table : slowest_clients(*blocks[0])) {
+    if (Rows& rows = table.rows; rows.size() > 2 * kEventsShown + 2) {
+      rows.erase(rows.begin() + kEventsShown + 2, rows.end() - kEventsShown);
+      rows[kEventsShown + 1] = {"..."};
+    }
+    print_table(table);
+  }
+  if (const std::string sends = sends_by_type(summary); !sends.empty())
+    say("\nSends by each client for each block: " + sends);
 }
 
 }  // namespace
@@ -69,13 +105,18 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
   };
   std::vector<std::pair<std::string, std::string>> rows{
       {"Time to all, worst block", with_reach(summary, timed("time_to_all_ms"))},
-      {fmt::format("For the {} separate processes", summary["process_clients"].get<int>()),
-       with_reach(summary, timed("processes_time_to_all_ms"))},
+      {"Floor; and if everyone had forecasts",
+       fmt::format("{}; {}", ms(summary["floor_ms"]),
+                   ms(summary["time_went"]["forecast_floor_ms"]))},
       {"Pool delay, mean", with_reach(summary, timed("pool_delay_ms"))},
       {"Pool delay at the speed of light", timed("pool_light_ms")},
       {"Bytes for each client and block", grouped(summary["bytes_per_client"])},
       {"Sends by each client for each block",
        fmt::format("{:.0f}", summary["sends_per_client"].get<double>())}};
+  if (const int processes = summary["process_clients"]; processes > 0) {
+    rows.emplace(rows.begin() + 1, fmt::format("For the {} separate processes", processes),
+                 with_reach(summary, timed("processes_time_to_all_ms")));
+  }
   if (summary["serving_clients"] > 0) {
     rows.insert(rows.end(),
                 {{"Bytes from neighbours", grouped(summary["neighbour_bytes_per_client"])},
@@ -98,6 +139,7 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
     rows.emplace_back("Clients inside the attacker's AS", grouped(summary["attacker_clients"]));
   rows.emplace_back("Mining power cut off",
                     fmt::format("{:g}%", summary["cut_off_mining_percent"].get<double>()));
+  rows.emplace_back("Clock", summary.value("clock", "real"));
   return rows;
 }
 
@@ -123,6 +165,7 @@ std::string outcome(const check::Verdict& verdict) {
 }
 
 void print_verdict(const check::Verdict& verdict) {
+  print_time_went(verdict.summary);
   say(fmt::format("\n    {:<38}{}", "Promised", "Measured"));
   for (const PromiseRow& row : promise_rows(verdict)) {
     say(fmt::format("{}  {:<38}{:<32}{}", row.name, row.promised, row.measured, row.standing));

@@ -4,6 +4,7 @@
 
 #include "lab_cli/output/charts.h"
 #include "lab_cli/output/console.h"
+#include "lab_cli/output/time_tables.h"
 
 namespace tessera::lab {
 namespace {
@@ -20,6 +21,8 @@ h2 { margin-top: 2.2rem }
 table { border-collapse: collapse; margin: .8rem 0; font-variant-numeric: tabular-nums;
   overflow-wrap: normal }
 th, td { text-align: left; padding: .25rem 1.6rem .25rem 0; border-bottom: 1px solid var(--faint) }
+.steps th, .steps td { padding-right: .8rem; font-size: .85rem; white-space: nowrap }
+summary { cursor: pointer }
 .outcome { font-size: 1.25rem; font-weight: 600 }
 .good { color: var(--good) } .bad { color: var(--bad) }
 .curves { display: grid; grid-template-columns: repeat(auto-fill, minmax(19rem, 1fr)); gap: 1rem }
@@ -29,13 +32,10 @@ text { font-size: 12px; fill: currentColor }
 polyline { fill: none; stroke: currentColor; stroke-width: 2 }
 .grid { stroke: var(--faint) }
 .block { fill: #0072b2; opacity: .8 } .fault { fill: #e69f00 } .breach { fill: var(--bad) }
-.cut { fill: #888 }
+.cut { fill: #888 } .step { fill: currentColor }
 .c0 { color: #0072b2 } .c1 { color: #e69f00 } .c2 { color: #009e73 } .c3 { color: #cc79a7 }
 .c4 { color: #56b4e9 } .c5 { color: #d55e00 } .c6 { color: #8a6fdf } .c7 { color: #888 }
 )";
-
-// The first row is the heading. Cells are text.
-using Rows = std::vector<std::vector<std::string>>;
 
 std::string table(const Rows& rows) {
   std::string html;
@@ -95,6 +95,37 @@ std::string arrivals(const check::Verdict& verdict) {
         arrival_chart(verdict, timing, longest_ms));
   }
   return html + "</div>";
+}
+
+std::string titled(const Table& each) {
+  return fmt::format("<h4>{}</h4>{}", escaped(each.title), table(each.rows));
+}
+
+std::string time_went(const check::Json& summary) {
+  std::vector<const check::Json*> blocks = slowest_blocks(summary);
+  if (blocks.empty()) return "<p>No client was timed.</p>";
+  std::string html = R"(<p>The <b>way up</b> ends when any relay has every byte. <b>Mesh</b> and
+<b>validation</b> are at the relay whose announcement reached the client first. The <b>notice</b> ends
+when the client has the header. The rest is <b>data</b>, or <b>repair</b> while it waits for bytes that
+it had to ask for again. The <b>floor</b> is light on the quickest open way, plus the miner's uplink
+and the client's downlink for what their mempools lack. A client can beat it with a forecast. A
+<b>stranded</b> client has no path of its own to a relay.</p>)";
+  html +=
+      fmt::format(R"(<h4>The mean of each step, over all blocks</h4><div class="scroll">{}</div>)",
+                  step_chart(summary["time_went"]));
+  html += titled(time_by_block(summary, blocks.size())) + titled(time_by_class(summary));
+  const check::Json* worst = blocks[0];
+  std::ranges::sort(blocks);
+  for (const check::Json* block : blocks) {
+    html += fmt::format("<details{}><summary>Block {}: its classes and slowest clients</summary>{}",
+                        block == worst ? " open" : "", grouped((*block)["index"]),
+                        titled(time_by_class_of_block(*block)));
+    for (const Table& client : slowest_clients(*block)) html += titled(client);
+    html += "</details>\n";
+  }
+  if (const std::string sends = sends_by_type(summary); !sends.empty())
+    html += fmt::format("<p>Sends by each client for each block: {}.</p>", escaped(sends));
+  return html;
 }
 
 std::string coverage(const check::Verdict& verdict) {
@@ -227,6 +258,7 @@ std::string render_report(const check::Verdict& verdict) {
 {8}
 <h2>Timeline</h2><div class="scroll">{9}</div>
 <h2>Arrival of each block</h2>{10}
+<h2>Where the time went</h2><div class="steps">{13}</div>
 <h2>Who was reached</h2>{12}
 <h2>Who was cut off</h2>{11}
 </body></html>
@@ -234,7 +266,7 @@ std::string render_report(const check::Verdict& verdict) {
       escaped(scenario.name), kStyle, scenario.relays, grouped(scenario.nodes),
       grouped(scenario.pools), scenario.seed, verdict.exit_code() == 0 ? "good" : "bad",
       escaped(outcome(verdict)), promises(verdict), timeline_chart(verdict), arrivals(verdict),
-      cut_off(verdict), coverage(verdict));
+      cut_off(verdict), coverage(verdict), time_went(verdict.summary));
 }
 
 }  // namespace tessera::lab
