@@ -5,6 +5,16 @@ if(TESSERA_SANITIZE)
   return()
 endif()
 
+# A case mostly waits, and takes a third of a core. These take about one, and three at their peak.
+set(heavy_cases
+  candidates_outlive_mempool catching_up_starves_new_tips cut_lets_pruning_pass_fork
+  deep_fork_not_delivered easier_retarget_hides_lag emptied_relay_meets_fault
+  floor_waits_behind_side_block full_relay_swallows_uploads long_absence_then_tip_falls
+  pool_headers_fill_memory race_waits_behind_old_side_block rebuild_from_replaced_snapshot
+  regained_blocks_were_pruned scrub_stalls_on_lost_log slow_start_after_large_blocks
+  validator_deep_reorg_crawls validator_large_branch_stalls validator_pruned_after_short_stop
+  validator_pruned_node)
+
 function(tessera_case script variant)
   cmake_path(GET script STEM name)
   separate_arguments(words UNIX_COMMAND "${variant}")
@@ -13,9 +23,12 @@ function(tessera_case script variant)
   list(FILTER flags EXCLUDE REGEX "^[A-Z_]+=")
   string(JOIN "/" test Cases.${name} ${words} ${flags})
   add_test(NAME ${test} COMMAND env ${words} ${script} ${flags})
-  set_tests_properties(${test} PROPERTIES LABELS cases TIMEOUT 600 PROCESSORS 3 SKIP_RETURN_CODE 77
+  set_tests_properties(${test} PROPERTIES LABELS cases TIMEOUT 600 SKIP_RETURN_CODE 77
     FIXTURES_REQUIRED bcoin WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     ENVIRONMENT "TESSERA_BUILD=${CMAKE_BINARY_DIR};PYTHONDONTWRITEBYTECODE=1")
+  if(name IN_LIST heavy_cases)
+    set_tests_properties(${test} PROPERTIES PROCESSORS 3)
+  endif()
 endfunction()
 
 file(GLOB scripts CONFIGURE_DEPENDS *.py)

@@ -25,7 +25,7 @@ class Hosts : public Network {
 };
 
 TEST_F(Hosts, WildcardsWorkAloneTogetherAndInAnyOrder) {
-  if (!std::filesystem::exists("/proc/net/if_inet6")) GTEST_SKIP();
+  if (!std::filesystem::exists("/proc/net/if_inet6")) GTEST_SKIP() << "This host has no ::1.";
   set("[lab]\nallow_no_gate = true");
   start(1);
   bool first = true;
@@ -83,7 +83,7 @@ TEST_F(Hosts, ARosterAddressThatTheServerLacksIsTakenOnTheWildcard) {
 
 TEST_F(Hosts, TheUplinkIsTheInterfacesSpeedUnlessItIsSet) {
   EXPECT_THAT(operate("check", 0), Exits(0, "uplink   uncapped"));
-  if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP();
+  if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs privileges, to make namespaces";
   ASSERT_EQ(std::system("ip link set lo up && ip link add port type veth peer name other && "
                         "ip address add 192.0.2.1/24 dev port && ip link set port up"),
             0);

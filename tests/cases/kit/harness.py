@@ -19,7 +19,7 @@ KNOWN_BUGS = []
 
 if not os.environ.get("CASE_IN_OWN_NETWORK"):
     if subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
-        print("skipped: a case needs the privilege to make namespaces")
+        print("skipped: it needs privileges, to make namespaces")
         sys.exit(SKIPPED)
     os.environ["CASE_IN_OWN_NETWORK"] = "1"
     os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, "-B", *sys.argv])
@@ -58,7 +58,7 @@ def known_bug(name):
 def verdict(good, text):
     print("ok:" if good else "FAIL:", *str(text).split())
     if KNOWN_BUGS and not CONTROL:
-        print("did not show this time:" if good else "expected to fail:", *KNOWN_BUGS)
+        print("skipped: did not show this time:" if good else "expected to fail:", *KNOWN_BUGS)
         sys.exit(SKIPPED if good else 0)
     sys.exit(0 if good else 1)
 

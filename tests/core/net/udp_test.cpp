@@ -42,7 +42,9 @@ class Udp : public testing::TestWithParam<std::tuple<const char*, bool>> {};
 TEST_P(Udp, SinglesAndTrainsArriveWholeAndInOrder) {
   const auto [host, gro] = GetParam();
   const wire::Endpoint address = *wire::parse_endpoint(host);
-  if (!wire::is_ipv4(address) && !std::filesystem::exists("/proc/net/if_inet6")) GTEST_SKIP();
+  if (!wire::is_ipv4(address) && !std::filesystem::exists("/proc/net/if_inet6")) {
+    GTEST_SKIP() << "This host has no ::1.";
+  }
   const Descriptor from = bind_udp(address);
   const Descriptor to = bind_udp(address, {.gro = gro});
   const wire::Path path{local_address(to.get())};

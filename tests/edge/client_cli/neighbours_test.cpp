@@ -23,7 +23,7 @@ class NeighbourCommands : public Rig {
     const bool own_network = if_nametoindex("lo") == 1 &&
                              if_indextoname(2, std::array<char, IF_NAMESIZE>{}.data()) == nullptr;
     if (!own_network || !ip("rule add pref 100 lookup local") || !ip("rule del pref 0")) {
-      GTEST_SKIP() << "changing routes needs a network namespace of the test's own";
+      GTEST_SKIP() << "it needs privileges, to change the routes of a network namespace";
     }
     start_relays();
     ASSERT_THAT(submit_all(miner.prefix()), Succeeds());

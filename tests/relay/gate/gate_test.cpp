@@ -67,7 +67,7 @@ struct Port {
 class GateTest : public testing::TestWithParam<const char*>, protected fastpath::Rig {
  protected:
   void SetUp() override {
-    if (geteuid() != 0) GTEST_SKIP() << "loading the gate needs privileges";
+    if (geteuid() != 0) GTEST_SKIP() << "it needs privileges, to load the gate";
     gate.emplace(true);
     gate->load_keys(*keyring);
     gate->guard_clients(door.group);
