@@ -56,7 +56,7 @@ with other inputs.
 
 ## Timing
 
-[The manual's figures](../docs/features-timed.md) are of 724922f. Against [those of 0.1.0](figures-0.1.0.md#every-feature-timed), which
+[The manual's figures](figures-0.4.0.md) are of 724922f. Against [those of 0.1.0](figures-0.1.0.md#every-feature-timed), which
 are from other machines, three are worse, and none of them was traced: an unseen block from a 5 Mbit/s pool (3.1 s, from 2.7), a pool that
 cannot hear (0.9 s, from 0.6), and the first block that was sent ahead (15 to 19 ms, from 9 to 12). `submit` of 3,000 small blocks
 looked worse too, but with empty ones by turns on one machine it took 3.3, 3.2 and 3.2 s against the release's 3.5, 3.5 and 3.3.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, the fix, wrong guesses, and its test. "Open" marks those of which all or a part is
-among the README's [known issues](../../README.md#known-issues).
+among the [known issues](../../docs/known-issues.md).
 
 | Bug | What happened | Open |
 |---|---|---|
