@@ -30,7 +30,9 @@ if(TESSERA_SANITIZE MATCHES thread)
 endif()
 
 # Paths are hashed as relative to the checkout, so all checkouts on a machine share one cache.
-set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ccache)
+# In depend mode a header that is edited during a build cannot leave an object under the wrong hash.
+set(CMAKE_CXX_COMPILER_LAUNCHER
+  env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 CCACHE_DEPEND=1 ccache)
 add_link_options(-fuse-ld=mold)
 
 include(CTest)

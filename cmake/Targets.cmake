@@ -50,7 +50,8 @@ endfunction()
 
 # Where tests find each other's headers.
 list(TRANSFORM tessera_groups PREPEND ${PROJECT_SOURCE_DIR}/tests/ OUTPUT_VARIABLE tessera_test_roots)
-list(APPEND tessera_test_roots ${PROJECT_SOURCE_DIR}/tests)
+list(APPEND tessera_test_roots ${PROJECT_SOURCE_DIR}/tests ${CMAKE_BINARY_DIR}/generated)
+configure_file(tests/support/paths.h.in generated/support/paths.h)
 
 # tessera_tests(NAME DEPENDENCY... [PROPERTIES ...]): this folder's sources as the GoogleTest
 # program NAME_tests. The properties are ctest's, and apply to each test.
@@ -61,8 +62,6 @@ function(tessera_tests name)
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests
     CROSSCOMPILING_EMULATOR ${PROJECT_SOURCE_DIR}/tests/in-own-network)
   target_include_directories(${name}_tests PRIVATE ${tessera_test_roots})
-  target_compile_definitions(${name}_tests PRIVATE
-    TESSERA_BIN_DIR="${CMAKE_BINARY_DIR}/bin" TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${arg_UNPARSED_ARGUMENTS})
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     PROPERTIES LABELS ${name} TIMEOUT 900 ${arg_PROPERTIES})

@@ -8,6 +8,7 @@
 #include "client_cli/rig.h"
 #include "rpc/json_rpc.h"
 #include "settings/relay_config.h"
+#include "support/paths.h"
 
 namespace tessera::e2e {
 

@@ -7,6 +7,7 @@
 #include "e2e/network.h"
 #include "runner/runner.h"
 #include "runner/state.h"
+#include "support/paths.h"
 #include "wire/checkpoint.h"
 
 namespace tessera::e2e {

@@ -5,6 +5,7 @@
 #include "e2e/network.h"
 #include "monitor/http.h"
 #include "settings/relay_config.h"
+#include "support/paths.h"
 
 namespace tessera::e2e {
 namespace {

@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "support/paths.h"
+
 namespace tessera::e2e {
 
 bool eventually(const std::function<bool()>& condition) {

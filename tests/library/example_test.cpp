@@ -1,5 +1,6 @@
 // The library as another project meets it: installed, found by CMake, and linked into the example.
 #include "client_cli/rig.h"
+#include "support/paths.h"
 
 namespace tessera::e2e {
 namespace {

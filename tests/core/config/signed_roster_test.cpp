@@ -3,6 +3,7 @@
 #include "config/roster_file.h"
 #include "config/roster_signing.h"
 #include "config/sample_roster.h"
+#include "support/paths.h"
 #include "support/scratch.h"
 
 namespace tessera::config {

@@ -4,6 +4,7 @@
 
 #include "client_cli/rig.h"
 #include "runner/runner.h"
+#include "support/paths.h"
 
 namespace tessera::e2e {
 namespace {

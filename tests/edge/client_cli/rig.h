@@ -3,6 +3,7 @@
 
 #include "e2e/network.h"
 #include "runner/chains.h"
+#include "support/paths.h"
 
 namespace tessera::e2e {
 

@@ -6,6 +6,7 @@
 #include "config/key_file.h"
 #include "config/roster_file.h"
 #include "monitor/http.h"
+#include "support/paths.h"
 
 namespace tessera::e2e {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "runner/chains.h"
 #include "runner/stored.h"
+#include "support/paths.h"
 #include "transfer/header_chains.h"
 
 namespace tessera::runner {

@@ -3,6 +3,7 @@
 
 #include "adversary/adversary.h"
 #include "e2e/network.h"
+#include "support/paths.h"
 #include "swarm/swarm.h"
 
 namespace tessera::adversary {

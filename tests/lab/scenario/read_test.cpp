@@ -2,6 +2,7 @@
 
 #include "scenario/mixture.h"
 #include "scenario/text.h"
+#include "support/paths.h"
 
 namespace tessera::scenario {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "sim/draw.h"
 #include "support/known_bug.h"
+#include "support/paths.h"
 
 namespace tessera::sim {
 namespace {

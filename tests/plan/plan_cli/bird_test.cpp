@@ -6,6 +6,7 @@
 #include "plan_cli/shell.h"
 #include "routing/attack.h"
 #include "routing/small_graphs.h"
+#include "support/paths.h"
 
 namespace tessera::plan {
 namespace {

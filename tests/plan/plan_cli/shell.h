@@ -3,6 +3,7 @@
 
 #include <sys/wait.h>
 
+#include "support/paths.h"
 #include "support/scratch.h"
 
 namespace tessera::plan {

@@ -1,6 +1,7 @@
 // Data that release 0.1.0 stored.
 #include "base/files.h"
 #include "store/fixture.h"
+#include "support/paths.h"
 
 namespace tessera::store {
 namespace {

@@ -13,6 +13,7 @@
 #include "deployment/deployment.h"
 #include "fastpath/rig.h"
 #include "net/udp.h"
+#include "support/paths.h"
 #include "support/scratch.h"
 
 namespace tessera::supervisor {
