@@ -1,0 +1,2 @@
+add_executable(costs_bench costs_bench.cpp)
+target_link_libraries(costs_bench PRIVATE tessera_net tessera_transfer tessera_store tessera_miner benchmark::benchmark)
