@@ -1,23 +1,30 @@
 #include "scenario/server_links.h"
 
 #include <algorithm>
-#include <deque>
-#include <numeric>
+#include <ranges>
 
 namespace tessera::scenario {
 
+void ServerLinks::add(uint32_t server, Link link) {
+  is_server_[server] = true;
+  links_[link.client].emplace_back(server, std::move(link));
+}
+
+// Only servers pass anything on. They settle first, and then each other client is visited once.
 void ServerLinks::relax(const std::function<bool(uint32_t, const Link&)>& improves) const {
-  std::deque<uint32_t> waiting(links_.size());
-  std::iota(waiting.begin(), waiting.end(), 0);
-  std::vector<bool> waits(links_.size(), true);
-  for (; !waiting.empty(); waiting.pop_front()) {
-    const uint32_t server = waiting.front();
-    waits[server] = false;
-    for (const Link& link : links_[server]) {
-      if (!improves(server, link) || waits[link.client]) continue;
-      waits[link.client] = true;
-      waiting.push_back(link.client);
+  std::vector<uint32_t> improved_in(links_.size());  // By server: the last such round.
+  for (uint32_t round = 1, last_with_news = 0; round == last_with_news + 1; ++round) {
+    for (uint32_t client = 0; client < links_.size(); ++client) {
+      if (!is_server_[client]) continue;
+      for (const auto& [server, link] : links_[client]) {
+        if (improved_in[server] + 1 >= round && improves(server, link))
+          last_with_news = improved_in[client] = round;
+      }
     }
+  }
+  for (uint32_t client = 0; client < links_.size(); ++client) {
+    if (is_server_[client]) continue;
+    for (const auto& [server, link] : links_[client]) improves(server, link);
   }
 }
 
@@ -26,11 +33,9 @@ std::vector<Spans> ServerLinks::extend(std::vector<Spans> own, Through through) 
 }
 
 std::vector<Spans> ServerLinks::extend(const Own& own, uint32_t relays, Use use) const {
-  const auto has_one_way = [](const std::vector<Link>& links) {
-    return std::ranges::any_of(links, [](const Link& link) { return !link.one_way.empty(); });
-  };
+  const auto has_one_way = [](const auto& entry) { return !entry.second.one_way.empty(); };
   // Otherwise every relay's way is along the same links, and one pass serves them all.
-  const bool by_relay = use.one_way && std::ranges::any_of(links_, has_one_way);
+  const bool by_relay = use.one_way && std::ranges::any_of(std::views::join(links_), has_one_way);
   std::vector<Spans> all;
   for (uint32_t relay = 0; relay < relays; ++relay) {
     std::vector<Spans> its = own(relay);
@@ -47,7 +52,9 @@ std::vector<Spans> ServerLinks::extend(std::vector<Spans> own, Use use,
   const auto through = static_cast<size_t>(use.through);
   relax([&](uint32_t server, const Link& link) {
     Spans& has = own[link.client];
-    if ((link.hidden && !use.hidden) || has.covers({-kForever / 2, kForever})) return false;
+    if ((link.hidden && !use.hidden) || has.covers({-kForever / 2, kForever}) ||
+        has.includes(own[server]))
+      return false;
     Spans more = has | (own[server] & link.open[through]);
     if (relay && !link.one_way.empty()) more |= own[server] & link.one_way[*relay][through];
     if (more == has) return false;
@@ -59,13 +66,14 @@ std::vector<Spans> ServerLinks::extend(std::vector<Spans> own, Use use,
 
 ServerLinks ServerLinks::restricted(const std::function<Spans(uint32_t)>& counts) const {
   ServerLinks fewer = *this;
+  std::vector<Spans> by_server(links_.size());
   for (uint32_t server = 0; server < links_.size(); ++server) {
-    if (links_[server].empty()) continue;
-    const Spans moments = counts(server);
-    for (Link& link : fewer.links_[server]) {
-      for (Spans& open : link.open) open = open & moments;
-      for (std::array<Spans, 2>& pair : link.one_way) pair = {pair[0] & moments, pair[1] & moments};
-    }
+    if (is_server_[server]) by_server[server] = counts(server);
+  }
+  for (auto& [server, link] : std::views::join(fewer.links_)) {
+    const Spans& moments = by_server[server];
+    for (Spans& open : link.open) open = open & moments;
+    for (std::array<Spans, 2>& pair : link.one_way) pair = {pair[0] & moments, pair[1] & moments};
   }
   return fewer;
 }

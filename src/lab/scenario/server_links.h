@@ -34,8 +34,8 @@ class ServerLinks {
   // By client: when something holds for it and this relay.
   using Own = std::function<std::vector<Spans>(uint32_t relay)>;
 
-  explicit ServerLinks(size_t clients = 0) : links_(clients) {}
-  void add(uint32_t server, Link link) { links_[server].push_back(std::move(link)); }
+  explicit ServerLinks(size_t clients = 0) : links_(clients), is_server_(clients) {}
+  void add(uint32_t server, Link link);
 
   // `own` says by client when something holds for it. The result adds the moments at which it has
   // a chain to a client for which that holds.
@@ -46,13 +46,16 @@ class ServerLinks {
   ServerLinks restricted(const std::function<Spans(uint32_t server)>& counts) const;
 
  protected:
-  // Calls `improves(server, link)` until it returns false for every link.
+  // Calls `improves(server, link)` until it would return false for every link. A link is tried
+  // again only after another has improved its server.
   void relax(const std::function<bool(uint32_t server, const Link& link)>& improves) const;
 
  private:
   std::vector<Spans> extend(std::vector<Spans> own, Use use, std::optional<uint32_t> relay) const;
 
-  std::vector<std::vector<Link>> links_;  // By server.
+  // By client, so that a pass over them reads its memory in order.
+  std::vector<std::vector<std::pair<uint32_t, Link>>> links_;  // Each with its server.
+  std::vector<bool> is_server_;
 };
 
 }  // namespace tessera::scenario

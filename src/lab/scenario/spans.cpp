@@ -6,7 +6,7 @@ namespace tessera::scenario {
 
 Spans& Spans::operator|=(const Spans& other) {
   if (other.empty()) return *this;
-  std::vector<Span> both;
+  boost::container::small_vector<Span, 8> both;
   std::ranges::merge(spans_, other.spans_, std::back_inserter(both));
   spans_.clear();
   for (const Span& span : both) {
@@ -21,7 +21,7 @@ Spans& Spans::operator|=(const Spans& other) {
 
 Spans operator&(const Spans& a, const Spans& b) {
   Spans common;
-  for (auto i = a.begin(), j = b.begin(); i != a.end() && j != b.end();) {
+  for (const Span *i = a.begin(), *j = b.begin(); i != a.end() && j != b.end();) {
     const Span overlap{std::max(i->begin, j->begin), std::min(i->end, j->end)};
     if (overlap.begin < overlap.end) common.spans_.push_back(overlap);
     ++(i->end < j->end ? i : j);

@@ -1,6 +1,8 @@
 // Sets of moments. The rules about who was live and reachable are set algebra over these.
 #pragma once
 
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -34,7 +36,10 @@ class Spans {
   friend Spans operator|(Spans a, const Spans& b) { return a |= b; }
   friend Spans operator&(const Spans& a, const Spans& b);
   Spans operator~() const;
-  auto operator<=>(const Spans&) const = default;
+  bool operator==(const Spans&) const = default;
+  auto operator<=>(const Spans& other) const {
+    return std::lexicographical_compare_three_way(begin(), end(), other.begin(), other.end());
+  }
 
   // Each span begins `delay` later, and vanishes if it is no longer than that.
   Spans settled(Duration delay) const;
@@ -42,13 +47,17 @@ class Spans {
   std::optional<Span> around(Duration moment) const;
   bool contains(Duration moment) const { return around(moment).has_value(); }
   bool covers(Span span) const;
+  bool includes(const Spans& other) const {
+    return std::ranges::all_of(other, [&](const Span& span) { return covers(span); });
+  }
 
   bool empty() const { return spans_.empty(); }
-  auto begin() const { return spans_.begin(); }
-  auto end() const { return spans_.end(); }
+  const Span* begin() const { return spans_.data(); }
+  const Span* end() const { return begin() + spans_.size(); }
 
  private:
-  std::vector<Span> spans_;
+  // Most are one span, and a large run has tens of millions of them.
+  boost::container::small_vector<Span, 1> spans_;
 };
 
 // The moments that are in `count` or more of the sets.
