@@ -9,10 +9,20 @@ uint64_t bare_size(const ledger::Block& block) {
 
 }  // namespace
 
+const Bodies::Tip* Bodies::Words::find(const wire::BlockInfo& info) const {
+  const auto found =
+      std::find_if(tips.rbegin(), tips.rend(), [&](const Tip& tip) { return *tip == info; });
+  return found != tips.rend() ? &*found : nullptr;
+}
+
 void Bodies::on_announcement(const wire::Announcement& announcement) {
-  auto& tips = signed_[announcement.relay].tips;
-  if (std::ranges::count(tips, announcement.holdings.tip) == 0)
-    tips.push_back(announcement.holdings.tip);
+  const wire::BlockInfo& info = announcement.holdings.tip;
+  Words& its = signed_[announcement.relay];
+  if (its.find(info) != nullptr) return;
+  for (const auto& [relay, words] : signed_) {
+    if (const Tip* same = words.find(info)) return its.tips.push_back(*same);
+  }
+  its.tips.push_back(std::make_shared<const wire::BlockInfo>(info));
 }
 
 void Bodies::on_sizes(const wire::BodySizes& sizes) {
@@ -27,8 +37,8 @@ bool Bodies::any_relay(const std::function<bool(const Words&)>& has_said) const 
 
 bool Bodies::is_signed(const ledger::Block& block, uint64_t body_bytes) const {
   const wire::BodySizes::Body body{block.hash(), static_cast<uint32_t>(body_bytes)};
-  const auto describes = [&](const wire::BlockInfo& info) {
-    return info.body_bytes == body.bytes && info.header == block.header();
+  const auto describes = [&](const Tip& info) {
+    return info->body_bytes == body.bytes && info->header == block.header();
   };
   return any_relay([&](const Words& words) {
     return std::ranges::any_of(words.tips, describes) || std::ranges::count(words.sizes, body) > 0;
@@ -36,10 +46,8 @@ bool Bodies::is_signed(const ledger::Block& block, uint64_t body_bytes) const {
 }
 
 bool Bodies::vouched(const transfer::Download& download) const {
-  return download.described_by_relay() || any_relay([&](const Words& words) {
-           return std::find(words.tips.rbegin(), words.tips.rend(), download.info()) !=
-                  words.tips.rend();
-         });
+  return download.described_by_relay() ||
+         any_relay([&](const Words& words) { return words.find(download.info()) != nullptr; });
 }
 
 bool Bodies::has_two_forms(const ledger::Block& block) const {

@@ -49,9 +49,14 @@ class Bodies {
   std::array<ledger::Hash, 2> marks{};
 
  private:
+  // Relays that agree share one, which saves 25 KB with eight of them.
+  using Tip = std::shared_ptr<const wire::BlockInfo>;
   struct Words {
-    boost::circular_buffer<wire::BlockInfo> tips{16};
-    boost::circular_buffer<wire::BodySizes::Body> sizes{32};
+    boost::circular_buffer<Tip> tips{16};
+    boost::circular_buffer_space_optimized<wire::BodySizes::Body> sizes{32};
+
+    // Null unless it is among the tips.
+    const Tip* find(const wire::BlockInfo& info) const;
   };
 
   bool any_relay(const std::function<bool(const Words&)>& has_said) const;
