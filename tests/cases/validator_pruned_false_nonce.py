@@ -9,7 +9,7 @@ all up. It must serve the second truly, and with --both also the first. With --c
 import sys
 
 from kit.chain import Block, empty_chain, mine
-from kit.harness import CONTROL, DIR, ROSTER, init, known_bug, ready, relay, start, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, until, verdict
 from kit.mock_node import PruningNode
 from kit.operators import headline, height, is_ready, save, send, stop
 
@@ -34,8 +34,6 @@ def plant(parent):
 
 
 BOTH = "--both" in sys.argv
-if BOTH:
-    known_bug("bridge-11")
 init(4)
 nodes = [PruningNode(i) for i in range(4)]
 running = [relay(i) for i in range(4)]

@@ -6,7 +6,9 @@ true bytes, and is down when relay 0 starts to catch up. Relay 0 must wait for i
 the true bytes. With --nonce the block's only witness is the coinbase's, so the two votes tie, and
 relay 3 must break that. With --control relay 1 holds the true bytes too.
 
-With --down it does so as well, the block is as with --nonce, and the other peers stay down.
+With --down it does so as well, and the block is as with --nonce. Beside relay 1 alone, relay 0 sees
+just what it sees beside a liar in validator_pruned_false_nonce. So it must wait and say why, until
+one more holder is back. Relay 3 stays down.
 """
 # Variant: --down
 # Variant: --nonce
@@ -48,9 +50,12 @@ for i in range(1, RELAYS):
 
 nodes[0].chain.append(true.hash)
 running = [relay(0)]
-for i in range(1, 2 if DOWN else RELAYS):
+for i in range(1, 3 if DOWN else RELAYS):
     running.append(relay(i))
     time.sleep(3)
+    if DOWN and i == 1:
+        assert until(lambda: "too few peers agree" in str(status(0)), 10), headline(0)
+        assert height(0) == 3
 assert until(lambda: height(0) == 4 and status(0)["advertising"], 20), headline(0)
 for process in running[1:]:
     stop(process)

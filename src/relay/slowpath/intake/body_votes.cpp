@@ -4,7 +4,6 @@ namespace tessera::slowpath {
 namespace {
 
 constexpr Duration kRound = 250ms;
-constexpr Duration kTimeToHearPeers = 2s;
 // Each peer answers with a datagram for each.
 constexpr size_t kBlocksAhead = 128;
 
@@ -51,8 +50,9 @@ BodyVotes::Count BodyVotes::count(const Votes& votes, size_t body_bytes) const {
 bool BodyVotes::are_for(const Votes& votes, const Quarantine::Item& item) const {
   const ledger::Block& block = *item.arrival.prepared->block();
   const auto [same, other, awaited, absent] = count(votes, block.bytes().size());
-  if (store::has_witnesses_of_spends(block)) return same > 0 && same >= other + awaited;
-  return same > other + awaited && (same > 1 || absent == 0 || (item.body_usual && has_listened_));
+  if (same == 0 || (same == 1 && awaited + absent > 0)) return false;
+  return same > other + awaited ||
+         (same == other + awaited && store::has_witnesses_of_spends(block));
 }
 
 // In a tie, the longer body may turn out to have witnesses of spends.
@@ -80,8 +80,6 @@ void BodyVotes::ask(const Peer& peer) const {
 }
 
 Instant BodyVotes::advance(Instant now) {
-  listens_until_ = std::min(listens_until_, now + kTimeToHearPeers);
-  has_listened_ = now >= listens_until_;
   if (now < round_at_) return round_at_;
   std::erase_if(open_, [&](const auto& entry) {
     const auto& [hash, votes] = entry;

@@ -2,11 +2,11 @@
 // its copy. Every peer is asked to describe the body that it has validated; the two differ in size.
 //
 // A body counts once it has more votes than the other can still get from the peers that are heard.
-// A single vote is enough for a body like those before it, so that a relay may be down. For any
-// other it is enough only if every other peer on the roster has said that it lacks the block.
+// One vote may be a liar's, so the block then waits for as long as a peer on the roster has not
+// answered. If all others say that they lack it, no second vote can ever come, and that one counts.
 //
-// Anyone can strip a block, or add a nonce, but nobody can make up witnesses of spends that fit the
-// commitment. A body with such witnesses needs one vote, and wins a tie.
+// Anyone can strip a block, or add a nonce, but only its miner can make witnesses of spends that
+// fit the commitment. A body with such witnesses wins a tie.
 #pragma once
 
 #include "slowpath/intake/quarantine.h"
@@ -44,9 +44,6 @@ class BodyVotes {
   transfer::Fetcher& fetcher_;
   std::map<ledger::Hash, Votes> open_;  // Only of blocks in the quarantine.
   Instant round_at_ = kNever;
-  // Just after a start, a peer that is not heard need not be down.
-  Instant listens_until_ = kNever;
-  bool has_listened_ = false;
 };
 
 }  // namespace tessera::slowpath
