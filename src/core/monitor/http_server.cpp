@@ -66,7 +66,11 @@ class Server::Impl {
     acceptor_.async_accept([this](Error error, Protocol::socket socket) {
       if (error) {  // Most likely out of descriptors, which trying again at once does not mend.
         pause_.expires_after(kAcceptPause);
-        return pause_.async_wait([this](Error) { accept(); });
+        return pause_.async_wait([this](Error ignored) {
+          // The kernel may have closed it, as `ss -K` asks.
+          std::ignore = acceptor_.listen(asio::socket_base::max_listen_connections, ignored);
+          accept();
+        });
       }
       accept();
       const auto open = open_connections();

@@ -49,6 +49,12 @@ bool refuses_segments(int error) {
          error == EOPNOTSUPP;
 }
 
+// Any other error is news of the network or the kernel, which is told once and leaves the socket
+// as it was.
+bool is_misuse(int error) {
+  return error == EBADF || error == ENOTSOCK || error == EFAULT || error == EINVAL;
+}
+
 }  // namespace
 
 SocketAddress SocketAddress::of(const wire::Endpoint& endpoint) {
@@ -146,7 +152,7 @@ void Receiver::arm(size_t index) {
 
 size_t Receiver::read(int socket) {
   const int count = recvmmsg(socket, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
+  if (count < 0 && !is_misuse(errno)) return 0;
   checked(count, "reading a UDP socket");
   wall_at_read_ = std::chrono::system_clock::now().time_since_epoch();
   read_at_ = monotonic_now();

@@ -42,6 +42,8 @@ void Acceptor::accept() {
   acceptor_.async_accept([this](Error error, Socket socket) {
     if (!error) on_socket_(std::move(socket));
     pause_.expires_after(error ? kPause : Duration{});
+    // The kernel may have closed it, as `ss -K` asks.
+    if (error) std::ignore = acceptor_.listen(asio::socket_base::max_listen_connections, error);
     pause_.async_wait([this](Error) { accept(); });
   });
 }

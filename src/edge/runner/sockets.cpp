@@ -100,7 +100,8 @@ void Sockets::wait(Instant deadline) {
   const Instant now = monotonic_now();
   const Duration left = std::max(deadline, now) - now;
   const timespec timeout{left / 1s, (left % 1s).count()};
-  if (ppoll(polled_.data(), polled_.size(), &timeout, nullptr) < 0 && errno != EINTR) {
+  if (ppoll(polled_.data(), polled_.size(), &timeout, nullptr) < 0 && errno != EINTR &&
+      errno != ENOMEM) {
     throw_errno("cannot wait for datagrams");
   }
   eventfd_t wakes = 0;
