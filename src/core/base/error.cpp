@@ -19,6 +19,17 @@ void fill_standard_descriptors() {
   }
 }
 
+// A program inherits which signals are blocked and ignored. With SIGCHLD ignored, the kernel would
+// reap its children unseen. SIGHUP may be held on purpose, until a reload can be done.
+void reset_signals() {
+  sigset_t others;
+  sigfillset(&others);
+  sigdelset(&others, SIGHUP);
+  std::signal(SIGCHLD, SIG_DFL);
+  std::signal(SIGTERM, SIG_DFL);
+  pthread_sigmask(SIG_UNBLOCK, &others, nullptr);
+}
+
 }  // namespace
 
 void throw_errno(std::string_view doing) {
@@ -30,6 +41,7 @@ int run_program(std::string_view program, const std::function<int()>& body) noex
   int code = kExitBadInput;
   try {
     fill_standard_descriptors();
+    reset_signals();
     // A write beyond `ulimit -f` then fails like one to a full disk. Unlike SIG_IGN, a handler is
     // not passed on to other programs.
     std::signal(SIGXFSZ, [](int) {});

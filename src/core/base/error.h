@@ -29,8 +29,9 @@ Result checked(Result result, std::string_view doing) {
   return result;
 }
 
-// Runs a program's body, with all three standard descriptors open, and then flushes the log. An
-// exception is logged as "PROGRAM: MESSAGE" and gives exit code 2.
+// Runs a program's body, with all three standard descriptors open and no signal blocked but
+// SIGHUP, and then flushes the log. An exception is logged as "PROGRAM: MESSAGE" and gives exit
+// code 2.
 int run_program(std::string_view program, const std::function<int()>& body) noexcept;
 
 }  // namespace tessera

@@ -1,7 +1,13 @@
 #include "config/key_file.h"
 
+#include <endian.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sodium.h>
+#include <sys/xattr.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/error.h"
@@ -18,6 +24,21 @@ std::optional<wire::Seed> parse_32_bytes(std::string_view text) {
   return Reader(*bytes).get<wire::Seed>();
 }
 
+// Where a file has an ACL, the group's bits of its mode are only a cap on the ACL's entries.
+bool acl_admits_only_this_user(const fs::path& file) {
+  struct {
+    posix_acl_xattr_header header;
+    std::array<posix_acl_xattr_entry, 32> entries;
+  } acl{};
+  if (getxattr(file.c_str(), "system.posix_acl_access", &acl, sizeof acl) <= 0) return false;
+  return std::ranges::all_of(acl.entries, [](const posix_acl_xattr_entry& entry) {
+    const int tag = le16toh(entry.e_tag);
+    const uid_t user = le32toh(entry.e_id);
+    return entry.e_perm == 0 || tag == ACL_USER_OBJ || tag == ACL_MASK ||
+           (tag == ACL_USER && (user == geteuid() || user == 0));
+  });
+}
+
 }  // namespace
 
 std::string to_text(const wire::PublicKey& key) { return to_hex(key.bytes); }
@@ -32,7 +53,8 @@ std::string read_private_text(const fs::path& file) {
   constexpr size_t kMostBytes = 64 << 10;
   std::string text = read_text(file, kMostBytes);
   const fs::perms open_to = fs::perms::group_all | fs::perms::others_all;
-  if ((fs::status(file).permissions() & open_to) != fs::perms::none) {
+  if ((fs::status(file).permissions() & open_to) != fs::perms::none &&
+      !acl_admits_only_this_user(file)) {
     throw InputError("the secret key {} is open to other users; make it private with chmod 600",
                      file.string());
   }

@@ -394,6 +394,7 @@ int run(int argc, char** argv) {
   StatusCommand status(app);
   if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   if (status || submit) hold_hangup(false);
+  stand_in_for_init();
   raise_descriptor_limit();
   if (status) return status.run();
   return follow ? follow.run() : submit ? submit.run() : bridge.run();

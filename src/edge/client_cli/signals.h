@@ -9,9 +9,13 @@ namespace tessera::client_cli {
 // While SIGHUP is held it waits, where it would have ended a program that is still starting.
 void hold_hangup(bool held);
 
+// For the main thread of every command. As a container's first process, it would otherwise be deaf
+// to SIGINT and SIGTERM, and collect as zombies whatever its hooks leave running.
+void stand_in_for_init();
+
 class Signals {
  public:
-  // Takes a SIGHUP that was held, too.
+  // Takes a SIGHUP that was held, too, and tells systemd that it may now send one.
   explicit Signals(runner::Runner& runner);
   ~Signals();
 };

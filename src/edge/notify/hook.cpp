@@ -37,13 +37,16 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
   // A command that outlives the client must not keep its ports.
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  // This thread may have started while the program held a signal back.
+  // It would inherit the signals that are blocked or ignored, as SIGPIPE is under systemd.
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t none;
   sigemptyset(&none);
   posix_spawnattr_setsigmask(&attributes, &none);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  sigset_t all;
+  sigfillset(&all);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
   pid_t child = 0;
   const int error = posix_spawn(&child, "/bin/sh", &files, &attributes,

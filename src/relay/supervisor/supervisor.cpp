@@ -31,8 +31,6 @@ sigset_t block_signals() {
   sigemptyset(&signals);
   for (const int number : {SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1}) sigaddset(&signals, number);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
-  // An inherited SIG_IGN would have the kernel reap the children unseen.
-  std::signal(SIGCHLD, SIG_DFL);
   return signals;
 }
 
