@@ -252,10 +252,8 @@ std::string as_text(const Json& report) {
   Page page;
   page.section("client", report.at("state"));
   page.trouble(report);
-  // A running client of an earlier release gives fewer fields.
-  page.field("route", report.value("route", Json()));
-  for (const Json& each : report.value("troubles", Json()))
-    page.field("trouble", each.at("detail"));
+  page.field("route", report.at("route"));
+  for (const Json& each : report.at("troubles")) page.field("trouble", each.at("detail"));
   page.field("nodes", report.value("nodes", Json()));
   page.field("tip", report.at("tip").at("hash"));
   page.field("height", report.at("tip").at("height"));
@@ -264,15 +262,15 @@ std::string as_text(const Json& report) {
   if (const Json& hops = report.at("hops"); hops > 0)
     page.field("neighbours on the way to a relay", hops);
   page.field("received", report.at("received_bytes"), " bytes");
-  page.field("sent", report.value("sent_bytes", Json()), " bytes");
+  page.field("sent", report.at("sent_bytes"), " bytes");
   if (const auto serving = report.find("serving"); serving != report.end()) {
     page.field("serving", serving->at("watchers"), " client(s)");
     page.field("listed at", serving->at("listed_at"), " relay(s)", 2);
     page.field("sent", serving->at("sent_bytes"), " bytes", 2);
     page.field("carried", serving->at("carried_blocks"), " block(s) toward the relays", 2);
-    page.field("sent today", serving->value("sent_bytes_today", Json()), " bytes", 2);
-    page.field("daily budget", serving->value("budget_bytes", Json()), " bytes", 2);
-    const Json dependents = serving->value("dependents", Json::array());
+    page.field("sent today", serving->at("sent_bytes_today"), " bytes", 2);
+    page.field("daily budget", serving->at("budget_bytes"), " bytes", 2);
+    const Json& dependents = serving->at("dependents");
     page.field("the way to the relays for", dependents.size(), " client(s)", 2);
     for (const Json& address : dependents) page.field("client", address, "", 4);
   }

@@ -50,7 +50,6 @@ void add_threat(CLI::App& app, Threat& threat) {
       ->check(CLI::Range(1, 10'000));
   app.add_option("--serving-percent", threat.serving_percent, "Nodes that serve their neighbours")
       ->check(kPercent);
-  app.add_flag("--two-way-only", threat.two_way_only, "Clients use no one-way paths, as in 0.2.0");
 }
 
 void add_options(CLI::App& app, HijackCommand& command) {

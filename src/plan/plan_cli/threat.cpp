@@ -22,8 +22,7 @@ constexpr double kOrderedMiningPercent = 40;
 World world_of(Ground ground, uint64_t seed, const Threat& threat) {
   RehearsalSetup setup{.seed = seed,
                        .clients = std::vector<RehearsalClient>(kNodes),
-                       .prefixes_per_relay = threat.prefixes_per_relay,
-                       .one_way_paths = !threat.two_way_only};
+                       .prefixes_per_relay = threat.prefixes_per_relay};
   // Each node's place is drawn at random, so the first ones are a fair sample.
   for (uint32_t node = 0; node < kNodes * threat.serving_percent / 100; ++node) {
     setup.clients[node].serves = true;
@@ -96,7 +95,7 @@ void Threat::describe_reach(const Ground& ground, uint64_t seed, Output& output)
   Table table = table_of_reach({"Prefixes per relay", "Nodes serving"});
   for (const uint32_t each : std::set{1U, prefixes_per_relay}) {
     for (const double serving : std::set{0.0, serving_percent}) {
-      const World world = world_of(ground, seed, {prefixes, each, serving, two_way_only});
+      const World world = world_of(ground, seed, {prefixes, each, serving});
       // Aimed at nodes, one attacker is the worst with hidden addresses and without.
       const HijackReport report = Campaign(world, {prefixes, 0, Aim::kNodes}).report();
       Json json{{"prefixes_per_relay", each}, {"serving_percent", serving}};

@@ -10,7 +10,6 @@ struct Threat {
   uint32_t prefixes = 48;  // The attacker's budget.
   uint32_t prefixes_per_relay = 8;
   double serving_percent = 3;
-  bool two_way_only = false;
 
   // Both add tables, and their JSON, to `output`.
   void describe_reach(const routing::Ground& ground, uint64_t seed, Output& output) const;
