@@ -1,41 +1,46 @@
 #include "runner/worker.h"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
+
 namespace tessera::runner {
 
-Worker::Worker(Task on_failure)
-    : on_failure_(std::move(on_failure)),
-      thread_([this](const std::stop_token& stop) { work(stop); }) {}
+struct Worker::Thread {
+  const Task on_failure;
+  std::exception_ptr failure;  // Only the thread uses it.
+  bool closed = false;
+  boost::asio::thread_pool pool{1};
+};
+
+Worker::Worker(Task on_failure) : thread_(new Thread{std::move(on_failure)}) {}
+Worker::~Worker() { close(); }
 
 void Worker::post(Task task) {
-  const std::scoped_lock lock(mutex_);
-  if (failure_) return;
-  queue_.push_back(std::move(task));
-  changed_.notify_all();
+  boost::asio::post(thread_->pool, [&thread = *thread_, task = std::move(task)] {
+    if (thread.failure) return;
+    try {
+      task();
+    } catch (...) {
+      thread.failure = std::current_exception();
+      thread.on_failure();
+    }
+  });
 }
 
 void Worker::drain() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return queue_.empty() || failure_; });
-  if (failure_) std::rethrow_exception(failure_);
+  if (thread_->closed) return;
+  std::promise<std::exception_ptr> reached;
+  std::future<std::exception_ptr> outcome = reached.get_future();
+  boost::asio::post(thread_->pool, [this, reached = std::move(reached)]() mutable {
+    reached.set_value(thread_->failure);
+  });
+  if (const std::exception_ptr failure = outcome.get()) std::rethrow_exception(failure);
 }
 
-void Worker::work(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  while (!failure_ && changed_.wait(lock, stop, [&] { return !queue_.empty(); })) {
-    Task task = std::move(queue_.front());
-    lock.unlock();
-    std::exception_ptr failure;
-    try {
-      std::exchange(task, nullptr)();
-    } catch (...) {
-      failure = std::current_exception();
-      on_failure_();
-    }
-    lock.lock();
-    failure_ = failure;
-    queue_.pop_front();
-    changed_.notify_all();
-  }
+void Worker::close() {
+  thread_->pool.join();
+  thread_->closed = true;
 }
 
 }  // namespace tessera::runner

@@ -1,12 +1,8 @@
 // A thread that runs tasks one at a time, in the order given. Its user bounds how many wait.
 #pragma once
 
-#include <condition_variable>
-#include <deque>
 #include <functional>
-#include <mutex>
-#include <thread>
-#include <utility>
+#include <memory>
 
 namespace tessera::runner {
 
@@ -16,22 +12,17 @@ class Worker {
 
   // `on_failure` is called on the worker's thread when a task throws. No later task runs.
   explicit Worker(Task on_failure);
+  ~Worker();
 
   void post(Task task);
-  // Waits for every task, and throws what a failed one threw.
+  // Waits for every task posted so far, and throws what a failed one threw.
   void drain();
   // Runs what is queued, and ends the thread. Later tasks are never run.
-  void close() { thread_ = {}; }
+  void close();
 
  private:
-  void work(const std::stop_token& stop);
-
-  const Task on_failure_;
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::deque<Task> queue_;  // The first one is running.
-  std::exception_ptr failure_;
-  std::jthread thread_;
+  struct Thread;
+  const std::unique_ptr<Thread> thread_;
 };
 
 }  // namespace tessera::runner
