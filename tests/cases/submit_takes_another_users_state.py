@@ -18,7 +18,6 @@ from kit.harness import (
     CONTROL,
     DIR,
     ROSTER,
-    known_bug,
     output,
     sh,
     start,
@@ -29,8 +28,6 @@ from kit.harness import (
 from kit.neighbours import relays
 
 GROUP, NEW = "--group" in sys.argv, "--new" in sys.argv
-if GROUP and NEW:
-    known_bug("client-39")
 
 relays()
 shutil.copy(BIN / "tessera-client", DIR)

@@ -5,18 +5,20 @@ none of its blocks before it has been shown them all (P1).
 The branch has 267 MB, and the nodes are down until it has overfilled the quarantines. With --huge
 it has more than the 256 MiB that a submitter keeps under way. With --control it has 40 MB.
 With --crash each node once forgets the last blocks that it was shown.
+With --bridge the branch comes from a node.
 """
 # Variant: --crash
 # Variant: --huge
+# Variant: --huge --bridge
 import sys
 
+from kit.bridges import start_bridge
 from kit.chain import GENESIS, empty_chain, run_of
 from kit.harness import (
     CONTROL,
     DIR,
     ROSTER,
     init,
-    known_bug,
     ready,
     relay,
     sha2,
@@ -26,6 +28,7 @@ from kit.harness import (
 )
 from kit.mock_node import MockNode
 from kit.operators import height, save, status
+from kit.peer_node import PeerNode
 from kit.stores import padded
 
 
@@ -54,8 +57,6 @@ class ForkingNode(MockNode):
 
 
 HUGE = "--huge" in sys.argv
-if HUGE:
-    known_bug("bridge-23")
 LENGTH = 40 if CONTROL else 285 if HUGE else 270
 init()
 nodes = [ForkingNode(i) for i in range(2)]
@@ -69,7 +70,14 @@ for block in run_of(LENGTH, GENESIS, lambda parent: padded(parent, 990_000)):
     files[-1].write_bytes(block.raw)
 for node in nodes:
     node.down = True
-start("submit", "tessera-client", "submit", "--roster", ROSTER, "--timeout", 600, *files)
+if "--bridge" in sys.argv:
+    start_bridge()
+    peer = PeerNode(follows=False)
+    for file in files:
+        peer.take(file.read_bytes())
+    peer.connect()
+else:
+    start("submit", "tessera-client", "submit", "--roster", ROSTER, "--timeout", 600, *files)
 assert CONTROL or until(
     lambda: all(status(i)["events"]["slow"].get("pushed_out", 0) > 60 for i in (0, 1)), 120
 )
@@ -77,6 +85,6 @@ for node in nodes:
     node.down = False
 until(lambda: any(len(node.branches) > 1.95 * LENGTH for node in nodes), 120)
 verdict(
-    until(lambda: height(0) == height(1) == LENGTH, 10 if HUGE else 120),
+    until(lambda: height(0) == height(1) == LENGTH, 120),
     f"the nodes were shown {[len(node.branches) - LENGTH for node in nodes]} of {LENGTH} blocks",
 )

@@ -19,6 +19,7 @@
 #include "neighbours/neighbourhood.h"
 #include "runner/neighbour_file.h"
 #include "runner/state.h"
+#include "runner/submit_window.h"
 #include "runner/worker.h"
 
 namespace tessera::client_cli {
@@ -37,7 +38,7 @@ struct Job {
   ledger::Hash hash;
   ledger::Header header;
   size_t bytes = 0;
-  ledger::BlockPtr block;  // Null if it is to be read again, and once it is submitted.
+  ledger::BlockPtr block;  // Null if it is to be read again.
   std::optional<client::SubmitResult> result;
   bool ends_branch = false;
   Job* parent = nullptr;  // if that is an earlier file
@@ -93,13 +94,21 @@ std::optional<std::vector<Job>> check_files(const std::vector<std::filesystem::p
   return std::nullopt;
 }
 
-// Nothing if the directory is free for this process. Another user could not read what it wrote.
+// Whether a client of another user runs there, or may be yet to. It could not read what this
+// process wrote. Many users have a group of their own, which may write to all that they make.
+bool is_for_another_user(const std::filesystem::path& state) {
+  struct stat about{};
+  if (stat((state / "memory").c_str(), &about) == 0) return about.st_uid != geteuid();
+  if (stat((state / ".").c_str(), &about) != 0) return false;
+  const bool own_group = about.st_uid != 0 && about.st_gid == getegid();
+  return about.st_uid != geteuid() ||
+         (about.st_mode & (own_group ? S_IWOTH : S_IWOTH | S_IWGRP)) != 0;
+}
+
+// Nothing if the directory is free for this process.
 std::optional<std::vector<wire::Endpoint>> owners_neighbours(const std::filesystem::path& state) {
   if (auto running = running_clients_neighbours(state)) return running;
-  struct stat about{};
-  const bool has_owner = stat((state / "memory").c_str(), &about) == 0 ||
-                         (stat((state / ".").c_str(), &about) == 0 && about.st_uid != 0);
-  if (!has_owner || about.st_uid == geteuid()) return std::nullopt;
+  if (!is_for_another_user(state)) return std::nullopt;
   std::vector<wire::Endpoint> stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
     stored.push_back(neighbour.address);
@@ -158,7 +167,7 @@ class Batch : public client::Listener {
   }
   void on_withheld(const ledger::Hash& block, wire::RelayId /*relay*/) override {
     const std::scoped_lock lock(mutex_);
-    if (withheld_.size() < runner::kMaxWithheldBlocks) withheld_.insert(block);
+    for (const ledger::Hash& each : window_.on_withheld(block)) runner_.withdraw(each);
     if (!finished_) start_more();
   }
   void on_contested(const ledger::Hash& block) override {
@@ -202,19 +211,26 @@ class Batch : public client::Listener {
     timer_.drain();
   }
 
+  void start(Job& job) {
+    ledger::BlockPtr block = job.block ? job.block : read_block(job.path, roster_->chain).block;
+    if (!block || block->hash() != job.hash) {
+      throw InputError("{} changed while the files were being submitted", job.path.string());
+    }
+    if (is_regular_file(job.path)) job.block.reset();
+    window_.add(job.hash, job.bytes);
+    runner_.submit(
+        std::move(block), [this, &job](const auto& result) { ended(job, result); }, submit_);
+  }
+
   void start_more() {
-    while (started_ < jobs_.size() &&
-           started_ - reported_ < runner::kMaxLaneBlocks + withheld_.size() &&
-           bytes_under_way_ < runner::kMaxLaneBytes) {
-      if (started_ > 0 && holds_up_next(jobs_[started_ - 1])) return;
-      Job& job = jobs_[started_++];
-      if (!job.block) job.block = read_block(job.path, roster_->chain).block;
-      if (!job.block || job.block->hash() != job.hash) {
-        throw InputError("{} changed while the files were being submitted", job.path.string());
+    while (const std::optional<ledger::Hash> block = window_.next_again()) {
+      while (const auto aside = aside_.extract(*block)) {
+        if (!aside.mapped()->result) start(*aside.mapped());
       }
-      bytes_under_way_ += job.bytes;
-      runner_.submit(
-          std::move(job.block), [this, &job](const auto& result) { ended(job, result); }, submit_);
+    }
+    while (started_ < jobs_.size() && window_.has_room()) {
+      if (started_ > 0 && holds_up_next(jobs_[started_ - 1])) return;
+      start(jobs_[started_++]);
     }
   }
 
@@ -240,7 +256,11 @@ class Batch : public client::Listener {
 
   void ended(Job& job, const client::SubmitResult& result) {
     const std::scoped_lock lock(mutex_);
-    if (job.result) return;
+    if (job.result || finished_) return;
+    if (window_.sets_aside(result)) {
+      aside_.emplace(job.hash, &job);
+      return start_more();
+    }
     job.result = result;
     changed_.notify_all();
     for (const wire::RelayId relay : result.receipts)
@@ -248,8 +268,7 @@ class Batch : public client::Listener {
     if (result.state == State::saved) save_blocks_between_receipts();
     while (!finished_ && jobs_[reported_].result) {
       const Job& next = jobs_[reported_++];
-      bytes_under_way_ -= next.bytes;
-      withheld_.erase(next.hash);
+      window_.forget(next.hash);
       finished_ = !report(next) || reported_ == jobs_.size();
     }
     if (finished_) {
@@ -290,10 +309,10 @@ class Batch : public client::Listener {
   std::vector<Job> jobs_;
   size_t started_ = 0;
   size_t reported_ = 0;
-  size_t bytes_under_way_ = 0;
+  runner::SubmitWindow window_;
+  std::multimap<ledger::Hash, Job*> aside_;
   std::set<ledger::Hash> delivered_;  // to a relay or a neighbour
   std::set<ledger::Hash> at_a_relay_;
-  std::set<ledger::Hash> withheld_;
   std::set<ledger::Hash> contested_;
   std::set<ledger::Hash> overdue_;  // Their verdicts are waited for no longer.
   bool finished_ = false;

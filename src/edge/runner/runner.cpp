@@ -397,6 +397,10 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
   });
 }
 
+void Runner::withdraw(const ledger::Hash& block) {
+  impl_->post([impl = impl_.get(), block] { impl->client().withdraw(block); });
+}
+
 void Runner::add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source) {
   impl_->post([impl = impl_.get(), source, transactions = std::move(transactions)] {
     for (const ledger::TxPtr& transaction : transactions) impl->mempool().add(transaction, source);

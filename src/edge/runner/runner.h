@@ -141,6 +141,8 @@ class Runner {
   // `done` is called where the listener is.
   void submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options = {},
               uint64_t lane = 0);
+  // Ends the submission of a block that is under way, as timed out.
+  void withdraw(const ledger::Hash& block);
   // Known transactions need not be fetched with their block. When the mempool is full, the `source`
   // that gave most loses its oldest.
   void add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source = 0);

@@ -327,6 +327,14 @@ void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant
   own().submit(std::move(block), std::move(options), now);
 }
 
+void JoinedClient::withdraw(const ledger::Hash& block) {
+  own().withdraw(block);
+  if (!chain_) return;
+  for (const auto& member : std::span(members_).subspan(1)) {
+    if (member->exposed) member->wake().withdraw(block);
+  }
+}
+
 void JoinedClient::run_errands(Instant now) {
   std::vector<const Client*> clients;
   clients.reserve(members_.size());

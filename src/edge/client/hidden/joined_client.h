@@ -58,6 +58,7 @@ class JoinedClient {
   void receive(const wire::Path& path, ByteView datagram, Instant arrived);
   Instant advance(Instant now, WallTime wall);
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  void withdraw(const ledger::Hash& block);
   void fetch(const ledger::Hash& block);
   void reach_back();
   std::optional<ledger::Height> lowest_block();
