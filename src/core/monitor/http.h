@@ -22,6 +22,7 @@ struct Request {
   std::string target;  // A server's handler gets it without the query.
   std::string body;
   std::string authorization;
+  bool repeatable = false;  // For a client: it does no harm if the server gets it twice.
 };
 
 struct Response {

@@ -1,3 +1,5 @@
+#include <poll.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -24,8 +26,15 @@ constexpr unsigned kHttp11 = 11;
 // Also the most of what is not body: the parser throws at a field of 64 KiB.
 constexpr size_t kReadBytes = 60'000;
 
-asio::awaitable<Response> exchange(Stream& stream, const std::string& host, Request& request,
-                                   size_t most_bytes) {
+// With this a host says that it has closed an idle connection.
+constexpr unsigned kRequestTimeout = 408;
+// A host that is told to close does so with its answer, so this allows for its scheduler.
+constexpr Duration kTimeToClose = 100ms;
+
+// `keep_alive` says whether to ask for that, and then whether it was granted.
+template <class AnyStream>
+asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host, Request& request,
+                                   size_t most_bytes, bool& keep_alive) {
   http::request<http::string_body> message(http::string_to_verb(request.method), request.target,
                                            kHttp11, std::move(request.body));
   message.set(http::field::host, host);
@@ -33,6 +42,7 @@ asio::awaitable<Response> exchange(Stream& stream, const std::string& host, Requ
     message.set(http::field::authorization, request.authorization);
   }
   if (!message.body().empty()) message.set(http::field::content_type, "application/json");
+  message.keep_alive(keep_alive);
   message.prepare_payload();
   // A server may refuse a request by its head, and hang up. Its answer is still there to be read.
   boost::system::error_code error;
@@ -47,6 +57,7 @@ asio::awaitable<Response> exchange(Stream& stream, const std::string& host, Requ
   http::response_parser<http::string_body> parser;
   parser.body_limit(most_bytes);
   co_await http::async_read(stream, buffer, parser, use_awaitable);
+  keep_alive = keep_alive && !error && parser.keep_alive() && buffer.size() == 0;
   auto& answer = parser.get();
   Response response{answer.result_int(), std::move(answer.body()),
                     answer[http::field::content_type]};
@@ -59,7 +70,20 @@ asio::awaitable<Response> ask_at(const SocketAddress& address, Request request, 
   stream.expires_after(timeout);
   co_await stream.async_connect(address.endpoint, use_awaitable);
   const std::string host = address.folder.get() < 0 ? address.name : "localhost";
-  co_return co_await exchange(stream, host, request, kMostBytes);
+  bool keep_alive = true;
+  co_return co_await exchange(stream, host, request, kMostBytes, keep_alive);
+}
+
+// The side that closes first cannot use its port again for a minute, unless it resets.
+asio::awaitable<void> close_last(boost::beast::tcp_stream& stream) {
+  stream.expires_after(kTimeToClose);
+  boost::system::error_code error;
+  std::ignore = stream.socket().set_option(tcp::socket::linger(true, 0), error);
+  char more = 0;
+  co_await stream.async_read_some(asio::buffer(&more, 1),
+                                  asio::redirect_error(use_awaitable, error));
+  if (error == asio::error::eof)
+    std::ignore = stream.socket().set_option(tcp::socket::linger(false, 0), error);
 }
 
 }  // namespace
@@ -85,14 +109,48 @@ asio::awaitable<tcp::socket> dial(HostPort where, Instant deadline) {
   throw boost::system::system_error(error);
 }
 
-asio::awaitable<Response> ask_host(HostPort where, Request request, Duration timeout,
-                                   size_t most_bytes) {
-  const Instant deadline = monotonic_now() + timeout;
-  tcp::socket socket = co_await dial(where, deadline);
-  Stream stream(asio::generic::stream_protocol::socket(std::move(socket)));
+std::optional<tcp::socket> HostClient::take_idle() {
+  while (!idle_.empty() && monotonic_now() - idle_.front().since > kLongestIdle) idle_.pop_front();
+  while (!idle_.empty()) {
+    tcp::socket socket = std::move(idle_.back().socket);
+    idle_.pop_back();
+    // Whatever has come meanwhile answers no request.
+    if (pollfd news{socket.native_handle(), POLLIN}; poll(&news, 1, 0) == 0) return socket;
+  }
+  return std::nullopt;
+}
+
+asio::awaitable<Response> HostClient::ask_on(tcp::socket socket, Request request,
+                                             Instant deadline) {
+  boost::beast::tcp_stream stream(std::move(socket));
   stream.expires_after(deadline - monotonic_now());
-  const std::string host = where.text();
-  co_return co_await exchange(stream, host, request, most_bytes);
+  const std::string host = where_.text();
+  bool keep_alive = request.repeatable;
+  Response response = co_await exchange(stream, host, request, most_bytes_, keep_alive);
+  if (keep_alive) {
+    idle_.push_back({stream.release_socket(), monotonic_now()});
+  } else {
+    co_await close_last(stream);
+  }
+  co_return response;
+}
+
+asio::awaitable<Response> HostClient::ask(Request request, Duration timeout) {
+  const Instant deadline = monotonic_now() + timeout;
+  std::optional<tcp::socket> used = request.repeatable ? take_idle() : std::nullopt;
+  if (used) {
+    try {
+      Response response = co_await ask_on(std::move(*used), request, deadline);
+      if (response.status != kRequestTimeout) co_return response;
+    } catch (const boost::system::system_error& failure) {
+      const boost::system::error_code error = failure.code();
+      if (error != http::error::end_of_stream && error != asio::error::connection_reset &&
+          error != asio::error::connection_aborted)
+        throw;
+    }
+  }
+  tcp::socket socket = co_await dial(where_, deadline);
+  co_return co_await ask_on(std::move(socket), std::move(request), deadline);
 }
 
 Response ask(const Address& address, const Request& request, Duration timeout) {

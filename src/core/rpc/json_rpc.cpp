@@ -19,20 +19,37 @@ constexpr unsigned kForbidden = 403;
 // this is twenty years of them.
 constexpr size_t kMostAnswerValues = 2'000'000;
 
-monitor::Response post(const Url& url, monitor::Request request, Duration timeout) {
-  boost::asio::io_context io;
-  auto response =
-      co_spawn(io, monitor::ask_host(url.server, std::move(request), timeout, kMostAnswerBytes),
-               boost::asio::use_future);
-  io.run();
-  try {
-    return response.get();
-  } catch (const boost::system::system_error& error) {
-    throw std::system_error(error.code(), "no answer from " + url.server.text());
-  }
-}
-
 }  // namespace
+
+struct JsonRpc::Link {
+  explicit Link(const monitor::HostPort& server)
+      : name(server.text()), client(server, kMostAnswerBytes) {}
+
+  monitor::Response post(monitor::Request request, Duration timeout) {
+    auto response = co_spawn(io, client.ask(std::move(request), timeout), boost::asio::use_future);
+    io.restart();
+    io.run();
+    try {
+      return response.get();
+    } catch (const boost::system::system_error& error) {
+      throw std::system_error(error.code(), "no answer from " + name);
+    }
+  }
+
+  const std::string name;
+  boost::asio::io_context io;
+  monitor::HostClient client;
+};
+
+bool is_repeatable(std::string_view method) {
+  // A bare "get" would take in getnewaddress.
+  static constexpr std::array kStarts{
+      "decode",        "estimate",      "getbestblock",   "getblock",          "getchain",
+      "getconnection", "getdifficulty", "getinfo",        "getmempool",        "getmininginfo",
+      "getnetwork",    "getpeerinfo",   "getrawmempool",  "getrawtransaction", "gettxout",
+      "preciousblock", "submitblock",   "validateaddress"};
+  return std::ranges::any_of(kStarts, [&](const char* start) { return method.starts_with(start); });
+}
 
 std::optional<Answer> parse_answer(std::string_view body) {
   auto json = parse_json(body, kMostAnswerValues).value_or(nullptr);
@@ -50,7 +67,10 @@ std::optional<Answer> parse_answer(std::string_view body) {
 JsonRpc::JsonRpc(const std::string& url, std::filesystem::path credentials_file, Duration timeout)
     : url_(parse_url(url, "the validator's URL")),
       credentials_file_(std::move(credentials_file)),
-      timeout_(timeout) {}
+      timeout_(timeout),
+      link_(std::make_unique<Link>(url_.server)) {}
+
+JsonRpc::~JsonRpc() = default;
 
 Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
   const nlohmann::json body{{"id", 1}, {"method", method}, {"params", std::move(params)}};
@@ -58,7 +78,8 @@ Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
   try {
     const std::string authorization =
         credentials_file_.empty() ? "" : read_authorization(credentials_file_);
-    response = post(url_, {"POST", url_.target, body.dump(), authorization}, timeout_);
+    response = link_->post({"POST", url_.target, body.dump(), authorization, is_repeatable(method)},
+                           timeout_);
   } catch (const std::runtime_error& error) {
     throw NoAnswer(fmt::format("the validating node did not answer {}: {}", method, error.what()));
   }

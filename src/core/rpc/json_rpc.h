@@ -31,19 +31,27 @@ struct Answer {
 // be taken for the null with which a node accepts a block.
 std::optional<Answer> parse_answer(std::string_view body);
 
+// Whether a node that gets this call twice ends as if it had got it once. Not for an unknown one.
+bool is_repeatable(std::string_view method);
+
+// For one thread at a time.
 class JsonRpc {
  public:
   // Throws InputError if the URL is not http://HOST:PORT[/PATH].
   JsonRpc(const std::string& url, std::filesystem::path credentials_file, Duration timeout);
+  ~JsonRpc();
 
   // Throws NoAnswer. The credentials are read for each call, since a node writes a new cookie file
   // whenever it starts.
   Answer call(std::string_view method, nlohmann::json params) const;
 
  private:
+  struct Link;
+
   Url url_;
   std::filesystem::path credentials_file_;
   Duration timeout_;
+  std::unique_ptr<Link> link_;
 };
 
 }  // namespace tessera::rpc

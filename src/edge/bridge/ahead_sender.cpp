@@ -37,7 +37,7 @@ boost::asio::awaitable<void> AheadSender::count_peers() {
     const auto name = agent->get<std::string_view>();
     return !name.empty() && name != kAgent;
   };
-  monitor::Request request;
+  monitor::Request request{.repeatable = true};
   request.body = R"({"id":1,"method":"getpeerinfo","params":[]})";
   has_peers_ = false;
   try {

@@ -43,6 +43,15 @@ void Arrivals::on_other_peer(const ledger::Hash& block, bool just_now, Instant n
   if (just_now) record->announced = now;
 }
 
+void Arrivals::on_call(const ledger::Hash& block) {
+  Record* record = find(block);
+  if (record != nullptr && (record->shown == kNever || record->calls > 0)) ++record->calls;
+}
+
+void Arrivals::on_needless_call(const ledger::Hash& block) {
+  if (Record* record = find(block); record != nullptr && record->calls == 1) record->calls = 0;
+}
+
 void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {
   if (Record* record = find(block)) {
     record->taken = true;
@@ -54,12 +63,13 @@ void Arrivals::advance(Instant now) {
   for (Record& record : records_) {
     if (record.validated == kNever || record.way == Way::pool) continue;
     const bool node_first = record.way == Way::node;
+    if (record.calls > 0 && !record.taken && !node_first) continue;
     if (!record.bridge_first && (node_first || record.taken || record.shown <= now - kSettling)) {
       record.bridge_first = !node_first && record.taken;
       ++(*record.bridge_first ? totals_.bridge_first : totals_.other_peer_first);
     }
     if (record.lead || record.announced > now - kSettling) continue;
-    if (record.taken_by_rpc && !node_first) continue;
+    if ((record.taken_by_rpc || record.calls > 0) && !node_first) continue;
     record.lead = record.announced - record.validated;
     ++totals_.leads;
     totals_.lead_sum += *record.lead;

@@ -5,6 +5,10 @@
 // first. A node that has a block tells its peers, who then do not announce it back, so the lead of
 // a block that every node took from the bridge cannot be seen.
 //
+// A node also announces what a call gave it, at any time before or after its answer, and may keep
+// an orphan. So once a call has left, another peer was first only if the node says that it had the
+// block. A block of unknown origin counts for neither side.
+//
 // It does no I/O but log, and reads no clock. Only blocks that a relay has validated are counted.
 #pragma once
 
@@ -25,7 +29,7 @@ class Arrivals {
  public:
   // Of validated blocks, and of others that a node has named.
   static constexpr size_t kKept = 256;
-  // A node may announce a block just before it answers the call that gave it.
+  // One node may announce a block just before another takes it from the bridge.
   static constexpr Duration kSettling = 1s;
 
   struct Block {
@@ -52,6 +56,9 @@ class Arrivals {
   void on_local(const ledger::Hash& block, Way way, WallTime wall);
   // A node has it from another peer. `just_now`: it has announced that.
   void on_other_peer(const ledger::Hash& block, bool just_now, Instant now, WallTime wall);
+  // A call gives it to a node; and the node has answered such a call that it had the block.
+  void on_call(const ledger::Hash& block);
+  void on_needless_call(const ledger::Hash& block);
   // A node has taken it from the bridge. `by_rpc`: any of the nodes may be that one.
   void on_taken(const ledger::Hash& block, bool by_rpc);
   void advance(Instant now);
@@ -67,6 +74,7 @@ class Arrivals {
     Instant announced = kNever;
     bool taken = false;
     bool taken_by_rpc = false;
+    int calls = 0;  // that may have given it to a node
   };
 
   Record* find(const ledger::Hash& block);

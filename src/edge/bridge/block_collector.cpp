@@ -86,18 +86,20 @@ void BlockCollector::start_over() {
   more_to_list_ = false;
 }
 
-void BlockCollector::on_submitted(const client::SubmitResult& result, Instant now) {
+bool BlockCollector::on_submitted(const client::SubmitResult& result, Instant now) {
+  if (queue_.sets_aside(result)) return false;
   const ledger::Work work = work_at(result.block).value_or(ledger::Work{});
   queue_.forget(result.block);
-  if (result.state == client::SubmitResult::State::saved) return;
+  if (result.state == client::SubmitResult::State::saved) return true;
   if (result.state == client::SubmitResult::State::rejected && rejected_.size() < kMaxRejected) {
     rejected_[result.block] = now;
   }
-  if (relays_.chain().find(result.block) != nullptr) return;
+  if (relays_.chain().find(result.block) != nullptr) return true;
   // Relays leave a deep fork unjudged until they have seen it overtake their tip, so it must go on.
-  if (!rejected_.contains(result.block) && work <= relays_.chain().tip().work) return;
+  if (!rejected_.contains(result.block) && work <= relays_.chain().tip().work) return true;
   // What is listed probably builds on it. The next comparison starts over from the relays' tip.
   start_over();
+  return true;
 }
 
 void BlockCollector::advance(Instant now) {

@@ -31,7 +31,8 @@ class BlockCollector {
   void on_missing(const ledger::Hash& block) { queue_.on_missing(block); }
 
   void on_withheld(const ledger::Hash& block) { queue_.on_withheld(block); }
-  void on_submitted(const client::SubmitResult& result, Instant now);
+  // Returns whether that is its last result.
+  bool on_submitted(const client::SubmitResult& result, Instant now);
 
   void advance(Instant now);
 

@@ -1,7 +1,5 @@
 #include "bridge/block_queue.h"
 
-#include "runner/runner.h"
-
 namespace tessera::bridge {
 namespace {
 
@@ -13,7 +11,8 @@ constexpr size_t kMaxPending = 4 * kMaxHeaders;
 }  // namespace
 
 void BlockQueue::list(const ledger::Hash& block, const ledger::Work& work) {
-  if (pending_.size() < kMaxPending && pending_.emplace(block, Pending{.work = work}).second) {
+  if (pending_.size() - window_.blocks_aside() < kMaxPending &&
+      pending_.emplace(block, Pending{.work = work}).second) {
     listed_.push_back(block);
   }
 }
@@ -28,8 +27,7 @@ bool BlockQueue::take(const ledger::Block& block, Instant now) {
   std::erase(requested_, block.hash());
   progressed_ = now;
   pending->second.stage = Stage::submitted;
-  pending->second.bytes = block.bytes().size();
-  submitted_bytes_ += pending->second.bytes;
+  window_.add(block.hash(), block.bytes().size());
   return true;
 }
 
@@ -38,15 +36,12 @@ void BlockQueue::on_missing(const ledger::Hash& block) {
 }
 
 void BlockQueue::on_withheld(const ledger::Hash& block) {
-  const auto pending = pending_.find(block);
-  if (pending != pending_.end() && pending->second.stage == Stage::submitted &&
-      withheld_.size() < runner::kMaxWithheldBlocks)
-    withheld_.insert(block);
+  for (const ledger::Hash& each : window_.on_withheld(block)) relays_.withdraw(each);
 }
 
 void BlockQueue::forget(const ledger::Hash& block) {
-  withheld_.erase(block);
-  if (const auto pending = pending_.extract(block)) submitted_bytes_ -= pending.mapped().bytes;
+  window_.forget(block);
+  pending_.erase(block);
   std::erase(requested_, block);
 }
 
@@ -60,8 +55,7 @@ std::optional<ledger::Work> BlockQueue::work_at(const ledger::Hash& block) const
 }
 
 bool BlockQueue::has_room() const {
-  return pending_.size() - listed_.size() < runner::kMaxLaneBlocks + withheld_.size() &&
-         submitted_bytes_ < runner::kMaxLaneBytes && relays_.has_room_to_submit(errand_);
+  return window_.has_room(requested_.size()) && relays_.has_room_to_submit(errand_);
 }
 
 void BlockQueue::advance(Instant now, const std::function<bool(const ledger::Hash&)>& needless) {
@@ -70,16 +64,20 @@ void BlockQueue::advance(Instant now, const std::function<bool(const ledger::Has
   }
   if (requested_.empty()) progressed_ = now;
   std::vector<Item> items;
-  while (!listed_.empty() && requested_.size() < kWindow && has_room()) {
-    const ledger::Hash block = listed_.front();
-    listed_.pop_front();
-    if (needless && needless(block)) {
-      pending_.erase(block);
+  while (requested_.size() < kWindow) {
+    std::optional<ledger::Hash> block = window_.next_again();
+    if (!block) {
+      if (listed_.empty() || !has_room()) break;
+      block = listed_.front();
+      listed_.pop_front();
+    }
+    if (needless && needless(*block)) {
+      forget(*block);
       continue;
     }
-    pending_.at(block).stage = Stage::requested;
-    requested_.push_back(block);
-    items.push_back({block_type_, block});
+    pending_.at(*block).stage = Stage::requested;
+    requested_.push_back(*block);
+    items.push_back({block_type_, *block});
   }
   if (!items.empty()) node_.send("getdata", encode(items));
 }

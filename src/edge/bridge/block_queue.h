@@ -3,9 +3,9 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "bridge/ports.h"
+#include "runner/submit_window.h"
 
 namespace tessera::bridge {
 
@@ -29,6 +29,8 @@ class BlockQueue {
   void on_missing(const ledger::Hash& block);
   // It leaves its place to the blocks that it waits for.
   void on_withheld(const ledger::Hash& block);
+  // Returns whether it will be asked of the node and submitted again.
+  bool sets_aside(const client::SubmitResult& result) { return window_.sets_aside(result); }
   void forget(const ledger::Hash& block);
   // Forgets those that the node has not been asked for.
   void drop_listed();
@@ -45,7 +47,6 @@ class BlockQueue {
   enum class Stage : uint8_t { listed, requested, submitted };
   struct Pending {
     Stage stage = Stage::listed;
-    size_t bytes = 0;
     ledger::Work work;
   };
 
@@ -59,8 +60,7 @@ class BlockQueue {
   std::map<ledger::Hash, Pending> pending_;
   std::deque<ledger::Hash> listed_;
   std::deque<ledger::Hash> requested_;
-  std::set<ledger::Hash> withheld_;
-  size_t submitted_bytes_ = 0;
+  runner::SubmitWindow window_;
   Instant progressed_{};
 };
 

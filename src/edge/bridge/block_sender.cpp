@@ -119,8 +119,12 @@ void BlockSender::announce_tip(std::optional<Instant> since) {
   }
 }
 
+bool BlockSender::is_at_work(Instant now) const {
+  return !requested_.empty() || now < progressed_ + kRepeatAfter;
+}
+
 void BlockSender::repeat_tip(Instant now) {
-  if (!requested_.empty() || now < std::max(progressed_, repeated_) + kRepeatAfter) return;
+  if (is_at_work(now) || now < repeated_ + kRepeatAfter) return;
   repeated_ = now;
   send_inventory({&relays_.chain().tip()});
 }

@@ -53,6 +53,8 @@ class BlockSender {
   // Sends what the node has room for. Throws Hangup.
   void advance(Instant now);
 
+  // Whether the node has asked for blocks lately.
+  bool is_at_work(Instant now) const;
   // Only for a block near the tip.
   bool has_sent(const ledger::Hash& block) const { return std::ranges::count(sent_, block) > 0; }
 

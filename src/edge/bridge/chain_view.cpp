@@ -39,6 +39,12 @@ const Entry* ChainView::find(const ledger::Hash& hash) const {
   return found == known_.end() ? nullptr : found->second;
 }
 
+std::optional<ledger::Hash> ChainView::ancestor(const ledger::Hash& block, uint32_t depth) const {
+  const Entry* entry = find(block);
+  if (entry == nullptr || depth > entry->height - root_->height) return std::nullopt;
+  return HeaderTree::ancestor(entry, entry->height - depth)->hash;
+}
+
 ledger::BlockPtr ChainView::body(const ledger::Hash& hash) const {
   const auto found = std::ranges::find(bodies_, hash, &ledger::Block::hash);
   return found == bodies_.end() ? nullptr : *found;

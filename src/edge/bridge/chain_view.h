@@ -26,6 +26,8 @@ class ChainView {
   const ledger::Entry& root() const { return *root_; }
   const ledger::Entry& tip() const { return *tip_; }
   const ledger::Entry* find(const ledger::Hash& hash) const;
+  // Depth 0 is the block itself. Nothing if it is unknown, or that is below the root.
+  std::optional<ledger::Hash> ancestor(const ledger::Hash& block, uint32_t depth) const;
   // Null if the body is not kept.
   ledger::BlockPtr body(const ledger::Hash& hash) const;
 

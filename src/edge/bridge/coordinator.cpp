@@ -92,7 +92,7 @@ class Coordinator::Node : public RelayPort {
     coordinator_.node_delay_.Observe(to_seconds(delay));
   }
   void record_sent(const ledger::Hash& block) override {
-    coordinator_.arrivals_.on_taken(block, false);
+    if (peer->is_node()) coordinator_.arrivals_.on_taken(block, false);
   }
   void record_from_other_peer(const ledger::Hash& block, bool just_now) override {
     coordinator_.arrivals_.on_other_peer(block, just_now, monotonic_now(), wall_now());
@@ -105,8 +105,10 @@ class Coordinator::Node : public RelayPort {
   void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) override {
     const Quota::Share share = coordinator_.submitted_.take(block->bytes().size());
     const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
-      coordinator.drive(id, [&](Peer& each) { each.on_submitted(result, monotonic_now()); });
-      return true;
+      bool is_last = true;
+      coordinator.drive(id,
+                        [&](Peer& each) { is_last = each.on_submitted(result, monotonic_now()); });
+      return is_last;
     };
     // One that builds on a known block has nothing to wait for, least of all a withheld rival.
     if (!in_order || chain().find(block->header().parent) != nullptr)
@@ -127,6 +129,8 @@ class Coordinator::Node : public RelayPort {
     };
     coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_);
   }
+
+  void withdraw(const ledger::Hash& block) override { coordinator_.runner_.withdraw(block); }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
     if (coordinator_.is_pool_ && (announced || coordinator_.send_all_transactions_))
@@ -197,15 +201,9 @@ Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Opt
                           true)),
       arrivals_([this](Duration lead) { lead_.Observe(to_seconds(lead)); }) {
   if (node_rpc_) {
-    const auto fetch_recent = [this](const ledger::Hash& block) {
-      const ledger::Entry* entry = chain_.find(block);
-      if (entry == nullptr || !is_recent(*entry, chain_)) return false;
-      runner_.fetch(block);
-      return true;
-    };
-    const auto on_accepted = [this](const ledger::Hash& block) { arrivals_.on_taken(block, true); };
-    node_feed_.emplace(io.get_executor(), *node_rpc_,
-                       NodeFeed::Handlers{fetch_recent, on_accepted});
+    node_feed_.emplace(io.get_executor(), *node_rpc_, arrivals_,
+                       NodeFeed::Handlers{std::bind_front(&ChainView::ancestor, &chain_),
+                                          std::bind_front(&Coordinator::fetch_for_feed, this)});
   }
   tick();
 }
@@ -246,7 +244,7 @@ void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action)
     const bool was_ready = peer.ready();
     if (action) action(peer);
     peer.advance(monotonic_now());
-    had_node_ |= peer.ready();
+    had_node_ |= peer.is_node();
     if (peer.ready() && !was_ready) found->second->log_connection();
   } catch (const Hangup& hangup) {
     drop(node, hangup.what());
@@ -298,7 +296,8 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
       peer.on_block(block);
       if (is_side) peer.on_side_block(entry);
     });
-    if (node_feed_ && (is_new || is_recent(entry, chain_))) node_feed_->on_block(block, entry);
+    if (node_feed_ && (is_new || is_recent(entry, chain_) || node_feed_->expects(entry.hash)))
+      node_feed_->on_block(block, entry);
   });
   notifier_.on_block(block, entry);
 }
@@ -410,7 +409,7 @@ std::vector<runner::Trouble> Coordinator::node_troubles() const {
   for (const monitor::HostPort& address : dialled_) {
     if (!connected.contains(address.text())) add("node " + address.text(), "is not connected");
   }
-  if (dialled_.empty() && had_node_ && count_nodes(&Peer::ready) == 0)
+  if (dialled_.empty() && had_node_ && count_nodes(&Peer::is_node) == 0)
     add("no node", "is connected");
   if (node_rpc_ && !node_rpc_->failure().empty()) {
     add("the node at " + node_rpc_->name(), "does not answer: " + node_rpc_->failure());
@@ -496,6 +495,18 @@ void Coordinator::fetch(const ledger::Hash& block) {
       drive_all([&](Peer& peer) { peer.on_unavailable(block); });
     });
   });
+}
+
+// A node that is fetching old blocks as a peer is not given them twice.
+bool Coordinator::fetch_for_feed(const ledger::Hash& block) {
+  const ledger::Entry* entry = chain_.find(block);
+  const auto is_fetching = [](const auto& node) {
+    return node.second->peer->is_fetching(monotonic_now());
+  };
+  if (entry == nullptr || (!is_recent(*entry, chain_) && std::ranges::any_of(nodes_, is_fetching)))
+    return false;
+  entry == &chain_.root() ? reach_back() : runner_.fetch(block);
+  return entry != &chain_.root();
 }
 
 void Coordinator::reach_back() {

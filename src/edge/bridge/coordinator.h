@@ -69,6 +69,7 @@ class Coordinator : private client::Listener {
   std::vector<runner::Trouble> node_troubles() const;
   void write_block_metrics(monitor::Metrics& metrics) const;
   void fetch(const ledger::Hash& block);
+  bool fetch_for_feed(const ledger::Hash& block);
   void reach_back();
   bool awaits_older_headers() const;
   void update_services(const runner::Snapshot& client);

@@ -47,8 +47,8 @@ static void write_standing_metrics(const runner::Snapshot& client, monitor::Metr
 }
 
 Summary Coordinator::summary() const {
-  Summary summary{count_nodes(&Peer::ready), arrivals_.totals(), arrivals_.recent(Summary::kRecent),
-                  own_blocks_.count(Way::pool, Outcome::won),
+  Summary summary{count_nodes(&Peer::is_node), arrivals_.totals(),
+                  arrivals_.recent(Summary::kRecent), own_blocks_.count(Way::pool, Outcome::won),
                   own_blocks_.count(Way::pool, Outcome::lost)};
   for (const OwnBlocks::Block& block : own_blocks_.recent()) {
     if (block.way == Way::pool && summary.recent_own.size() < Summary::kRecent)
@@ -93,7 +93,7 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
   metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", chain_.tip().height);
   metrics.gauge("tessera_bridge_roster_serial", "Of the signed roster in force, or 0",
                 client.roster_serial);
-  metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::ready));
+  metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::is_node));
   metrics.gauge("tessera_bridge_lagging_nodes", "Nodes that have lacked a tip for 5 s or more",
                 count_nodes(&Peer::lags));
   for (const client::RelayView& relay : client.relays) {

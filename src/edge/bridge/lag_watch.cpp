@@ -10,7 +10,7 @@ constexpr Duration kAskEvery = 900ms;
 
 }  // namespace
 
-bool LagWatch::advance(const ledger::Work& node_work, Instant now) {
+bool LagWatch::advance(const ledger::Work& node_work, bool is_node, Instant now) {
   if (awaited_ && node_work >= awaited_->work) {
     if (std::exchange(lags_, false)) {
       relays_.warn(fmt::format("has reached height {}, {:.0f} s after the bridge", awaited_->height,
@@ -27,6 +27,7 @@ bool LagWatch::advance(const ledger::Work& node_work, Instant now) {
     asked_ = now;
   } else if (now - awaited_->since >= kLimit) {
     lags_ = true;
+    if (!is_node) return false;
     relays_.warn(fmt::format(
         "lags: it lacks the block at height {} after {:.0f} s. It may be catching up, or have "
         "rejected the block, or be waiting for a slow peer, which --node-rpc prevents",

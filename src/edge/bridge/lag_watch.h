@@ -13,7 +13,8 @@ class LagWatch {
   explicit LagWatch(RelayPort& relays) : relays_(relays) {}
 
   // `node_work` is the most that the node has shown. Returns whether to ask it for more proof.
-  bool advance(const ledger::Work& node_work, Instant now);
+  // The operator is told only if it `is_node`.
+  bool advance(const ledger::Work& node_work, bool is_node, Instant now);
   void reset() {
     awaited_.reset();
     lags_ = false;

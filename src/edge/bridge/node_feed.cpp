@@ -6,6 +6,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <numeric>
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
@@ -30,7 +31,7 @@ void NodeFeed::add(const Place& place, const Waiting& waiting) {
   if (!waiting_.try_emplace(place, waiting).second) return;
   waiting_bytes_ += waiting.block->bytes().size();
   while (waiting_bytes_ > kMostWaitingBytes || waiting_.size() > kMostWaitingBlocks) {
-    drop(waiting_.begin()->first);
+    drop(std::prev(waiting_.end(), waiting_.size() > 1 ? 2 : 1)->first);
   }
   start();
 }
@@ -55,7 +56,7 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
   }
   const Place place{{}, block->hash()};
   if (!verdict.is_final()) add(place, {block, std::move(more_params)});
-  if (verdict.kind == Kind::orphan) note_orphan(place);
+  if (verdict.kind == Kind::orphan) co_await note_orphan(place);
   start();
   co_return verdict;
 }
@@ -83,8 +84,8 @@ asio::awaitable<NodeVerdict> NodeFeed::doubt(NodeVerdict verdict, ledger::BlockP
   const bool was_orphan = std::ranges::count(orphans_, block->hash()) > 0;
   if (verdict.kind == Kind::orphan && !was_orphan) orphans_.push_back(block->hash());
   if (verdict.kind == Kind::known && was_orphan && !is_taken(block->header().parent)) {
-    const bool connected = co_await node_.has_connected(block->hash(), kTurnTime);
-    if (!connected) verdict.kind = Kind::orphan;
+    const std::optional<bool> connected = co_await node_.has_connected(block->hash(), kTurnTime);
+    if (connected != true) verdict.kind = Kind::orphan;
   }
   co_return verdict;
 }
@@ -97,39 +98,79 @@ void NodeFeed::note_taken(const ledger::Hash& block, const NodeVerdict& verdict)
   release_children(block);
 }
 
-void NodeFeed::note_orphan(const Place& place) {
-  if (!waiting_.contains(place)) return;
+bool NodeFeed::is_coming(const ledger::Hash& block) const {
+  const auto found = expected_.find(block);
+  return found != expected_.end() && monotonic_now() < found->second;
+}
+
+// How far below `top`, which the node lacks, is the lowest block that it is known to lack.
+asio::awaitable<uint32_t> NodeFeed::depth_of_gap(ledger::Hash top) {
+  uint32_t lacked = 0;
+  std::optional<uint32_t> beyond;
+  while (!beyond || *beyond > lacked + 1) {
+    const uint32_t depth = beyond ? std::midpoint(lacked, *beyond) : 2 * lacked + 1;
+    const std::optional<ledger::Hash> block = handlers_.ancestor(top, depth);
+    std::optional<bool> connected;
+    if (block) connected = co_await node_.has_connected(*block, kTurnTime);
+    if (connected == false) {
+      lacked = depth;
+    } else {
+      beyond = depth;
+    }
+  }
+  co_return lacked;
+}
+
+asio::awaitable<void> NodeFeed::note_orphan(Place place) {
+  if (!waiting_.contains(place)) co_return;
   Waiting& orphan = waiting_.at(place);
-  const ledger::Hash& parent = orphan.block->header().parent;
+  const ledger::Hash parent = orphan.block->header().parent;
   // A node that has crashed may have lost what it took. Or it holds that as an orphan too.
   if (is_taken(parent)) orphans_.push_back(parent);
-  taken_.erase(std::ranges::remove(taken_, parent, &Taken::block).begin(), taken_.end());
+  forget_taken(parent);
   if (std::ranges::any_of(waiting_,
                           [&](const auto& each) { return each.first.second == parent; })) {
     orphan.not_before = kNever;
-    return;
+    co_return;
   }
   // A pool's block may have no parent anywhere.
-  if (orphan.backoff == kLongestBackoff && place.first == ledger::Work{}) return drop(place);
-  if (!orphan.parent_fetched) orphan.parent_fetched = handlers_.fetch(parent);
+  if (orphan.backoff == kLongestBackoff && place.first == ledger::Work{}) co_return drop(place);
   orphan.backoff = std::clamp(2 * orphan.backoff, kRetryAfter, kLongestBackoff);
   orphan.not_before = monotonic_now() + orphan.backoff;
+  const uint32_t lowest = co_await depth_of_gap(parent);
+  std::erase_if(expected_, [&](const auto& each) { return !is_coming(each.first); });
+  for (uint32_t step = 0; step < kMostFetched && step <= lowest; ++step) {
+    const std::optional<ledger::Hash> block = handlers_.ancestor(parent, lowest - step);
+    if (!block || (!is_coming(*block) && !handlers_.fetch(*block))) break;
+    forget_taken(*block);
+    expected_.try_emplace(*block, monotonic_now() + kTurnTime);
+    if (waiting_.contains(place)) waiting_.at(place).last_fetched = *block;
+  }
+}
+
+void NodeFeed::forget_taken(const ledger::Hash& block) {
+  taken_.erase(std::ranges::remove(taken_, block, &Taken::block).begin(), taken_.end());
 }
 
 void NodeFeed::release_children(const ledger::Hash& parent) {
   for (auto& [place, each] : waiting_) {
-    if (each.block->header().parent == parent) each.not_before = kLongAgo;
+    const bool has_got_on = each.last_fetched == parent && is_taken(parent);
+    if (has_got_on) each.backoff = {};
+    if (has_got_on || each.block->header().parent == parent) each.not_before = kLongAgo;
   }
 }
 
 void NodeFeed::drop(Place place) {
+  expected_.erase(place.second);
   if (const auto gone = waiting_.extract(place))
     waiting_bytes_ -= gone.mapped().block->bytes().size();
   release_children(place.second);
 }
 
 Instant NodeFeed::due_at(const std::pair<const Place, Waiting>& entry) const {
-  return entry.first.first <= tip_work_ ? entry.second.not_before : kNever;
+  if (entry.first.first > tip_work_) return kNever;
+  const auto parent = expected_.find(entry.second.block->header().parent);
+  return std::max(entry.second.not_before, parent != expected_.end() ? parent->second : kLongAgo);
 }
 
 // Whatever stands in the way of large blocks is least likely to stop this one.
@@ -153,12 +194,14 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
     co_return true;
   }
   const Waiting waiting = found->second;
+  arrivals_.on_call(hash);
   NodeVerdict verdict = co_await node_.submit(waiting.block, waiting.more_params, kTurnTime);
   // The node may have had the parent from another peer, and the bridge may not have it to give.
   if (waiting.backoff < kLongestBackoff) verdict = co_await doubt(verdict, waiting.block);
   if (verdict.has_block()) {
     failure_.clear();
-    if (verdict.kind == Kind::accepted) handlers_.on_accepted(hash);
+    if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, true);
+    if (verdict.had_block()) arrivals_.on_needless_call(hash);
     note_taken(hash, verdict);
   } else {
     const std::string failure =
@@ -168,7 +211,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
     }
     failure_ = failure;
   }
-  if (verdict.kind == Kind::orphan) note_orphan(place);
+  if (verdict.kind == Kind::orphan) co_await note_orphan(place);
   if (verdict.is_final()) drop(place);
   co_return verdict.kind != Kind::no_answer;
 }

@@ -7,8 +7,10 @@
 // - While the node is down, none is lost: the oldest is tried every second.
 // - No block holds up the others for long. One that keeps getting no answer is given up once the
 //   node has answered for a later one, and still not for it.
-// - A block whose parent the node lacks waits for that parent, which is fetched if need be. It is
-//   tried again with backoff, since the node may get the parent elsewhere.
+// - A block whose parent the node lacks waits for that parent. If the parent does not wait too, the
+//   node is asked where its chain ends, and the blocks after that are fetched a few at a time. So a
+//   node may be any way behind. The block is also tried again with backoff, since the node may get
+//   the parent elsewhere.
 //
 // Everything happens on the executor's thread.
 #pragma once
@@ -17,6 +19,7 @@
 #include <boost/circular_buffer.hpp>
 #include <map>
 
+#include "bridge/arrivals.h"
 #include "bridge/node_rpc.h"
 #include "ledger/header_tree.h"
 
@@ -24,21 +27,26 @@ namespace tessera::bridge {
 
 class NodeFeed {
  public:
-  // Blocks that wait for the node. Beyond either, the lowest is left to the peer protocol.
+  // Blocks that wait for the node. Beyond either, the highest go but one, whose turn then shows
+  // what is missing.
   static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
   static constexpr size_t kMostWaitingBlocks = 4096;
+  // Half of those bytes, if each has 4 MB.
+  static constexpr uint32_t kMostFetched = 8;
   // For the node's answer to a pool's block.
   static constexpr Duration kSubmitTime = 60s;
   // How long one call holds up later blocks. bcoin validates a full block in 2 s.
   static constexpr Duration kTurnTime = 10s;
 
   struct Handlers {
+    // Depth 0 is the block itself. Nothing if the relays' headers do not reach there.
+    std::function<std::optional<ledger::Hash>(const ledger::Hash&, uint32_t depth)> ancestor;
     // Returns whether it is to come through on_block().
     std::function<bool(const ledger::Hash&)> fetch;
-    std::function<void(const ledger::Hash&)> on_accepted;
   };
-  NodeFeed(const boost::asio::any_io_executor& executor, NodeRpc& node, Handlers handlers)
-      : node_(node), handlers_(std::move(handlers)), pause_(executor) {}
+  NodeFeed(const boost::asio::any_io_executor& executor, NodeRpc& node, Arrivals& arrivals,
+           Handlers handlers)
+      : node_(node), arrivals_(arrivals), handlers_(std::move(handlers)), pause_(executor) {}
 
   // Blocks that the relays have validated.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
@@ -48,6 +56,8 @@ class NodeFeed {
   boost::asio::awaitable<NodeVerdict> submit_now(ledger::BlockPtr block, std::string more_params);
   // Returns when the node has the block, or at the deadline.
   boost::asio::awaitable<void> await_taken(ledger::Hash block, Instant deadline);
+  // Whether it has fetched this block, however old.
+  bool expects(const ledger::Hash& block) const { return expected_.contains(block); }
   // Lately, and as new to it.
   bool has_accepted(const ledger::Hash& block) const;
 
@@ -62,7 +72,7 @@ class NodeFeed {
     std::string more_params;
     Instant not_before = kLongAgo;  // kNever while its parent waits too
     Duration backoff{};
-    bool parent_fetched = false;
+    ledger::Hash last_fetched;  // for it; it goes again when the node has that
   };
   struct Taken {
     ledger::Hash block;
@@ -80,16 +90,21 @@ class NodeFeed {
   boost::asio::awaitable<bool> give(Place place);
   boost::asio::awaitable<NodeVerdict> doubt(NodeVerdict verdict, ledger::BlockPtr block);
   void note_taken(const ledger::Hash& block, const NodeVerdict& verdict);
-  void note_orphan(const Place& place);
+  boost::asio::awaitable<void> note_orphan(Place place);
+  boost::asio::awaitable<uint32_t> depth_of_gap(ledger::Hash top);
+  bool is_coming(const ledger::Hash& block) const;
+  void forget_taken(const ledger::Hash& block);
   void release_children(const ledger::Hash& parent);
   void drop(Place place);
 
   NodeRpc& node_;
+  Arrivals& arrivals_;
   const Handlers handlers_;
   boost::asio::steady_timer pause_;
 
   std::map<Place, Waiting> waiting_;
   size_t waiting_bytes_ = 0;
+  std::map<ledger::Hash, Instant> expected_;  // Fetched and not yet given; until when it may take.
   ledger::Work tip_work_;
   std::multimap<ledger::Hash, Instant> out_of_turn_;  // unanswered calls of submit_now()
   boost::circular_buffer<Taken> taken_{256};

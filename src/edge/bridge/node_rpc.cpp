@@ -16,6 +16,8 @@ constexpr unsigned kTooLarge = 413;
 constexpr int64_t kWarmingUp = -28;
 // Bitcoin Core's codes for a block that cannot be decoded, or does not verify.
 constexpr std::array<int64_t, 3> kAboutTheBlock{-22, -25, -26};
+// Bitcoin Core's code, and bcoin's.
+constexpr std::array<int64_t, 2> kNotFound{-5, -1};
 constexpr size_t kMostReasonBytes = 200;
 
 // Bitcoin Core gives BIP 22's words. bcoin and btcd put "rejected: " before theirs.
@@ -54,7 +56,9 @@ NodeVerdict NodeVerdict::of(const monitor::Response& response) {
 }
 
 NodeRpc::NodeRpc(rpc::Url url, std::filesystem::path credentials)
-    : url_(std::move(url)), credentials_(std::move(credentials)) {
+    : url_(std::move(url)),
+      credentials_(std::move(credentials)),
+      client_(url_.server, rpc::kMostAnswerBytes) {
   if (credentials_.empty()) return;
   authorization_ = rpc::read_cookie(credentials_).value_or("");
   if (authorization_.empty()) {
@@ -68,8 +72,7 @@ asio::awaitable<monitor::Response> NodeRpc::pass_on(monitor::Request request, Du
   request.method = "POST";
   if (request.target.empty()) request.target = url_.target;
   try {
-    co_return co_await monitor::ask_host(url_.server, std::move(request), timeout,
-                                         rpc::kMostAnswerBytes);
+    co_return co_await client_.ask(std::move(request), timeout);
   } catch (const boost::system::system_error& error) {
     if (error.code() == asio::error::operation_aborted) throw;  // The caller has given up.
     throw rpc::NoAnswer(error.code().message());
@@ -98,7 +101,7 @@ asio::awaitable<monitor::Response> NodeRpc::call(monitor::Request request, Durat
 
 asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string more_params,
                                              Duration timeout) {
-  monitor::Request request;
+  monitor::Request request{.repeatable = true};
   request.body = fmt::format(R"({{"id":1,"method":"submitblock","params":["{}"{}]}})",
                              to_hex(block->bytes()), more_params);
   NodeVerdict verdict;
@@ -110,15 +113,18 @@ asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string
   co_return verdict;
 }
 
-asio::awaitable<bool> NodeRpc::has_connected(ledger::Hash block, Duration timeout) {
-  monitor::Request request;
+asio::awaitable<std::optional<bool>> NodeRpc::has_connected(ledger::Hash block, Duration timeout) {
+  monitor::Request request{.repeatable = true};
   request.body =
       fmt::format(R"({{"id":1,"method":"getblockheader","params":["{}"]}})", block.hex());
   try {
     const monitor::Response response = co_await call(std::move(request), timeout);
-    co_return rpc::parse_answer(response.body).value_or(rpc::Answer{}).result.contains("height");
+    const rpc::Answer answer = rpc::parse_answer(response.body).value_or(rpc::Answer{});
+    if (answer.result.contains("height")) co_return true;
+    if (answer.error && std::ranges::count(kNotFound, answer.error->code) > 0) co_return false;
+    co_return std::nullopt;
   } catch (const rpc::NoAnswer&) {
-    co_return false;
+    co_return std::nullopt;
   }
 }
 // NOLINTEND(clang-analyzer-core.CallAndMessage)

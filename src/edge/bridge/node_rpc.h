@@ -25,6 +25,7 @@ struct NodeVerdict {
 
   static NodeVerdict of(const monitor::Response& response);
   bool is_final() const { return kind != Kind::no_answer && kind != Kind::orphan; }
+  bool had_block() const { return kind == Kind::known && !text.starts_with("inconclusive"); }
   bool has_block() const { return kind == Kind::accepted || kind == Kind::known; }
 };
 
@@ -41,8 +42,9 @@ class NodeRpc {
   boost::asio::awaitable<NodeVerdict> submit(ledger::BlockPtr block, std::string more_params,
                                              Duration timeout);
 
-  // Whether the node says that it has the header in its index, as it has of no orphan.
-  boost::asio::awaitable<bool> has_connected(ledger::Hash block, Duration timeout);
+  // Whether the node says that it has the header in its index, as it has of no orphan. Nothing if
+  // it does not say.
+  boost::asio::awaitable<std::optional<bool>> has_connected(ledger::Hash block, Duration timeout);
 
   std::string name() const { return url_.server.text(); }
   // Why the last call() got no answer. Empty if it got one.
@@ -51,6 +53,7 @@ class NodeRpc {
  private:
   const rpc::Url url_;
   const std::filesystem::path credentials_;
+  monitor::HostClient client_;
   std::string authorization_;
   std::string failure_;
 };

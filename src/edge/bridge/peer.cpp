@@ -64,6 +64,7 @@ void Peer::on_version(const Version& version) {
   if (version_) throw Hangup("it sent its version twice");
   if (version.nonce == options_.nonce) throw Hangup("it is this bridge itself");
   version_ = version;
+  keeps_chain_ |= static_cast<int32_t>(version.height) > 0;
 }
 
 // The bridge's version says what the relays hold, so it waits until that is known.
@@ -107,6 +108,7 @@ void Peer::begin() {
 
 void Peer::on_locator(Locator locator, bool wants_headers, Instant now) {
   wants_headers ? sender_.on_getheaders(locator) : sender_.on_getblocks(locator);
+  keeps_chain_ |= !locator.hashes.empty();
   const Instant since = stranded_ ? stranded_->since : now;
   stranded_.reset();
   if (locator.hashes.empty() || relays_.chain().shared(locator) != nullptr) return;
@@ -168,6 +170,7 @@ void Peer::on_headers(const std::vector<ledger::Header>& headers) {
       throw Hangup("its headers lack the work that the roster's chain demands");
     }
   }
+  keeps_chain_ |= version_->has_witnesses();
   if (refill_.on_scouted(headers) || collector_.on_scouted(headers)) return;
   const bool for_refill = refill_.on_headers(headers);
   if (!headers.empty()) {
@@ -193,6 +196,12 @@ void Peer::on_body(Bytes bytes, Instant now) {
 }
 
 void Peer::note_held(const ledger::Hash& block, bool just_now) {
+  keeps_chain_ = true;
+  // What it had when it connected, it may have had from this bridge's last run.
+  const ledger::Entry* entry = relays_.chain().find(block);
+  if (entry != nullptr && !just_now &&
+      std::cmp_less_equal(entry->height, static_cast<int32_t>(version_->height)))
+    return;
   if (!sender_.has_sent(block)) relays_.record_from_other_peer(block, just_now);
 }
 
@@ -220,8 +229,8 @@ void Peer::advance(Instant now) {
     node_.send("ping", bytes_of(options_.nonce));
   }
   sender_.advance(now);
-  if (lag_.advance(collector_.node_work(), now)) collector_.compare_soon();
-  if (lags()) sender_.repeat_tip(now);
+  if (lag_.advance(collector_.node_work(), is_node(), now)) collector_.compare_soon();
+  if (lag_.lags()) sender_.repeat_tip(now);
   collector_.advance(now);
   refill_.advance(collector_.base_of_news(), now);
   transactions_.advance(now);

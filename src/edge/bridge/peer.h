@@ -36,8 +36,9 @@ class Peer {
   void on_side_block(const ledger::Entry& entry);
   void on_block(const ledger::BlockPtr& block) { sender_.on_block(block); }
   void on_unavailable(const ledger::Hash& block) { sender_.on_unavailable(block); }
-  void on_submitted(const client::SubmitResult& result, Instant now) {
-    collector_.on_submitted(result, now);
+  // Returns whether that is its last result.
+  bool on_submitted(const client::SubmitResult& result, Instant now) {
+    return collector_.on_submitted(result, now);
   }
   void on_withheld(const ledger::Hash& block) {
     collector_.on_withheld(block);
@@ -49,10 +50,14 @@ class Peer {
 
   // Whether the handshake is done.
   bool ready() const { return ready_; }
+  // Whether it has shown that it keeps a chain. Pool software may connect only to hear of blocks,
+  // and then neither lags nor stands in for a node that has gone.
+  bool is_node() const { return ready_ && keeps_chain_; }
   // Whether it has been told that old blocks are lacking, and has not gone on since.
   bool may_have_refused() const;
   Instant last_heard() const { return heard_; }
-  bool lags() const { return lag_.lags(); }
+  bool is_fetching(Instant now) const { return sender_.is_at_work(now); }
+  bool lags() const { return is_node() && lag_.lags(); }
   // The node's, once it has said.
   const std::optional<Version>& version() const { return version_; }
 
@@ -89,6 +94,7 @@ class Peer {
   bool sent_verack_ = false;
   bool heard_verack_ = false;
   bool ready_ = false;
+  bool keeps_chain_ = options_.dialled;
   // Whether the relays held every block when the bridge sent its version, and whether it said so.
   std::optional<bool> held_all_;
   bool claimed_all_ = false;

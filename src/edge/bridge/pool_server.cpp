@@ -233,6 +233,7 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
 asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call) {
   monitor::Request request = exchange.head;
   request.body = call.for_node;
+  request.repeatable = rpc::is_repeatable(call.method);
   const Duration timeout = exchange.has_block() ? NodeFeed::kSubmitTime : kLongestCall;
   const bool as_bridge = has_password_ || is_for_mining(call.method);
   // A path names a wallet.

@@ -55,6 +55,8 @@ class RelayPort {
   virtual void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) = 0;
   // For a block that is nobody's news. The result comes through Peer::on_refilled.
   virtual void refill(ledger::BlockPtr block, client::SubmitOptions options) = 0;
+  // Ends either, as timed out.
+  virtual void withdraw(const ledger::Hash& block) = 0;
   // Whether to ask the node for a transaction. Only one node is asked for each.
   virtual bool claim_transaction(const ledger::Hash& txid) = 0;
   // `announced`: the node offered it, as it does to any peer, so it is no secret.

@@ -130,6 +130,7 @@ bool Refill::on_block(const ledger::BlockPtr& block, Instant now) {
 }
 
 void Refill::on_submitted(const client::SubmitResult& result) {
+  if (queue_.sets_aside(result)) return;
   const ledger::Work work = queue_.work_at(result.block).value_or(ledger::Work{});
   queue_.forget(result.block);
   if (!round_) return;

@@ -1,4 +1,5 @@
-"""A JSON-RPC validator for one relay. It knows one chain, and takes every block that extends it.
+"""A JSON-RPC validator for one relay, or with None for a bridge. It knows one chain, and takes
+every block that extends it.
 """
 import json
 import threading
@@ -10,7 +11,8 @@ from kit.harness import GENESIS, settings, sha2
 class MockNode:
     def __init__(self, relay, duplicate="duplicate"):
         self.chain, self.duplicate, self.down = [GENESIS], duplicate, False
-        node = self
+        node, port = self, 8999 if relay is None else 9000 + relay
+        self.url = f"http://127.0.0.1:{port}"
 
         class Handler(BaseHTTPRequestHandler):
             def log_message(self, *_):
@@ -26,11 +28,12 @@ class MockNode:
                 self.wfile.write(body)
 
         threading.Thread(
-            target=ThreadingHTTPServer(("127.0.0.1", 9000 + relay), Handler).serve_forever,
+            target=ThreadingHTTPServer(("127.0.0.1", port), Handler).serve_forever,
             daemon=True,
         ).start()
-        with open(settings(relay), "a") as file:
-            file.write(f'[validator]\nurl = "http://127.0.0.1:{9000 + relay}"\n')
+        if relay is not None:
+            with open(settings(relay), "a") as file:
+                file.write(f'[validator]\nurl = "{self.url}"\n')
 
     def answer(self, method, params):
         chain = self.chain

@@ -57,6 +57,26 @@ TEST_F(Gains, TheLeadIsMeasuredOnlyAgainstAnotherPeersCopy) {
   EXPECT_THAT(ways, ElementsAre(Way::relay, Way::neighbours, Way::node));
 }
 
+TEST_F(Gains, AfterACallOnlyTheNodesAnswerShowsThatAnotherPeerWasFirst) {
+  for (size_t number = 0; number < 3; ++number) {
+    validate(number);
+    arrivals.on_call(chain[number]->hash());
+    announce(number);
+  }
+  wait(5s);
+  EXPECT_EQ(arrivals.totals().other_peer_first, 0);
+
+  arrivals.on_taken(chain[0]->hash(), true);
+  arrivals.on_needless_call(chain[1]->hash());
+  // The first call got no answer, or left an orphan.
+  arrivals.on_call(chain[2]->hash());
+  arrivals.on_needless_call(chain[2]->hash());
+  wait(5s);
+  EXPECT_EQ(arrivals.totals().bridge_first, 1);
+  EXPECT_EQ(arrivals.totals().other_peer_first, 1);
+  EXPECT_EQ(leads.size(), 1);
+}
+
 TEST_F(Gains, AReorganisationTurnsAWinIntoALoss) {
   ChainView view(*tree.root());
   for (const auto& block : chain) view.set_tip(add(block));

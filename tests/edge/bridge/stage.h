@@ -32,6 +32,7 @@ struct Stage : NodePort, RelayPort {
     branches.push_back(std::move(branch));
     submitted.emplace_back(std::move(block), in_order);
   }
+  void withdraw(const ledger::Hash& /*block*/) override {}
   bool claim_transaction(const ledger::Hash& txid) override { return claimed.insert(txid).second; }
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
     transactions[transaction->txid()] = announced;
