@@ -4,6 +4,9 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "base/error.h"
 
 namespace tessera::daemon {
@@ -30,41 +33,29 @@ void Mailbox::deliver() {
 }
 
 Worker::Worker(const char* name, int niceness, Mailbox& mailbox)
-    : mailbox_(mailbox), thread_([this, name, niceness](const std::stop_token& stop) {
-        pthread_setname_np(pthread_self(), name);
-        [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
-        while (std::optional<Job> job = next_job(stop)) {
-          try {
-            std::exchange(job->work, nullptr)();
-          } catch (...) {
-            job->done = [failure = std::current_exception()](Instant) {
-              std::rethrow_exception(failure);
-            };
-          }
-          mailbox_.post(std::move(job->done));
-        }
-      }) {}
-
-std::optional<Worker::Job> Worker::next_job(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, stop, [this] { return !jobs_.empty(); });
-  if (stop.stop_requested()) return std::nullopt;
-  Job job = std::move(jobs_.front());
-  jobs_.pop_front();
-  return job;
+    : mailbox_(mailbox), thread_(std::make_unique<boost::asio::thread_pool>(1)) {
+  boost::asio::post(*thread_, [name, niceness] {
+    pthread_setname_np(pthread_self(), name);
+    [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
+  });
 }
 
+Worker::~Worker() { stop(); }
+
 void Worker::run(std::function<void()> work, Callback done) {
-  {
-    const std::scoped_lock lock(mutex_);
-    jobs_.push_back({std::move(work), std::move(done)});
-  }
-  changed_.notify_one();
+  boost::asio::post(*thread_, [this, work = std::move(work), done = std::move(done)]() mutable {
+    try {
+      std::exchange(work, nullptr)();
+    } catch (...) {
+      done = [failure = std::current_exception()](Instant) { std::rethrow_exception(failure); };
+    }
+    mailbox_.post(std::move(done));
+  });
 }
 
 void Worker::stop() {
-  thread_.request_stop();
-  if (thread_.joinable()) thread_.join();
+  thread_->stop();
+  thread_->join();
 }
 
 }  // namespace tessera::daemon

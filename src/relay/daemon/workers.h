@@ -1,14 +1,17 @@
 // The threads around an event loop: what blocks runs on them, and its result comes back by mail.
 #pragma once
 
-#include <condition_variable>
-#include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
-#include <thread>
+#include <vector>
 
 #include "base/files.h"
 #include "base/time.h"
+
+namespace boost::asio {
+class thread_pool;
+}
 
 namespace tessera::daemon {
 
@@ -36,23 +39,15 @@ class Worker {
  public:
   // A higher `niceness` gives way to the other threads.
   Worker(const char* name, int niceness, Mailbox& mailbox);
+  ~Worker();
 
   void run(std::function<void()> work, Callback done);
   // Waits for the job in hand. No other is started.
   void stop();
 
  private:
-  struct Job {
-    std::function<void()> work;
-    Callback done;
-  };
-  std::optional<Job> next_job(const std::stop_token& stop);
-
   Mailbox& mailbox_;
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::deque<Job> jobs_;
-  std::jthread thread_;
+  const std::unique_ptr<boost::asio::thread_pool> thread_;
 };
 
 }  // namespace tessera::daemon
