@@ -44,10 +44,10 @@ struct JsonRpc::Link {
 bool is_repeatable(std::string_view method) {
   // A bare "get" would take in getnewaddress.
   static constexpr std::array kStarts{
-      "decode",        "estimate",      "getbestblock",   "getblock",          "getchain",
-      "getconnection", "getdifficulty", "getinfo",        "getmempool",        "getmininginfo",
-      "getnetwork",    "getpeerinfo",   "getrawmempool",  "getrawtransaction", "gettxout",
-      "preciousblock", "submitblock",   "validateaddress"};
+      "decode",        "estimate",          "getbestblock",  "getblock",       "getchain",
+      "getconnection", "getdeploymentinfo", "getdifficulty", "getinfo",        "getmempool",
+      "getmininginfo", "getnetwork",        "getpeerinfo",   "getrawmempool",  "getrawtransaction",
+      "gettxout",      "preciousblock",     "submitblock",   "validateaddress"};
   return std::ranges::any_of(kStarts, [&](const char* start) { return method.starts_with(start); });
 }
 

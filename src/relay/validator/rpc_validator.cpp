@@ -192,13 +192,22 @@ Verdict RpcValidator::rejected(const ledger::Block& block, std::string_view reas
 
 Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
   const auto copy = look_up(node_, "getblock", json::array({block.hash().hex(), 0}));
-  if (!copy) {
+  const std::optional<bool> needs = copy ? std::nullopt : needs_witnesses(block.hash());
+  if (!copy && !needs) {
     return {Kind::body_unknown,
             "the validating node cannot show its copy of the block, and too few peers agree on its "
             "witnesses; start or remove any that is down"};
   }
-  if (copy->get<std::string>() == to_hex(block.bytes())) return {Kind::valid};
+  if (copy ? copy->get<std::string>() == to_hex(block.bytes()) : needs != block.lacks_witnesses())
+    return {Kind::valid};
   return {Kind::wrong_body, "the validating node holds this block with other witnesses"};
+}
+
+std::optional<bool> RpcValidator::needs_witnesses(const ledger::Hash& block) const {
+  const json::json_pointer first_height("/deployments/segwit/height");
+  const json rules = node_.call("getdeploymentinfo", json::array({block.hex()})).result;
+  if (!rules.contains(first_height)) return std::nullopt;
+  return rules.at("height").get<int64_t>() >= rules.at(first_height).get<int64_t>();
 }
 
 // bcoin gives its reason for a rejection once, perhaps to another peer, and from then on says

@@ -13,8 +13,9 @@
 //
 // A node speaks of hashes. Where a hash leaves the witnesses in doubt, these bytes count as valid
 // only if the node has just accepted them, or its copy is read back and is the same. A fault that
-// the other body may not have counts only against the bytes. A node that has pruned its copy leaves
-// the choice between the two bodies to the caller.
+// the other body may not have counts only against the bytes. A node that has pruned its copy is
+// asked from which height BIP141 is in force. If it cannot say, as only Bitcoin Core can, the
+// choice between the two bodies is left to the caller.
 #pragma once
 
 #include <unordered_map>
@@ -59,6 +60,7 @@ class RpcValidator : public store::Validator {
   store::Verdict rejected(const ledger::Block& block, std::string_view reason,
                           Meaning meaning = Meaning::fault) const;
   store::Verdict compare_bytes(const ledger::Block& block) const;
+  std::optional<bool> needs_witnesses(const ledger::Hash& block) const;
   bool was_discarded(const ledger::Block& block) const;
 
   rpc::JsonRpc node_;

@@ -186,6 +186,13 @@ TEST_F(RpcValidatorTest, WitnessesFromBeforeTheirTimeAreValidOnlyIfTheNodeHasJud
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::wrong_body);
   EXPECT_EQ(verdict_after(result(nullptr)).kind, Kind::valid);
   node.answer("getblock", error(-1, "Block not available (pruned data)"));
+  for (const auto& [first_height, kind] : {std::pair{7, Kind::valid}, {8, Kind::wrong_body}}) {
+    json rules{{"height", 7}};
+    rules["deployments"]["segwit"]["height"] = first_height;
+    node.answer("getdeploymentinfo", result(rules));
+    EXPECT_EQ(verdict_after(result("duplicate")).kind, kind) << first_height;
+  }
+  node.answer("getdeploymentinfo", error(-32601, "Method not found"));
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::body_unknown);
   --witness_time;
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
