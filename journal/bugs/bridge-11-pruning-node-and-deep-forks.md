@@ -28,7 +28,17 @@
 - **Wrong guess:** That an ancestor's nonce proves as much. A model tester showed that one false nonce then beat the honest votes on every later
   block (`validator_pruned_false_nonce`). Nor does a peer now count as down in a relay's first 2 s.
 - **Cost:** A block waits while the votes tie. One that is unlike those before it also waits while one peer holds it and another is down.
-- **Still open:** If only one relay holds the block, there is nobody else to ask, and it is believed. So is a liar with the usual
-  kind of body while every honest holder is down, at a block with a commitment after 16 without, or the first under BIP 141.
-  `validator_pruned_false_nonce --both` is expected to fail. Waiting for those peers closes it, and stops all saving meanwhile.
 - **Tests:** `validator_pruned_lying_peer`, also `--nonce`. Both failed before.
+
+## One peer's word while the others are down
+
+- **How it showed:** Beside a liar alone, a relay took a false nonce, since a body like those before it needed one vote (`validator_pruned_false_nonce --both`).
+- **Fix:** The node is first asked from which height BIP 141 is in force (`getdeploymentinfo`), which proves the body with no vote. Only Bitcoin Core answers,
+  and only a mock of it was tried. Otherwise one vote never counts while a peer on the roster has not answered. That holds for witnesses of spends too, which a
+  block's miner can make before BIP 141. The relay waits, and its status says why.
+- **Cost:** With bcoin or btcd, a relay that catches up on such a pruned block waits for a second holder, or for every peer. It does not if witnesses of spends are among the 16 blocks before.
+- **Limit:** With such a node, a body that only one relay of the whole roster holds is believed. An honest holder and a liar give the same answers
+  (`validator_pruned_only_holder --silent`), and to wait would stop a network of two for good after one lost disk. For the same reason witnesses of spends win a tie,
+  which a liar can use only together with the block's miner. A true `witness_time` rules out both.
+- **Tests:** `validator_pruned_false_nonce --both` and `validator_pruned_only_holder`, which failed before. `validator_pruned_lying_peer --down` asked for the very belief
+  that the first forbids. It now asks that the relay waits, says why, and goes on when a second holder is back.

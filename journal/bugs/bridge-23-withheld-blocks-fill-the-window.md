@@ -8,8 +8,6 @@
   count toward the 32 of those that can get on. The fork then took 14 s on a busy machine.
 - **Wrong guess:** 32 places for each kind made a pool send too much (`--neighbours --seed 439`). They share the 32.
 - **Cost:** None measured.
-- **Left:** Beyond 3,500 blocks or 256 MB, the next blocks go only as the first time out, and `submit` must be run again.
-  A node that has the branch from its own peers is not affected.
 - **Tests:** `validator_deep_reorg_crawls` with `DEPTH=600`, also `--bridge`. Both failed before.
 
 ## A branch that overfills the quarantine
@@ -24,5 +22,9 @@
 - **Cost:** What does not fit is uploaded twice.
 - **Tests:** `validator_large_branch_stalls`, which failed twice in two runs before.
 
-**Still open.** With `--huge` that case is expected to fail. The nodes are shown 272 blocks of 285, since a submitter keeps each block
-until it is saved, and only 256 MiB of them. A fix needs submitters that let go of withheld blocks and read them again, which was not tried.
+## A branch that overfills the submitter
+
+- **How it showed:** With `--huge` the nodes were shown 272 blocks of 285.
+- **Cause:** A submitter kept each block until it was saved, and only 256 MiB of them.
+- **Fix:** `SubmitWindow`, which `submit` and the bridge share, withdraws withheld blocks and has them read again. See [the design](../submit-window.md).
+- **Tests:** `validator_large_branch_stalls --huge`, which failed before, and `SubmitWindow.*`. With `--bridge` it passed before too, as timeouts made room.

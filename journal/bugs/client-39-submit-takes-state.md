@@ -14,4 +14,5 @@ another model tester showed it again with a directory of root's that the bridge'
 **Test.** `Cases.submit_takes_another_users_state`, also with `--group`. Both failed before.
 
 **A directory in which the bridge has never run.** Taking the owner from the `memory` file lost that case for a submitter other than root, as a model tester found;
-it is mended (`--new`). **Open** if the directory is root's: nothing then shows whose it is to be (`--new --group`, expected to fail).
+it is mended (`--new`). A new directory of root's shows no owner either (`--new --group`, which failed before). So `submit` now takes a new directory only if it is
+its user's own, and no other may write to it. A user's own group does not count as another. In any other it reads what is there, and stores nothing.
