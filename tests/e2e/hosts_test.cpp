@@ -93,5 +93,36 @@ TEST_F(Hosts, TheUplinkIsTheInterfacesSpeedUnlessItIsSet) {
   EXPECT_THAT(operate("check", 0), Exits(0, "uplink   250 Mbit/s\n"));
 }
 
+// The card states no speed, as a bridge without ports does not.
+TEST_F(Hosts, TheUplinkIsThatOfTheRouteAndNeverATunnelsClaim) {
+  if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP();
+  ASSERT_EQ(std::system("ip link set lo up && ip link add card up type bridge && "
+                        "ip address add 10.9.0.2/24 dev card && "
+                        "ip link add port up type veth peer name other && ip link set other up && "
+                        "ip address add 10.9.1.2/24 dev port && ip tuntap add vpn mode tun && "
+                        "ip address add 10.9.2.2/24 dev vpn && ip link set vpn up"),
+            0);
+  replace_in(files_.roster_file(), "127.0.0.1", "192.0.2.1");
+  for (const auto& [way, uplink] : {std::pair("card", "uplink   uncapped"),
+                                    {"port", "uplink   10000 Mbit/s, the speed of port"},
+                                    {"vpn", "uplink   uncapped"}}) {
+    ASSERT_EQ(std::system(fmt::format("ip route replace default dev {}", way).c_str()), 0);
+    EXPECT_THAT(operate("check", 0), Exits(0, uplink)) << way;
+  }
+}
+
+TEST_F(Hosts, AnAddressIsNotItsOwnBecauseItCanBeBound) {
+  if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP();
+  ASSERT_EQ(std::system("ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind && "
+                        "echo 1 >/proc/sys/net/ipv6/ip_nonlocal_bind"),
+            0);
+  replace_in(files_.roster_file(), "127.0.0.1", "192.0.2.1");
+  replace_in(files_.roster_file(), "[::1]", "[2001:db8::1]");
+  EXPECT_THAT(operate("check", 0), Exits(0, "clients  [\"0.0.0.0:"));
+  EXPECT_THAT(operate("check", 0), Exits(0, "\"[::]:"));
+  set("listen = '10.9.0.2:{CLIENTS}'");
+  EXPECT_THAT(operate("check", 0), Exits(0, "is not an address of this host"));
+}
+
 }  // namespace
 }  // namespace tessera::e2e

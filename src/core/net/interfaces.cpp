@@ -2,12 +2,14 @@
 
 #include <ifaddrs.h>
 #include <linux/ethtool.h>
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
 #include <memory>
+#include <set>
 
 #include "base/error.h"
 #include "net/udp.h"
@@ -15,14 +17,76 @@
 namespace tessera::net {
 namespace {
 
+struct Route {
+  uint8_t type = RTN_UNREACHABLE;
+  uint32_t interface = 0;
+};
+
+// What the kernel would do with a datagram. Nothing is sent. `from` may be a wildcard.
+Route route_of(const wire::Endpoint& from, const wire::Endpoint& to) {
+  const uint8_t size = is_ipv4(to) ? 4 : 16;
+  const auto bits = static_cast<uint8_t>(8 * size);
+  Bytes request;
+  append_plain(request, nlmsghdr{.nlmsg_len = NLMSG_LENGTH(sizeof(rtmsg) + 2 * RTA_LENGTH(size)),
+                                 .nlmsg_type = RTM_GETROUTE,
+                                 .nlmsg_flags = NLM_F_REQUEST});
+  append_plain(request, rtmsg{.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6),
+                              .rtm_dst_len = bits,
+                              .rtm_src_len = bits});
+  for (const auto& [type, end] : {std::pair(RTA_SRC, from), std::pair(RTA_DST, to)}) {
+    append_plain(request,
+                 rtattr{static_cast<uint16_t>(RTA_LENGTH(size)), static_cast<uint16_t>(type)});
+    append(request, ByteView(end.address).last(size));
+  }
+  constexpr std::string_view kFailure = "cannot look up a route";
+  const Descriptor kernel(
+      checked(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kFailure));
+  checked(send(kernel.get(), request.data(), request.size(), 0), kFailure);
+  Bytes reply(4096);
+  reply.resize(checked(recv(kernel.get(), reply.data(), reply.size(), 0), kFailure));
+
+  Reader in(reply);
+  if (in.get<nlmsghdr>().nlmsg_type != RTM_NEWROUTE) return {};
+  Route route{in.get<rtmsg>().rtm_type};
+  while (in.ok() && !in.rest().empty()) {
+    const auto attribute = in.get<rtattr>();
+    Reader value(in.take(RTA_ALIGN(attribute.rta_len) - sizeof attribute));
+    if (attribute.rta_type == RTA_OIF) route.interface = value.get<uint32_t>();
+  }
+  return route;
+}
+
+std::set<uint32_t> interfaces_used(std::span<const wire::Endpoint> addresses,
+                                   std::span<const wire::Endpoint> remotes) {
+  // Addresses for documentation have no route of their own, and so find the default one.
+  std::vector<wire::Endpoint> targets{*wire::parse_endpoint("203.0.113.254"),
+                                      *wire::parse_endpoint("2001:db8:ffff:ffff::fe")};
+  targets.insert(targets.end(), remotes.begin(), remotes.end());
+  std::set<uint32_t> used;
+  for (const wire::Endpoint& from : addresses) {
+    for (const wire::Endpoint& to : targets) {
+      const Route route = is_ipv4(from) == is_ipv4(to) ? route_of(from, to) : Route{};
+      if (route.type == RTN_UNICAST) used.insert(route.interface);
+    }
+  }
+  return used;
+}
+
 // Not from /sys, which may show the interfaces of another network namespace.
-double mbit_of(std::string_view name) {
+bool ask_driver(std::string_view name, void* command) {
   const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_data = reinterpret_cast<char*>(&settings);
-  if (ioctl(socket.get(), SIOCETHTOOL, &request) != 0) return 0;
+  request.ifr_data = static_cast<char*>(command);
+  return ioctl(socket.get(), SIOCETHTOOL, &request) == 0;
+}
+
+// 0 if it is not known. TUN and TAP devices state a constant, which before Linux 6.2 is 10.
+double mbit_of(std::string_view name) {
+  ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
+  if (ask_driver(name, &about) && std::string_view(about.driver) == "tun") return 0;
+  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+  if (!ask_driver(name, &settings)) return 0;
   const uint32_t mbit = ethtool_cmd_speed(&settings);
   return mbit == static_cast<uint32_t>(SPEED_UNKNOWN) ? 0 : mbit;
 }
@@ -37,28 +101,30 @@ std::optional<wire::Endpoint> address_of(const ifaddrs& interface) {
 
 }  // namespace
 
-bool is_own_address(wire::Endpoint address) {
-  address.port = 0;
-  const SocketAddress local = SocketAddress::of(address);
-  const Descriptor socket(::socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return bind(socket.get(), &local.any, local.size()) == 0;
+bool is_own_address(const wire::Endpoint& address) {
+  const wire::Endpoint any = *wire::parse_endpoint(is_ipv4(address) ? "0.0.0.0" : "::");
+  return is_wildcard(address) || route_of(any, address).type == RTN_LOCAL;
 }
 
-std::optional<InterfaceSpeed> speed_behind(std::span<const wire::Endpoint> addresses) {
+std::optional<InterfaceSpeed> speed_behind(std::span<const wire::Endpoint> addresses,
+                                           std::span<const wire::Endpoint> remotes) {
   if (std::ranges::all_of(addresses, wire::is_loopback)) return std::nullopt;
+  const std::set<uint32_t> used = interfaces_used(addresses, remotes);
   ifaddrs* first = nullptr;
   checked(getifaddrs(&first), "cannot list the network interfaces");
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
-  std::pair<bool, double> best_rank;
+  std::tuple<bool, bool, double> best_rank;
   InterfaceSpeed best;
   for (const ifaddrs* at = first; at != nullptr; at = at->ifa_next) {
     const std::optional<wire::Endpoint> own = address_of(*at);
-    if (!own || (at->ifa_flags & (IFF_UP | IFF_LOOPBACK)) != IFF_UP) continue;
-    const bool named = std::ranges::count(addresses, host_of(*own), wire::host_of) > 0;
-    const std::pair rank(named, mbit_of(at->ifa_name));
+    const bool routed = used.contains(if_nametoindex(at->ifa_name));
+    if ((!own && !routed) || (at->ifa_flags & (IFF_UP | IFF_LOOPBACK)) != IFF_UP) continue;
+    const bool named = own && std::ranges::count(addresses, host_of(*own), wire::host_of) > 0;
+    const double mbit = mbit_of(at->ifa_name);
+    const std::tuple rank(routed, routed ? mbit == 0 : named, mbit);
     if (rank <= best_rank) continue;
     best_rank = rank;
-    best = {at->ifa_name, rank.second};
+    best = {at->ifa_name, mbit};
   }
   return best.mbit > 0 ? std::optional(best) : std::nullopt;
 }

@@ -5,17 +5,21 @@
 
 namespace tessera::net {
 
-// Whether a socket can be bound to it now. The port is ignored.
-bool is_own_address(wire::Endpoint address);
+// Whether this host now takes what is sent to it. The port is ignored. That a socket can be bound
+// to it proves nothing, since ip_nonlocal_bind allows any.
+bool is_own_address(const wire::Endpoint& address);
 
 struct InterfaceSpeed {
   std::string name;
   double mbit = 0;
 };
 
-// The fastest interface that has one of these addresses. Wildcards, and addresses that only the
-// loopback interface holds, are reached through some other, so the fastest of all stands for them.
-// Nothing if it reports no speed, as on most virtual machines, or for 127.0.0.0/8 and ::1.
-std::optional<InterfaceSpeed> speed_behind(std::span<const wire::Endpoint> addresses);
+// The fastest interface by which datagrams from these addresses leave: for `remotes`, or by the
+// default route. While there is no such route, as before BGP is up, it is the interface that has
+// one of the addresses, or else the fastest of all.
+// Nothing if a route's interface has no known speed, as on most virtual machines and in tunnels,
+// or for 127.0.0.0/8 and ::1.
+std::optional<InterfaceSpeed> speed_behind(std::span<const wire::Endpoint> addresses,
+                                           std::span<const wire::Endpoint> remotes);
 
 }  // namespace tessera::net

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "directory/as_map.h"
 #include "fastpath/keyring.h"
+#include "net/interfaces.h"
 #include "net/udp.h"
 #include "rpc/credentials.h"
 #include "store/records.h"
@@ -45,6 +46,11 @@ class HostCheck {
 
   void address(std::string_view key, const wire::Endpoint& address, int type) {
     const int error = try_to_bind(address, type);
+    if (error == 0 && !net::is_own_address(address)) {
+      remarks.push_back(
+          fmt::format("{} is not an address of this host now, so {} hears nothing there",
+                      to_string(address), key));
+    }
     if (error == 0 || (error == EADDRINUSE && may_hold_(address))) return;
     if (error != EACCES) refuse(key, to_string(address), std::strerror(error));
     remarks.push_back(fmt::format("{} needs CAP_NET_BIND_SERVICE, which the systemd unit grants",

@@ -33,6 +33,15 @@ Addresses to_bind(const Addresses& listed, const Addresses& on_roster) {
   return chosen;
 }
 
+// They lie in far networks, as clients do. The mesh's may be on a private link.
+Addresses public_addresses_of_peers(const RelayConfig& config) {
+  Addresses all;
+  for (const wire::RosterRelay& peer : config.roster->relays) {
+    if (peer.id != config.id) all.insert(all.end(), peer.addresses.begin(), peer.addresses.end());
+  }
+  return all;
+}
+
 void refuse_unworkable(const RelayConfig& config, const Ports& ports) {
   const std::string file = config.file.string();
   if (std::max(ports.clients.size(), ports.mesh.size()) > kMaxAddresses) {
@@ -71,7 +80,8 @@ Ports choose_ports(const RelayConfig& config) {
   if (config.uplink_mbit) {
     ports.uplink_mbit = *config.uplink_mbit;
     ports.uplink = ports.uplink_mbit > 0 ? fmt::format("{} Mbit/s", ports.uplink_mbit) : "uncapped";
-  } else if (const auto speed = net::speed_behind(ports.clients)) {
+  } else if (const auto speed =
+                 net::speed_behind(ports.clients, public_addresses_of_peers(config))) {
     ports.uplink_mbit = speed->mbit;
     ports.uplink = fmt::format("{} Mbit/s, the speed of {}; set uplink_mbit if the path has less",
                                speed->mbit, speed->name);
