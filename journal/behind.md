@@ -32,3 +32,22 @@ proves no freshness until the next block. With two relays on the roster, that is
 A released client ignores what follows an `unchanged` answer, so the peers' height goes there, and a new
 client can tell this from other silence. In the simulator the client is `stale` within 6 s of the block
 being saved elsewhere: 2 s of grace, and the 3.4 s that its last proof lasts.
+
+## Doubt
+
+Two kinds of tip cannot be judged. One is early by this relay's clock and timely by its holder's. The
+other has real work, but no headers link it to this relay's chain. Each is what a relay sees when it is
+truly behind, and also when the peer is wrong ([relay-17](bugs/relay-17-most-relays-lag-together.md)).
+These options were reasoned through, and only the first and the last were built.
+
+| Option | Verdict |
+|---|---|
+| Count neither, unless most peers have it | Clients are `fresh` and hours behind, if most clocks are slow. |
+| Believe the peer's claim of work | One header would let one liar keep everyone `stale` for good. |
+| Believe it until this relay's own chain next grows | A relay on a weaker fork would be `fresh` after each of its own blocks. A liar could show two headers by turns. |
+| Believe it for the work of the headers that it has shown, each once | Chosen. A peer that is truly ahead shows more than this relay gains. A liar pays a block for a block. |
+
+A header counts once because its time must be later than that of the last one, which needs no list. It
+may have a quarter of the current work, as after a retargeting, so a liar's least price is a quarter of
+the network's mining power, spent on blocks that earn nothing. A restart forgets what has counted, which
+gives a liar one more block.

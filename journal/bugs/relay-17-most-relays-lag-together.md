@@ -17,12 +17,19 @@ be pruned by the next start.
 **Wrong guess.** That a chain whose median time is ahead of the clock shows it to be slow. A model tester made four sound relays behind
 with one fast peer and times five minutes ahead. It now takes an hour. Likewise that two peers with an early tip are enough: two fast clocks of five did the same.
 
-**Still open.** A lone peer cannot be told from a liar if it has no headers that link its tip to the relay's chain. If most clocks are hours slow
-and the chain does not show it, as after hours without a block, a relay sees just what it would if the few were fast, and stays ready.
-`--clock --gap` is expected to fail. The first fix passed that form, and failed `--fast`.
+**What was left.** If most clocks were hours slow and the chain did not show it, the relays stayed ready. So they did beside a lone peer
+with no headers that link its tip to their chain. Each looks just like a run in which the peer is wrong.
 
-**Tests.** `Cases.most_relays_lag_together`, also `--clock`, `Lagging.WhenMostClocksAreHoursSlowAndOnePeerGoesOn` and
-`Lagging.WithASlowClockBesideAPeerWhoseDiskIsFull` failed before. `--invalid`, `--fast` and `Lagging.NotBy*` guard the other side.
+**Second fix.** In doubt the relay says that it is behind. An early tip counts if its holder's own clock finds it timely. A lone peer
+whose tip is early or unlinked is believed for as much work as the tips that it has shown have themselves. So one liar must mine a
+block for each block that it keeps the others behind, and cannot do so for good. See [the options](../behind.md#doubt).
 
-**Open, and brought by the fix.** A model tester found that an emptied relay, which has lost its record of rejections, counts itself behind a lone pruning peer on an
-invalid branch (`--invalid --emptied`, expected to fail). It cannot tell that from being stranded. The fix stays, since a false `fresh` is worse.
+**Its cost.** Relays with fast clocks that take a block from the future make the others behind, until the honest chain has as much
+work. That reverses the second wrong guess above: `--fast` now expects what `--clock --gap` does.
+
+**A limit.** An emptied relay has lost its record of rejections, and says that it is behind a pruning peer on an invalid branch. It
+sees what a stranded relay does, and gives the cautious answer. That takes a branch of over 100 blocks, and its peers stay ready.
+
+**Tests.** `Cases.most_relays_lag_together`, also `--clock` and `--clock --gap`, `Lagging.WhenMostClocksAreHoursSlowAndOnePeerGoesOn`,
+`Lagging.WithASlowClockBesideAPeerWhoseDiskIsFull`, `Lagging.WhileOnePeersClock*` and `Lagging.ByOnePeerWithNoHeaders*` failed before.
+`--fast` and `--invalid --emptied` are the runs that look the same. `--invalid` and `Lagging.NotBy*` guard the other side.

@@ -115,6 +115,35 @@ TEST_F(Lagging, WithASlowClockBesideAPeerWhoseDiskIsFull) {
   EXPECT_THAT(relay.report().behind_because, HasSubstr("too early"));
 }
 
+// Relay 0 sees the same if its clock and relay 2's are slow, and the chain is three hours old.
+TEST_F(Lagging, WhileOnePeersClockFindsItsBlockTimelyUntilTheChainGoesOn) {
+  world.relays[1].set_skew(3h);
+  const Block& parent = publish(mine());
+  const Block& early = mine({.bytes = 1000, .time = block_time(world.now() + 3h)});
+  const Interference claim = peers_claim(only(world.relays[1].host()), early.header);
+  EXPECT_TRUE(becomes(node, Status::stale, 7s));
+  EXPECT_THAT(relay.report().behind_because, HasSubstr("too early"));
+  expect_recovery(publish(mine_on(parent)), 1s);
+}
+
+// An honest peer that began from a snapshot looks the same as this liar.
+TEST_F(Lagging, ByOnePeerWithNoHeadersDownToItsTipForOneBlockOfEachThatItShows) {
+  const Block* tip = &publish(mine());
+  const auto unlinked = world.blocks.mine_branch(*tip, 2);
+  const Block& next = mine(
+      {.parent = unlinked.back()->hash, .bytes = 1000, .time = block_time(world.now() + 1min)});
+  const Hosts liar = only(world.relays[1].host());
+  for (const Block* shown : {unlinked.back(), &next}) {
+    const Interference claim = peers_claim(liar, shown->header);
+    EXPECT_TRUE(becomes(node, Status::stale, 7s));
+    EXPECT_THAT(relay.report().behind_because, HasSubstr("headers have not arrived"));
+    tip = &publish(mine_on(*tip));
+    expect_recovery(*tip, 1s);
+  }
+  const Interference again = peers_claim(liar, unlinked.back()->header);
+  expect_never_behind();
+}
+
 TEST_F(Lagging, NotByOnePeerWithABlockFromTheFuture) {
   for (int made = 0; made < 6; ++made)
     publish(mine({.bytes = 1000, .time = block_time(world.now() + 5min + made * 1s)}));

@@ -7,11 +7,15 @@ Relays 0 and 1 of three are stopped while relay 2 takes 400 blocks and prunes th
 blocks. With --control nothing is pruned and no clock is slow, so all must stay ready.
 
 With --invalid, relay 2 has a validator that takes anything, and the 400 blocks build on one that
-the others have rejected before their stop. They must then stay ready. So they must with --fast,
-where the clocks of relays 3 and 4 and the three blocks are three hours ahead instead.
+the others have rejected before their stop. They must then stay ready.
 
-With --clock --gap the chain before is hours old, and so does not show which clocks are wrong.
-With --invalid --emptied relay 0 loses its disk, and so its memory of the rejection.
+Two pairs of runs look the same to relay 0, so in all four it must say that it is behind, and why:
+
+- With --clock --gap the chain before is hours old, and so does not show which clocks are wrong.
+  With --fast, the clocks of relays 3 and 4 and the three blocks are three hours ahead instead.
+  There the others must be ready again once their own chain has as much work.
+- With --invalid --emptied relay 0 loses its disk, and so its memory of the rejection. It then
+  sees what it does with no flag. Relay 1 remembers, and must keep the client `fresh`.
 """
 # Variant: --clock
 # Variant: --clock --gap
@@ -30,7 +34,6 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     ready,
     relay,
     start,
@@ -42,10 +45,10 @@ from kit.mock_node import MockNode
 from kit.operators import add_setting, headline, height, is_ready, reload, save, send, status, stop
 
 FAST, INVALID = "--fast" in sys.argv, "--invalid" in sys.argv
+EMPTIED = "--emptied" in sys.argv
 CLOCK = FAST or "--clock" in sys.argv
 RELAYS, LAGGING = (5, 3) if CLOCK else (3, 2)
 if "--gap" in sys.argv:
-    known_bug("relay-17")
     chain.START -= 10800
 init(RELAYS)
 if not CLOCK and not CONTROL:
@@ -70,8 +73,7 @@ else:
         assert until(lambda: all(status(i)["events"]["slow"].get("rejected") for i in (0, 1)), 10)
     for process in running[:LAGGING]:
         stop(process)
-    if "--emptied" in sys.argv:
-        known_bug("relay-17")
+    if EMPTIED:
         shutil.rmtree(DIR / "net/relay-0/data")
     more = empty_chain(400, main[-1])
     # One relay saves nothing, so each try ends at its timeout, perhaps with blocks still unsent.
@@ -89,9 +91,25 @@ for i in range(LAGGING, RELAYS):
 (DIR / "lagging.toml").write_text("[[relay]]".join([head, *entries]))
 start("client", "tessera-client", "follow", "--roster", DIR / "lagging.toml")
 time.sleep(5)
-current = CONTROL or INVALID or FAST
+
+
+def expect(*all_ready):
+    def holds():
+        seen = tuple(map(is_ready, range(LAGGING)))
+        return seen == all_ready and (state("client") == "fresh") == any(all_ready)
+
+    why = "too early" if CLOCK else "behind its peers: it is at height"
+    return until(holds, 8) and (all_ready[0] or why in headline(0))
+
+
+current = CONTROL or INVALID
+good = expect(CONTROL or INVALID and not EMPTIED, *[current] * (LAGGING - 1))
+if good and FAST and not CONTROL:
+    chain.START = int(time.time())
+    save(empty_chain(3, main[-1]))
+    good = expect(*[True] * LAGGING)
 verdict(
-    until(lambda: {state("client") == "fresh", *map(is_ready, range(LAGGING))} == {current}, 8),
+    good,
     f"relay 0 is at {height(0)} of {height(RELAYS - 1)}, and its client is {state('client')}."
     f" {headline(0)}",
 )

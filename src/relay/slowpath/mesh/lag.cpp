@@ -49,15 +49,17 @@ bool Lag::is_early(const ledger::Header& header, WallTime clock) const {
   return clock < WallTime((int64_t{header.time} - context_.roster().chain.max_future_s) * 1s);
 }
 
+bool Lag::is_timely_for(const Peer& peer, const Tip& tip, Instant now) const {
+  return peer.heard() && peer.clock.seq != 0 && !is_early(tip.header, peer.clock.at(now));
+}
+
 // The relay's own chain shows that its clock is slow if it is further ahead than miners run by
 // chance. Otherwise it takes most of the clocks.
 bool Lag::is_kept_out_by_own_clock(const Tip& tip, Instant now) const {
   const WallTime clock = context_.block_clock;
   const ledger::Entry& own = inventory_.tip();
   const WallTime median(std::chrono::seconds(inventory_.tree().median_time(&own)));
-  const auto finds_timely = [&](const Peer& peer) {
-    return peer.heard() && peer.clock.seq != 0 && !is_early(tip.header, peer.clock.at(now));
-  };
+  const auto finds_timely = [&](const Peer& peer) { return is_timely_for(peer, tip, now); };
   const size_t timely = std::ranges::count_if(mesh_.peers() | std::views::values, finds_timely);
   return clock + context_.roster().chain.max_future_s / 2 * 1s < median ||
          is_early(own.header, clock) || 2 * timely > mesh_.peers().size() + 1;
@@ -71,7 +73,14 @@ bool Lag::is_out_of_reach(const Tip& tip) const {
   return entry->height > fork->height + wire::kForkWindow || !inventory_.can_build_on(*entry);
 }
 
-std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) const {
+ledger::Work Lag::credit_for(const Tip& tip, const ledger::Work& own) {
+  Credit& credit = credits_[tip.holder];
+  if (tip.header.time > credit.time)
+    credit = {std::max(credit.work, own) + ledger::work_of(tip.header.bits), tip.header.time};
+  return std::min(credit.work, tip.work);
+}
+
+std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   wire::List<Tip, wire::kMaxRelays> ahead;
   size_t heard = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
@@ -83,15 +92,20 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) c
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);
-  for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
+  std::optional<Tip> in_doubt;
+  for (size_t holders = 0, sound = 0; Tip tip : ahead) {
     if (++holders > heard / 2) return tip;
     if (is_rejected(tip)) continue;
-    if (is_early(tip.header, context_.block_clock) ? is_kept_out_by_own_clock(tip, now)
-                                                   : ++sound == 2 || is_out_of_reach(tip))
-      return tip;
+    const bool early = is_early(tip.header, context_.block_clock);
+    if (early ? is_kept_out_by_own_clock(tip, now) : is_out_of_reach(tip)) return tip;
+    if (early && !is_timely_for(mesh_.peers().at(tip.holder), tip, now)) continue;
+    if (++sound == 2) return tip;
+    if (!early && inventory_.tree().find(tip.header.parent) != nullptr) continue;
+    tip.work = credit_for(tip, own);
+    if (tip.work > own) in_doubt = tip;
   }
   if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
-  return std::nullopt;
+  return in_doubt;
 }
 
 void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
@@ -123,7 +137,7 @@ std::string Lag::cause() const {
     }
   }
   if (inventory_.tree().find(hash) == nullptr && is_early(target_.header, context_.block_clock))
-    return "their blocks are too early by this server's clock";
+    return "their blocks are too early by this server's clock, so either it or theirs is wrong";
   if (const ledger::Entry* entry = inventory_.tree().find(hash);
       entry != nullptr && !inventory_.can_build_on(*entry)) {
     return "their chain forks below the oldest block that it keeps";

@@ -3,11 +3,15 @@
 // It is behind when it has lacked, for kGrace, work that peers hold, and one of these has been so
 // all the while:
 //   - more than half of the peers that it hears are ahead;
-//   - two are, with tips that are neither early nor on a branch that it has found invalid;
+//   - two are, with tips that are timely by its clock or their own, and not on a branch that it
+//     has found invalid;
 //   - one is, and the obstacle is the relay's own: it has the blocks and cannot take them, its
-//     clock is shown to be slow, or the headers prove a lead so long that either may have pruned.
+//     clock is shown to be slow, or the headers prove a lead so long that either may have pruned;
+//   - one is, with a tip that the relay cannot judge: their clocks disagree on it, or no headers
+//     link it. The relay cannot tell who is wrong, so that peer is believed for as much work as
+//     the tips that it has shown have themselves. A liar so pays a block's work for each block.
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
-// peer that withholds a block, or a minority with one from the future.
+// peer that withholds a block, or a minority with one that is early by their own clocks.
 //
 // A relay that is behind goes on announcing and serving what it has. It only proves no freshness.
 // So even peers that all lie can take no block from its clients.
@@ -55,13 +59,20 @@ class Lag {
     ledger::Work work;
     Instant due;
   };
+  // How far a peer's tips that could not be judged have borne out its claim.
+  struct Credit {
+    ledger::Work work{};
+    uint32_t time = 0;  // Of the last that counted. Times must rise, so none counts twice.
+  };
   bool has_real_work(const ledger::Header& header, const ledger::Entry* parent) const;
   std::optional<Tip> proven_tip(const Peer& peer) const;
   bool is_rejected(const Tip& tip) const;
   bool is_early(const ledger::Header& header, WallTime clock) const;
   bool is_kept_out_by_own_clock(const Tip& tip, Instant now) const;
   bool is_out_of_reach(const Tip& tip) const;
-  std::optional<Tip> find_target(const ledger::Work& own, Instant now) const;
+  bool is_timely_for(const Peer& peer, const Tip& tip, Instant now) const;
+  ledger::Work credit_for(const Tip& tip, const ledger::Work& own);
+  std::optional<Tip> find_target(const ledger::Work& own, Instant now);
   std::string cause() const;
 
   const Context& context_;
@@ -72,6 +83,7 @@ class Lag {
   ledger::Work own_{};
   Instant next_look_ = kLongAgo;
   Tip target_;
+  std::map<wire::RelayId, Credit> credits_;
   std::deque<Debt> debts_;  // rising in work and in time
   bool behind_ = false;
 };
