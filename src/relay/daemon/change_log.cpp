@@ -8,15 +8,22 @@ namespace {
 // A reason may hold a count that changes all the time.
 constexpr Duration kReasonPeriod = 5s;
 
+// The same for two reasons that differ only in heights, counts or relays.
+std::string wording_of(std::string reason) {
+  std::erase_if(reason, [](uint8_t c) { return std::isalpha(c) == 0; });
+  return reason;
+}
+
 }  // namespace
 
 void ChangeLog::log(const slowpath::Report& report, Instant now) {
   const bool switched = std::exchange(advertising_, report.advertising) != report.advertising;
   const bool reason_due = now >= reason_logged_ + kReasonPeriod;
+  if (switched) wordings_.clear();
   if (switched && report.advertising) {
     spdlog::info("advertising block {} at height {}", report.tip.hex(), report.height);
-  } else if (!report.advertising &&
-             (switched || (reason_due && report.silent_because != silent_because_))) {
+  } else if (!report.advertising && (wordings_.insert(wording_of(report.silent_because)).second ||
+                                     (reason_due && report.silent_because != silent_because_))) {
     silent_because_ = report.silent_because;
     reason_logged_ = now;
     spdlog::info("silent: {}", silent_because_);

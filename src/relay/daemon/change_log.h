@@ -2,6 +2,8 @@
 // why, and when it lost or regained a peer.
 #pragma once
 
+#include <set>
+
 #include "slowpath/slow_path.h"
 
 namespace tessera::daemon {
@@ -14,6 +16,7 @@ class ChangeLog {
  private:
   std::optional<bool> advertising_;
   std::string silent_because_;
+  std::set<std::string> wordings_;  // Of this silence's reasons. A new one is logged at once.
   std::string held_back_because_;
   std::string behind_because_;
   Instant behind_logged_ = kLongAgo;

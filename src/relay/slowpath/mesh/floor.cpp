@@ -66,7 +66,9 @@ Instant Floor::advance(Instant now) {
   if (wanted_.work > wanted_.own &&
       std::ranges::count(context_.identity.keys, wanted_.signer, &wire::SecretKey::public_key) == 0)
     wanted_.work = wanted_.own;
-  // With an empty disk and no witness, the clock is all that keeps seq growing.
+  if (writing_) return kNever;
+  // With an empty disk and no witness, the clock is all that keeps seq growing. It is not read
+  // during a write, which it would outrun on a slow disk.
   if (stored_.trusted == 0 || seq_ >= stored_.seq + kSeqMargin) {
     const int64_t wall_ms = std::max<int64_t>(context_.wall.time_since_epoch().count(), 0);
     seq_ = std::max(seq_, static_cast<uint64_t>(wall_ms) * 1000);
@@ -74,7 +76,7 @@ Instant Floor::advance(Instant now) {
   const bool changed = wanted_.work != stored_.work || wanted_.own != stored_.own ||
                        wanted_.trusted != stored_.trusted ||
                        (trusted() && seq_ >= stored_.seq + kSeqMargin / 2);
-  if (writing_ || !changed) return kNever;
+  if (!changed) return kNever;
   if (now < retry_at_) return retry_at_;
   writing_ = true;
   const auto error = std::make_shared<std::string>();

@@ -5,6 +5,9 @@
 //
 // What the relay knows only from a witness stands for as long as it holds the key that signed it.
 // So a thief's announcement of false work ends with the key.
+//
+// A record covers a number of signatures, and no span of time. So it is good once it is written,
+// however long that took.
 #pragma once
 
 #include "slowpath/context.h"
