@@ -18,7 +18,7 @@ constexpr size_t kLeastPoisonBytes = 1'000;
 constexpr Duration kPoisonParentAge = 500ms;
 // A flood is set up this long before it starts, so that it has its full rate from the first moment.
 constexpr Duration kFloodLead = 1s;
-// Longer than a relay takes to start, or to admit one more client.
+// Longer than a relay takes to admit one more client.
 constexpr Duration kListingCheck = 4s;
 
 }  // namespace

@@ -28,6 +28,8 @@ using scenario::Part;
 constexpr std::array<std::string_view, 2> kPartNames{"tessera-fast", "tessera-slow"};
 constexpr size_t kSlow = 1;
 constexpr Duration kPartPatience = 5s;
+// For each relay, since all may share one busy core.
+constexpr Duration kStartPatience = 10s;
 // Checking a backlog takes a whole core, and keeping subscribers a small part of one.
 constexpr double kCalmLoad = 0.4;
 constexpr Duration kCalmPeriod = 200ms;
@@ -163,6 +165,17 @@ void Relays::record_crash(uint32_t id, Duration at, std::string reason) {
   say_at(at, fmt::format("relay {} crashed: {}", id, reason));
   crashes_.push_back(
       {.kind = check::Record::Kind::crash, .who = id, .at = at, .reason = std::move(reason)});
+}
+
+void Relays::wait_until_advertising() {
+  const auto advertises = [](const auto& relay) {
+    return relay.contains("tessera_relay_advertising");
+  };
+  const Instant limit = monotonic_now() + kStartPatience * relays_.size();
+  while (monotonic_now() < limit && !std::ranges::all_of(metrics(), advertises)) {
+    check_running();
+    std::this_thread::sleep_for(kCalmPeriod);
+  }
 }
 
 void Relays::wait_until_calm() const {

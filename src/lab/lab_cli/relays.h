@@ -33,6 +33,8 @@ class Relays {
   void check_running();
   // Says and records which processes have ended by themselves since the last call.
   void notice_crashes(Duration now);
+  // Waits, for a while, until all of them advertise. Throws as check_running() does.
+  void wait_until_advertising();
   // Waits, for a while, until they have checked the transactions that were sent ahead.
   void wait_until_calm() const;
   // Takes the copies for `disk = "old"`, and adds the `kill`, `pause`, `clock` and `revoke` events.

@@ -69,6 +69,7 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   Blocks blocks(plan, deployment.roster->chain);
   step("mined");
   relays.start(blocks.prefix());
+  if (scenario.silent_servers > 0) relays.wait_until_advertising();
   const auto silent_servers = list_silent_servers(scenario, deployment.roster);
 
   say("The blocks are mined and the relays are starting. Admitting the clients.");

@@ -1,0 +1,12 @@
+# test-7: `silent_servers` ended a run whose relays were slow to start
+
+**Found by** a model tester.
+
+**How it showed.** Eight relays on one busy core: "the relays took only 0 of the silent servers' 1600 listings".
+
+**Cause.** The fault was the lab's. It gave up after 4 s without a listing, counted from the relays' launch. Six of the eight had not
+yet logged their first line.
+
+**Fix.** The lab waits until the relays advertise, and only then starts the silent servers.
+
+**Test.** None in the suite, since it needs a starved core. A run under `taskset` beside a busy loop failed before.
