@@ -59,34 +59,68 @@ groups:
         annotations:
           summary: The relay drops over 50,000 datagrams a second.
 
+      # A loss of clients is remembered for as long as it lasts. If they have left for good, put the
+      # Unix time of six hours from now here, and the alert ends then.
+      - record: tessera:losses_accepted_until
+        expr: vector(0)
+
+      # One that is heard only through its neighbours is cut off too. Releases up to 0.4.0 do not
+      # tell them apart.
+      - record: instance_kind:tessera_clients:direct
+        expr: tessera_relay_clients - tessera_relay_carried_clients or tessera_relay_clients
+      - record: instance_pool:tessera_cut_off:seconds
+        expr: tessera_relay_pool_cut_off_seconds or tessera_relay_pool_silent_seconds
+
       # The network's clients, and not one relay's: nodes that leave a relay while it restarts stay
       # with another that is as near. A node subscribes at two relays, and a pool at all.
       - record: job_kind:tessera_clients:estimate
         expr: >
-          sum by (job, kind) (tessera_relay_clients{kind="node"})
+          sum by (job, kind) (instance_kind:tessera_clients:direct{kind="node"})
           / clamp(sum by (job, kind) (tessera_relay_clients{kind="node"} > bool 0), 1, 2)
-          or max by (job, kind) (tessera_relay_clients{kind="pool"})
+          or max by (job, kind) (instance_kind:tessera_clients:direct{kind="pool"})
+
+      # It does not follow a loss down. Its highest of six hours is what counts, so that neither a
+      # hijack that grows slowly nor one that comes and goes can lower it.
+      - record: job_kind:tessera_clients:usual
+        expr: >
+          max_over_time(job_kind:tessera_clients:usual[6h]) > job_kind:tessera_clients:estimate / 0.8
+          and on () tessera:losses_accepted_until <= time()
+          or quantile_over_time(0.5, job_kind:tessera_clients:estimate[30m])
 
       # Kinds are judged apart: losing a fifth of the pools would hardly show among the nodes.
       - alert: TesseraClientLoss
         expr: >
           job_kind:tessera_clients:estimate
-          < 0.8 * quantile_over_time(0.5, job_kind:tessera_clients:estimate[30m])
-          and quantile_over_time(0.5, job_kind:tessera_clients:estimate[30m]) >= 10
+          < 0.8 * (max_over_time(job_kind:tessera_clients:usual[6h]) >= 10)
         for: 90s
         labels: {severity: critical}
         annotations:
-          summary: Over a fifth of the {{ $labels.kind }} clients are gone. Look for a route hijack.
+          summary: Over a fifth of the {{ $labels.kind }} clients are cut off. Look for a route hijack.
 
-      # Large: it found a twentieth of the last six hours' blocks. A pool is heard every 7.5 s.
-      - alert: TesseraLargePoolSilent
+      # A pool's share of the last six hours' blocks, of which fewer than 20 say too little. One
+      # that is cut off keeps its share until it is back or off the roster. A pool is heard every 7.5 s.
+      - record: instance_pool:tessera_mining:share
         expr: >
-          tessera_relay_pool_silent_seconds > 45
-          and increase(tessera_relay_pool_blocks_total[6h]) > ignoring (pool) group_left ()
-          0.05 * sum without (pool) (increase(tessera_relay_pool_blocks_total[6h]))
+          max_over_time(instance_pool:tessera_mining:share[6h])
+          and instance_pool:tessera_cut_off:seconds > 45
+          or increase(tessera_relay_pool_blocks_total[6h]) / ignoring (pool) group_left ()
+          clamp_min(sum without (pool) (increase(tessera_relay_pool_blocks_total[6h])), 20)
+      - record: instance_pool:tessera_mining:share_cut_off
+        expr: instance_pool:tessera_mining:share and instance_pool:tessera_cut_off:seconds > 45
+
+      - alert: TesseraLargePoolSilent
+        expr: instance_pool:tessera_mining:share_cut_off > 0.05
         labels: {severity: critical}
         annotations:
-          summary: The large pool {{ $labels.pool }} is not heard. Look for a route hijack.
+          summary: The large pool {{ $labels.pool }} is not heard directly. Look for a route hijack.
+
+      - alert: TesseraMiningCutOff
+        expr: sum without (pool) (instance_pool:tessera_mining:share_cut_off) > 0.1
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Pools with {{ $value | humanizePercentage }} of the mining power are not heard directly.
+            Look for a route hijack.
 
       - alert: TesseraDiskFilling
         expr: predict_linear(tessera_relay_disk_free_bytes[6h], 2 * 86400) < 0 or tessera_relay_disk_free_bytes < 1e9

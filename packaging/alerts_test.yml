@@ -49,6 +49,7 @@ tests:
           - {labels: '{alertname="TesseraPartRestarting"}', value: 1}
           - {labels: '{alertname="TesseraReloadFailed"}', value: 1}
           - {labels: '{alertname="TesseraLargePoolSilent", pool="large"}', value: 1}
+          - {labels: '{alertname="TesseraMiningCutOff"}', value: 1}
           - {labels: '{alertname="TesseraDiskFilling"}', value: 1}
           - {labels: '{alertname="TesseraRostersDiffer"}', value: 1}
           - {labels: '{alertname="TesseraSendsFailing"}', value: 1}
@@ -85,4 +86,44 @@ tests:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[49m])', eval_time: 49m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 52m30s
+        exp_samples: [{labels: '{alertname="TesseraClientLoss"}', value: 1}]
+
+  # For nine hours from minute 60, one-way paths hold four pools of 4% each, and half of the nodes.
+  # The relay still hears them all, through their neighbours.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_relay_pool_blocks_total{pool="a"}', values: 0+0.08x60 4.9x600}
+      - {series: 'tessera_relay_pool_cut_off_seconds{pool="a"}', values: 3x60 60+60x539 3x60}
+      - {series: 'tessera_relay_pool_blocks_total{pool="b"}', values: 0+0.08x60 4.9x600}
+      - {series: 'tessera_relay_pool_cut_off_seconds{pool="b"}', values: 3x60 60+60x539 3x60}
+      - {series: 'tessera_relay_pool_blocks_total{pool="c"}', values: 0+0.08x60 4.9x600}
+      - {series: 'tessera_relay_pool_cut_off_seconds{pool="c"}', values: 3x60 60+60x539 3x60}
+      - {series: 'tessera_relay_pool_blocks_total{pool="d"}', values: 0+0.08x60 4.9x600}
+      - {series: 'tessera_relay_pool_cut_off_seconds{pool="d"}', values: 3x60 60+60x539 3x60}
+      - {series: 'tessera_relay_pool_silent_seconds{pool="a"}', values: 3x660}
+      - {series: 'tessera_relay_pool_blocks_total{pool="rest"}', values: 0+1.68x660}
+      - {series: 'tessera_relay_pool_cut_off_seconds{pool="rest"}', values: 3x660}
+      - {series: 'tessera_relay_clients{kind="node"}', values: 3500x660}
+      - {series: 'tessera_relay_carried_clients{kind="node"}', values: 0x60 1750x539 0x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[1h])', eval_time: 60m, exp_samples: []}
+      # They fire at every evaluation.
+      - expr: count_over_time(ALERTS{alertstate="firing"}[535m]) >= bool 535 * 60 / 25
+        eval_time: 600m
+        exp_samples:
+          - {labels: '{alertname="TesseraMiningCutOff", alertstate="firing", severity="critical"}', value: 1}
+          - labels: '{alertname="TesseraClientLoss", alertstate="firing", severity="critical", kind="node"}'
+            value: 1
+      - {expr: ALERTS, eval_time: 603m, exp_samples: []}
+
+  # A hijack takes half of the nodes in the course of two hours. It lets go for two minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_relay_clients{kind="node"}', values: 2400x60 2400-10x119 1200x420 2400x1 1200x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 115m
+        exp_samples: [{labels: '{alertname="TesseraClientLoss"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 630m
         exp_samples: [{labels: '{alertname="TesseraClientLoss"}', value: 1}]
