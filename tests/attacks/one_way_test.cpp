@@ -43,6 +43,24 @@ TEST_F(OneWay, TwoSuchPathsMakeAPath) {
   EXPECT_EQ(node.client().route(), client::Route::one_way);
 }
 
+TEST_F(OneWay, TheRelaysShowWhoIsCutOffForAsLongAsItLasts) {
+  const auto most = [&](size_t slowpath::Report::* count) {
+    size_t found = 0;
+    for (const RelayHost& relay : world.relays) found = std::max(found, relay.report().*count);
+    return found;
+  };
+  auto attack = hijack_one_way();
+  world.run_for(1min);
+  for (const RelayHost& relay : world.relays) EXPECT_GT(relay.report().pools[0].cut_off_for, 55s);
+  EXPECT_EQ(most(&slowpath::Report::carried_pools), 1U);
+  EXPECT_EQ(most(&slowpath::Report::carried_nodes), 1U);
+
+  attack.lift();
+  world.run_for(40s);
+  for (const RelayHost& relay : world.relays) EXPECT_LT(relay.report().pools[0].cut_off_for, 10s);
+  EXPECT_EQ(most(&slowpath::Report::carried_pools) + most(&slowpath::Report::carried_nodes), 0U);
+}
+
 TEST_F(OneWay, TheCarrierShowsWhoDependsOnIt) {
   const auto dependents = [&] {
     return servers.front()->client().serving(servers.front()->clock.now())->dependents.size();

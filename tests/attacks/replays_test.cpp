@@ -115,5 +115,31 @@ TEST_F(Replays, OfARelaysOldQuestionDrawNothingFromAPeerThatHasForgottenIt) {
   EXPECT_EQ(answers, 0U);
 }
 
+TEST_F(Replays, OfARelaysQuestionWithNoPassDrawNothingOnceItHasOne) {
+  const Recording recording = record(world, only(2), only(0));
+  world.run_for(200ms);
+  Packet question = recording->front();
+  wire::Channel channel{.session = session_of_member(world.relay_keys[2], world.relay_keys[0])};
+  size_t answers = 0;
+  const auto count = apply({counting(only(0), only(2), wire::Type::description, answers)});
+  const auto ask = [&] {
+    wire::DatagramBuffer buffer;
+    const ByteView sealed = channel.seal(buffer, wire::Describe{{world.blocks.best().hash}});
+    question.bytes.assign(sealed.begin(), sealed.end());
+    world.network.inject(question, 0s);
+    world.run_for(100ms);
+  };
+  ask();
+  EXPECT_EQ(answers, 0U);
+
+  // It restarts, and hears no stamp.
+  const auto deaf = apply({cut(only(0), only(2))});
+  world.relay(2).kill();
+  world.relay(2).start();
+  world.run_for(500ms);
+  ask();
+  EXPECT_EQ(answers, 1U);
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -151,6 +151,39 @@ TEST_F(Restart, OpeningTheStoreAndListeningTakeTheirTimeSideBySide) {
   }
 }
 
+// A slow external validator holds up the same worker.
+TEST_F(Restart, OneWriteOfTheFloorIsEnoughHoweverLongItTakes) {
+  publish(mine());
+  relay.fill_disk(1 << 30);  // It has room, but the checker knows that the disk is unfit.
+  relay.job_time = 1min;
+  relay.kill();
+  relay.start();
+  world.run_for(kResyncTime);
+  EXPECT_EQ(relay.report().silent_because, "it is writing its work floor to disk");
+  ASSERT_TRUE(advertises_within(relay.job_time));
+
+  relay.pause();
+  world.run_for(4s);
+  relay.resume();
+  world.run_for(1s);
+  ASSERT_FALSE(relay.advertising());
+  EXPECT_TRUE(advertises_within(relay.job_time));
+}
+
+// On a busy host, asking everyone again at each stall would keep the host busy.
+TEST_F(Restart, AStallTakesNoAnswerBack) {
+  relay.kill();
+  relay.harm_disk(DiskFault::empty);
+  relay.start();
+  world.run_for(500ms);
+  world.relay(2).kill();
+  relay.pause();
+  world.run_for(2s);
+  relay.resume();
+  EXPECT_FALSE(advertises_within(1600ms));  // It listens anew.
+  EXPECT_TRUE(advertises_within(200ms));
+}
+
 TEST_F(Restart, ATrustedDiskDoesNotWaitForADeadPeer) {
   publish(mine());
   world.relay(2).kill();

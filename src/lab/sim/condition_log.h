@@ -7,15 +7,15 @@
 
 #include "check/conditions.h"
 #include "sim/network.h"
+#include "wire/roster.h"
 
 namespace tessera::sim {
 
 class ClientHost;
 class World;
 
-inline constexpr size_t kMaxSimulatedRelays = 8;
 template <class T>
-using PerRelay = std::array<T, kMaxSimulatedRelays>;
+using PerRelay = std::array<T, wire::kMaxRelays>;
 
 // When something has been true.
 class Trail {

@@ -17,7 +17,7 @@ WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family famil
                        .ipv6 = random.chance(0.3),
                        .block_bytes = random.one_of<size_t>({1500, 4000, 4000, 8000, 25'000}),
                        .trace = trace};
-  if (random.chance(0.02)) options.relays = random.one_of<size_t>({1, kMaxSimulatedRelays});
+  if (random.chance(0.02)) options.relays = random.one_of<size_t>({1, 8});
   // Larger than one request, and a sketch of several datagrams.
   if (random.chance(0.01)) options.block_bytes = wire::kMaxRequestBytes + 50'000;
   if (family != Family::relays) options.addresses_per_relay = random.one_of<size_t>({1, 1, 2, 8});

@@ -22,6 +22,9 @@ void add_pools(monitor::Metrics& metrics, const Status& pools) {
     const monitor::Metrics::Labels labels{{"pool", pool["name"]}};
     metrics.gauge("tessera_relay_pool_silent_seconds", "Since the pool was last heard.",
                   pool["silent_s"].get<double>(), labels);
+    metrics.gauge("tessera_relay_pool_cut_off_seconds",
+                  "Since the pool was last heard other than through its neighbours.",
+                  pool["cut_off_s"].get<double>(), labels);
     metrics.counter("tessera_relay_pool_blocks_total", "Valid blocks that it offered first.",
                     pool["blocks"].get<double>(), labels);
     if (pool["rtt_s"].is_null()) continue;
@@ -99,6 +102,8 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   add_roster(metrics, status["roster"]);
   for (const auto& [kind, count] : status["clients"].items()) {
     gauge("clients", "Subscribed clients.", count, {{"kind", kind}});
+    gauge("carried_clients", "Those of them that reach it only through neighbours.",
+          status["carried_clients"][kind], {{"kind", kind}});
   }
   for (const Status& peer : status["peers"]) {
     const monitor::Metrics::Labels labels{{"peer", peer["relay"].dump()}};

@@ -67,6 +67,7 @@ Status pool_of(const slowpath::Report::Pool& pool) {
   return {{"name", pool.name},
           {"ever_heard", pool.ever_heard},
           {"silent_s", to_seconds(pool.silent_for)},
+          {"cut_off_s", to_seconds(pool.cut_off_for)},
           {"rtt_s", pool.rtt ? Status(to_seconds(*pool.rtt)) : Status()},
           {"blocks", pool.blocks}};
 }
@@ -140,7 +141,9 @@ std::string describe_pool(const Status& pool) {
   const double silent = pool["silent_s"];
   if (!pool["ever_heard"]) return fmt::format("{}: not heard in {:.0f} s", name, silent);
   const Status& rtt = pool["rtt_s"];
-  return fmt::format("{}: heard {:.0f} s ago{}; blocks: {}", name, silent,
+  const bool carried = pool.value("cut_off_s", silent) > silent + kPoolSilentSeconds;
+  return fmt::format("{}: heard {:.0f} s ago{}{}; blocks: {}", name, silent,
+                     carried ? ", only through its neighbours" : "",
                      rtt.is_null() ? "" : fmt::format(", {:.1f} ms away", 1e3 * rtt.get<double>()),
                      pool["blocks"].dump());
 }
@@ -217,6 +220,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"peers", peers},
       {"pools", pools},
       {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
+      {"carried_clients", {{"node", report.carried_nodes}, {"pool", report.carried_pools}}},
       {"mempool_transactions", report.mempool_transactions},
       {"listed_servers", report.listed_servers},
       {"quarantined_blocks", report.quarantined_blocks},
@@ -271,6 +275,11 @@ std::string describe(const Status& status) {
   });
   row("clients", fmt::format("nodes {}, pools {} of {}", status["clients"]["node"].dump(),
                              pools_heard, status["roster"]["pools"].dump()));
+  if (const Status carried = status.value("carried_clients", Status::object());
+      std::ranges::any_of(carried, [](const Status& count) { return count != 0; })) {
+    row("carried", fmt::format("nodes {}, pools {}: they reach this relay only through neighbours",
+                               carried["node"].dump(), carried["pool"].dump()));
+  }
   for (const Status& pool : status["pools"]) row("pool", describe_pool(pool));
   const Status& scrub = status["store"]["scrub"];
   row("scrub", fmt::format("{} of {} blocks read, passes {}, faults {}, blocks still damaged {}",

@@ -82,6 +82,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   bool from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    wire::Channel& channel, Instant now);
   void refetch_damaged();
+  std::string floor_obstacle() const;
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override {
     intake_.on_download_ended(job, now);
@@ -132,6 +133,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Mesh mesh_{context_, inventory_, tracker_};
   RightOfWay right_of_way_{mesh_, context_.port};
   UsageExchange usage_{context_, mesh_};
+  Detours detours_{context_, mesh_};
   Resync resync_;
   Forecast forecast_{context_, mempool_};
   Subscribers subscribers_{context_, forecast_};
@@ -168,7 +170,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
 SlowPath::Impl::Impl(Setup setup, Instant now)
     : context_(std::move(setup)),
       inventory_(context_.chain),
-      resync_(context_, inventory_, mesh_, floor_, now),
+      resync_(context_, inventory_, mesh_, detours_, floor_, now),
       pools_(context_, now),
       last_advance_(now),
       tip_moved_(now) {
@@ -241,7 +243,8 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
   const bool pool = sender->kind == SenderKind::pool;
   if (!sender->proven && !wire::may_be_blind(sealed->type(), pool)) return "unproven";
   if (is_costly_repeat(*sealed, path)) return "repeated";
-  if (pool && sender->proven) pools_.on_heard(sender->member, now);
+  const bool carried = delivery.voucher.has_value();
+  if (pool && sender->proven) pools_.on_heard(sender->member, carried, now);
 
   wire::Channel channel{.outbox = &context_.clients,
                         .path = path,
@@ -258,7 +261,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& terms) {
-            subscribers_.on_subscribe(channel, pool, terms, now);
+            subscribers_.on_subscribe(channel, pool, terms, now, carried);
             census_.on_subscribe(channel, now);
             if (pool) pools_.probe(sender->member, channel, now);
           },
@@ -304,12 +307,13 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   Peer& peer = found->second;
   if (!by_detour) mesh_.meter().on_received(peer.id, datagram);
   if (is_costly_repeat(*sealed, {}) ||
-      (draws_many(sealed->type()) && mesh_.is_old(sealed->envelope.pass, now)))
+      (draws_many(sealed->type()) && mesh_.is_old(peer, sealed->envelope.pass, now)))
     return "repeated";
   sender->proven = true;  // Replies go to its address in the roster.
 
   const bool restarting = wire::dispatch(
-      *sealed, [&](const wire::Inquiry& inquiry) { resync_.on_inquiry(peer, inquiry, by_detour); },
+      *sealed,
+      [&](const wire::Inquiry& inquiry) { resync_.on_inquiry(peer, inquiry, by_detour, now); },
       [&](const wire::Testimony& testimony) { resync_.on_testimony(peer, testimony, now); });
   if (restarting) return "";
   if (by_detour || peer.paths.empty()) return "unexpected";
@@ -319,7 +323,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) {
-            mesh_.on_heartbeat(peer, heartbeat, sealed->envelope.id, now);
+            mesh_.on_heartbeat(peer, heartbeat, sealed->envelope, now);
             intake_.on_holdings(peer);
           },
           [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
@@ -349,18 +353,21 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::SignedReceipt& message) { receipts_.on_peer_receipt(message.receipt); },
           [&](const wire::TxWant& want) { peer.gossip.on_want(want, now); },
           [&](const wire::Detour& detour) {
-            if (detour.to != context_.identity.id) return mesh_.pass_on(detour, peer.id);
-            if (mesh_.is_new(detour)) count_drop(from_peer(detour.datagram, nullptr, now));
-          });
+            if (detour.to != context_.identity.id) return detours_.pass_on({0, detour}, peer, now);
+            if (detours_.is_new(detour)) count_drop(from_peer(detour.datagram, nullptr, now));
+          },
+          [&](const wire::LongDetour& detour) { detours_.pass_on(detour, peer, now); });
   return taken ? "" : "unexpected";
 }
 
 Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.wall = wall;
   context_.block_clock = mesh_.block_clock(now);
-  // A resync must not give up on its peers for time in which it did not run itself.
-  const Duration longest = resync_.done() ? kLongPause : kLongPause / 3;
-  if (now - std::exchange(last_advance_, now) > longest) resync_.start_again(now);
+  if (const Instant last = std::exchange(last_advance_, now); now - last > kLongPause) {
+    resync_.start_again(now);
+  } else if (now - last > kLongPause / 3 && !resync_.done()) {
+    resync_.on_stall(last, now);
+  }
 
   if (now >= damage_check_at_) {
     damage_check_at_ = now + kDamageCheckPeriod;
@@ -412,6 +419,13 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   announcer_.on_reload();
 }
 
+std::string SlowPath::Impl::floor_obstacle() const {
+  if (!floor_.trouble().empty()) return "it cannot write its work floor: " + floor_.trouble();
+  return quarantine_.validating()
+             ? "it is writing its work floor to disk, in turn with a block that it validates"
+             : "it is writing its work floor to disk";
+}
+
 Report SlowPath::Impl::report(Instant now) const {
   const Entry& tip = inventory_.tip();
   Report report{.advertising = announcer_.advertising(),
@@ -424,14 +438,14 @@ Report SlowPath::Impl::report(Instant now) const {
                 .tip_age = now - tip_moved_,
                 .node_subscribers = subscribers_.nodes(),
                 .pool_subscribers = subscribers_.pools(),
+                .carried_nodes = subscribers_.carried_nodes(),
+                .carried_pools = subscribers_.carried_pools(),
                 .listed_servers = listing_.servers(),
                 .mempool_transactions = mempool_.size(),
                 .quarantined_blocks = quarantine_.size(),
                 .events = context_.events,
                 .drops = drops_};
-  if (!report.advertising && resync_.done()) {
-    report.silent_because = "it is writing its work floor to disk " + floor_.trouble();
-  }
+  if (!report.advertising && resync_.done()) report.silent_because = floor_obstacle();
   for (const auto& [id, peer] : mesh_.peers()) {
     report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height,
                             peer.holdings.work, peer.about});

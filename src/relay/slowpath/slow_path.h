@@ -118,7 +118,8 @@ struct Report {
   struct Pool {
     std::string name;
     bool ever_heard = false;
-    Duration silent_for{};  // At most since this relay has known of it, and has resynced.
+    Duration silent_for{};   // At most since this relay has known of it, and has resynced.
+    Duration cut_off_for{};  // The same, but what its neighbours carry does not count.
     std::optional<Duration> rtt;
     uint64_t blocks = 0;  // that it was the first to offer
   };
@@ -141,6 +142,9 @@ struct Report {
   Census census;
   size_t node_subscribers = 0;
   size_t pool_subscribers = 0;
+  // Those of them whose subscriptions come through neighbours, as on a one-way path.
+  size_t carried_nodes = 0;
+  size_t carried_pools = 0;
   size_t listed_servers = 0;
   size_t mempool_transactions = 0;
   size_t quarantined_blocks = 0;

@@ -2,6 +2,7 @@
 #include <sodium.h>
 
 #include "wire/dispatch.h"
+#include "wire/long_detour.h"
 #include "wire/stamps.h"
 
 namespace tessera::wire {
@@ -127,7 +128,7 @@ TEST(Codec, TheLargestMessagesFitADatagram) {
   list.ids.resize(TxList::kMaxIds);
   const Bytes testimony = sealed(Testimony{.announcement = statement});
   for (const Bytes& datagram : {sealed(UploadRequest{request}), sealed(headers), sealed(list),
-                                sealed(Detour{.datagram = testimony})}) {
+                                sealed(LongDetour{.detour = {.datagram = testimony}})}) {
     EXPECT_LE(datagram.size(), kMaxDatagram);
   }
 }

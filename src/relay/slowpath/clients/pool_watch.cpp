@@ -18,9 +18,10 @@ void PoolWatch::reload(Instant now) {
   }
 }
 
-void PoolWatch::on_heard(size_t pool, Instant now) {
+void PoolWatch::on_heard(size_t pool, bool carried, Instant now) {
   if (Pool* found = find(pool)) {
     found->heard = now;
+    if (!carried) found->heard_directly = now;
     found->shown.ever_heard = true;
   }
 }
@@ -54,6 +55,7 @@ std::vector<Report::Pool> PoolWatch::report(Instant now) const {
   std::vector<Report::Pool> shown;
   for (const Pool& pool : pools_) {
     shown.emplace_back(pool.shown).silent_for = now - std::max(pool.heard, silent_until_);
+    shown.back().cut_off_for = now - std::max(pool.heard_directly, silent_until_);
   }
   return shown;
 }

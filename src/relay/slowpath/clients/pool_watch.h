@@ -17,7 +17,7 @@ class PoolWatch {
   // The relay does not advertise, so no pool subscribes, and their silence says nothing.
   void on_silent(Instant now) { silent_until_ = now; }
   // `pool` is an index into the roster's pools.
-  void on_heard(size_t pool, Instant now);
+  void on_heard(size_t pool, bool carried, Instant now);
   // Times the round trip, by asking for a block that the pool cannot have.
   void probe(size_t pool, wire::Channel& channel, Instant now);
   void on_status(size_t pool, const wire::RequestStatus& status, Instant now);
@@ -31,6 +31,7 @@ class PoolWatch {
   struct Pool {
     Report::Pool shown;
     Instant heard;  // or listed
+    Instant heard_directly = heard;
     Instant probed = kLongAgo;
     uint64_t token = 0;
   };

@@ -59,9 +59,9 @@ Subscribers::Subscribers(Context& context, Forecast& forecast)
       to_nodes_(context.port, {kNodeShare, kLead}) {}
 
 void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
-                               const wire::Subscribe& terms, Instant now) {
+                               const wire::Subscribe& terms, Instant now, bool carried) {
   const wire::Credential& credential = channel.session.credential;
-  Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife};
+  Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife, carried};
   subscriber.terms.body_datagrams =
       std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
   if (pool) {
@@ -91,6 +91,9 @@ void Subscribers::sweep(Instant now) {
   };
   boost::unordered::erase_if(pools_, expired);
   boost::unordered::erase_if(nodes_, expired);
+  const auto carried = [](const auto& entry) { return entry.second.carried; };
+  carried_pools_ = std::ranges::count_if(pools_, carried);
+  carried_nodes_ = std::ranges::count_if(nodes_, carried);
   if (nodes_.size() < kMostNodes / 2) admitted_limit_ = UINT32_MAX;
   if (nodes_.size() < kMostNodes) return;
   // The newest eighth makes room, which only older tickets may take.

@@ -15,7 +15,7 @@ class Subscribers {
   Subscribers(Context& context, Forecast& forecast);
 
   void on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
-                    Instant now);
+                    Instant now, bool carried = false);
   void on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow, Instant now);
   // `tip` is set if the tip, or its first rival, is new and the block at hand.
   void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
@@ -30,12 +30,16 @@ class Subscribers {
   size_t followers() const { return followers_.size(); }
   size_t pools() const { return pools_.size(); }
   size_t nodes() const { return nodes_.size(); }
+  // Those that last subscribed through a neighbour. They are counted once a second.
+  size_t carried_pools() const { return carried_pools_; }
+  size_t carried_nodes() const { return carried_nodes_; }
 
  private:
   struct Subscriber {
     wire::Channel channel;
     wire::Subscribe terms;
     Instant expires;
+    bool carried = false;
   };
   using Table = boost::unordered_flat_map<uint64_t, Subscriber>;
   struct News {
@@ -55,6 +59,8 @@ class Subscribers {
   Followers followers_;
   Table pools_;
   Table nodes_;
+  size_t carried_pools_ = 0;
+  size_t carried_nodes_ = 0;
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
   transfer::SendQueue to_pools_;
   transfer::SendQueue to_nodes_;

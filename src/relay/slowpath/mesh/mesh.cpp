@@ -27,6 +27,8 @@ void follow_path(Peer& peer, uint8_t tag) {
 
 }  // namespace
 
+bool Peer::falters(Instant now) const { return now > echoed + kHeardFor / 2; }
+
 Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& tracker)
     : context_(context), inventory_(inventory), tracker_(tracker), stamps_(context.random()) {
   reload();
@@ -95,10 +97,9 @@ void Mesh::beat(Peer& peer, Instant now) {
                             .edition = peer.edition,
                             .holdings = inventory_.holdings()};
   // When the path in use falters, all are tried, and the echo tells which one works.
-  const bool faltering = now > peer.echoed + kHeardFor / 2;
   const wire::Path in_use = peer.channel().path;
   for (size_t i = 0; i < peer.paths.size(); ++i) {
-    if (!faltering && peer.paths[i] != in_use) continue;
+    if (!peer.falters(now) && peer.paths[i] != in_use) continue;
     heartbeat.stamp = stamps_.make(now, static_cast<uint8_t>(i));
     peer.channel().path = peer.paths[i];
     peer.channel().send(heartbeat);
@@ -161,8 +162,8 @@ void Mesh::answer_in(Peer& peer, uint64_t session) const {
           .value_or(peer.channel().session);
 }
 
-void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t session,
-                        Instant arrived) {
+void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
+                        const wire::Envelope& envelope, Instant arrived) {
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.
   const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
@@ -171,7 +172,8 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t s
   if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {
     peer.stamp = heartbeat.stamp;
     peer.stamp_arrived = arrived;
-    answer_in(peer, session);
+    peer.has_pass = envelope.pass != 0;
+    answer_in(peer, envelope.id);
   }
   if (!echoed) {
     peer.about_due = kLongAgo;
@@ -225,9 +227,10 @@ void Mesh::audit(Peer& peer, Instant now) {
   context_.count("audits");
 }
 
-// Earlier releases send no pass.
-bool Mesh::is_old(wire::Pass pass, Instant now) const {
-  return pass != 0 && !stamps_.made_since(pass, now - kPassLife, now);
+// A peer has no pass from its start until it has taken one of this relay's stamps.
+bool Mesh::is_old(const Peer& peer, wire::Pass pass, Instant now) const {
+  if (pass == 0) return peer.heard() && peer.has_pass;
+  return !stamps_.made_since(pass, now - kPassLife, now);
 }
 
 void Mesh::read_clock(Peer& peer, const wire::Notice& notice, Instant arrived) {
@@ -266,23 +269,6 @@ void Mesh::on_announced(ByteView signed_announcement, uint64_t edition) {
   if (std::exchange(edition_, edition) == edition) return;
   for (auto& [id, peer] : peers_) {
     if (!peer.paths.empty()) peer.channel().send(wire::Notice{.announcement = announcement_});
-  }
-}
-
-bool Mesh::is_new(const wire::Detour& detour) {
-  const uint64_t mark = wire::siphash({}, detour.datagram);
-  if (std::ranges::find(passed_on_, mark) != passed_on_.end()) return false;
-  passed_on_.push_back(mark);
-  return true;
-}
-
-void Mesh::pass_on(const wire::Detour& detour, wire::RelayId from) {
-  if (!peers_.contains(detour.to) || !is_new(detour)) return;
-  // A link that has just died is still heard, so the target is not the only one to be sent it.
-  for (auto& [id, peer] : peers_) {
-    if (id != from && (peer.heard() || (id == detour.to && !peer.paths.empty()))) {
-      peer.channel().send(detour);
-    }
   }
 }
 

@@ -4,8 +4,6 @@
 // can fake. Replies go only to addresses that the roster lists, or did in a signed edition.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
 #include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
 #include "slowpath/mesh/loss_meter.h"
@@ -31,6 +29,7 @@ struct Peer {
   uint8_t last_tag = 0;        // of its heartbeats, which tells its paths apart
   uint8_t steady_tag = 0;      // the last that came twice running
   uint64_t session_heard = 0;  // See peer_session.h.
+  bool has_pass = false;       // Its latest heartbeat had one, so all that it sends now has.
   Instant beat_sent = kLongAgo;
   wire::Holdings holdings;
   Bytes announcement;  // its highest, kept in case it forgets
@@ -52,6 +51,8 @@ struct Peer {
   uint64_t audited_difference = 0;
 
   bool heard() const { return source->usable; }
+  // Whether its echoes have stopped, though it may still count as heard.
+  bool falters(Instant now) const;
   wire::Channel& channel() const { return source->channel; }
 };
 
@@ -70,8 +71,7 @@ class Mesh {
 
   // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.
   double overdue_share(Instant now) const;
-  // `session` is the id of the one in which it was sealed.
-  void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, uint64_t session,
+  void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, const wire::Envelope& envelope,
                     Instant arrived);
   static void on_path_probe(Peer& peer, const wire::PathProbe& probe, const wire::Path& from);
   void on_tally_answer(Peer& peer, const wire::TallyAnswer& answer, Instant arrived);
@@ -79,7 +79,7 @@ class Mesh {
     peer.race.on_echo(echo, stamps_, arrived);
   }
   // Whether a datagram with this pass was sealed so long ago that its seal may be forgotten.
-  bool is_old(wire::Pass pass, Instant now) const;
+  bool is_old(const Peer& peer, wire::Pass pass, Instant now) const;
   static void read_clock(Peer& peer, const wire::Notice& notice, Instant arrived);
   // The median of the relays' clocks, if that is ahead of this one's by less than two hours. A
   // relay whose clock is slow so takes each block that the others do, and no minority can move it.
@@ -87,16 +87,6 @@ class Mesh {
   static void on_notice(Peer& peer, const wire::Notice& notice);
   // This relay's own announcement, for the peers to remember.
   void on_announced(ByteView signed_announcement, uint64_t edition);
-
-  // Sends through whichever peers are heard, for when the link itself may be dead.
-  template <class Message>
-  void send_round(Peer& to, const Message& message) {
-    wire::DatagramBuffer buffer;
-    pass_on({to.id, to.channel().seal(buffer, message)}, to.id);
-  }
-  void pass_on(const wire::Detour& detour, wire::RelayId from);
-  // True once for each, though it comes by every relay.
-  bool is_new(const wire::Detour& detour);
 
   Instant advance(Instant now);
 
@@ -123,7 +113,6 @@ class Mesh {
   uint64_t told_inventory_ = 0;
   Bytes announcement_;
   uint64_t edition_ = 0;
-  boost::circular_buffer<uint64_t> passed_on_{1024};
 };
 
 }  // namespace tessera::slowpath

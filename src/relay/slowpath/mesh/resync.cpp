@@ -18,10 +18,12 @@ constexpr Duration kNoProgress = 2s;
 
 }  // namespace
 
-Resync::Resync(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor, Instant now)
+Resync::Resync(Context& context, const Inventory& inventory, Mesh& mesh, Detours& detours,
+               Floor& floor, Instant now)
     : context_(context),
       inventory_(inventory),
       mesh_(mesh),
+      detours_(detours),
       floor_(floor),
       testimonies_(context, mesh) {
   start_again(now);
@@ -38,6 +40,13 @@ void Resync::start_again(Instant now) {
   context_.count("resyncs");
 }
 
+// The answers stand. To ask again would add to the load that may have caused the stall.
+void Resync::on_stall(Instant since, Instant now) {
+  if (since < listens_until_) listens_until_ = now + kListen;
+  last_progress_ = now;
+  for (auto& [id, answer] : answers_) answer.arrived = now;
+}
+
 void Resync::on_witness(ByteView signed_announcement, Instant now) {
   const auto announcement = wire::peek<wire::Announcement>(signed_announcement);
   if (!announcement || announcement->relay != context_.identity.id) return;
@@ -52,11 +61,11 @@ void Resync::on_witness(ByteView signed_announcement, Instant now) {
   if (done()) start_again(now);
 }
 
-void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour) {
+void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour, Instant now) {
   const wire::Testimony testimony{inquiry.nonce, done(), inventory_.tip().hash,
                                   inventory_.tip().work, peer.announcement};
   if (!peer.paths.empty()) peer.channel().send(testimony);
-  if (by_detour) mesh_.send_round(peer, testimony);
+  if (by_detour) detours_.send(peer, testimony, now);
 }
 
 void Resync::on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now) {
@@ -69,14 +78,14 @@ void Resync::on_testimony(const Peer& peer, const wire::Testimony& testimony, In
 
 void Resync::inquire(Instant now) {
   inquire_at_ = now + kInquiryPeriod;
+  // A peer that was itself silent may be advertising by now, which a trusted disk can make do with.
+  const bool asks_again = floor_.trusted() && !missing_answers().empty();
   for (auto& [id, peer] : mesh_.peers()) {
-    const auto answer = answers_.find(id);
-    // A peer that was itself silent may be advertising by now.
-    if (answer != answers_.end() && answer->second.advertising) continue;
+    const bool answered = answers_.contains(id);
+    if (answered && !asks_again) continue;
     if (!peer.paths.empty()) peer.channel().send(wire::Inquiry{nonce_});
-    if (answer == answers_.end() && now >= started_ + kDetourAfter) {
-      mesh_.send_round(peer, wire::Inquiry{nonce_});
-    }
+    if (!answered && peer.falters(now) && now >= started_ + kDetourAfter)
+      detours_.send(peer, wire::Inquiry{nonce_}, now);
   }
 }
 

@@ -9,6 +9,7 @@
 //      proves invalid or cannot be fetched.
 #pragma once
 
+#include "slowpath/mesh/detours.h"
 #include "slowpath/mesh/floor.h"
 #include "slowpath/mesh/testimonies.h"
 
@@ -16,14 +17,18 @@ namespace tessera::slowpath {
 
 class Resync {
  public:
-  Resync(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor, Instant now);
+  Resync(Context& context, const Inventory& inventory, Mesh& mesh, Detours& detours, Floor& floor,
+         Instant now);
 
   bool done() const { return silent_because_.empty(); }
   const std::string& silent_because() const { return silent_because_; }
 
   void start_again(Instant now);
+  // The relay has not run since then, which was too short for start_again(). That time counts
+  // neither as listening nor against a peer.
+  void on_stall(Instant since, Instant now);
   void on_witness(ByteView signed_announcement, Instant now);
-  void on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour);
+  void on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour, Instant now);
   void on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now);
   // Headers or blocks are coming in or being validated.
   void on_progress(Instant when) { last_progress_ = std::max(last_progress_, when); }
@@ -43,6 +48,7 @@ class Resync {
   Context& context_;
   const Inventory& inventory_;
   Mesh& mesh_;
+  Detours& detours_;
   Floor& floor_;
   Testimonies testimonies_;
   uint64_t nonce_ = 0;

@@ -1,0 +1,47 @@
+# Detours that cannot flood the mesh
+
+## The problem
+
+A relay with an untrusted disk must hear from every peer, so its inquiry also goes round a dead link.
+Each relay passed each detour to all its peers: N² datagrams for one question, repeated every 150 ms for
+each pair. Only a ring of 1,024 marks ended one. With 48 relays on seven cores more were in flight than
+that, and each relay went on sending over 10,000 packets a second after the last had advertised
+([relay-33](bugs/relay-33-mesh-floods-itself.md)).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never forget a mark | Measured: 48 relays settle, at 173 packets a second. But memory has no bound, and a start still costs N⁴. |
+| One relay between, and no more | Not built. It needs no new message, but a relay at the end of a line could never start. |
+| A hop limit alone | Not built. Ten hops of 62 ways bound nothing. |
+| Route by the peers' `heard` masks | Not built. Only a relay that advertises signs one, and at a common start none does. |
+| Stop at a relay that hears the target; six ways; a hop limit; 700 datagrams a second in each lane | No storm, but no start either. See below. |
+| The same at 300, and a resync that adds less load | Chosen. |
+
+The rate is divided among the targets. With one shared rate, questions for a dead relay, which never end,
+would crowd out those for a live one. A relay's questions, its answers and what it passes on have a lane
+each for the same reason.
+
+`Detour` keeps its layout, and is the first and the last step. Only the steps between are the new
+`LongDetour`, which 0.4.0 drops. So during an upgrade only a way through a new relay and then an old one
+is lost, which matters to a restart that has no shorter way.
+
+## The load of a resync
+
+`scenarios/scale/sixty-four-relays.toml`, in real time, on seven cores of a host whose 32 had a load of 50
+to 90. Each line is one run. The lab voided both for its own lag.
+
+| | Relay 5 advertises | It lost a peer | Blocks saved | Reach |
+|---|---|---|---|---|
+| Limit and rate alone | Not in 80 s | 267 times | 0 of 3 | 0% |
+| Chosen | After 7 s | 17 times | 3 of 3 | 100% |
+
+In the first, a stall of 1 s began the resync again, which relay 0 did 43 times. It then asked all 63
+peers again, and went on asking those that had answered, since they were silent too. Four changes lie
+between the two runs, and were not measured apart:
+
+- A stall of under 3 s keeps the answers.
+- A peer that has answered is asked again only by a trusted disk that still lacks half of the roster.
+- No detour goes to a peer whose link works.
+- The rate fell from 700 to 300, which is the least that a roster of eight needs.
