@@ -8,8 +8,8 @@ each other.
 **Cause.** Every relay passed every detour to all its peers, and only a ring of 1,024 marks stopped a repeat. Two more rules fed
 the load: each silent peer was asked again every 150 ms, and a stall of 1 s threw all answers away.
 
-**Fix.** A detour has a hop limit and a rate, and goes no further than a relay that hears its target. A peer that has answered is
-asked again only if that can end the wait, and a stall keeps the answers. See [detours](../detours.md).
+**Fix.** A detour has a hop limit and a rate, and goes no further than a relay that hears its target. Peers that have answered are
+asked again in turns, and a stall keeps the answers. See [detours](../detours.md).
 
 **Wrong guess.** That the hop limit and the rate would be enough. With only those, 64 relays on seven busy cores began their
 resync again and again: 43 times at relay 0.

@@ -37,6 +37,7 @@ class MeshDetours : public Story {
 
 TEST_F(MeshDetours, JoinTheEndsOfALine) {
   std::vector<Tap> taps;
+  taps.reserve(world.relays.size());
   for (size_t id = 0; id < world.relays.size(); ++id)
     taps.push_back(cut(only(id), relays() & ~(only(id) << 1) & ~(only(id) >> 1)));
   const auto line = apply(taps);

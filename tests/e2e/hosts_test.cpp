@@ -81,11 +81,14 @@ TEST_F(Hosts, ARosterAddressThatTheServerLacksIsTakenOnTheWildcard) {
   EXPECT_THAT(operate("check", 0), Exits(0, "clients  [\"0.0.0.0:"));
 }
 
+// NOLINTNEXTLINE(bugprone-command-processor): each line is the test's own.
+int shell(const std::string& line) { return std::system(line.c_str()); }
+
 TEST_F(Hosts, TheUplinkIsTheInterfacesSpeedUnlessItIsSet) {
   EXPECT_THAT(operate("check", 0), Exits(0, "uplink   uncapped"));
   if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs privileges, to make namespaces";
-  ASSERT_EQ(std::system("ip link set lo up && ip link add port type veth peer name other && "
-                        "ip address add 192.0.2.1/24 dev port && ip link set port up"),
+  ASSERT_EQ(shell("ip link set lo up && ip link add port type veth peer name other && "
+                  "ip address add 192.0.2.1/24 dev port && ip link set port up"),
             0);
   set("listen = '192.0.2.1:{CLIENTS}'");
   EXPECT_THAT(operate("check", 0), Exits(0, "uplink   10000 Mbit/s, the speed of port"));
@@ -96,25 +99,25 @@ TEST_F(Hosts, TheUplinkIsTheInterfacesSpeedUnlessItIsSet) {
 // The card states no speed, as a bridge without ports does not.
 TEST_F(Hosts, TheUplinkIsThatOfTheRouteAndNeverATunnelsClaim) {
   if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP();
-  ASSERT_EQ(std::system("ip link set lo up && ip link add card up type bridge && "
-                        "ip address add 10.9.0.2/24 dev card && "
-                        "ip link add port up type veth peer name other && ip link set other up && "
-                        "ip address add 10.9.1.2/24 dev port && ip tuntap add vpn mode tun && "
-                        "ip address add 10.9.2.2/24 dev vpn && ip link set vpn up"),
+  ASSERT_EQ(shell("ip link set lo up && ip link add card up type bridge && "
+                  "ip address add 10.9.0.2/24 dev card && "
+                  "ip link add port up type veth peer name other && ip link set other up && "
+                  "ip address add 10.9.1.2/24 dev port && ip tuntap add vpn mode tun && "
+                  "ip address add 10.9.2.2/24 dev vpn && ip link set vpn up"),
             0);
   replace_in(files_.roster_file(), "127.0.0.1", "192.0.2.1");
   for (const auto& [way, uplink] : {std::pair("card", "uplink   uncapped"),
                                     {"port", "uplink   10000 Mbit/s, the speed of port"},
                                     {"vpn", "uplink   uncapped"}}) {
-    ASSERT_EQ(std::system(fmt::format("ip route replace default dev {}", way).c_str()), 0);
+    ASSERT_EQ(shell(fmt::format("ip route replace default dev {}", way)), 0);
     EXPECT_THAT(operate("check", 0), Exits(0, uplink)) << way;
   }
 }
 
 TEST_F(Hosts, AnAddressIsNotItsOwnBecauseItCanBeBound) {
   if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP();
-  ASSERT_EQ(std::system("ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind && "
-                        "echo 1 >/proc/sys/net/ipv6/ip_nonlocal_bind"),
+  ASSERT_EQ(shell("ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind && "
+                  "echo 1 >/proc/sys/net/ipv6/ip_nonlocal_bind"),
             0);
   replace_in(files_.roster_file(), "127.0.0.1", "192.0.2.1");
   replace_in(files_.roster_file(), "[::1]", "[2001:db8::1]");

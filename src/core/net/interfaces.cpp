@@ -26,10 +26,11 @@ struct Route {
 Route route_of(const wire::Endpoint& from, const wire::Endpoint& to) {
   const uint8_t size = is_ipv4(to) ? 4 : 16;
   const auto bits = static_cast<uint8_t>(8 * size);
+  const uint32_t length = NLMSG_LENGTH(sizeof(rtmsg) + 2 * RTA_LENGTH(size));
   Bytes request;
-  append_plain(request, nlmsghdr{.nlmsg_len = NLMSG_LENGTH(sizeof(rtmsg) + 2 * RTA_LENGTH(size)),
-                                 .nlmsg_type = RTM_GETROUTE,
-                                 .nlmsg_flags = NLM_F_REQUEST});
+  append_plain(
+      request,
+      nlmsghdr{.nlmsg_len = length, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST});
   append_plain(request, rtmsg{.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6),
                               .rtm_dst_len = bits,
                               .rtm_src_len = bits});

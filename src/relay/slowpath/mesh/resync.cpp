@@ -12,6 +12,9 @@ namespace {
 // silence and shows its announcement.
 constexpr Duration kListen = 1700ms;
 constexpr Duration kInquiryPeriod = 150ms;
+// In each period, which is all peers on a roster of eight. On one of 64 that starts together,
+// asking all would add twice the heartbeats' load.
+constexpr size_t kMostAskedAgain = 8;
 constexpr Duration kDetourAfter = 400ms;
 // A peer's tip counts as unfetchable when nothing at all has come in for this long.
 constexpr Duration kNoProgress = 2s;
@@ -78,11 +81,14 @@ void Resync::on_testimony(const Peer& peer, const wire::Testimony& testimony, In
 
 void Resync::inquire(Instant now) {
   inquire_at_ = now + kInquiryPeriod;
-  // A peer that was itself silent may be advertising by now, which a trusted disk can make do with.
-  const bool asks_again = floor_.trusted() && !missing_answers().empty();
+  // A peer that was itself silent may be advertising by now. Such peers are asked in turns.
+  const size_t turns = 1 + mesh_.peers().size() / kMostAskedAgain;
+  size_t turn = (now - started_) / kInquiryPeriod;
   for (auto& [id, peer] : mesh_.peers()) {
-    const bool answered = answers_.contains(id);
-    if (answered && !asks_again) continue;
+    const bool has_turn = turn++ % turns == 0;
+    const auto answer = answers_.find(id);
+    const bool answered = answer != answers_.end();
+    if (answered && (answer->second.advertising || !has_turn)) continue;
     if (!peer.paths.empty()) peer.channel().send(wire::Inquiry{nonce_});
     if (!answered && peer.falters(now) && now >= started_ + kDetourAfter)
       detours_.send(peer, wire::Inquiry{nonce_}, now);
