@@ -1,11 +1,15 @@
 # client-40: a false `gap` on a path that loses just under half
 
-**Open.** Rank 3. **Found by** a model tester.
+**Found by** a model tester.
 
-**How it shows.** One relay prunes, and the other keeps all. A returning client that lost 46 or 48% of what came to it told gaps, mostly of single small blocks,
-in 4 of the tester's 28 runs. It told none in 12 runs at 33 to 40%.
+**How it showed.** One relay prunes, or has a full disk, and the other keeps all. Of 32 returning clients, 24 told gaps at 48% loss, 7 at 42% and one at 35%.
 
-**Cause.** In each traced block of two runs, the holder was in reach, and the question to it had been open for 10 s. `BlockTable` counts a question as asked
-even if `Questions` or `Egress` drops it, as they do under loss, so that is the likely reason. Counting only questions that left was not tried, for lack of time.
+**Cause.** A holder had failed once a question to it had been open for 10 s. That time also ran while `Questions` or `Egress` held the repeats back, as they do
+under loss.
 
-**Test.** `Cases.heavy_loss_gives_false_gap`, expected to fail. It does not show in every run.
+**Fix.** A holder in reach defaults only after 48 unanswered questions that really left. One that has described the block has six times as long to send it if
+its path loses questions. See [giving up](../giving-up.md).
+
+**Cost.** A relay that ignores questions delays a true gap by 12 to 34 s, and not by 10.
+
+**Tests.** `Cases.heavy_loss_gives_false_gap`, `GivingUp.QuestionsThatNeverLeftCountForNothing` and `GivingUpUnderLoss.*`. They failed before, the last in 4 of 8 seeds.

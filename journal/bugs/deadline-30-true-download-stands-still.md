@@ -1,14 +1,16 @@
 # deadline-30: beside false sizes and heavy loss, a true download stands still
 
-**Found by** `tessera-sim --rogues --seed 530012316`. Rank 2. **Open.**
+**Found by** `tessera-sim --rogues --seed 530012316`.
 
-**What shows.** A serving client loses half of its datagrams to and from the relays, and one relay announces false sizes. It has a sound chain, but lacks one
-block when the run ends, over 10 s later. It says `stale`.
+**How it showed.** A serving client lost half of its datagrams, and one relay announced false sizes. The true download of one block got three of five pieces, and
+asked nobody again. Requests for the two blocks above it went on, although the client had both.
 
-**What the trace shows.** The download of the true size gets three of five pieces. Its request for the rest is lost, and it asks nobody again, although a
-neighbour and three relays describe the block. Requests for the two blocks above it go on all that time, although the client has both.
+**Cause.** Those two had come as offers, and only a finished download ended the other downloads of its block. One of a false size then asked honest relays for
+its bad segments without end. Under loss the budget allows a request every 400 ms, and that download stood first in line for each.
 
-**Cause.** Not found. The wait for a rival was ruled out by reading, since it needs another header. Whether those requests hold the link or the budget was not
-tested, and no fix was tried.
+**Fix.** A client's download ends when its block is no longer wanted, however it came.
 
-**Test.** `Seed.ThatFailsDeliversABlockBeside*`, expected to fail. No story shows it.
+**Wrong guess.** That a download which has failed two checks must also go behind all others. In two stories with a false download of a block that was still
+lacking, the parent came with and without that rule (at 33.0 and 37.1 s, and at 14.7 s in both), so it was dropped.
+
+**Tests.** `Undelivered.AFalseDownloadEndsWhenItsBlockComesByAnotherWay` and `Following.ABlockThatComesByAnotherWay*`. Both failed before.

@@ -4,10 +4,9 @@
 Returning followers lose 48% of what comes to them, which is still a path. --control loses none.
 """
 from kit.followers import Run, padded_chain
-from kit.harness import CONTROL, DIR, init, known_bug, ready, relay, sh, until, verdict
+from kit.harness import CONTROL, DIR, init, ready, relay, sh, until, verdict
 from kit.operators import add_setting, save
 
-known_bug("client-40")
 init()
 add_setting(1, "retain_blocks = 100")
 relay(0)

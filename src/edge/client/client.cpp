@@ -109,6 +109,11 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     progress_.on_unavailable(entry, now);
     contacts_due_ = kLongAgo;
   }
+  void on_verdicts_withdrawn(ledger::Height from, Instant /*now*/) override {
+    for (const Entry* end : progress_.seek_gaps(from)) tracker_.want(*end);
+    contacts_due_ = kLongAgo;
+  }
+  uint64_t questions_dropped() const override { return egress_.dropped(); }
   void on_small_block(transfer::HolderId /*id*/, const Entry& entry, Bytes&& bytes,
                       Instant now) override {
     const ledger::BlockPtr block =

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "transfer/coding/packer.h"
 #include "transfer/fixtures.h"
 #include "transfer/tracking/header_pages.h"
 #include "transfer/tracking/holder.h"
@@ -43,10 +44,11 @@ struct FakeHolder {
   // Answers what has been asked, and passes the answers that have arrived to `handlers`.
   void exchange(Instant now, auto... handlers) {
     Recorder out;
-    wire::Channel back{.outbox = &out};
+    wire::Channel back{.outbox = &out, .to_client = sends_zeros};
     for (const auto& [path, datagram] : questions.take()) {
       ++asked;
-      if (!silent) answer(back, *wire::Sealed::split(datagram));
+      const bool lost = loses_questions && dice() % 1000 < lost_per_mille;
+      if (!silent && !lost) answer(back, *wire::Sealed::split(datagram));
     }
     for (auto& [path, datagram] : out.take()) {
       ++answered;
@@ -56,16 +58,23 @@ struct FakeHolder {
     }
     while (!on_the_way.empty() && on_the_way.begin()->first <= now) {
       const Bytes datagram = std::move(on_the_way.extract(on_the_way.begin()).mapped());
-      wire::dispatch(*wire::Sealed::split(datagram), handlers...);
+      if (wire::type_of(datagram) == wire::Type::data) {
+        data.push_back(datagram);
+      } else {
+        wire::dispatch(*wire::Sealed::split(datagram), handlers...);
+      }
     }
   }
 
   void answer(wire::Channel& back, const wire::Sealed& question) const {
+    const auto holds = [&](const ledger::Entry& entry) {
+      return has_bodies && entry.height >= lowest_block && entry.height <= highest_block;
+    };
     const auto describe = [&](const wire::Describe& request) {
       send_descriptions(back, *tree, request, [&](const ledger::Hash& block) {
         const ledger::Entry& entry = *tree->find(block);
-        const bool held = has_bodies && entry.height >= lowest_block;
-        return held ? std::optional(info_of(entry)) : std::nullopt;
+        return holds(entry) ? std::optional(wire::BlockInfo{entry.header, body_bytes})
+                            : std::nullopt;
       });
     };
     wire::dispatch(
@@ -81,6 +90,15 @@ struct FakeHolder {
           if (certificate) send_checkpoint(back, *certificate, *tree, *tree->best(), ask);
         },
         describe,
+        [&](const wire::Request& request) {
+          if (!holds(*tree->find(request.block)))
+            return back.send(
+                wire::RequestStatus{request.token, wire::RequestStatus::State::absent});
+          if (!sends_zeros || request.withdraws()) return;
+          const Bytes body(body_bytes);
+          Packer packer({.token = request.token}, body, request.range_span());
+          for (TrainBuffer buffer; !packer.done();) packer.send_train(back, buffer);
+        },
         // As if none were small.
         [&](const wire::AskBlocks& request) { describe({request.blocks}); });
   }
@@ -91,13 +109,18 @@ struct FakeHolder {
   std::optional<wire::Certificate> certificate;  // Without one it is of release 0.2.0.
   bool silent = false;
   bool has_bodies = true;
+  bool sends_zeros = false;  // as bodies; otherwise it sends none
+  uint32_t body_bytes = 1000;
   ledger::Height lowest_block = 1;
+  ledger::Height highest_block = UINT32_MAX;
   ledger::Height lists_from = 0;  // It ignores questions about its chain below this.
-  uint32_t lost_per_mille = 0;
+  uint32_t lost_per_mille = 0;    // of its answers,
+  bool loses_questions = false;   // and of these too
   size_t asked = 0;
   size_t answered = 0;
   std::minstd_rand dice{1};
   std::multimap<Instant, Bytes> on_the_way;
+  std::vector<Bytes> data;  // that has arrived
 };
 
 }  // namespace tessera::transfer

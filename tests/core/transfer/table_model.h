@@ -15,7 +15,7 @@ class TableModel final : BlockTable::Owner {
       blocks_[i].entry.height = i / 2;
       blocks_[i].entry.hash.bytes.fill(i);
     }
-    table_.set_relays({0, 1, 2});
+    for (const HolderId id : kIds) table_.on_added(id);
   }
 
   // Returns false at the first difference.
@@ -35,8 +35,6 @@ class TableModel final : BlockTable::Owner {
 
  private:
   using Lane = BlockTable::Lane;
-  using Motion = BlockTable::Motion;
-  using Standing = BlockTable::Standing;
   using State = BlockTable::State;
   static constexpr size_t kBlocks = 6;
   static constexpr size_t kRelays = 3;
@@ -51,7 +49,11 @@ class TableModel final : BlockTable::Owner {
     std::set<size_t> awaited;
     std::set<size_t> sponsors;
     std::vector<Instant> rounds;  // since it last began to wait afresh
-    std::array<Duration, kRelays> futile{};
+    std::set<size_t> passed;      // when they were last asked
+    std::array<Duration, kIds.size()> futile{};
+    std::array<size_t, kIds.size()> ignored{};
+    Duration waited{};
+    size_t failures = 0;
     std::optional<Duration> timed;
     Lane lane = Lane::news;
     size_t most_asked = 0;
@@ -59,6 +61,19 @@ class TableModel final : BlockTable::Owner {
     bool fetching = false;
 
     bool denied() const { return std::count(said.begin(), said.begin() + kRelays, Said::no) > 0; }
+    bool all_deny() const {
+      return std::count(said.begin(), said.begin() + kRelays, Said::no) == kRelays;
+    }
+    bool no_more(size_t relay) const { return said[relay] == Said::no && passed.contains(relay); }
+    bool from_neighbour() const {
+      return std::count(said.begin() + kRelays, said.end(), Said::yes) > 0;
+    }
+  };
+  struct Conduct {
+    std::optional<Duration> away_since;
+    std::vector<Duration> unanswered;  // when each datagram left
+    size_t answers = 0;
+    size_t repeats = 0;
   };
   struct Block {
     ledger::Entry entry;
@@ -80,7 +95,7 @@ class TableModel final : BlockTable::Owner {
         block.motion = static_cast<Motion>(holder % 3);
         return true;
       case 3:
-        (command < 64 ? discredited_ : usable_) ^= 1U << holder;
+        (command < 64 ? discredited_ : command < 112 ? lagging_ : usable_) ^= 1U << holder;
         return true;
       case 4:
         table_.on_listed(block.entry, kIds[holder]);
@@ -88,7 +103,8 @@ class TableModel final : BlockTable::Owner {
           block.wanted->said[holder] = Said::listed;
         return true;
       case 5:
-        if (holder >= kRelays) remove(holder);
+        if (holder >= kRelays && command < 64) remove(holder);
+        if (command >= 64) send(block, holder, command < 128 ? 1 : Hearing::kMostIgnored - 1);
         return true;
       case 6:
       case 7:
@@ -106,63 +122,115 @@ class TableModel final : BlockTable::Owner {
 
   void remove(size_t holder) {
     table_.on_removed(kIds[holder]);
+    table_.on_added(kIds[holder]);
+    conduct_[holder] = {};
     for (Block& block : blocks_) {
       if (!block.wanted) continue;
       block.wanted->said[holder] = Said::nothing;
       block.wanted->awaited.erase(holder);
+      block.wanted->futile[holder] = {};
+      block.wanted->ignored[holder] = 0;
       block.wanted->sponsors.erase(holder);
       if (block.wanted->sponsors.empty()) block.wanted->sponsors = {kDeparted};
     }
   }
 
+  void send(Block& block, size_t holder, size_t times) {
+    for (; times > 0; --times) {
+      table_.on_sent(kIds[holder], std::array<const ledger::Entry*, 1>{&block.entry});
+      conduct_[holder].unanswered.push_back(listened_);
+      if (!block.wanted || !block.wanted->awaited.contains(holder)) continue;
+      if (++block.wanted->ignored[holder] > 1) ++conduct_[holder].repeats;
+    }
+  }
+
+  bool mute(size_t holder, size_t times) const {
+    const std::vector<Duration>& sent = conduct_[holder].unanswered;
+    return sent.size() >= times && listened_ >= sent.front() + kSilenceLimit;
+  }
+
   bool answer(Block& block, size_t holder, bool held) {
     const bool awaited = block.wanted && block.wanted->awaited.contains(holder);
     if (table_.asked(block.entry, kIds[holder]) != awaited) return false;
+    if (table_.on_heard(kIds[holder]) != mute(holder, Hearing::kMostIgnored)) return false;
     table_.on_answer(block.entry, kIds[holder], held);
-    if (holder < kRelays) silent_since_[holder].reset();
+    conduct_[holder].unanswered.clear();
     heard_ |= holder < kRelays;
     if (!block.wanted) return true;
     Memory& memory = *block.wanted;
     const bool first = memory.said[holder] != Said::yes && memory.said[holder] != Said::no;
-    if (first && holder < kRelays) memory.futile[holder] = {};
+    if (first || (holder >= kRelays && memory.said[holder] == Said::no)) memory.futile[holder] = {};
+    if (holder >= kRelays && !held) memory.futile[holder] = memory.waited;
+    memory.ignored[holder] = 0;
+    ++conduct_[holder].answers;
     memory.said[holder] = held ? Said::yes : Said::no;
     memory.awaited.erase(holder);
     if (first && !held && !memory.fetching && memory.awaited.empty()) memory.rounds.clear();
     return true;
   }
 
-  void time_relays(Block& block) {
+  void time_holders(Block& block) {
     Memory& memory = *block.wanted;
-    const Duration step =
-        std::min(listened_ - memory.timed.value_or(listened_), BlockTable::kLongestStep);
+    const bool lacking = block.state == State::lacking;
+    if (!lacking && block.motion == Motion::some && memory.from_neighbour() && memory.failures <= 3)
+      supplied_ = listened_;
+    const Duration before = memory.timed.value_or(listened_);
+    const Duration step = std::min(listened_ - before, Hearing::kLongestStep);
     memory.timed = listened_;
-    for (size_t relay = 0; relay < kRelays && step > 0s; ++relay) {
-      Duration& futile = memory.futile[relay];
-      if (memory.said[relay] == Said::no) continue;
-      if (memory.said[relay] != Said::yes) {
-        if (memory.awaited.contains(relay) && usable(relay)) futile += step;
+    memory.waited += step;
+    if (supplied_ >= before) memory.waited = {};
+    for (size_t holder = 0; holder < kIds.size(); ++holder) {
+      Duration& futile = memory.futile[holder];
+      const bool awaited = memory.awaited.contains(holder);
+      const bool lossy = 3 * conduct_[holder].repeats > conduct_[holder].answers;
+      if (memory.said[holder] == Said::no) {
+        if (holder >= kRelays && supplied_ >= before) futile = {};
+      } else if (memory.said[holder] != Said::yes) {
+        if (awaited && usable(holder)) futile += step;
       } else if (block.motion == Motion::some) {
         futile = {};
-      } else {
-        futile += block.motion == Motion::promised ? step / BlockTable::kPatience : step;
+      } else if (!(lacking && awaited)) {
+        futile += block.motion == Motion::promised || lossy ? step / Hearing::kPatience : step;
       }
     }
   }
 
-  bool nobody_has(const Block& block) const {
+  bool may_have(const Block& block, size_t holder) const {
     const Memory& memory = *block.wanted;
-    if (block.state != State::lacking && block.motion == Motion::some) return false;
-    for (HolderId relay = 0; relay < kRelays; ++relay) {
-      if (memory.said[relay] == Said::no || memory.futile[relay] >= kSilenceLimit) continue;
-      if (memory.said[relay] == Said::yes) {
-        if (standing_of(relay, now_) != Standing::discredited || block.motion == Motion::some)
-          return false;
-      } else if (!silent_since_[relay] || listened_ - *silent_since_[relay] < kSilenceLimit ||
-                 (usable(relay) && memory.futile[relay] < BlockTable::kLongestStep)) {
-        return false;
-      }
+    const bool neighbour = holder >= kRelays;
+    const bool only_stock = neighbour && memory.all_deny();
+    const bool lapsed = memory.futile[holder] >= kSilenceLimit;
+    if (!usable(holder) &&
+        (only_stock || listened_ >= *conduct_[holder].away_since + kSilenceLimit))
+      return false;
+    if (memory.said[holder] == Said::yes || memory.said[holder] == Said::no) {
+      if (memory.ignored[holder] >= Hearing::kMostIgnored) return false;
+      if (memory.awaited.contains(holder) && mute(holder, Hearing::kMostIgnored)) return false;
     }
-    return true;
+    if (memory.said[holder] == Said::yes) {
+      return !lapsed && standing_of(kIds[holder], now_) != Standing::discredited &&
+             !(neighbour && memory.failures > 3);
+    }
+    if (memory.said[holder] == Said::no) {
+      return neighbour ? !only_stock && !lapsed
+                       : !memory.no_more(holder) && has_passed(kIds[holder], block.entry);
+    }
+    const size_t enough = only_stock ? Hearing::kMostIgnoredOfStock : Hearing::kMostIgnored;
+    return !(lapsed && memory.ignored[holder] >= enough) &&
+           !(memory.futile[holder] >= Hearing::kLongestStep && mute(holder, enough));
+  }
+
+  std::optional<BlockTable::Verdict> verdict_on(const Block& block) const {
+    if (block.state != State::lacking && block.motion == Motion::some) return std::nullopt;
+    BlockTable::Verdict verdict{&block.entry};
+    for (size_t holder = 0; holder < kIds.size(); ++holder) {
+      if (may_have(block, holder)) return std::nullopt;
+      if (holder < kRelays && !block.wanted->no_more(holder))
+        verdict.open_to.push_back(kIds[holder]);
+    }
+    if (verdict.open_to.size() == kRelays || !may_give_up(block.entry)) return std::nullopt;
+    if (!block.wanted->all_deny()) verdict.open_to.push_back(Verdicts::kNeighbours);
+    return verdict;
   }
 
   static Instant next_round(const Block& block) {
@@ -189,13 +257,17 @@ class TableModel final : BlockTable::Owner {
     memory.timeout = chosen.empty() ? kRetryLimit : timeout_of(chosen.front());
     memory.most_asked = std::max(memory.most_asked, chosen.size());
     for (const size_t holder : chosen) {
+      const bool passed = holder < kRelays && has_passed(kIds[holder], block.entry);
+      if (passed && memory.said[holder] == Said::no && !memory.passed.contains(holder)) {
+        memory.said[holder] = Said::nothing;
+        memory.futile[holder] = {};
+        memory.ignored[holder] = 0;
+      }
+      memory.passed.erase(holder);
+      if (passed) memory.passed.insert(holder);
       memory.awaited.insert(holder);
       decisions.questions[kIds[holder]].push_back(block.entry.hash);
       ++questions;
-    }
-    for (size_t relay = 0; relay < kRelays && !chosen.empty() && memory.denied(); ++relay) {
-      const bool spoke = memory.said[relay] == Said::yes || memory.said[relay] == Said::no;
-      if (!spoke && !silent_since_[relay]) silent_since_[relay] = listened_;
     }
   }
 
@@ -233,19 +305,22 @@ class TableModel final : BlockTable::Owner {
       if (!state) continue;
       Memory& memory = *block.wanted;
       const bool judged = state == block.state && state != State::unwanted && memory.denied();
-      if (judged) time_relays(block);
-      if (judged && nobody_has(block) && may_give_up(block.entry)) {
-        expected.unavailable.push_back(&block.entry);
+      if (judged) time_holders(block);
+      if (const auto verdict = judged ? verdict_on(block) : std::nullopt) {
+        expected.unavailable.push_back(*verdict);
         block.wanted.reset();
         ++given_up;
       } else if (block.state == State::unwanted) {
+        if (memory.denied() && memory.from_neighbour()) supplied_ = listened_;
         block.wanted.reset();
       } else if (state == State::waiting) {
         expected.next = std::min(expected.next, now_ + kRetryLimit);
       } else {
         const bool fetching = block.state != State::lacking;
         if (fetching || !memory.denied()) under_way.push_back(&block);
-        if (fetching != memory.fetching) memory.rounds.assign(fetching ? 1 : 0, now_);
+        if (memory.fetching && !fetching) ++memory.failures;
+        if (fetching != memory.fetching && memory.failures <= 3) memory.rounds.clear();
+        if (fetching && !memory.fetching) memory.rounds.push_back(now_);
         memory.fetching = fetching;
         if (now_ >= next_round(block)) ask(block, expected);
         expected.next = std::min(expected.next, next_round(block));
@@ -256,8 +331,12 @@ class TableModel final : BlockTable::Owner {
   bool advance(const BlockTable::Window& window) {
     if (std::exchange(heard_, false)) {
       const Duration pause = last_heard_ ? now_ - *last_heard_ : 1h;
-      listened_ += std::min(pause, BlockTable::kLongestStep);
+      listened_ += std::min(pause, Hearing::kLongestStep);
       last_heard_ = now_;
+    }
+    for (size_t holder = 0; holder < kIds.size(); ++holder) {
+      std::optional<Duration>& since = conduct_[holder].away_since;
+      since = usable(holder) ? std::nullopt : std::optional(since.value_or(listened_));
     }
     BlockTable::Decisions expected;
     for (const Lane lane : {Lane::news, Lane::missed, Lane::backlog})
@@ -278,9 +357,13 @@ class TableModel final : BlockTable::Owner {
   size_t bytes_under_way(const ledger::Entry& entry) const override {
     return state_of(entry) == State::fetching ? 2 : 0;
   }
-  Standing standing_of(HolderId relay, Instant /*now*/) const override {
-    if (!usable(relay)) return Standing::out_of_reach;
-    return (discredited_ >> relay & 1) != 0 ? Standing::discredited : Standing::in_reach;
+  Standing standing_of(HolderId id, Instant /*now*/) const override {
+    const auto holder = std::ranges::find(kIds, id) - kIds.begin();
+    if (!usable(holder)) return Standing::out_of_reach;
+    return (discredited_ >> holder & 1) != 0 ? Standing::discredited : Standing::in_reach;
+  }
+  bool has_passed(HolderId relay, const ledger::Entry& /*entry*/) const override {
+    return (lagging_ >> relay & 1) == 0;
   }
   Motion motion_of(const ledger::Entry& entry) const override {
     return blocks_[entry.hash.bytes[0]].motion;
@@ -297,11 +380,13 @@ class TableModel final : BlockTable::Owner {
 
   BlockTable table_;
   std::array<Block, kBlocks> blocks_;
-  std::array<std::optional<Duration>, kRelays> silent_since_;
+  std::array<Conduct, kIds.size()> conduct_;
+  std::optional<Duration> supplied_;
   Duration listened_{};
   std::optional<Instant> last_heard_;
   bool heard_ = false;
   uint32_t discredited_ = 0;
+  uint32_t lagging_ = 0;
   uint32_t usable_ = UINT32_MAX;
   Instant now_;
 };

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "transfer/header_chains.h"
+#include "transfer/following.h"
 #include "transfer/table_model.h"
 
 namespace tessera::transfer {
@@ -73,68 +73,6 @@ TEST(BlockTable, DecidesAsItsModelDoes) {
   EXPECT_GT(given_up, 1000U);
 }
 
-// A client that wants the blocks from `lowest_wanted` up, among holders that never send a body.
-class Following : public testing::Test, protected Fetcher::Owner, protected Tracker::Owner {
- protected:
-  static constexpr HolderId kNeighbour = 100;
-
-  FakeHolder& add(HolderId id, const ledger::HeaderTree& its_tree, Duration rtt = 40ms) {
-    FakeHolder& holder = holders.try_emplace(id, its_tree, rtt).first->second;
-    if (is_relay(id)) {
-      relays[static_cast<wire::RelayId>(id)] = {holder.source};
-      tracker.set_relays(relays);
-    } else {
-      tracker.add_neighbour(id, {holder.source});
-    }
-    return holder;
-  }
-  void announce(HolderId id, const ledger::Entry* tip) {
-    tracker.on_holdings(id, holdings_at(*tip), {}, now);
-  }
-  void run(Duration span) {
-    for (const Instant end = now + span; now < end; now += 5ms) {
-      tracker.advance(now, wall_now());
-      for (auto& entry : holders) {
-        entry.second.exchange(
-            now, [&](const wire::Headers& page) { tracker.on_headers(entry.first, page, now); },
-            [&](const wire::Description& answer) {
-              tracker.on_description(entry.first, answer, now);
-            });
-      }
-    }
-  }
-  bool fetching(const ledger::Entry* entry) const {
-    return fetcher.last_progress(entry->hash).has_value();
-  }
-
-  std::vector<ledger::Hash> order() const {
-    std::vector<ledger::Hash> blocks;
-    for (const Fetcher::Job& job : fetcher.jobs()) blocks.push_back(job.download->hash());
-    return blocks;
-  }
-
-  void on_download_ended(const Fetcher::Job& /*job*/, Instant /*now*/) override {}
-  bool wants(const ledger::Entry& entry) const override { return entry.height >= lowest_wanted; }
-  bool is_optional(const ledger::Entry& /*entry*/) const override { return optional; }
-  ledger::Height held_height() const override { return lowest_wanted - 1; }
-  void on_unavailable(const ledger::Entry& entry, Instant /*now*/) override {
-    unavailable.push_back(entry.hash);
-  }
-
-  ledger::HeaderTree truth{ledger::ChainParams::regtest()};
-  ledger::HeaderTree lies{truth.params()};
-  ledger::HeaderTree tree{truth.params()};
-  Assembler assembler{nullptr};
-  Fetcher fetcher{assembler, *this, false};
-  Tracker tracker{tree, fetcher, *this, false};
-  std::map<HolderId, FakeHolder> holders;
-  std::map<wire::RelayId, std::vector<SourcePtr>> relays;
-  std::vector<ledger::Hash> unavailable;
-  ledger::Height lowest_wanted = 1;
-  bool optional = true;
-  Instant now;
-};
-
 TEST_F(Following, ANeighboursHeadersConnectATipButMakeNothingElseWanted) {
   const ledger::Entry* tip = grow(truth, truth.root(), 5);
   const ledger::Entry* unsigned_side = grow(truth, truth.root(), 2, 1);
@@ -191,6 +129,41 @@ TEST_F(Following, AForkThatWasReadInVainIsReadAgainThoughOtherHoldingsComeBetwee
     run(5ms);
   }
   EXPECT_NE(tree.find(fork->hash), nullptr);
+}
+
+// It passes on two relays' holdings, and those that name the fork arrive first.
+TEST_F(Following, AForkThatANeighbourHasNamedStaysSoughtWhenOtherHoldingsFollow) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 3);
+  const ledger::Entry* side = grow(truth, truth.root(), 2, 1);
+  const ledger::Entry* rival = grow(truth, truth.root(), 3, 2);
+  tracker.add_branch(*tip);
+  wire::Holdings with_side = holdings_at(*tip);
+  with_side.sides = {side->hash};
+  with_side.side_count = 1;
+  add(kNeighbour, truth).has_bodies = false;
+  for (const wire::Holdings& first : {with_side, holdings_at(*rival)}) {
+    holders.at(kNeighbour).silent = true;
+    tracker.on_holdings(kNeighbour, first, {}, now);
+    run(100ms);
+    announce(kNeighbour, tip);
+    holders.at(kNeighbour).silent = false;
+    holders.at(kNeighbour).has_bodies = true;
+    run(2s);
+  }
+  for (const ledger::Entry* entry : {side, side->parent, rival, rival->parent})
+    EXPECT_TRUE(fetching(entry)) << entry->height;
+}
+
+TEST_F(Following, ABlockThatComesByAnotherWayEndsItsDownloads) {
+  const ledger::Entry* tip = grow(truth, truth.root(), 2);
+  add(0, truth);
+  announce(0, tip);
+  run(200ms);
+  ASSERT_EQ(order().size(), 2U);
+  held.insert(tip->hash);
+  tracker.poke();
+  run(5ms);
+  EXPECT_EQ(order(), std::vector{tip->parent->hash});
 }
 
 TEST_F(Following, ABlockIsUnavailableOnlyWhenEveryRelayHasHadItsSay) {

@@ -536,6 +536,28 @@ TEST_F(Anchors, HistoryComesFromTheRelayThatHasIt) {
   EXPECT_TRUE(client->gaps.empty());
 }
 
+// The only relay in reach has begun at a snapshot. The neighbour must first get the headers itself.
+TEST_F(Anchors, HistoryComesFromANeighbourWhileTheRelayThatHasItIsOutOfReach) {
+  start({.history = 2000});
+  join(0, copy(kLength - 200, kLength));
+  join(1, truth).source->usable = false;
+  transfer::FakeHolder& neighbour = join(100, copy(kLength - 200, kLength));
+  run_for(5s);
+  neighbour.tree = &truth;
+  neighbour.lowest_block = 1;
+  expect_delivered(kLength - 2000, kLength);
+  EXPECT_TRUE(client->gaps.empty());
+}
+
+TEST_F(Anchors, ADeadRelayAndANeighbourWithoutTheHistoryOnlyDelayItsGap) {
+  start({.history = 2000});
+  join(0, copy(kLength - 200, kLength));
+  join(1, truth).source->usable = false;
+  join(100, copy(kLength - 200, kLength));
+  run_for(15s);
+  EXPECT_THAT(client->gaps, ElementsAre(std::pair(kLength - 2000, kLength - 200)));
+}
+
 TEST_F(Anchors, HistoryThatNoRelayHasIsReportedByHeight) {
   roster.snapshot = {truth.anchor_at(at(kLength - 700))};
   start({.history = 2000});

@@ -143,8 +143,12 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
-TEST(Seed, ThatFailsDeliversABlockBesideFalseSizesUnderHeavyLoss) {
-  expect_known_bug("deadline-30", Family::rogues, {530012316});
+TEST(Seed, ThatOnceFailedDeliversABlockBesideFalseSizesUnderHeavyLoss) {
+  EXPECT_THAT(run_seed(530012316, {}, Family::rogues).violations, testing::IsEmpty());
+}
+
+TEST(Seed, ThatOnceFailedDeliversAForkWhoseNewsWasOvertaken) {
+  EXPECT_THAT(run_seed(381214179, {}, Family::neighbours).violations, testing::IsEmpty());
 }
 
 TEST(Seed, ThatOnceLostABlockAmongCarriersDeliversIt) {

@@ -99,6 +99,9 @@ class Download {
   uint32_t bytes_received() const { return bytes_received_; }
   // A relay has said that it holds no such bytes, so the description may be false.
   bool contradicted() const { return contradicted_; }
+  // It has taken its bytes over and over, as one of false digests does for as long as it runs. A
+  // body with its sketch and its repair data is less than twice the size.
+  bool goes_round() const { return bytes_received_ / 3 > info_.body_bytes; }
   // Its last requests have brought nothing, not even word of a queue.
   bool unanswered() const { return futile_requests_ > 1; }
   // Or all who have claimed it have lied, sent next to nothing, or let a hold run out. Or its block

@@ -82,26 +82,11 @@ class BlockTable::Loads {
   size_t skipped_ = 0;
 };
 
-BlockTable::Word BlockTable::Row::word_of(HolderId id) const {
-  const auto cell = cells.find(id);
-  return cell != cells.end() ? cell->second.word : Word::none;
-}
-
-bool BlockTable::Row::denied_by_a_relay() const {
-  return std::ranges::any_of(cells, [](const auto& cell) {
-    return is_relay(cell.first) && cell.second.word == Word::denied;
-  });
-}
-
-void BlockTable::set_relays(const std::vector<HolderId>& relays) {
-  for (const HolderId id : relays) silent_since_.try_emplace(id);
-}
-
 void BlockTable::on_removed(HolderId id) {
-  silent_since_.erase(id);
+  hearing_.on_removed(id);
   sponsored_.erase(id);
   for (auto& [place, row] : rows_) {
-    row.cells.erase(id);
+    row.said.cells.erase(id);
     const auto sponsor = std::ranges::find(row.sponsors, id);
     if (sponsor != row.sponsors.end()) row.sponsors.erase(sponsor);
     if (row.sponsors.empty()) want(*row.entry, kDeparted);
@@ -143,81 +128,79 @@ const ledger::Entry* BlockTable::lowest() const {
 bool BlockTable::asked(const ledger::Entry& entry, HolderId id) const {
   const Row* row = find(entry);
   if (row == nullptr) return false;
-  const auto cell = row->cells.find(id);
-  return cell != row->cells.end() && cell->second.awaited;
+  const auto cell = row->said.cells.find(id);
+  return cell != row->said.cells.end() && cell->second.awaited;
 }
 
 bool BlockTable::said(const ledger::Entry& entry, HolderId id, Word word) const {
   const Row* row = find(entry);
-  return row != nullptr && row->word_of(id) == word;
+  return row != nullptr && row->said.word_of(id) == word;
 }
 
 void BlockTable::on_listed(const ledger::Entry& entry, HolderId id) {
   Row* row = find(entry);
-  if (row != nullptr && row->word_of(id) != Word::described) row->cells[id].word = Word::listed;
+  if (row != nullptr && row->said.word_of(id) != Word::described)
+    row->said.cells[id].word = Word::listed;
+}
+
+void BlockTable::on_sent(HolderId id, std::span<const ledger::Entry* const> entries) {
+  hearing_.on_sent(id);
+  for (const ledger::Entry* entry : entries) {
+    if (Row* row = find(*entry)) hearing_.on_sent(id, row->said);
+  }
+}
+
+bool BlockTable::on_heard(HolderId id) {
+  const bool was_mute = hearing_.is_mute(id);
+  hearing_.on_heard(id);
+  return was_mute;
 }
 
 void BlockTable::on_answer(const ledger::Entry& entry, HolderId id, bool held) {
-  if (const auto relay = silent_since_.find(id); relay != silent_since_.end()) {
-    relay->second.reset();
-    heard_ = true;
-  }
   Row* row = find(entry);
   if (row == nullptr) return;
-  const Word word = held ? Word::described : Word::denied;
-  Cell& cell = row->cells[id];
-  const bool news = cell.word < Word::denied;
-  // Describing a block again wins no time, nor does denying it in between.
-  cell = {word, false, news ? Duration{} : cell.futile};
+  const bool news = hearing_.on_answer(id, row->said, held);
   // A round that all have denied is over.
   const auto awaited = [](const auto& each) { return each.second.awaited; };
-  if (news && !held && !row->fetching && std::ranges::none_of(row->cells, awaited)) row->retry = {};
+  if (news && !held && !row->fetching && std::ranges::none_of(row->said.cells, awaited))
+    row->retry = {};
 }
 
-void BlockTable::time_cells(Row& row, const Owner& owner, Instant now) const {
-  const Duration before = std::exchange(row.timed, listened_).value_or(listened_);
-  const Duration step = std::min(listened_ - before, kLongestStep);
-  if (step == Duration{}) return;
-  for (auto& [id, cell] : row.cells) {
-    if (!is_relay(id)) break;
-    if (cell.word == Word::described) {
-      const Motion motion = owner.motion_of(*row.entry);
-      if (motion == Motion::some) cell.futile = {};
-      if (motion != Motion::some) cell.futile += motion == Motion::none ? step : step / kPatience;
-    } else if (cell.word != Word::denied && cell.awaited &&
-               owner.standing_of(id, now) != Standing::out_of_reach) {
-      cell.futile += step;
-    }
+bool BlockTable::nobody_has(Row& row, State state, const Owner& owner) {
+  const Hearing::Facts facts{
+      .lacking = state == State::lacking,
+      .motion = owner.motion_of(*row.entry),
+      .believes_neighbours = row.failures <= kQuickRestarts,
+      .has_passed = [&](HolderId relay) { return owner.has_passed(relay, *row.entry); }};
+  if (!facts.lacking && facts.motion == Motion::some && facts.believes_neighbours)
+    hearing_.on_supplied(row.said);
+  hearing_.time(row.said, facts);
+  return hearing_.nobody_has(row.said, facts);
+}
+
+void BlockTable::give_up(const Row& row, Decisions& decisions) const {
+  Verdict& verdict = decisions.unavailable.emplace_back(row.entry);
+  for (const HolderId relay : hearing_.relays()) {
+    if (!row.said.says_no_more(relay)) verdict.open_to.push_back(relay);
   }
-}
-
-bool BlockTable::has_failed(HolderId relay, const Row& row, const Owner& owner, Instant now) const {
-  const auto found = row.cells.find(relay);
-  const Cell cell = found != row.cells.end() ? found->second : Cell{};
-  if (cell.word == Word::denied || cell.futile >= kSilenceLimit) return true;
-  const Standing standing = owner.standing_of(relay, now);
-  if (cell.word == Word::described)
-    return standing == Standing::discredited && owner.motion_of(*row.entry) != Motion::some;
-  const std::optional<Duration> since = silent_since_.at(relay);
-  return since && listened_ - *since >= kSilenceLimit &&
-         (standing == Standing::out_of_reach || cell.futile >= kLongestStep);
-}
-
-bool BlockTable::denied_by_all(const Row& row, const Owner& owner, Instant now) const {
-  return std::ranges::all_of(
-      silent_since_, [&](const auto& relay) { return has_failed(relay.first, row, owner, now); });
+  if (!hearing_.all_relays_deny(row.said)) verdict.open_to.push_back(Verdicts::kNeighbours);
+  for (const auto& [id, cell] : row.said.cells) {
+    if (cell.word == Word::described && cell.futile >= kSilenceLimit)
+      decisions.defaulters.push_back(id);
+  }
 }
 
 void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant now) {
   const auto silent = [](const auto& cell) { return cell.second.awaited; };
-  if (!row.fetching && row.width <= kWidening && std::ranges::any_of(row.cells, silent))
+  if (!row.fetching && row.width <= kWidening && std::ranges::any_of(row.said.cells, silent))
     ++decisions.unanswered;
   std::vector<Candidate> candidates = owner.candidates(*row.entry, now);
   std::ranges::stable_sort(candidates, {},
-                           [&](const Candidate& one) { return row.word_of(one.id); });
+                           [&](const Candidate& one) { return row.said.word_of(one.id); });
   if (candidates.size() > row.width) candidates.resize(row.width);
   for (const Candidate& candidate : candidates) {
-    row.cells[candidate.id].awaited = true;
+    row.said.on_asked(candidate.id,
+                      is_relay(candidate.id) && owner.has_passed(candidate.id, *row.entry));
     decisions.questions[candidate.id].push_back(row.entry->hash);
   }
   row.retry.on_asked(now);
@@ -225,10 +208,6 @@ void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant
   if (candidates.empty()) return;
   ++decisions.asked;
   row.width = std::max(row.width, kWidening * static_cast<uint32_t>(candidates.size()));
-  if (!row.denied_by_a_relay()) return;
-  for (auto& [id, since] : silent_since_) {
-    if (row.word_of(id) < Word::denied && !since) since = listened_;
-  }
 }
 
 Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions& decisions,
@@ -255,22 +234,16 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   const Loads::Room room = loads.reach(row, on_best_chain);
   if (room == Loads::Room::none) return ++it;
   State state = owner.state_of(*row.entry);
-  const bool refused = state != State::unwanted && row.denied_by_a_relay();
+  const bool refused = state != State::unwanted && row.said.denied_by_a_relay();
+  if (state == State::unwanted) hearing_.on_supplied(row.said);
   // Without room nothing is asked, so nobody can be to blame.
   const bool crowded = state == State::lacking && room == Loads::Room::no_bytes;
   if (crowded) state = State::waiting;
-  if (refused && !crowded) time_cells(row, owner, now);
-  const bool denied = refused && !crowded &&
-                      (state == State::lacking || owner.motion_of(*row.entry) != Motion::some) &&
-                      denied_by_all(row, owner, now);
-  const bool gone = denied && owner.may_give_up(*row.entry);
-  if (gone) {
-    decisions.unavailable.push_back(row.entry);
-    for (const auto& [id, cell] : row.cells) {
-      if (cell.word == Word::described && cell.futile >= kSilenceLimit)
-        decisions.defaulters.push_back(id);
-    }
-  }
+  const bool denied = refused && !crowded && nobody_has(row, state, owner);
+  const auto no_more = [&](const auto& cell) { return row.said.says_no_more(cell.first); };
+  const bool gone =
+      denied && std::ranges::any_of(row.said.cells, no_more) && owner.may_give_up(*row.entry);
+  if (gone) give_up(row, decisions);
   const bool in_the_way =
       denied && state == State::lacking && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
   if (gone || in_the_way || state == State::unwanted) {
@@ -287,10 +260,7 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
 
 BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
                                           size_t batch) {
-  if (std::exchange(heard_, false)) {
-    listened_ += now - std::max(last_heard_, now - kLongestStep);
-    last_heard_ = now;
-  }
+  hearing_.advance([&](HolderId id) { return owner.standing_of(id, now); }, now);
   Decisions decisions;
   Loads loads(window, sponsored_);
   for (const Lane lane : kLanes) {

@@ -14,17 +14,14 @@
 // Each block is in a *lane*, and each lane has such windows of its own, so that old blocks, however
 // many and slow, hold up no new one.
 //
-// A block is unavailable once a relay has denied it and every other relay has too, or has failed to
-// supply it. Neighbours have no say. A relay has failed if, for kSilenceLimit, it has
-// - been asked about this block and not answered, or described it and sent next to nothing; or
-// - said nothing of any block, and is out of reach or has just ignored this question too.
-// Only time in which some relay answers counts, so never this side's own outage or pause.
+// A block that a relay has denied may be unavailable, by the rules of hearing.h.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
-#include "transfer/tracking/holder.h"
+#include "transfer/tracking/hearing.h"
+#include "transfer/tracking/verdicts.h"
 
 namespace tessera::transfer {
 
@@ -49,20 +46,6 @@ class BlockTable {
     doubted,  // It is being fetched, but its sources contradict the description, or are silent.
   };
   enum class Lane : uint8_t { news, missed, backlog };
-  enum class Standing : uint8_t {
-    in_reach,
-    out_of_reach,
-    discredited,  // Its descriptions have brought nothing, and count as denials.
-  };
-  // Of a block's downloads.
-  enum class Motion : uint8_t {
-    some,      // They get on, or wait for the link, or are not needed.
-    promised,  // They stand in a queue, which is believed for kPatience times as long.
-    none,
-  };
-  static constexpr int kPatience = 6;
-  // A longer time between two answers counts as this much.
-  static constexpr Duration kLongestStep = 2 * kRetryLimit;
   struct Candidate {
     HolderId id = 0;
     Duration timeout{};
@@ -78,21 +61,29 @@ class BlockTable {
     virtual bool on_best_chain(const ledger::Entry& entry) const = 0;
     // Of its download, while that gets on.
     virtual size_t bytes_under_way(const ledger::Entry& entry) const = 0;
-    virtual Standing standing_of(HolderId relay, Instant now) const = 0;
+    virtual Standing standing_of(HolderId id, Instant now) const = 0;
+    // Whether the relay's signed tip shows that it has had the block, if it was ever to have it.
+    virtual bool has_passed(HolderId relay, const ledger::Entry& entry) const = 0;
     virtual Motion motion_of(const ledger::Entry& entry) const = 0;
     // If so it may still leave a crowded table, until it is wanted again.
     virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
   };
+  struct Verdict {
+    const ledger::Entry* entry = nullptr;
+    boost::container::small_vector<HolderId, 8> open_to;  // as in verdicts.h
+
+    bool operator==(const Verdict&) const = default;
+  };
   struct Decisions {
     std::map<HolderId, std::vector<ledger::Hash>> questions;
-    std::vector<const ledger::Entry*> unavailable;  // They have left the table.
+    std::vector<Verdict> unavailable;  // They have left the table.
     std::vector<HolderId> defaulters;  // Such a block has lapsed, which they had described.
     size_t asked = 0;                  // blocks
     size_t unanswered = 0;             // blocks whose question to one holder timed out
     Instant next = kNever;
   };
 
-  void set_relays(const std::vector<HolderId>& relays);
+  void on_added(HolderId id) { hearing_.on_added(id); }
   void on_removed(HolderId id);
   void clear() {
     rows_.clear();
@@ -113,6 +104,10 @@ class BlockTable {
   }
   // The holder is likely to have it, whatever it said before.
   void on_listed(const ledger::Entry& entry, HolderId id);
+  // One datagram that asks about these has really left.
+  void on_sent(HolderId id, std::span<const ledger::Entry* const> entries);
+  // It has answered about some block. Returns whether it had been mute.
+  bool on_heard(HolderId id);
   void on_answer(const ledger::Entry& entry, HolderId id, bool held);
   // The pass ends once it has asked about `batch`.
   Decisions advance(const Owner& owner, const Window& window, Instant now, size_t batch = SIZE_MAX);
@@ -125,27 +120,17 @@ class BlockTable {
   bool has_rival(const Owner& owner) const;
 
  private:
-  // In the order in which they are asked.
-  enum class Word : uint8_t { listed, none, denied, described };
-  struct Cell {
-    Word word = Word::none;
-    bool awaited = false;  // It has been asked since it last answered.
-    Duration futile{};     // For so long that question, or its description, has brought nothing.
-  };
+  using Word = Testimony::Word;
   struct Row {
     const ledger::Entry* entry = nullptr;
     Lane lane = Lane::news;
-    boost::container::flat_map<HolderId, Cell> cells;
+    Testimony said;
     boost::container::small_vector<HolderId, 8> sponsors;
     Retry retry;
-    std::optional<Duration> timed;  // `listened_`, when its cells were last timed
     Duration timeout{};
     uint32_t width = 1;     // of the next round
     uint32_t failures = 0;  // downloads that have ended without it
     bool fetching = false;
-
-    Word word_of(HolderId id) const;
-    bool denied_by_a_relay() const;
   };
   using Place = std::tuple<Lane, ledger::Height, ledger::Hash>;
   using Rows = std::map<Place, Row>;
@@ -156,9 +141,8 @@ class BlockTable {
     return const_cast<Row*>(std::as_const(*this).find(entry));
   }
   bool said(const ledger::Entry& entry, HolderId id, Word word) const;
-  void time_cells(Row& row, const Owner& owner, Instant now) const;
-  bool has_failed(HolderId relay, const Row& row, const Owner& owner, Instant now) const;
-  bool denied_by_all(const Row& row, const Owner& owner, Instant now) const;
+  bool nobody_has(Row& row, State state, const Owner& owner);
+  void give_up(const Row& row, Decisions& decisions) const;
   Rows::iterator visit(Rows::iterator it, Loads& loads, const Owner& owner, Decisions& decisions,
                        Instant now);
   Instant advance(Row& row, State state, const Owner& owner, Decisions& decisions, Instant now);
@@ -166,12 +150,7 @@ class BlockTable {
 
   Rows rows_;
   boost::container::flat_map<HolderId, size_t> sponsored_;  // rows
-  // The clock by which relays are timed. It runs only while some relay answers.
-  Duration listened_{};
-  Instant last_heard_ = kLongAgo;
-  bool heard_ = false;  // since the last pass
-  // For each relay, since when its word has been needed and it has said nothing about any block.
-  boost::container::flat_map<HolderId, std::optional<Duration>> silent_since_;
+  Hearing hearing_;
 };
 
 }  // namespace tessera::transfer

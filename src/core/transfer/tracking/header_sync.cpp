@@ -37,7 +37,8 @@ void HeaderSync::on_tree_replaced() {
   accounts_.clear();
   spent_by_departed_ = 0;
   leads_until_ = kLongAgo;
-  for (auto& [id, task] : tasks_) task = {.holdings = task.holdings};
+  for (auto& [id, task] : tasks_)
+    task = {.holdings = task.holdings, .formerly_named = task.formerly_named};
 }
 
 // A header that the holder cannot afford counts as one without work.
@@ -58,10 +59,33 @@ HeaderVerdict HeaderSync::add(HolderId id, const ledger::Header& header, const l
   return verdict;
 }
 
+std::vector<ledger::Hash> HeaderSync::Task::sides() const {
+  std::vector<ledger::Hash> all(holdings->sides.begin(), holdings->sides.end());
+  for (const auto& [block, replaced] : formerly_named) {
+    if (std::ranges::count(all, block) == 0) all.push_back(block);
+  }
+  return all;
+}
+
+void HeaderSync::remember_unknown(Task& task, Instant now) const {
+  auto& former = task.formerly_named;
+  std::erase_if(former, [&](const auto& each) { return now >= each.second + kSilenceLimit; });
+  if (!task.holdings) return;
+  std::vector<ledger::Hash> named(task.holdings->sides.begin(), task.holdings->sides.end());
+  named.push_back(task.holdings->tip.header.hash());
+  for (const ledger::Hash& block : named) {
+    std::erase_if(former, [&](const auto& each) { return each.first == block; });
+    if (tree_.find(block) != nullptr) continue;
+    if (former.size() == kMostSought) former.erase(former.begin());
+    former.emplace_back(block, now);
+  }
+}
+
 bool HeaderSync::on_holdings(HolderId id, const wire::Holdings& holdings, Instant now) {
   const uint64_t digest = wire::mark_of(holdings);
   if (std::exchange(account(id).holdings, digest) == digest) return false;
   Task& task = tasks_[id];
+  if (!is_relay(id)) remember_unknown(task, now);
   task.holdings = holdings;
   task.stranded = false;
   connect(id, task, now);
@@ -87,7 +111,7 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
   owner_.on_tip(id, *tip, holdings.tip, now);
 
   bool all = true;
-  for (const ledger::Hash& side : holdings.sides) {
+  for (const ledger::Hash& side : task.sides()) {
     const Entry* entry = tree_.find(side);
     if (entry != nullptr) owner_.on_side(id, *entry);
     all &= entry != nullptr;
@@ -106,13 +130,13 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
 bool HeaderSync::seeks_a_side() const {
   const auto is_unknown = [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; };
   return std::ranges::any_of(tasks_, [&](const auto& each) {
-    return each.second.holdings && std::ranges::any_of(each.second.holdings->sides, is_unknown);
+    return each.second.holdings && std::ranges::any_of(each.second.sides(), is_unknown);
   });
 }
 
 void HeaderSync::seek_sides(HolderId id, const Task& task, Instant now) {
   std::vector<ledger::Hash> unknown;
-  std::ranges::copy_if(task.holdings->sides, std::back_inserter(unknown),
+  std::ranges::copy_if(task.sides(), std::back_inserter(unknown),
                        [&](const ledger::Hash& side) { return tree_.find(side) == nullptr; });
   // A holder that is being asked about them, or read, has one timeout to bring them.
   const bool reads = std::ranges::any_of(
@@ -136,7 +160,7 @@ bool HeaderSync::on_description(HolderId id, const wire::Description& descriptio
   const auto found = tasks_.find(id);
   // One that is about to be sought counts as well.
   const bool listed = found != tasks_.end() && found->second.holdings &&
-                      std::ranges::count(found->second.holdings->sides, description.block) > 0 &&
+                      std::ranges::count(found->second.sides(), description.block) > 0 &&
                       tree_.find(description.block) == nullptr;
   if (std::erase(account(id).sought, description.block) == 0 && !listed) return false;
   const HeaderVerdict verdict = add(id, description.info.header, description.block);

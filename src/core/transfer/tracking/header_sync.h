@@ -4,6 +4,9 @@
 // it connects. Holders mostly announce the same blocks, so one is asked at first, more after each
 // timeout (retry.h), and no others while one extends the chain at full speed.
 //
+// A neighbour passes on the holdings of several relays, in any order. So the unknown blocks that it
+// has named stay sought when other holdings come, until some come after kSilenceLimit.
+//
 // Headers off the best chain may be cheap to mine. Each holder may add only so many, and earns more
 // as the best chain grows. A header that makes a new best is always taken.
 #pragma once
@@ -71,6 +74,8 @@ class HeaderSync {
   // Exists while some of a holder's holdings are not in the tree, or it is being read.
   struct Task {
     std::optional<wire::Holdings> holdings;
+    // Unknown blocks of its former holdings, with the time at which those were replaced.
+    std::vector<std::pair<ledger::Hash, Instant>> formerly_named;
     std::optional<Orphan> orphan;
     std::optional<HeaderReader> reader;
     // Its one timer. A round asks about side blocks, or does what is next for the orphan.
@@ -82,6 +87,9 @@ class HeaderSync {
     bool exhausted = false;  // A read has gone as deep as it may, so others need not wait for it.
     bool resting = false;    // Reading starts over in a later round.
     bool saw_early = false;  // A header was early by the local clock.
+
+    // Of `holdings`, which it must have, and the formerly named.
+    std::vector<ledger::Hash> sides() const;
   };
   struct Account {
     uint64_t holdings = 0;    // a digest of the last
@@ -94,6 +102,7 @@ class HeaderSync {
   uint64_t earned();
   Account& account(HolderId id);
   ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
+  void remember_unknown(Task& task, Instant now) const;
   void connect(HolderId id, Task& task, Instant now);
   void seek_sides(HolderId id, const Task& task, Instant now);
   void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);

@@ -19,6 +19,15 @@ void Questions::describe(HolderId id, std::span<const ledger::Hash> blocks, Inst
   }
 }
 
+void Questions::send(HolderId id, Source& path, wire::Type type, ByteView payload) const {
+  const uint64_t dropped = owner_.questions_dropped();
+  path.channel.send(payload, type);
+  const bool of_blocks = type == wire::Describe::kType || type == wire::AskBlocks::kType;
+  if (!of_blocks || owner_.questions_dropped() != dropped) return;
+  const wire::Describe question = wire::parse<wire::Describe>(payload).value();
+  owner_.on_sent(id, {question.blocks.data(), question.blocks.size()});
+}
+
 void Questions::submit(HolderId id, wire::Type type, ByteView payload, Instant now) {
   const Holder& holder = holders_.at(id);
   Source* path = holder.path(now);
@@ -27,7 +36,7 @@ void Questions::submit(HolderId id, wire::Type type, ByteView payload, Instant n
   Unanswered& open = unanswered_.try_emplace(id, Unanswered{timed_out}).first->second;
   if (now < open.silent_from) {
     open.last_sent = now;
-    return path->channel.send(payload, type);
+    return send(id, *path, type, payload);
   }
   const Waiting question{type, {payload.begin(), payload.end()}, now};
   const auto same = std::ranges::find(open.waiting, type, &Waiting::type);
@@ -49,6 +58,7 @@ void Questions::on_heard(HolderId id, Instant now) {
 Instant Questions::advance(Instant now) {
   while (true) {
     Unanswered* next = nullptr;
+    HolderId its_id = 0;
     Source* its_path = nullptr;
     for (auto& [id, open] : unanswered_) {
       std::erase_if(open.waiting,
@@ -56,6 +66,7 @@ Instant Questions::advance(Instant now) {
       Source* path = open.waiting.empty() ? nullptr : holders_.at(id).path(now);
       if (path == nullptr || (next != nullptr && next->last_sent <= open.last_sent)) continue;
       next = &open;
+      its_id = id;
       its_path = path;
     }
     if (next == nullptr) return kNever;
@@ -63,7 +74,7 @@ Instant Questions::advance(Instant now) {
     if (now < turn) return turn;
     probes_.charge(1, now);
     next->last_sent = now;
-    its_path->channel.send(ByteView(next->waiting.front().payload), next->waiting.front().type);
+    send(its_id, *its_path, next->waiting.front().type, next->waiting.front().payload);
     next->waiting.erase(next->waiting.begin());
   }
 }

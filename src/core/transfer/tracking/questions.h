@@ -21,7 +21,16 @@ class Questions {
   static constexpr int kProbesPerSecond = 4;
   static constexpr int kProbeBurst = 4;
 
-  explicit Questions(const Holders& holders) : holders_(holders) {}
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // How many questions the host has dropped so far, for want of a budget.
+    virtual uint64_t questions_dropped() const = 0;
+    // A datagram that asks about these blocks has really left.
+    virtual void on_sent(HolderId id, std::span<const ledger::Hash> blocks) = 0;
+  };
+
+  Questions(const Holders& holders, Owner& owner) : holders_(holders), owner_(owner) {}
 
   // Nothing is sent if the holder has no usable path.
   template <class Message>
@@ -54,8 +63,10 @@ class Questions {
   };
 
   void submit(HolderId id, wire::Type type, ByteView payload, Instant now);
+  void send(HolderId id, Source& path, wire::Type type, ByteView payload) const;
 
   const Holders& holders_;
+  Owner& owner_;
   std::map<HolderId, Unanswered> unanswered_;
   Pacer probes_{kProbesPerSecond};
 };

@@ -9,8 +9,6 @@ namespace {
 
 using ledger::Entry;
 using Lane = BlockTable::Lane;
-using Motion = BlockTable::Motion;
-using Standing = BlockTable::Standing;
 using State = BlockTable::State;
 
 // Of the downloads in one window.
@@ -25,20 +23,19 @@ void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& 
   for (wire::RelayId id = 0; is_relay(id); ++id) {
     if (!paths.contains(id)) remove(id);
   }
-  std::vector<HolderId> ids;
   std::vector<SourcePtr> all;
   for (const auto& [relay, sources] : paths) {
     holders_[relay].paths = sources;
-    ids.push_back(relay);
+    table_.on_added(relay);
     all.insert(all.end(), sources.begin(), sources.end());
   }
-  table_.set_relays(ids);
   fetcher_.set_relays(std::move(all));
 }
 
 void Tracker::add_neighbour(HolderId id, std::vector<SourcePtr> paths) {
   assert(!is_relay(id));
   holders_[id].paths = std::move(paths);
+  table_.on_added(id);
 }
 
 void Tracker::remove(HolderId id) {
@@ -205,15 +202,32 @@ void Tracker::on_headers(HolderId id, const wire::Headers& headers, Instant now)
   poke();
 }
 
+void Tracker::on_sent(HolderId id, std::span<const ledger::Hash> blocks) {
+  wire::List<const Entry*, decltype(wire::Describe::blocks)::static_capacity> entries;
+  for (const ledger::Hash& block : blocks) {
+    if (const Entry* entry = tree_.find(block)) entries.push_back(entry);
+  }
+  table_.on_sent(id, {entries.data(), entries.size()});
+}
+
+// It has answered about some block.
+void Tracker::on_heard(HolderId id, Instant now) {
+  if (table_.on_heard(id)) verdicts_.on_no_longer_mute(id);
+  questions_.on_heard(id, now);
+}
+
 void Tracker::on_description(HolderId id, const wire::Description& description, Instant now,
                              const Push& push) {
-  questions_.on_heard(id, now);
+  if (!holders_.contains(id)) return;  // It has left the roster.
+  on_heard(id, now);
   const bool held = description.held && description.info.header.hash() == description.block &&
                     plausible(description.info, tree_.params());
   const bool sought = held && sync_.on_description(id, description, now);
   poke();
   const Entry* entry = tree_.find(description.block);
   if (entry == nullptr) return;
+  if (held && !table_.contains(*entry) && on_best_chain(*entry))
+    verdicts_.on_described(id, entry->height);
   // A holder that has denied a block may answer again when it gets it.
   const bool pushed = push.path && !table_.described(*entry, id);
   if (!sought && !pushed && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
@@ -227,7 +241,7 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
 
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
   Holder& holder = holders_.at(relay);
-  questions_.on_heard(relay, now);
+  on_heard(relay, now);
   time_answer(relay, holder.slices.expects(slice), now);
   for (const SliceReader::Body& body : holder.slices.read(slice)) {
     const Entry* entry = tree_.find(body.block);
@@ -264,9 +278,17 @@ State Tracker::state_of(const Entry& entry) const {
   return owner_.has_room_for(entry) ? State::lacking : State::waiting;
 }
 
-Standing Tracker::standing_of(HolderId relay, Instant now) const {
-  const Holder& holder = holders_.at(relay);
-  if (!holder.announced || holder.path(now) == nullptr) return Standing::out_of_reach;
+// Of a side block, which its tip never descends from, the relay must have had as much work.
+bool Tracker::has_passed(HolderId relay, const Entry& entry) const {
+  const Entry* tip = holders_.at(relay).tip;
+  return tip != nullptr && tip->work >= entry.work &&
+         (ledger::HeaderTree::ancestor(tip, entry.height) == &entry || !on_best_chain(entry));
+}
+
+Standing Tracker::standing_of(HolderId id, Instant now) const {
+  const Holder& holder = holders_.at(id);
+  if ((is_relay(id) && !holder.announced) || holder.path(now) == nullptr)
+    return Standing::out_of_reach;
   const bool discredited = now < holder.discredited + kSilenceLimit &&
                            holder.last_delivery() + kSilenceLimit < holder.discredited;
   return discredited ? Standing::discredited : Standing::in_reach;
@@ -329,6 +351,11 @@ bool Tracker::is_rival(const Entry& entry) const {
 }
 
 void Tracker::order_downloads() {
+  // A block may come by another way. Its downloads would then only take the link and the budget.
+  fetcher_.cancel_if([&](const Fetcher::Job& job) {
+    const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
+    return entry != nullptr && !owner_.wants(*entry);
+  });
   const bool starting = owner_.held_height() == tree_.root()->height;
   const auto rival = [&](const Fetcher::Job& job) {
     const Entry* entry = job.offerer ? nullptr : tree_.find(job.download->hash());
@@ -360,7 +387,8 @@ Instant Tracker::survey_downloads(Instant now) {
   Instant next = kNever;
   downloads_.clear();
   const auto gets_on = [&](const Fetcher::Job& job) {
-    return now < job.download->last_headway() + BlockTable::kLongestStep;
+    return now < job.download->last_headway() + Hearing::kLongestStep &&
+           !job.download->goes_round();
   };
   const bool link_busy = std::ranges::any_of(fetcher_.jobs(), gets_on);
   // On a link that loses much, one download may starve while its relay supplies the others.
@@ -371,7 +399,7 @@ Instant Tracker::survey_downloads(Instant now) {
   std::bitset<wire::kMaxRelays> trickling;
   for (const auto& [id, holder] : holders_) {
     if (!is_relay(id)) break;
-    if (now < holder.last_delivery() + BlockTable::kLongestStep) supplying.set(id);
+    if (now < holder.last_delivery() + Hearing::kLongestStep) supplying.set(id);
     trickling[id] = holder.trickles(now);
   }
   for (const Fetcher::Job& job : fetcher_.jobs()) {
@@ -405,8 +433,10 @@ Instant Tracker::survey_downloads(Instant now) {
 
 Instant Tracker::advance(Instant now, WallTime wall) {
   sync_.set_clock(wall);
+  const Verdicts::Outcome verdicts = verdicts_.advance(now);
+  if (verdicts.withdrawn) owner_.on_verdicts_withdrawn(*verdicts.withdrawn, now);
   const Instant next = now < due_ ? due_ : decide(now);
-  return std::min(next, questions_.advance(now));
+  return std::min({next, verdicts.next, questions_.advance(now)});
 }
 
 Instant Tracker::decide(Instant now) {
@@ -425,7 +455,9 @@ Instant Tracker::decide(Instant now) {
   due_ = std::min({sync_due, idle_at, decisions.next, news_only ? old_from : kNever});
   for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
   for (const HolderId id : decisions.defaulters) holders_.at(id).discredited = now;
-  for (const Entry* entry : decisions.unavailable) {
+  for (const auto& [entry, open_to] : decisions.unavailable) {
+    if (on_best_chain(*entry))
+      verdicts_.on_given_up(entry->height, {open_to.data(), open_to.size()}, now);
     fetcher_.cancel_if([&](const Fetcher::Job& job) {
       return !job.offerer && job.download->hash() == entry->hash;
     });

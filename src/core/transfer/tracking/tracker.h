@@ -12,7 +12,7 @@
 // last. The missed and the backlog ask for nothing while one of the others gets on, since the
 // link's rate may not be known well enough to share it.
 //
-// A relay that has described an old block, and then sent next to nothing for kSilenceLimit, is not
+// A holder that has described an old block, and then sent next to nothing for kSilenceLimit, is not
 // believed about old blocks for as long again, or until it sends something. So it is with one whose
 // replies lack half of what was asked, however many they are.
 #pragma once
@@ -24,7 +24,7 @@
 
 namespace tessera::transfer {
 
-class Tracker final : HeaderSync::Owner, BlockTable::Owner {
+class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
  public:
   class Owner {
    public:
@@ -46,8 +46,12 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     // else of them is checked.
     virtual void on_small_block(HolderId /*id*/, const ledger::Entry& /*entry*/, Bytes&& /*bytes*/,
                                 Instant /*now*/) {}
-    // It is old or optional, and no relay has it.
+    // It is old or optional, a relay has it no more, and no holder in reach has it (hearing.h).
     virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
+    // Blocks that were unavailable may be had now, from this height up (verdicts.h).
+    virtual void on_verdicts_withdrawn(ledger::Height /*from*/, Instant /*now*/) {}
+    // See Questions::Owner.
+    virtual uint64_t questions_dropped() const { return 0; }
     // For an owner whose tree need not begin where the holders' do. See HeaderSync::Owner.
     virtual bool is_far(ledger::Height /*height*/) const { return false; }
     virtual void on_unexplained(HolderId /*id*/, const wire::Holdings& /*holdings*/,
@@ -123,7 +127,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
     BlockTable::State state = BlockTable::State::fetching;
     bool suspect = false;  // A description may be false.
     bool moving = false;
-    BlockTable::Motion motion = BlockTable::Motion::none;
+    Motion motion = Motion::none;
     size_t bytes = 0;  // of those that get on
   };
 
@@ -147,13 +151,18 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   bool on_best_chain(const ledger::Entry& entry) const override;
   size_t bytes_under_way(const ledger::Entry& entry) const override;
   bool is_rival(const ledger::Entry& entry) const override;
-  BlockTable::Standing standing_of(HolderId relay, Instant now) const override;
-  BlockTable::Motion motion_of(const ledger::Entry& entry) const override;
+  Standing standing_of(HolderId id, Instant now) const override;
+  bool has_passed(HolderId relay, const ledger::Entry& entry) const override;
+  Motion motion_of(const ledger::Entry& entry) const override;
+
+  uint64_t questions_dropped() const override { return owner_.questions_dropped(); }
+  void on_sent(HolderId id, std::span<const ledger::Hash> blocks) override;
 
   void remove(HolderId id);
   bool is_old(const ledger::Entry& entry) const;
   BlockTable::Lane lane_for(const ledger::Entry& entry) const;
   void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
+  void on_heard(HolderId id, Instant now);
   bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
   bool has_place_for(const ledger::Entry& entry, std::optional<HolderId> holder) const;
   void fetch(HolderId id, const ledger::Entry& entry, const wire::BlockInfo& info, const Push& push,
@@ -168,9 +177,10 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner {
   Owner& owner_;
   bool all_sides_;
   Holders holders_;
-  Questions questions_{holders_};
+  Questions questions_{holders_, *this};
   HeaderSync sync_;
   BlockTable table_;
+  Verdicts verdicts_{holders_};
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;

@@ -2,6 +2,7 @@
 
 #include "client/timers.h"
 #include "transfer/tracking/header_pages.h"
+#include "transfer/tracking/hearing.h"
 
 namespace tessera::client {
 namespace {
@@ -14,8 +15,11 @@ constexpr Height kSurveyPeriod = 20;
 // Each takes a lie or kSilenceLimit.
 constexpr uint32_t kMostFailures = 3;
 constexpr uint64_t kReviewsPerRecheck = 12;
-// For a silent relay. Reviews are counted, since the clock also runs while the client is paused.
+// For a relay out of reach. Reviews are counted, since the clock also runs while the client is
+// paused.
 constexpr uint64_t kMostReviews = transfer::kSilenceLimit / kReviewPeriod + 1;
+// One in reach is asked once in each.
+constexpr uint64_t kMostReviewsInReach = transfer::Hearing::kMostIgnored;
 // In reviews. It doubles once as many turns have run out as there are neighbours, in case the link
 // is slow. So one that trickles holds up no other for long.
 constexpr uint64_t kLeastTurn = 6;
@@ -86,7 +90,9 @@ void OlderHeaders::review(uint64_t turn, Instant now) {
   for (auto& [id, relay] : relays_) {
     if (!holders_.contains(id) || holders_.at(id).path(now) == nullptr) relay.answered = false;
   }
-  const bool young = relays_.empty() || reviews_waited_ < kMostReviews;
+  if (reviews_waited_ == 0) search_ = {};
+  if (search_.turns > 0) ++search_.reviews;
+  const bool young = relays_.empty() || reviews_waited_ < kMostReviewsInReach;
   if (surveyed_at_ && (young || turn % kReviewsPerRecheck == 0)) ask_relays(now);
 }
 
@@ -98,21 +104,42 @@ std::optional<Height> OlderHeaders::lowest_block() const {
   return lowest;
 }
 
-// Returns false if no relay is left that claims older headers.
-bool OlderHeaders::start(Height wanted, Instant now) {
-  const ledger::Entry& root = *tree_.root();
+// Of those that claim older headers.
+std::optional<transfer::HolderId> OlderHeaders::best_relay(Height wanted, Instant now) const {
   std::optional<std::tuple<uint32_t, Height, Duration, transfer::HolderId>> best;
   for (const auto& [id, relay] : relays_) {
-    if (!holders_.contains(id) || relay.root_height >= root.height) continue;
-    if (relay.failures >= kMostFailures) continue;
+    if (!holders_.contains(id) || denies(id) || relay.failures >= kMostFailures) continue;
     const std::tuple rank(relay.failures, std::max(relay.root_height, wanted),
                           holders_.at(id).timeout(now), id);
     best = std::min(best.value_or(rank), rank);
   }
-  if (!best) return false;
-  reading_ = std::get<3>(*best);
-  stretch_.emplace(tree_.params(), std::get<1>(*best), root.height);
-  return true;
+  return best ? std::optional(std::get<3>(*best)) : std::nullopt;
+}
+
+bool OlderHeaders::denies(transfer::HolderId relay) const {
+  return relays_.contains(relay) && relays_.at(relay).root_height >= tree_.root()->height;
+}
+
+bool OlderHeaders::has_had_its_time(transfer::HolderId relay, Instant now) const {
+  const bool in_reach = holders_.at(relay).path(now) != nullptr;
+  return (relays_.contains(relay) && relays_.at(relay).answered) ||
+         reviews_waited_ >= (in_reach ? kMostReviewsInReach : kMostReviews);
+}
+
+// While no relay is left that claims older headers.
+bool OlderHeaders::is_exhausted(Instant now) const {
+  size_t neighbours = 0;
+  bool all_deny = true;
+  for (const auto& [id, holder] : holders_) {
+    if (!transfer::is_relay(id)) {
+      neighbours += holder.path(now) != nullptr ? 1 : 0;
+      continue;
+    }
+    if (!has_had_its_time(id, now)) return false;
+    all_deny &= denies(id);
+  }
+  return all_deny || neighbours == 0 ||
+         (!stretch_ && search_.reviews >= kMostReviews && search_.turns >= 2 * neighbours);
 }
 
 bool OlderHeaders::start_with_neighbour(Height wanted, Instant now) {
@@ -126,6 +153,7 @@ bool OlderHeaders::start_with_neighbour(Height wanted, Instant now) {
   if (!best) return false;
   reading_ = std::get<2>(*best);
   ++turns_[reading_];
+  ++search_.turns;
   turn_due_ = false;
   reviews_left_ = kLeastTurn << std::min<uint64_t>(turns_ran_out_ / turns_.size(), 10);
   stretch_.emplace(tree_.params(), wanted, tree_.root()->height);
@@ -134,27 +162,26 @@ bool OlderHeaders::start_with_neighbour(Height wanted, Instant now) {
 
 OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime wall) {
   const bool direct = any_in_reach(now);
-  if (!holders_.contains(reading_) || transfer::is_relay(reading_) != direct) stretch_.reset();
-  if (!direct)
-    return stretch_ || start_with_neighbour(wanted, now) ? read(wanted, now, wall) : Outcome{};
-  if (!stretch_ && !start(wanted, now)) {
-    const auto heard = [&](const auto& holder) {
-      const auto relay = relays_.find(holder.first);
-      return !transfer::is_relay(holder.first) ||
-             (relay != relays_.end() && relay->second.answered);
-    };
-    const auto denies = [&](const auto& relay) {
-      return relay.second.root_height >= tree_.root()->height;
-    };
-    const bool all_spoke = std::ranges::all_of(holders_, heard) || reviews_waited_ >= kMostReviews;
-    // If all have only failed, the fault is probably this side's.
-    if (std::ranges::none_of(relays_, denies)) {
-      for (auto& [id, relay] : relays_) relay.failures = 0;
-      return {};
-    }
-    return {.exhausted = all_spoke};
+  const auto relay = direct ? best_relay(wanted, now) : std::nullopt;
+  if (!holders_.contains(reading_) || (transfer::is_relay(reading_) ? !direct : relay.has_value()))
+    stretch_.reset();
+  if (!stretch_ && relay) {
+    reading_ = *relay;
+    stretch_.emplace(tree_.params(), std::max(relays_.at(*relay).root_height, wanted),
+                     tree_.root()->height);
   }
-  return read(wanted, now, wall);
+  if (direct && (!stretch_ || !transfer::is_relay(reading_))) {
+    // If all have only failed, the fault is probably this side's.
+    if (std::ranges::none_of(relays_, [&](const auto& each) { return denies(each.first); })) {
+      for (auto& [id, each] : relays_) each.failures = 0;
+      if (!stretch_) return {};
+    } else if (is_exhausted(now)) {
+      stretch_.reset();
+      search_ = {};
+      return {.exhausted = true};
+    }
+  }
+  return stretch_ || start_with_neighbour(wanted, now) ? read(wanted, now, wall) : Outcome{};
 }
 
 OlderHeaders::Outcome OlderHeaders::read(Height wanted, Instant now, WallTime wall) {
@@ -169,7 +196,10 @@ OlderHeaders::Outcome OlderHeaders::read(Height wanted, Instant now, WallTime wa
       outcome.found = std::move(older);
     }
   }
-  if (outcome.found) turns_ran_out_ = 0;
+  if (outcome.found) {
+    turns_ran_out_ = 0;
+    search_ = {};
+  }
   if (transfer::is_relay(reading_) && (!outcome.found || outcome.found->root()->height > wanted))
     ++relays_[reading_].failures;
   stretch_.reset();

@@ -1,12 +1,14 @@
 // Gets the headers below the root of a client's tree, and learns how far back the relays' blocks
 // go.
 //
-// Every relay is asked where its headers begin, and the one that goes back furthest is read. Nobody
-// has older ones once a relay has said so and all others have too, or have failed to bring any.
-// Time in which no relay is in reach counts against none.
+// Every relay is asked where its headers begin, and the one that goes back furthest is read. While
+// no relay in reach offers older ones, neighbours are read, by turns, one in each review at most.
+// What they bring must join the root like any other headers.
 //
-// In that time neighbours are read instead, by turns, one in each review at most. What they bring
-// must join the root like any other headers, and what they deny counts for nothing.
+// Nobody has older ones if every relay says so. If only some do, the others must have been out of
+// reach for kSilenceLimit, or have defaulted, and the neighbours, which fetch what they are asked
+// for, must have had that long and two turns each. Time in which no relay is in reach counts
+// against nobody.
 #pragma once
 
 #include "transfer/tracking/stretch.h"
@@ -46,7 +48,10 @@ class OlderHeaders {
     uint32_t failures = 0;
     bool answered = true;  // in this survey
   };
-  bool start(ledger::Height wanted, Instant now);
+  std::optional<transfer::HolderId> best_relay(ledger::Height wanted, Instant now) const;
+  bool denies(transfer::HolderId relay) const;
+  bool has_had_its_time(transfer::HolderId relay, Instant now) const;
+  bool is_exhausted(Instant now) const;
   void ask_relays(Instant now);
   bool any_in_reach(Instant now) const;
   bool start_with_neighbour(ledger::Height wanted, Instant now);
@@ -66,6 +71,11 @@ class OlderHeaders {
   bool turn_due_ = true;
   uint64_t reviews_left_ = 0;  // of a neighbour's turn
   uint64_t turns_ran_out_ = 0;
+  // Of the neighbours since older headers were last found, while a relay was in reach.
+  struct Search {
+    uint64_t reviews = 0;
+    uint64_t turns = 0;
+  } search_;
 };
 
 }  // namespace tessera::client

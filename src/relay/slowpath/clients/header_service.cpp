@@ -1,5 +1,7 @@
 #include "slowpath/clients/header_service.h"
 
+#include "transfer/tracking/retry.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -51,15 +53,26 @@ void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request
           now);
 }
 
+bool HeaderService::is_being_mended(const ledger::Hash& block, Instant now) {
+  const ledger::Entry* entry = inventory_.find_validated(block);
+  if (entry == nullptr || entry->height < inventory_.lowest_block() || inventory_.describe(block) ||
+      ledger::HeaderTree::ancestor(&inventory_.tip(), entry->height) != entry) {
+    damaged_.erase(block);
+    return false;
+  }
+  return now < damaged_.try_emplace(block, now).first->second + transfer::kSilenceLimit;
+}
+
 void HeaderService::answer(wire::Channel& channel, const wire::Describe& request, Instant now) {
   if (!admits(channel, inventory_.tip().height, now)) return;
   const auto describe = [&](const ledger::Hash& block) { return inventory_.describe(block); };
-  // A client gives up an old block that is denied, and a relay that resyncs may be about to regain
-  // it.
-  const bool may_deny = !channel.to_client || advertising_();
+  const bool advertising = channel.to_client && advertising_();
+  const auto may_answer = [&](const ledger::Hash& block) {
+    return !channel.to_client ||
+           (advertising ? !is_being_mended(block, now) : describe(block).has_value());
+  };
   wire::Describe answerable;
-  std::ranges::copy_if(request.blocks, std::back_inserter(answerable.blocks),
-                       [&](const ledger::Hash& block) { return may_deny || describe(block); });
+  std::ranges::copy_if(request.blocks, std::back_inserter(answerable.blocks), may_answer);
   account(channel, transfer::send_descriptions(channel, inventory_.tree(), answerable, describe),
           now);
 }

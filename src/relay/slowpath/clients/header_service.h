@@ -3,7 +3,10 @@
 // Answers to clients are charged to the asker's share, and all together have a fixed rate. A
 // question that would exceed it is dropped: first those about old headers, which also wait for an
 // idle port, and next those of clients that are not in good standing. Peers are always answered.
-// A relay that is not advertising describes what it holds, and denies nothing to a client.
+//
+// A client takes a denial for word that the block is gone (transfer/tracking/hearing.h). So a relay
+// that is not advertising denies it nothing, and a damaged block of the chain is denied only once
+// the peers have had kSilenceLimit to mend it.
 #pragma once
 
 #include "slowpath/intake/inventory.h"
@@ -34,11 +37,14 @@ class HeaderService {
   void account(const wire::Channel& channel, uint32_t datagrams, Instant now);
 
  private:
+  bool is_being_mended(const ledger::Hash& block, Instant now);
+
   const Inventory& inventory_;
   const transfer::Pacer& port_;
   Charge charge_;
   std::function<bool()> advertising_;
   transfer::Pacer budget_;
+  std::map<ledger::Hash, Instant> damaged_;  // with the time of the first question
 };
 
 }  // namespace tessera::slowpath

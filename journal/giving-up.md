@@ -1,0 +1,60 @@
+# When a block is given up
+
+## Problem
+
+A client tells a `gap`, and a bridge says `notfound`, for a block that is not to be had. The rule was that one relay has denied it, and every other
+has too or has been silent for 10 s. Model testers showed three wrong answers with honest members and default settings
+([client-41](bugs/client-41-gap-on-a-lagging-relays-word.md), [client-40](bugs/client-40-false-gap-at-heavy-loss.md)):
+
+- A relay that had not got the block yet counted like one that had pruned it.
+- Neighbours had no say, although in a hijack they are the way to the relays that have it.
+- Time counted against a relay even while the client's own budget dropped the questions.
+
+A verdict was also reviewed only every 20 blocks.
+
+## The word "no more"
+
+| Option | Outcome |
+|---|---|
+| A flag in the denial | Not built. Older relays never set it, so during an upgrade no gap would be told. If every copy of a block is damaged, nobody could ever say it. |
+| The relay's `lowest_block`, from the survey | Not built. It is up to 20 blocks old, and says nothing of side blocks. |
+| **A denial by a relay whose signed tip had passed the block when it was asked** | Chosen. It needs no new field, and is as true of a snapshot as of pruning. |
+
+The tip is taken at the question and not at the answer, since an announcement can overtake a denial. A relay that has only damaged a block
+withholds its denial for 10 s, in which a peer usually mends it.
+
+## Neighbours
+
+A serving client denies a block that it has not in stock, and then fetches it for the asker. So its denial means "not yet", and it has no "no more".
+
+| Option | Outcome |
+|---|---|
+| Tell no gap while a relay is out of reach and a neighbour answers | Not built. One dead relay would keep every client with a gap `stale`, as nearly all have neighbours. |
+| A neighbour says that it is fetching | Not built. Anyone can be a neighbour, and could say so for ever. |
+| **Wait while neighbours deliver such blocks, and 10 s more** | Chosen. A liar can buy time only with true blocks. |
+
+The cost falls on a client that has neighbours while a relay is dead: each window of 512 pruned blocks takes 10 s, so by arithmetic a week's
+absence takes 400 s to be told. If every relay answers, neighbours are asked once and nothing waits.
+
+## Silence
+
+A relay that answers polls and ignores questions may be a liar, or hold the block behind a bad path. The two runs look the same
+(`GivingUp.ARelayThatIgnoresEveryQuestionDefaultsUntilItAnswers`). If silence never counted, one liar would keep everyone with a gap `stale` for good. So it
+counts, by questions that really left and not by time. A path that loses half each way answers one in four, and 0.75^48 is one in a million.
+
+In virtual time, on a path that loses half each way beside a relay that prunes, the old rule failed in 4 of 8 seeds and the new one in none.
+`heavy_loss_gives_false_gap` (real time, 16 followers at 48%) failed before and passes. A mute liar now costs 12 to 34 s where it cost 10.
+
+A holder that has described a block and sends nothing still has 10 s, or six times that if a quarter of its questions go unanswered.
+
+## Withdrawing a verdict
+
+Asking about every gap all the time would cost questions for a week. `Verdicts` instead remembers who had not said "no more", and acts when one of those turns
+up. A client is `stale` while it seeks, so a relay that comes and goes could keep it so. Each relay therefore rests between two withdrawals, twice as long each time:
+in 600 s of virtual time, 50 returns cause 6.
+
+A relay that described blocks and never sent them withdraws nothing by announcing a tip. With that trigger a liar would cost 10 s of `stale` again and again.
+
+## What it costs in code
+
+The rules left `BlockTable` for `Hearing`, and the table's naive model follows them decision for decision. `Verdicts` is new.

@@ -1,0 +1,146 @@
+#include "transfer/tracking/hearing.h"
+
+namespace tessera::transfer {
+namespace {
+
+using Word = Testimony::Word;
+
+// A path's loss is judged by about so many questions: two full windows of blocks.
+constexpr uint32_t kRemembered = 1024;
+
+}  // namespace
+
+Word Testimony::word_of(HolderId id) const {
+  const auto cell = cells.find(id);
+  return cell != cells.end() ? cell->second.word : Word::none;
+}
+
+bool Testimony::denied_by_a_relay() const {
+  return std::ranges::any_of(cells, [](const auto& cell) {
+    return is_relay(cell.first) && cell.second.word == Word::denied;
+  });
+}
+
+bool Testimony::says_no_more(HolderId id) const {
+  return word_of(id) == Word::denied && cells.at(id).passed;
+}
+
+void Testimony::on_asked(HolderId id, bool passed) {
+  Cell& cell = cells[id];
+  if (passed && !cell.passed && cell.word == Word::denied) cell = {};
+  cell.passed = passed;
+  cell.awaited = true;
+}
+
+void Hearing::on_sent(HolderId id) {
+  Record& holder = holders_.at(id);
+  if (holder.ignored++ == 0) holder.ignored_since = listened_;
+}
+
+void Hearing::on_sent(HolderId id, Testimony& block) {
+  const auto cell = block.cells.find(id);
+  if (cell == block.cells.end() || !cell->second.awaited) return;
+  if (cell->second.ignored++ > 0) ++holders_.at(id).repeated;
+}
+
+void Hearing::on_heard(HolderId id) {
+  holders_.at(id).ignored = 0;
+  heard_ |= is_relay(id);
+}
+
+bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
+  on_heard(id);
+  Record& holder = holders_.at(id);
+  if (++holder.answered == kRemembered) {
+    holder.answered /= 2;
+    holder.repeated /= 2;
+  }
+  Testimony::Cell& cell = block.cells[id];
+  const bool news = cell.word < Word::denied;
+  // A relay wins no time by describing a block again, nor by denying it in between.
+  if (news || (!is_relay(id) && cell.word == Word::denied)) cell.futile = {};
+  if (!held && !is_relay(id)) cell.futile = block.waited;
+  cell = {held ? Word::described : Word::denied, cell.passed, false, 0, cell.futile};
+  return news;
+}
+
+void Hearing::on_supplied(const Testimony& block) {
+  const auto by_neighbour = [](const auto& cell) {
+    return !is_relay(cell.first) && cell.second.word == Word::described;
+  };
+  if (block.denied_by_a_relay() && std::ranges::any_of(block.cells, by_neighbour))
+    supplied_ = listened_;
+}
+
+void Hearing::advance(const std::function<Standing(HolderId)>& standing_of, Instant now) {
+  if (std::exchange(heard_, false)) {
+    listened_ += now - std::max(last_heard_, now - kLongestStep);
+    last_heard_ = now;
+  }
+  for (auto& [id, holder] : holders_) {
+    holder.standing = standing_of(id);
+    if (holder.standing != Standing::out_of_reach) holder.away_since.reset();
+    if (holder.standing == Standing::out_of_reach && !holder.away_since)
+      holder.away_since = listened_;
+  }
+}
+
+void Hearing::time(Testimony& block, const Facts& facts) const {
+  const Duration before = std::exchange(block.timed, listened_).value_or(listened_);
+  const Duration step = std::min(listened_ - before, kLongestStep);
+  const bool supplied = supplied_ >= before;
+  block.waited = supplied ? Duration{} : block.waited + step;
+  for (auto& [id, cell] : block.cells) {
+    const Record& holder = holders_.at(id);
+    if (cell.word == Word::denied) {
+      if (supplied && !is_relay(id)) cell.futile = {};
+    } else if (cell.word != Word::described) {
+      if (cell.awaited && holder.standing != Standing::out_of_reach) cell.futile += step;
+    } else if (facts.motion == Motion::some) {
+      cell.futile = {};
+    } else if (!facts.lacking || !cell.awaited) {
+      const bool patient = facts.motion == Motion::promised || holder.is_lossy();
+      cell.futile += patient ? step / kPatience : step;
+    }
+  }
+}
+
+bool Hearing::is_mute(const Record& holder, uint32_t most_ignored) const {
+  return holder.ignored >= most_ignored && listened_ - holder.ignored_since >= kSilenceLimit;
+}
+
+bool Hearing::all_relays_deny(const Testimony& block) const {
+  return std::ranges::all_of(relays(),
+                             [&](HolderId id) { return block.word_of(id) == Word::denied; });
+}
+
+bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
+                        bool relays_deny) const {
+  const Record& holder = holders_.at(id);
+  const auto found = block.cells.find(id);
+  const Testimony::Cell cell = found != block.cells.end() ? found->second : Testimony::Cell{};
+  const bool by_chance = !is_relay(id) && relays_deny;
+  if (holder.away_since && (by_chance || listened_ - *holder.away_since >= kSilenceLimit))
+    return true;
+  const uint32_t most_ignored = by_chance ? kMostIgnoredOfStock : kMostIgnored;
+  const bool lapsed = cell.futile >= kSilenceLimit;
+  if (cell.word < Word::denied) {
+    return (lapsed && cell.ignored >= most_ignored) ||
+           (cell.futile >= kLongestStep && is_mute(holder, most_ignored));
+  }
+  if (cell.ignored >= kMostIgnored || (cell.awaited && is_mute(holder, kMostIgnored))) return true;
+  if (cell.word == Word::denied)
+    return is_relay(id) ? cell.passed || !facts.has_passed(id) : by_chance || lapsed;
+  return lapsed || holder.standing == Standing::discredited ||
+         (!is_relay(id) && !facts.believes_neighbours);
+}
+
+bool Hearing::nobody_has(const Testimony& block, const Facts& facts) const {
+  const bool relays_deny = all_relays_deny(block);
+  return (facts.lacking || facts.motion != Motion::some) &&
+         std::ranges::all_of(holders_, [&](const auto& holder) {
+           return rules_out(holder.first, block, facts, relays_deny);
+         });
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,130 @@
+// What each holder has said of a wanted block, and whether that shows that it is not to be had.
+//
+// 1. Some relay must have said *no more*: it denied the block, though its signed tip had passed it
+//    when it was asked. Any other relay's denial is *not yet*, and lapses once its tip passes.
+// 2. Every other holder, neighbours too, must have denied the block or defaulted.
+// 3. A neighbour denies what it is still fetching for its asker. So unless every relay has denied
+//    the block itself, a neighbour must deny it again after kSilenceLimit in which no neighbour has
+//    supplied such a block.
+// 4. Silence is no denial. But one dead relay or one liar must not keep everyone stale for good, so
+//    a holder *defaults* if for kSilenceLimit it has
+//    - been out of reach;
+//    - described the block and sent next to nothing (kPatience times as long if it has promised
+//      the bytes, or its path loses questions); or
+//    - left kMostIgnored questions unanswered, of this block or of any in a row. Only questions
+//      that really left count.
+// 5. Only time in which some relay answers counts, so never this side's own outage or pause.
+//
+// So liars delay a window of blocks by a minute at most, and cannot have one given up that an
+// honest holder in reach has.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <functional>
+#include <ranges>
+
+#include "transfer/tracking/holder.h"
+
+namespace tessera::transfer {
+
+enum class Standing : uint8_t {
+  in_reach,
+  out_of_reach,
+  discredited,  // Its descriptions have brought nothing, and count as denials.
+};
+
+// Of a block's downloads.
+enum class Motion : uint8_t {
+  some,      // They get on, or wait for the link, or are not needed.
+  promised,  // They stand in a queue.
+  none,
+};
+
+// What the holders have said of one block.
+struct Testimony {
+  // In the order in which they are asked.
+  enum class Word : uint8_t { listed, none, denied, described };
+  struct Cell {
+    Word word = Word::none;
+    bool passed = false;   // It is a relay whose tip had passed the block when it was last asked.
+    bool awaited = false;  // It has been asked since it last answered,
+    uint32_t ignored = 0;  // and so many of those questions have left.
+    // For so long the question or the description has brought nothing. Of a neighbour's denial:
+    // `waited` when it came.
+    Duration futile{};
+  };
+
+  Word word_of(HolderId id) const;
+  bool denied_by_a_relay() const;
+  bool says_no_more(HolderId id) const;
+  void on_asked(HolderId id, bool passed);
+
+  boost::container::flat_map<HolderId, Cell> cells;
+  std::optional<Duration> timed;  // by the Hearing's clock
+  Duration waited{};              // for the neighbours, by rule 3
+};
+
+class Hearing {
+ public:
+  static constexpr int kPatience = 6;
+  // A path that loses half each way leaves so many unanswered once in a million times.
+  static constexpr uint32_t kMostIgnored = 48;
+  // For a neighbour once every relay has denied the block: only its stock may have that by chance.
+  static constexpr uint32_t kMostIgnoredOfStock = 4;
+  // A longer time between two answers counts as this much.
+  static constexpr Duration kLongestStep = 2 * kRetryLimit;
+
+  // Of the block, now.
+  struct Facts {
+    bool lacking = false;  // It has no download.
+    Motion motion = Motion::none;
+    bool believes_neighbours = true;  // about its description
+    std::function<bool(HolderId relay)> has_passed;
+  };
+
+  void on_added(HolderId id) { holders_.try_emplace(id); }
+  void on_removed(HolderId id) { holders_.erase(id); }
+  // One datagram, which asks about blocks, has left. Then once for each of those that is wanted.
+  void on_sent(HolderId id);
+  void on_sent(HolderId id, Testimony& block);
+  // It has answered about some block.
+  void on_heard(HolderId id);
+  // Returns whether that is its first word of this one.
+  bool on_answer(HolderId id, Testimony& block, bool held);
+  // The block has come, or is coming.
+  void on_supplied(const Testimony& block);
+
+  // Before a pass over the blocks.
+  void advance(const std::function<Standing(HolderId)>& standing_of, Instant now);
+  // In each pass in which the block, which a relay has denied, can be asked about.
+  void time(Testimony& block, const Facts& facts) const;
+  // Rules 2 to 5.
+  bool nobody_has(const Testimony& block, const Facts& facts) const;
+  auto relays() const { return holders_ | std::views::keys | std::views::take_while(is_relay); }
+  bool all_relays_deny(const Testimony& block) const;
+  bool is_mute(HolderId id) const { return is_mute(holders_.at(id), kMostIgnored); }
+
+ private:
+  struct Record {
+    Standing standing = Standing::out_of_reach;
+    std::optional<Duration> away_since;
+    uint32_t ignored = 0;  // datagrams in a row
+    Duration ignored_since{};
+    // Of its recent questions about a block.
+    uint32_t answered = 0;
+    uint32_t repeated = 0;
+
+    bool is_lossy() const { return 3 * repeated > answered; }
+  };
+
+  bool is_mute(const Record& holder, uint32_t most_ignored) const;
+  bool rules_out(HolderId id, const Testimony& block, const Facts& facts, bool relays_deny) const;
+
+  boost::container::flat_map<HolderId, Record> holders_;
+  Duration listened_{};  // The clock of rule 5.
+  Instant last_heard_ = kLongAgo;
+  bool heard_ = false;                // since the last pass
+  std::optional<Duration> supplied_;  // by a neighbour, a block that a relay had denied
+};
+
+}  // namespace tessera::transfer
