@@ -208,11 +208,15 @@ TEST_F(GivingUp, AVerdictIsWithdrawnWhenALaggingRelayCatchesUp) {
 }
 
 TEST_F(GivingUp, AVerdictIsWithdrawnWhenANeighbourTurnsUp) {
-  add_pruned(0);
+  FakeHolder& pruned = add_pruned(0);
   add_hijacked(1);
   seek(12s);
   ASSERT_THAT(unavailable, SizeIs(kOld));
+  pruned.source->usable = false;
   add(kNeighbour, truth);
+  seek(2s);
+  EXPECT_EQ(withdrawals, 0U) << "with no relay in reach, it might seek them for good";
+  pruned.source->usable = true;
   seek(2s);
   EXPECT_EQ(lacking(), 0U);
 }

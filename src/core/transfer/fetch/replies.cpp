@@ -303,8 +303,10 @@ void Download::withdraw(size_t index, Instant now) {
   wire::Channel& channel = feed.source->channel;
   // An offerer has one taker at a time, and is told when that has the block.
   const bool stands = !flight.pushed && flight.train.received == 0 && !channel.to_client;
-  if (stands &&
-      (flight.acknowledged != kNever || (feed.source->path.misses() <= 1 && !unanswered()))) {
+  // One that was never acknowledged is probably lost, and not worth the next request's token.
+  const bool may_stand = feed.source->path.misses() <= 1 && !unanswered() &&
+                         channel.outbox->takes_request_at() == kLongAgo;
+  if (stands && (flight.acknowledged != kNever || may_stand)) {
     channel.send(wire::Request{hash_, flight.token},
                  feed.archive ? wire::Type::archive_request : wire::Type::request);
   }

@@ -44,9 +44,11 @@ void Verdicts::look(Instant now) {
 Verdicts::Outcome Verdicts::advance(Instant now) {
   if (given_up_.empty()) return {};
   look(now);
+  const bool has_a_relay = std::ranges::any_of(
+      seen_, [](const auto& each) { return is_relay(each.first) && each.second.in_reach; });
   Outcome outcome;
   for (auto& [id, party] : parties_) {
-    if (!party.may_hold_from) continue;
+    if (!party.may_hold_from || !has_a_relay) continue;
     if (now < party.rests_until) {
       outcome.next = std::min(outcome.next, party.rests_until);
       continue;

@@ -5,7 +5,8 @@
 // reach, answers after it was mute, or its tip rises among those heights; and when any holder
 // describes such a block.
 //
-// The owner is stale while it seeks them again. So each relay, and the neighbours together, then
+// The owner is stale while it seeks them again. So a withdrawal waits until some relay is in reach,
+// as no verdict could follow it otherwise. And each relay, and the neighbours together, then
 // rest, twice as long each time: a liar that comes and goes costs ever less.
 #pragma once
 
