@@ -59,8 +59,9 @@ class SignatureChecker {
                                         const ledger::CoinSet& coins,
                                         std::vector<ledger::Coin>& spent);
 
-  // The outputs of 14 blocks' worth of loose transactions, in at most 18 MB.
-  static constexpr size_t kLooseCoins = 100'000;
+  // All the coins that the largest block can make, at 31 bytes an output. That is the outputs of 18
+  // typical blocks' worth of loose transactions, in at most 36 MB.
+  static constexpr size_t kLooseCoins = 4'000'000 / 31;
 
   Workers& workers_;
   Workers& background_;

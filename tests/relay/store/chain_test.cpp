@@ -170,6 +170,31 @@ TEST(Precheck, SeesTheTipsCoinsAfterASideBlock) {
   }
 }
 
+// The parent's coin comes just before the set of loose coins starts a new half, and then the most
+// that a block has room for. Only the last transaction's input is known.
+TEST(Precheck, KnowsEveryInputThatTheLargestBlockCanMakeForItself) {
+  Rig rig;
+  const ledger::Block& first = *rig.blocks.front();
+  const auto paying = [](std::vector<miner::OwnCoin> inputs, size_t outputs) {
+    return miner::Draft{std::move(inputs), {outputs, {0, miner::script_paying(0)}}};
+  };
+  const auto signed_tx = [](const miner::Draft& draft) {
+    return ledger::parse_transaction(draft.sign());
+  };
+  const auto nowhere = [&](uint32_t index) { return miner::OwnCoin{{first.hash(), index}}; };
+  constexpr size_t kMostOutputs = (4'000'000 - 1000) / 31;
+  uint32_t round = 0;
+  for (const size_t earlier : {size_t{99'990}, kMostOutputs}) {
+    rig.reopen().precheck(std::vector{signed_tx(paying({nowhere(++round)}, earlier))});
+    const miner::Draft parent = paying({nowhere(++round)}, 1);
+    const std::vector block{signed_tx(parent), signed_tx(paying({nowhere(++round)}, kMostOutputs)),
+                            signed_tx(paying({{{parent.txid(), 0}}}, 1))};
+    ASSERT_LT(block[0]->bytes().size() + block[1]->bytes().size() + block[2]->bytes().size(),
+              rig.params.max_block_bytes);
+    EXPECT_EQ(rig.chain->precheck(block).back(), Precheck::valid) << earlier;
+  }
+}
+
 TEST(CheckEarly, FindsTransactionsInAPieceAndVouchesForNoOthers) {
   const auto cache = std::make_shared<SignatureCache>();
   Rig rig({.signature_cache = cache});
