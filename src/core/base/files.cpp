@@ -79,25 +79,4 @@ std::optional<Bytes> try_read_file(const std::filesystem::path& path) {
   }
 }
 
-void write_file(const std::filesystem::path& path, ByteView content, mode_t mode) {
-  const std::string doing = "cannot write " + path.string();
-  const std::filesystem::path folder = std::filesystem::absolute(path).parent_path();
-  const auto partial = folder / fmt::format(".{}.{}.partial", path.filename().string(), gettid());
-  const Descriptor file(
-      checked(open(partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode), doing));
-  try {
-    while (!content.empty()) {
-      const ssize_t size = checked(write(file.get(), content.data(), content.size()), doing);
-      content = content.subspan(static_cast<size_t>(size));
-    }
-    checked(fsync(file.get()), doing);
-    checked(rename(partial.c_str(), path.c_str()), doing);
-  } catch (...) {
-    unlink(partial.c_str());
-    throw;
-  }
-  const Descriptor directory(checked(open(folder.c_str(), O_RDONLY | O_CLOEXEC), doing));
-  checked(fsync(directory.get()), doing);
-}
-
 }  // namespace tessera

@@ -1,8 +1,5 @@
 #include "runner/header_log.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "runner/stored.h"
 
 namespace tessera::runner {
@@ -46,13 +43,18 @@ HeaderLog::Excerpt::Excerpt(const ledger::HeaderTree& tree, const ledger::Entry&
 
 HeaderLog::HeaderLog(std::filesystem::path path, const ledger::ChainParams& chain,
                      const ledger::Anchor& root)
-    : path_(std::move(path)), genesis_(chain.genesis.hash()) {
+    : path_(std::move(path)),
+      genesis_(chain.genesis.hash()),
+      folder_(absolute(path_).parent_path()) {
   if (!std::filesystem::exists(path_)) {
     begin_anew(root);
     flush();
   }
-  load(chain);
-  open_to_append();
+  const Bytes last_flush = load(chain);
+  file_.emplace(folder_, path_.filename());
+  file_->truncate(flushed_bytes());
+  file_->write(flushed_bytes() - last_flush.size(), last_flush);
+  file_->sync();
 }
 
 void HeaderLog::shorten(const ledger::ChainParams& chain) {
@@ -62,14 +64,7 @@ void HeaderLog::shorten(const ledger::ChainParams& chain) {
   load(chain);
 }
 
-void HeaderLog::open_to_append() {
-  const std::string doing = "cannot write " + path_.string();
-  file_ = Descriptor(checked(open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC), doing));
-  checked(ftruncate(file_.get(), static_cast<off_t>(kPreambleBytes + flushed_ * sizeof(Record))),
-          doing);
-  // The last run may have been killed between a write and its flush.
-  checked(fdatasync(file_.get()), doing);
-}
+uint64_t HeaderLog::flushed_bytes() const { return kPreambleBytes + flushed_ * sizeof(Record); }
 
 void HeaderLog::begin_anew(const ledger::Anchor& root) {
   successor_.clear();
@@ -91,7 +86,8 @@ void HeaderLog::set_tip(const ledger::Header& header) {
   awaits_tip_ = false;
 }
 
-void HeaderLog::load(const ledger::ChainParams& chain) {
+// Returns the records that no later one shows to have been flushed.
+Bytes HeaderLog::load(const ledger::ChainParams& chain) {
   // Some forty years of 30 s blocks.
   constexpr size_t kMostBytes = size_t{4} << 30;
   const Bytes bytes = read_file(path_, kMostBytes);
@@ -110,6 +106,7 @@ void HeaderLog::load(const ledger::ChainParams& chain) {
   content_ = {tree, tree->root()};
   flushed_ = 0;
   bool torn = false;
+  uint32_t proven = 0;
   while (in.rest().size() >= sizeof(Record)) {
     const auto record = in.get<Record>();
     if (!intact(bytes_of(record))) {
@@ -127,9 +124,12 @@ void HeaderLog::load(const ledger::ChainParams& chain) {
       if (record.kind == Kind::tip && entry != nullptr) content_.tip = entry;
       if (record.kind == Kind::provisional) content_.provisional = true;
       if (record.kind == Kind::confirmed) content_.provisional = false;
-      ++flushed_;
+      proven = std::min(record.flushed, flushed_++);
     }
   }
+  const ByteView rest =
+      ByteView(bytes).first(flushed_bytes()).subspan(kPreambleBytes + proven * sizeof(Record));
+  return {rest.begin(), rest.end()};
 }
 
 uint32_t HeaderLog::records_in_successor() const {
@@ -145,21 +145,16 @@ void HeaderLog::append(Kind kind, const ledger::Header& header) {
 
 void HeaderLog::flush() {
   if (!unwritten_.empty()) {
-    const std::string doing = "cannot write " + path_.string();
-    // A flush that failed may have left a part.
-    checked(ftruncate(file_.get(), static_cast<off_t>(kPreambleBytes + flushed_ * sizeof(Record))),
-            doing);
-    for (ByteView rest = unwritten_; !rest.empty();) {
-      rest = rest.subspan(checked(write(file_.get(), rest.data(), rest.size()), doing));
-    }
-    checked(fdatasync(file_.get()), doing);
+    file_->truncate(flushed_bytes());  // A flush that failed may have left a part.
+    file_->write(flushed_bytes(), unwritten_);
+    file_->sync();
     flushed_ += static_cast<uint32_t>(unwritten_.size() / sizeof(Record));
     unwritten_ = Bytes();
   }
   if (successor_.empty() || awaits_tip_) return;
-  write_file(path_, successor_);
+  folder_.replace(path_.filename(), successor_);
+  file_.emplace(folder_, path_.filename());
   flushed_ = records_in_successor();
-  open_to_append();
   successor_ = Bytes();
 }
 

@@ -3,12 +3,13 @@
 // It grows by records of a fixed size, so a new tip costs one flush. Each record has a
 // checksum and says how many records had been flushed when it was written. That tells the torn end
 // that a power cut leaves, which is cut off, from damage to flushed records, which is an error.
+// Opening writes the last flush's records again, since that flush may have failed.
 //
 // When the client's tree is replaced, and on opening a file that has grown long, it is written anew
 // with the newest headers only, and takes the old file's place at one stroke.
 #pragma once
 
-#include "base/files.h"
+#include "base/durable.h"
 #include "client/client.h"
 
 namespace tessera::runner {
@@ -61,15 +62,16 @@ class HeaderLog {
   struct Record;
 
   void begin_anew(const ledger::Anchor& root);
-  void open_to_append();
+  uint64_t flushed_bytes() const;
   uint32_t records_in_successor() const;
-  void load(const ledger::ChainParams& chain);
+  Bytes load(const ledger::ChainParams& chain);
   void append(Kind kind, const ledger::Header& header);
 
   std::filesystem::path path_;
   ledger::Hash genesis_;
   Content content_;
-  Descriptor file_;
+  Folder folder_;
+  std::optional<DurableFile> file_;
   uint32_t flushed_ = 0;  // records
   Bytes unwritten_;
   Bytes successor_;  // a whole file, which takes all new records

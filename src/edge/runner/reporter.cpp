@@ -16,9 +16,11 @@ constexpr size_t kFileWriters = 16;
 
 void write_blocks(const std::filesystem::path& directory,
                   std::span<const ledger::BlockPtr> blocks) {
+  if (blocks.empty()) return;
+  Folder folder(directory);
   const auto write_share = [&](size_t first) {
     for (size_t i = first; i < blocks.size(); i += kFileWriters) {
-      write_file(block_file(directory, blocks[i]->hash()), blocks[i]->bytes());
+      folder.replace(block_file({}, blocks[i]->hash()), blocks[i]->bytes());
     }
   };
   std::vector<std::future<void>> helpers;  // One that gets no thread runs in get().

@@ -1,13 +1,10 @@
 // What the files of a state directory have in common: a format tag in front, and checksums.
 #pragma once
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <filesystem>
 
+#include "base/durable.h"
 #include "base/error.h"
-#include "base/files.h"
 #include "ledger/hash.h"
 
 namespace tessera::runner {
@@ -33,19 +30,6 @@ inline uint32_t read_format_tag(Reader& in, const std::filesystem::path& path,
                      path.string(), found.version, newest);
   }
   return found.version;
-}
-
-// With its parents. What is made survives a power cut.
-inline void make_directory(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::is_directory(path, error)) return;
-  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
-  if (!std::filesystem::exists(parent, error)) make_directory(parent);
-  std::filesystem::create_directory(path, error);
-  if (error) throw InputError("cannot make the directory {}: {}", path.string(), error.message());
-  const std::string doing = "cannot flush the directory " + parent.string();
-  checked(fsync(Descriptor(checked(open(parent.c_str(), O_RDONLY | O_CLOEXEC), doing)).get()),
-          doing);
 }
 
 using Checksum = uint64_t;

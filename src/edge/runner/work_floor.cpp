@@ -14,7 +14,6 @@ WorkFloor::WorkFloor(std::filesystem::path path, const ledger::Hash& genesis)
   if (in.get<ledger::Hash>() != genesis_) return;
   work_ = in.get<ledger::Work>();
   block_ = in.get<ledger::Hash>();
-  reserved_ = true;
 }
 
 void WorkFloor::raise(const ledger::Work& work, const ledger::Hash& block) {
@@ -30,9 +29,15 @@ bool WorkFloor::write(const ledger::Work& work, const ledger::Hash& block) const
   append_plain(bytes, work);
   append_plain(bytes, block);
   append_plain(bytes, checksum(bytes));
-  const Descriptor file(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
-  return pwrite(file.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes) &&
-         fdatasync(file.get()) == 0;
+  try {
+    Folder folder(absolute(path_).parent_path());
+    DurableFile file(folder, path_.filename());
+    file.write(0, bytes);
+    file.sync();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 }  // namespace tessera::runner

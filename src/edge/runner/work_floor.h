@@ -17,6 +17,7 @@ class WorkFloor {
   const ledger::Hash& block() const { return block_; }
   // A failure is not reported, since the log's own has been. Less work changes nothing.
   void raise(const ledger::Work& work, const ledger::Hash& block);
+  // Writes it once in each run, since what was read may be in the cache alone.
   void reserve();
 
  private:

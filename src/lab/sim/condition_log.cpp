@@ -42,7 +42,7 @@ void ConditionLog::update(Time now) {
     Relay& relay = relays[host.id()];
     relay.fast_running.update(host.fast_running(), now);
     relay.slow_running.update(host.slow_running(), now);
-    relay.unfit.update(host.disk_full() || !clock_is_usable(host.clock(), world_), now);
+    relay.unfit.update(host.disk_refuses_writes() || !clock_is_usable(host.clock(), world_), now);
     for (HostId peer = 0; peer < world_.relays.size(); ++peer) {
       relay.mesh[peer].update(
           peer == host.id() ? Harm::none : world_.network.round_trip_harm(host.id(), peer), now);

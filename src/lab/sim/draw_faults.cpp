@@ -47,6 +47,7 @@ class FaultDraw {
       if (!client.hidden.empty()) hijack_pool(client, block_times);
     }
     if (!world_.clients[0].hidden.empty() && random_.chance(0.5)) hijack_one_way();
+    if (Dice dice(world_.options.seed * 3 + 1); dice.below(10) == 0) fail_device(block_times, dice);
     return last_;
   }
 
@@ -203,6 +204,24 @@ class FaultDraw {
         "full disks",
         [&relay, spare = random_.one_of<uint64_t>({0, 100, 3000})] { relay.fill_disk(spare); },
         [&relay] { relay.fill_disk(std::nullopt); });
+  }
+
+  // A block's sync fails, and a new process finds the block in the page cache. A power cut then
+  // shows whether that has believed it.
+  void fail_device(const std::vector<Time>& block_times, Dice& dice) {
+    RelayHost& relay = world_.relay(dice.below(world_.relays.size()));
+    begin_ = block_times[dice.below(block_times.size())] - 1ms;
+    end_ = begin_ + 100ms + dice.below(2000) * 1ms;
+    schedule(
+        "failed syncs", [&relay] { relay.fail_device(true); },
+        [&relay, restarts = dice.below(4) > 0] {
+          if (restarts) relay.kill(Part::slow);
+          relay.fail_device(false);
+          relay.start();
+        });
+    begin_ = end_ + 500ms + dice.below(4000) * 1ms;
+    end_ = begin_ + 100ms;
+    schedule("power cuts", [&relay] { relay.cut_power(); }, [&relay] { relay.start(); });
   }
 
   void pause_relay() {

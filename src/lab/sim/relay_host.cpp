@@ -153,6 +153,7 @@ void RelayHost::start_slow() {
 // A killed process runs no destructor, so whatever they write is undone.
 void RelayHost::end_slow_path() {
   slow_process_.kill();
+  disk_.end_process();
   if (!chain_) return;
   const store::MemoryDisk at_death = disk_;
   disk_.crash(0);
@@ -210,11 +211,19 @@ void RelayHost::harm_disk(DiskFault fault, const Block* victim) {
   // The harm may spare the floor of a tip that was written, but not reported before the relay died.
   world_.observer.disk_harmed(*this, fault == DiskFault::empty, std::min(written, floor_on_disk()));
   if (!disk_full_) disk_.set_capacity(store::MemoryDisk::kUnlimited);
+  disk_.fail_device(device_fails_);
+}
+
+void RelayHost::rot(const Block& victim) {
+  world_.trace.event("r{}'s copy of {} rots", id_, brief(victim.hash));
+  disk_.flip_byte_of(victim.block->bytes());
+  chain_->load(victim.hash);
 }
 
 store::MemoryDisk RelayHost::copy_of_disk() const {
   store::MemoryDisk copy = disk_;
   copy.crash(0);
+  copy.fail_device(false);
   copy.set_capacity(store::MemoryDisk::kUnlimited);
   return copy;
 }
@@ -249,6 +258,12 @@ void RelayHost::fill_disk(std::optional<uint64_t> spare_bytes) {
   world_.trace.event("r{}'s disk {}", id_, spare_bytes ? "fills up" : "has room again");
   disk_full_ = spare_bytes.has_value();
   disk_.set_capacity(spare_bytes ? disk_.used() + *spare_bytes : store::MemoryDisk::kUnlimited);
+  world_.observer.review();
+}
+
+void RelayHost::fail_device(bool fail) {
+  world_.trace.event("r{}'s device {}", id_, fail ? "fails" : "works again");
+  disk_.fail_device(device_fails_ = fail);
   world_.observer.review();
 }
 

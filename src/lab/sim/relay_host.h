@@ -44,8 +44,12 @@ class RelayHost final : slowpath::Host {
   // Kills the slow path first.
   // With `victim`, a flipped byte is one of that block.
   void harm_disk(DiskFault fault, const Block* victim = nullptr);
+  // Flips a byte of the block on the disk of a running relay, whose scrub then finds that.
+  void rot(const Block& victim);
   // Leaves `spare_bytes` free, or with nothing lifts the limit.
   void fill_disk(std::optional<uint64_t> spare_bytes);
+  // The page cache goes on taking writes, and their syncs fail.
+  void fail_device(bool fail);
   void set_skew(Duration skew);
 
   wire::RelayId id() const { return id_; }
@@ -53,7 +57,8 @@ class RelayHost final : slowpath::Host {
   const Clock& clock() const { return clock_; }
   bool fast_running() const { return fast_process_.running(); }
   bool slow_running() const { return slow_process_.running(); }
-  bool disk_full() const { return disk_full_; }
+  bool disk_refuses_writes() const { return disk_full_ || device_fails_; }
+  uint64_t syncs() const { return disk_.syncs(); }
   // These three need a slow path that is alive.
   bool holds(const Block& block) const { return chain_ && chain_->holds(block.hash); }
   bool advertising() const { return slow_ && report().advertising; }
@@ -96,6 +101,7 @@ class RelayHost final : slowpath::Host {
   store::MemoryDisk disk_;
   store::MemoryDisk backup_;
   bool disk_full_ = false;
+  bool device_fails_ = false;
   std::optional<Duration> outage_;
   std::unique_ptr<Memory> memory_;
   std::unique_ptr<fastpath::FastPath> fast_;

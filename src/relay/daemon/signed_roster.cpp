@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/files.h"
+#include "base/durable.h"
 #include "config/kept_roster.h"
 
 namespace tessera::daemon {
@@ -12,7 +12,7 @@ bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster
   const Bytes kept = config::keep_roster(roster);
   const auto keep_as = [&](const std::filesystem::path& file, spdlog::level::level_enum failure) {
     try {
-      if (try_read_file(file) != kept) write_file(file, kept);
+      keep_file(file, kept);
       return true;
     } catch (const std::exception& error) {
       spdlog::log(failure, "the roster of serial {} is not kept: {}", roster.serial(),
@@ -22,6 +22,12 @@ bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster
   };
   keep_as(config.copy_of(config::kKeptRoster, roster.chain), spdlog::level::warn);
   return keep_as(config.data_dir / config::kKeptRoster, spdlog::level::err);
+}
+
+bool shows_roster(const settings::RelayConfig& config) {
+  const Bytes kept = config::keep_roster(*config.roster);
+  return try_read_file(config.data_dir / config::kKeptRoster) == kept &&
+         try_read_file(config.copy_of(config::kKeptRoster, config.roster->chain)) == kept;
 }
 
 bool keep_roster(const settings::RelayConfig& config) {

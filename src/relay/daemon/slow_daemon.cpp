@@ -59,6 +59,7 @@ Descriptor take_signals() {
 store::Options chain_options(const settings::RelayConfig& config) {
   store::Options options{.threads = config.validation_threads,
                          .retain_blocks = config.retain_blocks};
+  options.on_rebuild = [](std::string_view why) { spdlog::warn("{}; it is built again", why); };
   if (config.validator) {
     options.validator = std::make_shared<validator::RpcValidator>(
         *config.validator, config.roster->chain.witness_time);
@@ -73,7 +74,9 @@ class SlowDaemon {
       spdlog::warn("{} is damaged; what is missing will come from peers",
                    config_.data_dir.string());
     }
-    on_roster_kept(keep_roster(config_), monotonic_now());
+    // A plain restart does not wait for these syncs.
+    shows_roster(config_) ? keep_roster_again()
+                          : on_roster_kept(keep_roster(config_), monotonic_now());
     watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
     add_inputs(resources_.mesh_sockets(), kMeshBatches, true);
     for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {

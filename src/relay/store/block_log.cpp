@@ -226,6 +226,7 @@ void BlockLog::start_segment() {
   const uint64_t end = kMarks * kMarkBytes + sizeof(Frame) + status.size();
   const RecordView mark{RecordKind::mark, bytes_of(end)};
   records_.replace(log_name(active_ + 1), {mark, mark, {RecordKind::status, status}});
+  records_.disk().release(log_name(active_));
   unindexed_[++active_] = {};
   set_end(end);
   entries_ = 1;
@@ -278,6 +279,7 @@ void BlockLog::finish_group(RecordView last) {
     next_mark_ = (next_mark_ + 1) % kMarks;
   } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the group itself is durable.
   }
+  records_.disk().release(log_name(active_));
 }
 
 void BlockLog::begin_block(ByteView body) {

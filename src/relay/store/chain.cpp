@@ -19,6 +19,10 @@ constexpr size_t kMostSearches = 4;
 // Longer than any run of empty blocks.
 constexpr size_t kBlocksSearchedForWitnesses = 16;
 
+// Of all files that are written as drafts. The directory may have others, which are not ours.
+constexpr std::array<std::string_view, 6> kFilePrefixes{"base",     "blocks-", "coins",
+                                                        "headers-", "scrub",   "snapshot"};
+
 Outcome invalid(std::string_view reason) {
   return {.kind = Outcome::Kind::invalid, .reason = std::string(reason)};
 }
@@ -238,6 +242,7 @@ class Chain::Impl {
   }
 
   Opened recover() {
+    Draft::remove_left(records.disk(), kFilePrefixes);
     while (!options.validator && !recover_coins()) log.report_damage();
     if (held.is_detached() && held.base()->height == 0) log.report_damage();
     const StoredState::Status status = log.state().status;

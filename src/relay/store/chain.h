@@ -61,6 +61,8 @@ struct Options {
   ledger::Height checkpoint_blocks = 20'000;
   // Told, on any thread, of each step that can take long, such as "reading the block log".
   std::function<void(std::string_view step)> on_step = [](std::string_view) {};
+  // Told, on any thread, why the coin database that was in use is being built again.
+  std::function<void(std::string_view why)> on_rebuild = [](std::string_view) {};
 };
 
 enum class Opened : uint8_t { empty, intact, damaged };

@@ -3,6 +3,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
@@ -22,6 +23,8 @@ const std::string kNewTable = DiskFileSystem::kStagedFile;
 const Slice kBlockKey = "";
 constexpr size_t kMostUnmergedTables = 4;
 constexpr size_t kReadAheadBytes = 2 << 20;
+// What a merge leaves free: the table of a batch, or eight of the largest blocks.
+constexpr uint64_t kSpareBytes = 32 << 20;
 // A thread's share of the lookups: 0.5 ms from the page cache, 10 ms from a slow SSD.
 constexpr size_t kLookupsAtOnce = 64;
 
@@ -72,12 +75,42 @@ rocksdb::Options options_for(rocksdb::Env* env, bool threads) {
 
 }  // namespace
 
+// RocksDB forgets why a merge failed when it is closed. This outlives it.
+class CoinDb::MergeWatch final : public rocksdb::EventListener {
+ public:
+  void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& job) override {
+    if (job.status.ok()) return;
+    const std::lock_guard lock(mutex_);
+    failed_ = true;
+    if (job.status.IsCorruption()) suspects_ = job.input_files;
+  }
+
+  bool failed() const { return failed_; }
+  std::vector<std::string> suspects() const {
+    const std::lock_guard lock(mutex_);
+    return suspects_;
+  }
+  void reset() {
+    const std::lock_guard lock(mutex_);
+    failed_ = false;
+    suspects_.clear();
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::atomic<bool> failed_ = false;
+  std::vector<std::string> suspects_;
+};
+
 struct CoinDb::Instance {
-  Instance(Disk& disk, const std::string& prefix, bool threads, bool for_writing)
-      : files(std::make_shared<DiskFileSystem>(disk, prefix)),
+  // A merge inside write() gives the room back before a block can want it.
+  Instance(const CoinDb& owner, bool for_writing)
+      : files(std::make_shared<DiskFileSystem>(owner.disk_, owner.prefix_,
+                                               owner.threads_ ? kSpareBytes : 0)),
         env(rocksdb::NewCompositeEnv(files)),
-        options(options_for(env.get(), threads)),
+        options(options_for(env.get(), owner.threads_)),
         writable(for_writing) {
+    options.listeners = {owner.merges_};
     rocksdb::DB* opened = nullptr;
     options.create_if_missing = writable;
     const rocksdb::Status status = carefully([&] {
@@ -93,6 +126,7 @@ struct CoinDb::Instance {
   void check(const rocksdb::Status& status) const {
     if (status.ok()) return;
     files->rethrow();
+    if (status.IsIOError() && files->found_no_room()) throw DiskFull(status.ToString());
     if (status.IsIOError()) throw DiskError(status.ToString());
     throw CoinDamage("the coin database is damaged: " + status.ToString());
   }
@@ -181,15 +215,39 @@ void CoinDb::Version::for_each(const OutPoint& from,
   instance_->check(cursor->status());
 }
 
+CoinDb::CoinDb(Disk& disk, bool threads, std::string prefix)
+    : disk_(disk),
+      threads_(threads),
+      prefix_(std::move(prefix)),
+      merges_(std::make_shared<MergeWatch>()) {}
+
 CoinDb::VersionPtr CoinDb::open() {
-  if (closed_) {
-    for (const std::string& name : disk_.list(prefix_)) disk_.drop_cached(name);
-  }
+  // The manifest's last sync may have failed, in an earlier process too.
+  for (const std::string& name : disk_.list(closed_ ? prefix_ : prefix_ + "MANIFEST"))
+    disk_.drop_cached(name);
   if (disk_.size(prefix_ + "CURRENT") == 0) return nullptr;
-  instance_ = std::make_shared<Instance>(disk_, prefix_, threads_, false);
+  instance_ = std::make_shared<Instance>(*this, false);
   VersionPtr version = std::make_shared<Version>(instance_);
   block_ = version->block();
   return version;
+}
+
+// DB::Resume() leaves RocksDB 7.8 unable to ingest, so the next write opens the database anew.
+void CoinDb::stop_writing() {
+  instance_->files->freeze();
+  instance_->files->forget_staged();
+  rocksdb::CancelAllBackgroundWork(instance_->db.get(), true);
+  instance_->writable = false;
+}
+
+void CoinDb::heed_failed_merge() {
+  if (!instance_ || !merges_->failed()) return;
+  if (instance_->writable) stop_writing();
+  rocksdb::ReadOptions reading;
+  reading.readahead_size = kReadAheadBytes;
+  for (const std::string& table : merges_->suspects())
+    instance_->check(rocksdb::VerifySstFileChecksum(instance_->options, {}, reading, table));
+  merges_->reset();
 }
 
 void CoinDb::prepare_to_write() {
@@ -200,7 +258,7 @@ void CoinDb::prepare_to_write() {
   for (const std::string& name : disk_.list(prefix_)) {
     if (name.ends_with(".log") || disk_.size(name) == 0) disk_.remove(name);
   }
-  auto opened = std::make_shared<Instance>(disk_, prefix_, threads_, true);
+  auto opened = std::make_shared<Instance>(*this, true);
   if (Version(opened).block() != block_) throw CoinDamage("a write that failed has taken effect");
   retired_.push_back(std::exchange(instance_, std::move(opened)));
 }
@@ -254,18 +312,15 @@ void CoinDb::ingest(std::span<const Change> changes,
   instance.files->forget_staged();
 }
 
-// After a failure the database is opened anew. DB::Resume() leaves RocksDB 7.8 unable to ingest.
 CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
                                  const std::optional<ledger::Hash>& block) {
+  heed_failed_merge();
   prepare_to_write();
   try {
     compact();
     ingest(changes, block);
   } catch (const DiskError&) {
-    instance_->files->freeze();
-    instance_->files->forget_staged();
-    rocksdb::CancelAllBackgroundWork(instance_->db.get(), true);
-    instance_->writable = false;
+    stop_writing();
     disk_.remove(prefix_ + kNewTable);
     throw;
   }
@@ -281,6 +336,7 @@ void CoinDb::close() {
 
 void CoinDb::clear() {
   close();
+  merges_->reset();
   const std::vector<std::string> names = disk_.list(prefix_);
   if (!names.empty()) disk_.remove(prefix_ + "CURRENT");  // Without it the rest is never read.
   for (const std::string& name : names) disk_.remove(name);

@@ -3,6 +3,10 @@
 // Each write is one sorted table that also names the block, and RocksDB takes it whole or not at
 // all. So there is no write-ahead log to replay, and a power cut leaves the coins of some block.
 // Opening writes nothing, and so works on a full disk. Memory is about half a byte a coin.
+//
+// Tables are merged in the background. A merge leaves room on the disk for blocks, and one that
+// fails is not tried again before a later write. If it has met damage, each write checks its tables
+// first, and throws CoinDamage for as long as that shows.
 #pragma once
 
 #include <functional>
@@ -28,6 +32,7 @@ class CoinDamage : public DiskError {
 // One thread at a time may call it. Everything here may throw DiskError or CoinDamage.
 class CoinDb {
   struct Instance;
+  class MergeWatch;
 
  public:
   // What the database held at one moment. Safe to use from several threads.
@@ -60,8 +65,7 @@ class CoinDb {
 
   // Without `threads`, tables are merged inside write(), and the same calls give the same writes.
   // The names of its files start with `prefix`.
-  CoinDb(Disk& disk, bool threads, std::string prefix = "coindb-")
-      : disk_(disk), threads_(threads), prefix_(std::move(prefix)) {}
+  CoinDb(Disk& disk, bool threads, std::string prefix = "coindb-");
 
   // Null if there is no database.
   VersionPtr open();
@@ -73,6 +77,8 @@ class CoinDb {
   void clear();
 
  private:
+  void heed_failed_merge();
+  void stop_writing();
   void prepare_to_write();
   void compact();
   void ingest(std::span<const Change> changes, const std::optional<ledger::Hash>& block) const;
@@ -81,6 +87,7 @@ class CoinDb {
   bool threads_;
   bool closed_ = false;
   std::string prefix_;
+  std::shared_ptr<MergeWatch> merges_;
   std::shared_ptr<Instance> instance_;
   std::vector<std::weak_ptr<Instance>> retired_;
   std::optional<ledger::Hash> block_;

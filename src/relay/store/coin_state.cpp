@@ -35,6 +35,7 @@ CoinState::CoinState(const Images& images, const HeldBlocks& held, Workers& read
       readers_(readers),
       batch_weight_(options.batch_bytes),
       on_step_(options.on_step),
+      on_rebuild_(options.on_rebuild),
       stored_(images.disk(), options, readers),
       merged_side_(images.disk(), "fork-side-", options.threads > 0),
       merged_main_(images.disk(), "fork-main-", options.threads > 0) {
@@ -515,31 +516,51 @@ std::unique_lock<std::shared_mutex> CoinState::close() {
   return rebuilding;
 }
 
-bool CoinState::mending(const Entry* target, const std::function<void()>& action) {
+void CoinState::mending(const Entry* target, const std::function<void()>& action) {
+  std::string why;
   const auto finds_damage = [&] {
     try {
       action();
       return false;
-    } catch (const CoinDamage&) {
+    } catch (const CoinDamage& damage) {
+      if (why.empty()) why = damage.what();
       return true;
     }
   };
-  if (!finds_damage()) return false;
+  if (!finds_damage()) return;
+  const bool was_in_use = stored_at() != nullptr;
   {
     const auto no_views = close();
     open();
   }
-  if (!finds_damage()) return false;
+  if (!finds_damage()) return;
+  if (was_in_use) {
+    ++faults_found_;
+    on_rebuild_(why);
+  }
   rebuild(target);
   action();
-  return true;
 }
 
+// Each waiting block asks for this five times a second, so an import that has filled the disk gives
+// the room back, and is repeated only with more.
 void CoinState::rebuild(const Entry* target) {
   const auto no_views = close();
   on_step_("building the coin database");
   stored_.clear();
-  start_below(target);
+  const Disk& disk = images_.disk();
+  if (disk.room() <= too_little_room_)
+    throw DiskFull("the disk has no room to build the coin database");
+  try {
+    start_below(target);
+  } catch (const DiskFull&) {
+    // A quota or a thin volume can be full, and mended, with no change in the room that is shown.
+    const bool filled = disk.room() < Images::kImportCoins * sizeof(Coin);
+    stored_.clear();
+    if (filled) too_little_room_ = disk.room();
+    throw;
+  }
+  too_little_room_.reset();
   for (const Entry* before = nullptr; std::exchange(before, stored_at()) != stored_at();) {
     move_towards(target, false);
   }

@@ -86,8 +86,10 @@ class CoinState {
   std::unique_lock<std::shared_mutex> close();
   // Runs `action`. If that finds the database damaged, it is opened anew and `action` runs again.
   // Only if it still is, it is built again from an image or the genesis, up to near `target`, for a
-  // last run. Returns whether it came to that.
-  bool mending(const Entry* target, const std::function<void()>& action);
+  // last run.
+  void mending(const Entry* target, const std::function<void()>& action);
+  // How often it has come to that with a database that was in use, whoever found the damage.
+  uint64_t faults_found() const { return faults_found_; }
   // Ends whatever takes long, now and from now on, with a DiskError.
   void stop() { stopping_.request_stop(); }
 
@@ -138,6 +140,9 @@ class CoinState {
   Workers& readers_;
   size_t batch_weight_;
   std::function<void(std::string_view)> on_step_;
+  std::function<void(std::string_view)> on_rebuild_;
+  std::atomic<uint64_t> faults_found_ = 0;
+  std::optional<uint64_t> too_little_room_;  // What an import had that filled the disk.
   StoredCoins stored_;
   std::stop_source stopping_;
   mutable std::shared_mutex rebuilding_;

@@ -2,7 +2,10 @@
 //
 // After a power cut, a file holds what it held at its last sync(), and any part of what was
 // written since. A file that was never synced may be gone. All members are safe to call from
-// several threads.
+// several threads, of which one at a time may change a given file.
+//
+// A sync that passes covers all changes to the file since the last that did, also if some failed
+// in between. It says nothing of what an earlier process wrote: see base/durable.h.
 //
 // An error is never the end of a file, nor a missing one: any call may throw DiskError, and says
 // nothing then about what is stored. Only a place that stays unreadable (see bad_places.h), on a
@@ -14,7 +17,7 @@
 #include <stdexcept>
 #include <stop_token>
 
-#include "base/bytes.h"
+#include "base/durable.h"
 
 namespace tessera::store {
 
@@ -70,6 +73,8 @@ class Disk {
   virtual void drop_cached(const std::string& /*name*/) const {}
   // Since it was opened, if it keeps count.
   virtual uint64_t bytes_read() const { return 0; }
+  // About how many more bytes it takes, if it knows.
+  virtual uint64_t room() const { return UINT64_MAX; }
 
   // These create the file if needed, and may throw with some or all of the work done.
   virtual void write(const std::string& name, uint64_t offset, ByteView bytes) = 0;
@@ -77,14 +82,16 @@ class Disk {
   virtual void sync(const std::string& name) = 0;
   // A hint that sync() will follow: the device may start now.
   virtual void start_sync(const std::string& /*name*/) {}
+  // No sync() will follow for what has been written, which the system may then lose unnoticed.
+  virtual void release(const std::string& /*name*/) {}
 
-  // These are atomic, and durable on return. They too may throw after taking effect.
+  // These are atomic, and durable on return. They too may throw after taking effect. A file is
+  // synced before it is renamed.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
 };
 
-// Skipping them is for filling a directory with test data, which a power cut may then spoil.
-enum class Syncs : uint8_t { real, skipped };
+using tessera::Syncs;
 
 // Whether this errno says nothing about the settings, so that another try may succeed.
 bool may_pass(int error);

@@ -52,11 +52,14 @@ class SequentialFile final : public rocksdb::FSSequentialFile {
 
 class WritableFile final : public rocksdb::FSWritableFile {
  public:
-  WritableFile(DiskFileSystem& files, std::string name) : files_(files), name_(std::move(name)) {}
+  WritableFile(DiskFileSystem& files, Disk& disk, std::string name)
+      : files_(files), disk_(disk), name_(std::move(name)) {}
+  ~WritableFile() override { disk_.release(name_); }
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions& /*options*/, Debug* /*debug*/) override {
     return files_.change(name_, [&](Disk& disk) {
+      files_.claim_room(name_, data.size());
       disk.write(name_, size_, bytes_of_text(data.ToStringView()));
       files_.on_appended(name_, bytes_of_text(data.ToStringView()));
       size_ += data.size();
@@ -71,6 +74,7 @@ class WritableFile final : public rocksdb::FSWritableFile {
 
  private:
   DiskFileSystem& files_;
+  Disk& disk_;
   std::string name_;
   uint64_t size_ = 0;
 };
@@ -82,8 +86,11 @@ class Directory final : public rocksdb::FSDirectory {
 
 }  // namespace
 
-DiskFileSystem::DiskFileSystem(Disk& disk, std::string prefix)
-    : FileSystemWrapper(FileSystem::Default()), disk_(disk), prefix_(std::move(prefix)) {}
+DiskFileSystem::DiskFileSystem(Disk& disk, std::string prefix, uint64_t spare_bytes)
+    : FileSystemWrapper(FileSystem::Default()),
+      disk_(disk),
+      prefix_(std::move(prefix)),
+      spare_bytes_(spare_bytes) {}
 
 std::string DiskFileSystem::name_of(const Path& path) const {
   return prefix_ + path.substr(path.rfind('/') + 1);
@@ -117,6 +124,11 @@ Bytes DiskFileSystem::read_file(const std::string& name, uint64_t offset, size_t
   return bytes;
 }
 
+void DiskFileSystem::claim_room(const std::string& name, size_t bytes) const {
+  if (spare_bytes_ > 0 && name.ends_with(".sst") && disk_.room() < spare_bytes_ + bytes)
+    throw DiskFull("the disk has too little room to merge the coin database's tables");
+}
+
 void DiskFileSystem::on_appended(const std::string& name, ByteView bytes) {
   if (name == staged_name_) append(staged_, bytes);
 }
@@ -140,9 +152,9 @@ IOStatus DiskFileSystem::attempt(const std::function<void()>& action) {
     action();
     return IOStatus::OK();
   } catch (const DiskError& error) {
-    IOStatus status = IOStatus::IOError(error.what());
-    status.SetRetryable(true);
-    return status;
+    found_no_room_ = dynamic_cast<const DiskFull*>(&error) != nullptr;
+    // Neither as retryable nor as NoSpace: RocksDB would start a merge again and again by itself.
+    return IOStatus::IOError(error.what());
   } catch (...) {
     const std::lock_guard lock(mutex_);
     escaped_ = std::current_exception();
@@ -177,14 +189,16 @@ IOStatus DiskFileSystem::NewWritableFile(const Path& path, const FileOptions& op
   if (name_of(path).starts_with(prefix_ + "OPTIONS")) return IOStatus::NotSupported();
   const IOStatus status =
       change(name_of(path), [&](Disk& disk) { disk.truncate(name_of(path), 0); });
+  // The write-ahead log stays empty, and is never synced.
+  if (!status.ok() || path.ends_with(".log")) disk_.release(name_of(path));
   return status.ok() ? ReopenWritableFile(path, options, file, debug) : status;
 }
 
-// RocksDB reopens a file only to sync it.
+// RocksDB reopens a file only to sync it once more.
 IOStatus DiskFileSystem::ReopenWritableFile(const Path& path, const FileOptions& /*options*/,
                                             std::unique_ptr<rocksdb::FSWritableFile>* file,
                                             Debug* /*debug*/) {
-  *file = std::make_unique<WritableFile>(*this, name_of(path));
+  *file = std::make_unique<WritableFile>(*this, disk_, name_of(path));
   return IOStatus::OK();
 }
 

@@ -20,7 +20,8 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   using Debug = rocksdb::IODebugContext;
   using Path = std::string;
 
-  DiskFileSystem(Disk& disk, std::string prefix);
+  // A merge fails rather than leave the disk less than `spare_bytes`.
+  DiskFileSystem(Disk& disk, std::string prefix, uint64_t spare_bytes = 0);
 
   // No exception may pass through RocksDB. A DiskError becomes an I/O error, and rethrow() passes
   // on any other. Either freezes the file system, since RocksDB would tidy up on a guess: after a
@@ -29,6 +30,10 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus read(const std::function<void(const Disk&)>& action);
   IOStatus change(const std::string& name, const std::function<void(Disk&)>& action);
   void rethrow() const;
+  // Whether the last DiskError was DiskFull.
+  bool found_no_room() const { return found_no_room_; }
+  // Throws DiskFull if these bytes are a merge's, and would take of the spare room.
+  void claim_room(const std::string& name, size_t bytes) const;
   void throw_if_a_read_failed() const;
   // While set, each read of a file is repeated, and fails unless both agree.
   void read_twice(bool on) { twice_ = on; }
@@ -88,9 +93,11 @@ class DiskFileSystem final : public rocksdb::FileSystemWrapper {
 
   Disk& disk_;
   std::string prefix_;
+  uint64_t spare_bytes_;
   std::string staged_name_ = prefix_ + kStagedFile;
   Bytes staged_;
   std::atomic<bool> frozen_ = false;
+  std::atomic<bool> found_no_room_ = false;
   std::atomic<bool> twice_ = false;
   mutable std::mutex mutex_;
   std::string failed_read_;

@@ -68,8 +68,6 @@ std::optional<Snapshot> Images::SnapshotDraft::finish() {
 
 Images::Images(const Records& records) : records_(records) {
   for (const std::string& name : disk().list()) {
-    const auto is_of = [&](const std::string& image) { return name.starts_with(image); };
-    if (name.ends_with(Draft::kSuffix) && std::ranges::any_of(kFiles, is_of)) disk().remove(name);
     if (std::ranges::count(kFiles, name) > 0 && !anchor(name)) add_missing_anchor(name);
   }
 }

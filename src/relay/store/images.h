@@ -54,7 +54,6 @@ class Images {
     uint64_t size_ = 0;
   };
 
-  // Removes drafts that a crash left.
   explicit Images(const Records& records);
 
   Disk& disk() const { return records_.disk(); }

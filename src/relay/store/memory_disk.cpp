@@ -11,6 +11,18 @@ void MemoryDisk::Change::apply(Bytes& content) const {
   if (bytes) copy_bytes(*bytes, ByteSpan(content).subspan(offset));
 }
 
+void MemoryDisk::File::forget_failed() {
+  forgotten |= failed > 0;
+  unsynced.erase(unsynced.begin(), unsynced.begin() + static_cast<ptrdiff_t>(failed));
+  failed = 0;
+}
+
+void MemoryDisk::File::show_device() {
+  if (!std::exchange(forgotten, false)) return;
+  content = synced.value_or(Bytes{});
+  for (const Change& change : unsynced) change.apply(content);
+}
+
 MemoryDisk& MemoryDisk::operator=(const MemoryDisk& other) {
   if (this == &other) return *this;
   const std::scoped_lock lock(mutex_, other.mutex_);
@@ -28,6 +40,8 @@ void MemoryDisk::crash(uint64_t seed) {
   std::mt19937_64 random(seed);
   state_.power_fails_at = kUnlimited;
   for (auto& [name, file] : state_.files) {
+    file.failed = 0;  // A failed sync may have written any part.
+    file.show_device();
     if (file.unsynced.empty() || (!file.synced && random() % 4 == 0)) continue;
     file.content = file.synced.value_or(Bytes{});
     // Left to chance one by one, all of a file's changes would too rarely survive together.
@@ -41,6 +55,31 @@ void MemoryDisk::crash(uint64_t seed) {
     file.synced = file.content;
   }
   std::erase_if(state_.files, [](const auto& item) { return !item.second.synced; });
+}
+
+void MemoryDisk::fail_device(bool fail) {
+  const std::lock_guard lock(mutex_);
+  state_.device_fails = fail;
+}
+
+void MemoryDisk::end_process() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [name, file] : state_.files) file.forget_failed();
+}
+
+void MemoryDisk::release(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  if (state_.files.contains(name)) state_.files.at(name).forget_failed();
+}
+
+void MemoryDisk::drop_cached(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  if (state_.files.contains(name)) state_.files.at(name).show_device();
+}
+
+uint64_t MemoryDisk::room() const {
+  const std::lock_guard lock(mutex_);
+  return state_.capacity - std::min(state_.capacity, used());
 }
 
 void MemoryDisk::set_capacity(uint64_t bytes) {
@@ -73,6 +112,7 @@ void MemoryDisk::flip_byte_of(ByteView bytes) {
     found.back() ^= 1;
     file.synced = file.content;
     file.unsynced.clear();
+    file.failed = 0;
     return;
   }
 }
@@ -127,6 +167,10 @@ std::unique_lock<std::recursive_mutex> MemoryDisk::begin_change() {
   return lock;
 }
 
+void MemoryDisk::require_device(const std::string& name) const {
+  if (state_.device_fails) throw DiskError("cannot write " + name + ": Input/output error");
+}
+
 void MemoryDisk::record(const std::string& name, Change change) {
   File& file = state_.files[name];
   change.apply(file.content);
@@ -135,16 +179,16 @@ void MemoryDisk::record(const std::string& name, Change change) {
 
 void MemoryDisk::write(const std::string& name, uint64_t offset, ByteView bytes) {
   const auto lock = begin_change();
-  const uint64_t room = state_.capacity - std::min(state_.capacity, used());
   const uint64_t overwritten = size(name) - std::min(size(name), offset);
   const ByteView fits =
-      bytes.first(std::min(bytes.size(), overwritten + std::min(room, bytes.size())));
+      bytes.first(std::min(bytes.size(), overwritten + std::min(room(), bytes.size())));
   record(name, {offset, Bytes(fits.begin(), fits.end())});
   if (fits.size() < bytes.size()) throw DiskFull("cannot write " + name + ": the disk is full");
 }
 
 void MemoryDisk::truncate(const std::string& name, uint64_t size) {
   const auto lock = begin_change();
+  require_device(name);
   record(name, {size, std::nullopt});
 }
 
@@ -152,6 +196,8 @@ void MemoryDisk::sync(const std::string& name) {
   const auto lock = begin_change();
   ++state_.syncs;
   File& file = state_.files[name];
+  file.failed = state_.device_fails ? file.unsynced.size() : 0;
+  require_device(name);
   if (!file.synced) file.synced.emplace();
   for (const Change& change : std::exchange(file.unsynced, {})) change.apply(*file.synced);
 }

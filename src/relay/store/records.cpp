@@ -99,6 +99,13 @@ void Records::replace(const std::string& name, std::initializer_list<RecordView>
   draft.keep_as(name);
 }
 
+void Draft::remove_left(Disk& disk, std::span<const std::string_view> prefixes) {
+  for (const std::string& name : disk.list()) {
+    const auto is_of = [&](std::string_view prefix) { return name.starts_with(prefix); };
+    if (name.ends_with(kSuffix) && std::ranges::any_of(prefixes, is_of)) disk.remove(name);
+  }
+}
+
 Draft::Draft(const Records& records, const std::string& name)
     : records_(records), name_(name + std::string(kSuffix)) {
   records.disk().truncate(name_, 0);

@@ -84,6 +84,9 @@ class Draft {
  public:
   static constexpr std::string_view kSuffix = ".new";
 
+  // Removes the drafts that a crash has left of files whose names start so.
+  static void remove_left(Disk& disk, std::span<const std::string_view> prefixes);
+
   Draft(const Records& records, const std::string& name);
   Draft(const Draft&) = delete;
   ~Draft();

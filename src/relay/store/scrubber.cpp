@@ -18,7 +18,8 @@ constexpr ledger::Height kDeepestSnapshot = 10'000;
 }  // namespace
 
 ScrubProgress Scrubber::progress() const {
-  return {passes_, blocks_checked_, blocks_in_pass_, bytes_read_, faults_found_};
+  const uint64_t in_coins = setup_.coins ? setup_.coins->faults_found() : 0;
+  return {passes_, blocks_checked_, blocks_in_pass_, bytes_read_, faults_found_ + in_coins};
 }
 
 // On a full disk the pass goes on, and the next one tries again.
@@ -94,8 +95,7 @@ void Scrubber::check_blocks(const Pace& pace) {
 void Scrubber::check_database(const Pace& pace) {
   CoinState& coins = *setup_.coins;
   for (std::optional from = ledger::OutPoint{}; from;) {
-    if (coins.mending(setup_.held.best(), [&] { from = coins.check(*from, kCoinsAtOnce); }))
-      ++faults_found_;
+    coins.mending(setup_.held.best(), [&] { from = coins.check(*from, kCoinsAtOnce); });
     if (from) pace(kCoinsAtOnce * sizeof(ledger::Coin));
   }
 }

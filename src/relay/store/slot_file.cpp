@@ -9,6 +9,8 @@ constexpr uint64_t kSlotBytes = 1 << 17;
 
 // A slot has the number of its write, and then the record.
 Bytes SlotFile::read() {
+  // A slot that only the cache has must not count: the next write would go over the one sound slot.
+  records_.disk().drop_cached(name_);
   Bytes newest;
   for (const uint64_t offset : {uint64_t{0}, kSlotBytes}) {
     const Bytes slot = records_.read(name_, offset, RecordKind::status).value_or(Bytes{});
@@ -30,6 +32,8 @@ void SlotFile::write(ByteView record) {
     return slot;
   };
   try {
+    if (!std::exchange(tidied_, true))
+      Draft::remove_left(records_.disk(), std::array{std::string_view(name_)});
     records_.write(name_, writes_ % 2 * kSlotBytes, {RecordKind::status, numbered(writes_)});
     records_.disk().sync(name_);
   } catch (const DiskError&) {

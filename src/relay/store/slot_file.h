@@ -25,6 +25,7 @@ class SlotFile {
   Records records_;
   std::string name_;
   uint64_t writes_ = 0;
+  bool tidied_ = false;  // Not in read(), which needs no right to write.
 };
 
 }  // namespace tessera::store

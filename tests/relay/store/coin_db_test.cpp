@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "store/flaky_disk.h"
 #include "store/memory_disk.h"
 
@@ -117,6 +119,47 @@ TEST_F(CoinTables, OneThatIsCutWhileOpenIsDamage) {
     disk.truncate(name, 5000);
     EXPECT_THROW(version->for_each({}, [](const ledger::Coin&) { return true; }), CoinDamage);
   }
+}
+
+// Each table spans all keys, so a merge must read them all.
+class BackgroundMerges : public testing::Test {
+ protected:
+  void write() {
+    std::vector<ledger::Coin> coins;
+    for (const uint32_t end = count_ + 2000; count_ < end; ++count_)
+      coins.push_back({.at = {ledger::sha256(bytes_of(count_)), count_}});
+    std::ranges::sort(coins, {}, &ledger::Coin::at);
+    std::vector<CoinDb::Change> changes;
+    for (const ledger::Coin& coin : coins) changes.push_back({&coin, true});
+    db_.write(changes, ledger::Hash{});
+  }
+  std::string oldest_table() const {
+    const std::vector<std::string> names = disk_.list();
+    return *std::ranges::find_if(names, [](const auto& name) { return name.ends_with(".sst"); });
+  }
+
+  MemoryDisk disk_;
+  CoinDb db_{disk_, true};
+  uint32_t count_ = 0;
+};
+
+TEST_F(BackgroundMerges, DamageThatOneMeetsOutlastsAReopening) {
+  write();
+  const std::string table = oldest_table();
+  const uint64_t middle = disk_.size(table) / 2;
+  disk_.write(table, middle, Bytes{static_cast<uint8_t>(~disk_.read(table, middle, 1).at(0))});
+  const auto write_until_refused = [&] {
+    for (int writes = 0; writes < 100; ++writes) {
+      write();
+      std::this_thread::sleep_for(std::chrono::milliseconds(writes));
+    }
+  };
+  EXPECT_THROW(write_until_refused(), CoinDamage);
+  db_.close();
+  db_.open();
+  EXPECT_THROW(write(), CoinDamage);
+  db_.clear();
+  EXPECT_NO_THROW(write());
 }
 
 }  // namespace

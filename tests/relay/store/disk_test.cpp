@@ -163,5 +163,66 @@ TEST(SlotFile, IsReplacedIfItCannotBeWrittenInPlace) {
   }
 }
 
+TEST(MemoryDisk, WhatADeadProcessFailedToSyncIsShownButNeverWritten) {
+  for (const bool dies : {false, true}) {
+    MemoryDisk disk;
+    disk.write("file", 0, text("a"));
+    disk.sync("file");
+    disk.fail_device(true);
+    disk.write("file", 1, text("b"));
+    EXPECT_THROW(disk.sync("file"), DiskError);
+    if (dies) disk.end_process();
+    disk.fail_device(false);
+    disk.sync("file");
+    EXPECT_EQ(disk.read("file", 0, 10), text("ab"));
+    disk.crash(0);
+    EXPECT_EQ(disk.read("file", 0, 10), text(dies ? "a" : "ab"));
+  }
+}
+
+TEST(SlotFile, ASlotThatOnlyTheCacheHasDoesNotCount) {
+  const ledger::ChainParams params = Rig().params;
+  MemoryDisk disk;
+  SlotFile file(disk, params, "slots");
+  file.write(text("one"));
+  disk.fail_device(true);
+  EXPECT_THROW(file.write(text("two")), DiskError);
+  disk.end_process();
+  EXPECT_EQ(SlotFile(disk, params, "slots").read(), text("one"));
+}
+
+TEST(Drafts, ThatACrashHasLeftAreRemovedAndNoOtherFile) {
+  Rig rig;
+  for (const char* name : {"blocks-00000001.index.new", "headers-0000000007.new", "scrub.new",
+                           "coins.new", "snapshot-received.new", "slots.new", "relay.toml.new"})
+    rig.disk.write(name, 0, text("half"));
+  rig.reopen();
+  SlotFile(rig.disk, rig.params, "slots").write(text("one"));
+  std::vector<std::string> drafts = rig.disk.list();
+  std::erase_if(drafts, [](const std::string& name) { return !name.ends_with(".new"); });
+  EXPECT_THAT(drafts, testing::ElementsAre("relay.toml.new"));
+}
+
+// An open file would keep its file system from being made read-only.
+TEST_F(RealDisk, KeepsAFileOpenFromItsFirstChangeToItsSyncAndNoLonger) {
+  const auto open_files = [&] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator("/proc/self/fd"),
+        [&](auto& fd) { return read_symlink(fd).parent_path() == canonical(root_); });
+  };
+  const auto disk = open_directory(root_);
+  disk->write("file", 0, text("a"));
+  disk->start_sync("file");
+  EXPECT_EQ(open_files(), 1);
+  disk->sync("file");
+  EXPECT_EQ(open_files(), 0);
+  Rig rig;
+  rig.grow(20);
+  Chain chain(*disk, rig.params, rig.options);
+  for (const BlockPtr& block : rig.blocks) ASSERT_THAT(chain.accept(block), IsAccepted());
+  ASSERT_THAT(disk->list("coindb-"), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(open_files(), 0);
+}
+
 }  // namespace
 }  // namespace tessera::store

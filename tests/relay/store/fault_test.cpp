@@ -296,5 +296,21 @@ TEST(Faults, DataOfAnotherVersionOrChainIsLeftAlone) {
   EXPECT_EQ(rig.disk.changes(), changes + 1);
 }
 
+TEST(Rebuild, ThatFillsTheDiskGivesTheRoomBackAndWaitsForMore) {
+  Rig rig;
+  rig.grow(20);
+  const BlockPtr next = rig.miner.mine({.bytes = Rig::kBlockBytes}).block;
+  rig.chain.reset();
+  for (const std::string& name : rig.disk.list("coindb-")) rig.disk.remove(name);
+  rig.disk.set_capacity(rig.disk.used() + 3000);
+  rig.reopen();
+  EXPECT_THAT(rig.disk.list("coindb-"), testing::IsEmpty());
+  for (int tries = 0; tries < 5; ++tries) {
+    EXPECT_THAT(rig.chain->accept(next).reason, HasSubstr("no room to build the coin database"));
+  }
+  rig.disk.set_capacity(MemoryDisk::kUnlimited);
+  EXPECT_THAT(rig.chain->accept(next), IsAccepted());
+}
+
 }  // namespace
 }  // namespace tessera::store

@@ -20,6 +20,7 @@ class ForwardingDisk : public Disk {
   }
   void truncate(const std::string& name, uint64_t size) override { disk_.truncate(name, size); }
   void sync(const std::string& name) override { disk_.sync(name); }
+  void release(const std::string& name) override { disk_.release(name); }
   void rename(const std::string& from, const std::string& to) override { disk_.rename(from, to); }
   void remove(const std::string& name) override { disk_.remove(name); }
 

@@ -37,32 +37,6 @@ void make_version_1(Disk& disk, const std::string& name) {
   }
 }
 
-// Linux after a failed write-back: it shows bytes that the device lacks, and no sync writes them.
-struct StaleCache final : Disk {
-  std::vector<std::string> list() const override { return cache.list(); }
-  uint64_t size(const std::string& name) const override { return cache.size(name); }
-  Bytes read(const std::string& name, uint64_t offset, size_t size) const override {
-    return cache.read(name, offset, size);
-  }
-  void write(const std::string& name, uint64_t offset, ByteView bytes) override {
-    for (Disk* each : both) each->write(name, offset, bytes);
-  }
-  void truncate(const std::string& name, uint64_t size) override {
-    for (Disk* each : both) each->truncate(name, size);
-  }
-  void sync(const std::string& name) override { device.sync(name); }
-  void rename(const std::string& from, const std::string& to) override {
-    for (Disk* each : both) each->rename(from, to);
-  }
-  void remove(const std::string& name) override {
-    for (Disk* each : both) each->remove(name);
-  }
-
-  MemoryDisk cache;
-  MemoryDisk device;
-  std::array<Disk*, 2> both{&cache, &device};
-};
-
 class LogDamage : public testing::Test {
  protected:
   LogDamage() { rig_.grow(8); }
@@ -323,14 +297,14 @@ TEST_F(LogDamage, BlocksThatAnOldIndexHidesBehindDamageComeBack) {
 }
 
 TEST_F(LogDamage, ABlockWhoseSyncFailedIsWrittenAgainBeforeItCounts) {
-  StaleCache disk;
-  disk.device = rig_.disk;
-  rig_.grow(1);
-  disk.cache = rig_.disk;
-  disk.cache.write(kLog, 0, disk.device.read(kLog, 0, kMarks * kMarkBytes));
-  EXPECT_EQ(held_by(Chain(disk, rig_.params)), hashes_of(rig_.blocks));
-  disk.device.crash(0);
-  EXPECT_EQ(held_by(Chain(disk.device, rig_.params)), hashes_of(rig_.blocks));
+  const BlockPtr block = rig_.miner.mine({.bytes = Rig::kBlockBytes}).block;
+  rig_.disk.fail_device(true);
+  ASSERT_EQ(chain().accept(block).kind, Outcome::Kind::unavailable);
+  rig_.disk.end_process();
+  rig_.disk.fail_device(false);
+  ASSERT_TRUE(rig_.reopen().holds(block->hash()));
+  rig_.disk.crash(0);
+  EXPECT_TRUE(rig_.reopen().holds(block->hash()));
 }
 
 TEST_F(LogDamage, NothingIsAddedToALogOfTheOldVersion) {
