@@ -19,5 +19,10 @@ that was cut off at block 15.
 So did `--damaged --tip --next`, in which a
 child's announcement counted for a relay that was still asking for the body.
 
-**Open.** If the public address is cut off, a tip that has rotted on both disks is still called saved. Only polls tell of it, and relays go on
-announcing such a tip. To doubt every older tip was tried, and left a sound one unsaved. `--damaged --tip --hijack` is expected to fail.
+**The rotted tip.** If the public address was cut off, a tip that had rotted on both disks was still called saved. Only polls tell of it, and relays went on
+announcing such a tip. To doubt every older tip was tried, and left a sound one unsaved.
+
+A relay now keeps its tip in memory, and stores it again from there as soon as the damage is found. While the tip is damaged, as on a full disk, the relay is
+silent. It lists no damaged side block. Silence alone would not do: a child is validated from memory, and its announcement would stand for the rotted parent.
+
+`--damaged --tip --hijack` failed before this, also with `--full`. `Restart.ATipThatRotsIsMendedFromMemoryAndNotAnnouncedMeanwhile` tells it in the simulator.

@@ -354,5 +354,30 @@ TEST_F(Restart, AClientIsNeverAnsweredWithLessThanItHeard) {
   EXPECT_TRUE(world.run_until([&] { return relay.advertising() && everywhere(block); }, 10s));
 }
 
+TEST_F(Restart, ItTakesAFewSyncsHoweverManyBlocksWereMissed) {
+  relay.kill();
+  for (int missed = 0; missed < 30; ++missed) publish(mine());
+  relay.job_time = 400ms;
+  const uint64_t before = relay.syncs();
+  relay.start();
+  ASSERT_TRUE(advertises_within(20s));
+  EXPECT_EQ(relay.report().tip, world.relay(1).report().tip);
+  EXPECT_LE(relay.syncs() - before, 6U);
+}
+
+TEST_F(Restart, ATipThatRotsIsMendedFromMemoryAndNotAnnouncedMeanwhile) {
+  const Block& block = publish(mine());
+  const auto alone = separate(only(0), ~only(0));
+  relay.fill_disk(0);
+  relay.rot(block);
+  world.run_for(wire::kRefreshPeriod);
+  EXPECT_FALSE(relay.advertising());
+  EXPECT_THAT(relay.report().silent_because, testing::HasSubstr("its tip is damaged"));
+  relay.fill_disk(std::nullopt);
+  EXPECT_TRUE(advertises_within(500ms));
+  EXPECT_TRUE(relay.holds(block));
+  EXPECT_THAT(relay.unreadable_blocks(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -6,25 +6,27 @@ pool submits one of those, which is an ancestor of their tip. --control submits 
 
 --damaged: the relays have all blocks instead, but that one has rotted on both disks, and no
 upload gets through to mend it. --lagging: a third relay is cut off with that block as its tip.
---tip: the rotten block is their tip. --next: its child comes during the call. --hijack: the public
-address is cut off.
+--tip: the rotten block is their tip, which they mend from memory unless their disks are --full.
+--next: its child comes during the call. --hijack: the public address is cut off.
 """
 # Variant: --damaged
 # Variant: --damaged --lagging
 # Variant: --damaged --tip
 # Variant: --damaged --tip --next
 # Variant: --damaged --tip --hijack
+# Variant: --damaged --tip --full
+# Variant: --damaged --tip --full --hijack
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from kit.bridges import call, cut, ports
+from kit.disks import fill, small_disk
 from kit.followers import padded_chain
 from kit.harness import (
     CONTROL,
     DIR,
     ROSTER,
-    known_bug,
     output,
     ready,
     relay,
@@ -34,11 +36,16 @@ from kit.harness import (
     verdict,
 )
 from kit.operators import add_setting, command, height, make_new, network, own, save, status, stop
-from kit.stores import flip, place_of
+from kit.stores import data, flip, logs, place_of
 
 LACKED = 29 if "--tip" in sys.argv else 14
+FULL = "--full" in sys.argv
+MENDS = "--tip" in sys.argv and not FULL
 count = 3 if "--lagging" in sys.argv else 2
 network(count)
+if FULL:
+    for i in range(2):
+        small_disk(data(i), 16)
 relays = [relay(i) for i in range(count)]
 assert ready(relays=count)
 made = padded_chain(30, 2000)
@@ -54,7 +61,9 @@ if "--damaged" in sys.argv:
     for i in range(2):
         file, at = place_of(i, made[LACKED])
         flip(file, at + 1000)
-    assert until(lambda: all(status(i)["store"]["damaged_blocks"] for i in range(2)), 30)
+        if FULL:
+            fill(data(i))
+    assert until(lambda: all(status(i)["store"]["scrub"]["faults_found"] for i in range(2)), 30)
     sh(
         "nft 'add table ip t; add chain ip t in { type filter hook input priority 0; }; add rule ip"
         " t in ip saddr { 127.0.0.2, 127.0.0.3 } udp length > 1000 drop'"
@@ -72,13 +81,14 @@ else:
 
 block = made[24 if CONTROL else LACKED]
 if "--hijack" in sys.argv:
-    known_bug("client-35")
     sh("nft add rule ip t in ip saddr 127.0.0.2 meta l4proto udp drop")
 answer = ThreadPoolExecutor().submit(call, 8404, "submitblock", block.raw.hex())
 if "--next" in sys.argv and not until(answer.done, 2):
     save(padded_chain(1, 10, made[-1]))
 said = answer.result() if until(answer.done, 6) else "nothing"
 pool.kill()
+stored = [any(block.raw in log.read_bytes() for log in logs(i)) for i in range(2)]
 verdict(
-    (said in (None, "duplicate")) == CONTROL, f"submitblock says {said}: {output('pool')[-300:]}"
+    (said in (None, "duplicate")) == all(stored) == (CONTROL or MENDS),
+    f"submitblock says {said}, and the disks have it: {stored}: {output('pool')[-300:]}",
 )

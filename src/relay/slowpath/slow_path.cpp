@@ -179,7 +179,11 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
 }
 
 void SlowPath::Impl::refetch_damaged() {
-  for (const Entry* entry : inventory_.find_damage()) tracker_.want(*entry);
+  for (const Entry* entry : inventory_.find_damage()) {
+    if (const transfer::PreparedBlockPtr copy = archive_.copy_of_tip(entry->hash))
+      quarantine_.add({copy}, {SenderKind::peer, "its own memory"}, last_advance_);
+    tracker_.want(*entry);
+  }
 }
 
 void SlowPath::Impl::on_held(const Entry& entry, Instant now) {
@@ -369,7 +373,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     resync_.on_stall(last, now);
   }
 
-  if (now >= damage_check_at_) {
+  if (now >= damage_check_at_ || inventory_.tip_has_rotted()) {
     damage_check_at_ = now + kDamageCheckPeriod;
     refetch_damaged();
   }
@@ -445,7 +449,10 @@ Report SlowPath::Impl::report(Instant now) const {
                 .quarantined_blocks = quarantine_.size(),
                 .events = context_.events,
                 .drops = drops_};
-  if (!report.advertising && resync_.done()) report.silent_because = floor_obstacle();
+  if (!report.advertising && resync_.done()) {
+    report.silent_because =
+        inventory_.damaged(tip) ? "its tip is damaged, and not yet mended" : floor_obstacle();
+  }
   for (const auto& [id, peer] : mesh_.peers()) {
     report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height,
                             peer.holdings.work, peer.about});

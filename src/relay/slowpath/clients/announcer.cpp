@@ -40,8 +40,9 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
                           .crowded = subscribers_.nodes() > kCrowd || context_.port.strained(now),
                           .holdings = holdings};
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
-  const bool changed =
-      new_blocks || current_->heard != next.heard || current_->crowded != next.crowded || reissue_;
+  const bool changed = new_blocks || current_->holdings.side_count != holdings.side_count ||
+                       current_->heard != next.heard || current_->crowded != next.crowded ||
+                       reissue_;
   next.edition = changed ? context_.random() | 1 : current_->edition;
   if (changed) context_.host.on_announced(next);
 
@@ -76,7 +77,7 @@ Instant Announcer::advance(Instant now) {
   const bool covered = floor_.covers(holdings.work);
   const bool was_behind = lag_.behind();
   lag_.update(covered || !current_ ? holdings.work : current_->holdings.work, advertising(), now);
-  if (!resync_.done() || (!covered && !current_)) {
+  if (!resync_.done() || (!covered && !current_) || inventory_.damaged(inventory_.tip())) {
     fall_silent();
     return kNever;
   }

@@ -1,5 +1,6 @@
 // Signs the relay's one announcement, keeps it fresh in the cache, and has subscribers told of it.
-// No work is announced before the floor on disk covers it.
+// No work is announced before the floor on disk covers it, and nothing while the tip is damaged: a
+// pool with a hidden address takes an announcement for a receipt.
 #pragma once
 
 #include "slowpath/clients/subscribers.h"

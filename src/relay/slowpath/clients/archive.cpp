@@ -104,6 +104,7 @@ void Archive::warm_cache() {
 }
 
 void Archive::keep(transfer::PreparedBlockPtr prepared) {
+  if (prepared->hash() == inventory_.tip().hash) tip_ = prepared;
   if (at_hand(prepared->hash())) return;
   prepared_bytes_ += prepared->info().body_bytes;
   prepared_.push_front(std::move(prepared));

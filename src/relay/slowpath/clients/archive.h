@@ -21,6 +21,10 @@ class Archive {
   void warm_cache();
   // Keeps a block at hand that peers are about to ask for.
   void keep(transfer::PreparedBlockPtr prepared);
+  // The block, if it is the last tip that was kept. Its copy on the disk may rot.
+  transfer::PreparedBlockPtr copy_of_tip(const ledger::Hash& hash) const {
+    return tip_ && tip_->hash() == hash ? tip_ : nullptr;
+  }
 
   // Charges a client's share for other answers. Returns whether it is senior and within its share.
   bool charge_answers(const wire::Channel& client, uint64_t datagrams, Instant now) const {
@@ -60,6 +64,7 @@ class Archive {
   transfer::SendQueue to_clients_;
   std::function<void()> on_damage_;
   std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
+  transfer::PreparedBlockPtr tip_;
   size_t prepared_bytes_ = 0;
   std::map<ledger::Hash, Load> loading_;
   // Those of them that are small and wait for the job under way, if `loads_small_`.

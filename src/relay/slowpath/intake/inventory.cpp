@@ -79,7 +79,10 @@ void Inventory::add_leaf(const Entry& entry) {
 }
 
 void Inventory::summarise() {
-  const size_t sides = leaves_.size() - leaves_.count(*order_.find(tip_));
+  const auto is_side = [&](const Entry* leaf) { return leaf != tip_ && !damaged(*leaf); };
+  const size_t sides = damaged_.empty()
+                           ? leaves_.size() - leaves_.count(*order_.find(tip_))
+                           : std::ranges::count_if(leaves_ | std::views::values, is_side);
   holdings_ = {.tip = info_of(*tip_, chain_.note(tip_->hash).value_or(Bytes{})),
                .height = tip_->height,
                .work = tip_->work,
@@ -87,7 +90,7 @@ void Inventory::summarise() {
                .side_count = static_cast<uint16_t>(std::min<size_t>(sides, UINT16_MAX))};
   for (const Entry* leaf : leaves_ | std::views::values | std::views::reverse) {
     if (holdings_.sides.size() == holdings_.sides.capacity()) break;
-    if (leaf != tip_) holdings_.sides.push_back(leaf->hash);
+    if (is_side(leaf)) holdings_.sides.push_back(leaf->hash);
   }
 }
 
@@ -105,13 +108,14 @@ void Inventory::add(const Entry& entry) {
 std::vector<const Entry*> Inventory::find_damage() {
   std::vector<const Entry*> entries;
   find_base();
-  damaged_.clear();
+  const std::set<ledger::Hash> before = std::exchange(damaged_, {});
   for (const ledger::Hash& hash : chain_.damaged()) {
     const Entry* entry = tree_.find(hash);
     if (entry == nullptr) continue;
     damaged_.insert(hash);
     entries.push_back(entry);
   }
+  if (damaged_ != before) summarise();
   return entries;
 }
 

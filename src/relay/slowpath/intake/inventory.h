@@ -23,6 +23,7 @@ class Inventory {
   ledger::HeaderTree& tree() { return tree_; }
   const ledger::HeaderTree& tree() const { return tree_; }
   const ledger::Entry& tip() const { return *tip_; }
+  // A damaged block is not among its sides. It may be its tip, which must then not be announced.
   const wire::Holdings& holdings() const { return holdings_; }
 
   // It was found valid, whatever has become of its bytes since.
@@ -32,6 +33,10 @@ class Inventory {
   // Nothing unless the block's bytes can be served: they may have been pruned or damaged.
   std::optional<wire::BlockInfo> describe(const ledger::Hash& hash) const;
   bool damaged(const ledger::Entry& entry) const { return damaged_.contains(entry.hash); }
+  // Whether the store has found the tip damaged since the last find_damage().
+  bool tip_has_rotted() const {
+    return tip_ != base_ && !damaged(*tip_) && !chain_.holds(tip_->hash);
+  }
 
   // From this height up, every block of the tip's chain is held or only damaged.
   ledger::Height lowest_block() const { return chain_.base().height + 1; }

@@ -17,7 +17,8 @@ constexpr size_t kMostBytes = size_t{160} << 20;
 // Catching up may fill this share, which leaves room for what is on its way and for offers.
 constexpr size_t kCatchUpShare = 3;
 // A run of 64 keeps up with 1,600 blocks a second while a sync takes under 30 ms. The newest blocks
-// go one by one, so that none of them waits for another, and pruning gets its turns.
+// go one by one, so that none of them waits for another, and pruning gets its turns. But a silent
+// relay is of use only once it has them all, so its run is whatever catching up has brought.
 constexpr size_t kMostRunBlocks = 64;
 constexpr size_t kMostRunBytes = 1 << 20;
 constexpr ledger::Height kTakenSingly = 112;
@@ -283,14 +284,18 @@ const Quarantine::Item* Quarantine::first_in_line() const {
 }
 
 void Quarantine::add_run() {
+  const bool silent = !owner_.announces();
+  const size_t most_blocks = silent ? kMostItems / kCatchUpShare : kMostRunBlocks;
+  const size_t most_bytes = silent ? kMostBytes / kCatchUpShare : kMostRunBytes;
+  const ledger::Height singly = silent ? 0 : kTakenSingly;
   const ledger::Height highest = by_height_.rbegin()->first.first;
   size_t bytes = size_of(*validating_.front());
-  while (validating_.size() < kMostRunBlocks) {
+  while (validating_.size() < most_blocks) {
     const auto children = children_of(hash_of(*validating_.back()));
     Item* next = children.empty() ? nullptr : children.front();
-    if (next == nullptr || !next->rooted || next->entry->height + kTakenSingly > highest) return;
+    if (next == nullptr || !next->rooted || next->entry->height + singly > highest) return;
     bytes += size_of(*next);
-    if (bytes > kMostRunBytes) return;
+    if (bytes > most_bytes) return;
     validating_.push_back(next);
   }
 }

@@ -3,7 +3,8 @@
 //
 // One block is validated at a time: a child of the tip first, and then the one with most work.
 // Either interrupts a side block, as does a write of the floor. Far behind, a child of the tip
-// takes a run of small descendants with it, for one sync. A block whose parent is missing, that is
+// takes a run of small descendants with it, for one sync, and while the relay is silent all that
+// have come. A block whose parent is missing, that is
 // early by the local clock, or that the store cannot take now, waits and is tried again.
 //
 // An external validator is shown each block of a side branch once, and judges them when the branch
