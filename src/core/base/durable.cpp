@@ -58,7 +58,7 @@ void Folder::replace(const std::string& name, ByteView content, mode_t mode) {
   do {
     draft.emplace(*this, draft_of(name), mode);
     flock(draft->file_.get(), LOCK_EX);
-  } while (status_of(draft->file_, path_ / name).st_nlink == 0);
+  } while (faccessat(descriptor(), draft->name_.c_str(), F_OK, 0) != 0 && errno == ENOENT);
   try {
     // It is given up at the first failure, so nothing need be remembered.
     if (!content.empty()) draft->apply(0, content);
