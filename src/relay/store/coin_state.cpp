@@ -550,7 +550,7 @@ void CoinState::rebuild(const Entry* target) {
   stored_.clear();
   const Disk& disk = images_.disk();
   if (disk.room() <= too_little_room_)
-    throw DiskFull("the disk has no room to build the coin database");
+    throw DiskFull("the disk is too full to build the coin database");
   try {
     start_below(target);
   } catch (const DiskFull&) {

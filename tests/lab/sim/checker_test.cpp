@@ -72,7 +72,7 @@ TEST(LongBacklog, ARelayBreaksP4OnlyOnceItIsOverdue) {
   world.start_all();
   world.run_for(5s);
   world.relay(1).harm_disk(DiskFault::empty);
-  world.relay(1).job_time = 1s;
+  world.relay(1).job_time = 10s;  // It needs only a few jobs.
   world.relay(1).start();
   const Time due = world.now() + kResyncTime + 2500ms;
   world.run_for(7s);

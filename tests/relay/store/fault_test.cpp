@@ -306,7 +306,7 @@ TEST(Rebuild, ThatFillsTheDiskGivesTheRoomBackAndWaitsForMore) {
   rig.reopen();
   EXPECT_THAT(rig.disk.list("coindb-"), testing::IsEmpty());
   for (int tries = 0; tries < 5; ++tries) {
-    EXPECT_THAT(rig.chain->accept(next).reason, HasSubstr("no room to build the coin database"));
+    EXPECT_THAT(rig.chain->accept(next).reason, HasSubstr("too full to build the coin database"));
   }
   rig.disk.set_capacity(MemoryDisk::kUnlimited);
   EXPECT_THAT(rig.chain->accept(next), IsAccepted());
