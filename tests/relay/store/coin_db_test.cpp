@@ -130,6 +130,7 @@ class BackgroundMerges : public testing::Test {
       coins.push_back({.at = {ledger::sha256(bytes_of(count_)), count_}});
     std::ranges::sort(coins, {}, &ledger::Coin::at);
     std::vector<CoinDb::Change> changes;
+    changes.reserve(coins.size());
     for (const ledger::Coin& coin : coins) changes.push_back({&coin, true});
     db_.write(changes, ledger::Hash{});
   }
