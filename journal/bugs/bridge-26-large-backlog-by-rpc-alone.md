@@ -7,5 +7,7 @@
   and halving, and fetches the next eight blocks. If the node does not answer that call, it goes down a parent at a time.
   Old blocks are left to the peer protocol only while a node is fetching by it.
 - **Not chosen:** Always going down by parents. Each block then travels twice, and none is taken until the lowest is reached.
+- **Wrong guess:** That fetching a parent any number of times was safe. One that the node refused released its child at once, which had it fetched again
+  without rest (`node_rpc_refusal_repeats`). A refusal now leaves the backoff running.
 - **Cost:** While a node catches up, one refused `submitblock` and a search for each eight blocks.
 - **Test:** `node_rpc_far_behind`, also `--old` and `--terse`. In each the node had got no block before.

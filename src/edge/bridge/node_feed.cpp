@@ -98,6 +98,11 @@ void NodeFeed::note_taken(const ledger::Hash& block, const NodeVerdict& verdict)
   release_children(block);
 }
 
+bool NodeFeed::is_waiting(const ledger::Hash& block) const {
+  return std::ranges::any_of(waiting_,
+                             [&](const auto& each) { return each.first.second == block; });
+}
+
 bool NodeFeed::is_coming(const ledger::Hash& block) const {
   const auto found = expected_.find(block);
   return found != expected_.end() && monotonic_now() < found->second;
@@ -128,8 +133,7 @@ asio::awaitable<void> NodeFeed::note_orphan(Place place) {
   // A node that has crashed may have lost what it took. Or it holds that as an orphan too.
   if (is_taken(parent)) orphans_.push_back(parent);
   forget_taken(parent);
-  if (std::ranges::any_of(waiting_,
-                          [&](const auto& each) { return each.first.second == parent; })) {
+  if (is_waiting(parent)) {
     orphan.not_before = kNever;
     co_return;
   }
@@ -141,6 +145,7 @@ asio::awaitable<void> NodeFeed::note_orphan(Place place) {
   std::erase_if(expected_, [&](const auto& each) { return !is_coming(each.first); });
   for (uint32_t step = 0; step < kMostFetched && step <= lowest; ++step) {
     const std::optional<ledger::Hash> block = handlers_.ancestor(parent, lowest - step);
+    if (block && is_waiting(*block)) continue;
     if (!block || (!is_coming(*block) && !handlers_.fetch(*block))) break;
     forget_taken(*block);
     expected_.try_emplace(*block, monotonic_now() + kTurnTime);
@@ -152,11 +157,14 @@ void NodeFeed::forget_taken(const ledger::Hash& block) {
   taken_.erase(std::ranges::remove(taken_, block, &Taken::block).begin(), taken_.end());
 }
 
+// A child that goes again has its parent fetched again, so a refusal leaves its backoff running.
 void NodeFeed::release_children(const ledger::Hash& parent) {
+  const bool taken = is_taken(parent);
   for (auto& [place, each] : waiting_) {
-    const bool has_got_on = each.last_fetched == parent && is_taken(parent);
-    if (has_got_on) each.backoff = {};
-    if (has_got_on || each.block->header().parent == parent) each.not_before = kLongAgo;
+    const bool is_child = each.block->header().parent == parent;
+    if (taken && each.last_fetched == parent) each.backoff = {};
+    if (taken ? is_child || each.last_fetched == parent : is_child && each.not_before == kNever)
+      each.not_before = kLongAgo;
   }
 }
 

@@ -92,6 +92,7 @@ class NodeFeed {
   void note_taken(const ledger::Hash& block, const NodeVerdict& verdict);
   boost::asio::awaitable<void> note_orphan(Place place);
   boost::asio::awaitable<uint32_t> depth_of_gap(ledger::Hash top);
+  bool is_waiting(const ledger::Hash& block) const;
   bool is_coming(const ledger::Hash& block) const;
   void forget_taken(const ledger::Hash& block);
   void release_children(const ledger::Hash& parent);
