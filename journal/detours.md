@@ -30,18 +30,29 @@ is lost, which matters to a restart that has no shorter way.
 ## The load of a resync
 
 `scenarios/scale/sixty-four-relays.toml`, in real time, on seven cores of a host whose 32 had a load of 50
-to 90. Each line is one run. The lab voided both for its own lag.
+to 210. Each line is one run. The lab voided all for its own lag, so they show that the mesh settles, and
+say nothing of how fast it delivers.
 
-| | Relay 5 advertises | It lost a peer | Blocks saved | Reach |
+| | Relay 5 advertises after | It lost a peer | Blocks saved | Reach |
 |---|---|---|---|---|
 | Limit and rate alone | Not in 80 s | 267 times | 0 of 3 | 0% |
-| Chosen | After 7 s | 17 times | 3 of 3 | 100% |
+| Asking again only when that can end the wait | 7 s | 17 times | 3 of 3 | 100% |
+| Chosen | 9.5 s | 389 times | Not noted | Under 15% |
+| Chosen, at a higher priority | 13 s | 5 times | 0 of 3 | 0% |
+| Chosen | 8.8 s | 92 times | 3 of 3 | 28% |
 
 In the first, a stall of 1 s began the resync again, which relay 0 did 43 times. It then asked all 63
 peers again, and went on asking those that had answered, since they were silent too. Four changes lie
-between the two runs, and were not measured apart:
+between it and the rest, and were not measured apart:
 
 - A stall of under 3 s keeps the answers.
-- A peer that has answered is asked again only by a trusted disk that still lacks half of the roster.
+- Of the silent peers that have answered, at most eight are asked again in each period.
 - No detour goes to a peer whose link works.
 - The rate fell from 700 to 300, which is the least that a roster of eight needs.
+
+The second line asks less still: in `Resync::inquire`, it skips every peer that has answered unless
+`floor_.trusted() && !missing_answers().empty()`. The two send the same once all advertise. But it also changes
+the start of a small roster, and so the simulator's later draws. `Crowds.PacketsAt150Percent` then had a goodput of
+59.2% where it needs 60, and `Crowds.PortsStayUsefulAfterAHijack` 89.8% where it needs 90. The cause lies in
+delivery under overload, which has no slack on those bounds, and is not mended. The chosen rule leaves a roster of
+eight as it was.
