@@ -128,7 +128,7 @@ class SlowDaemon {
     const Duration wait = std::max(next, now) - now;
     const timespec timeout{wait / 1s, (wait % 1s).count()};
     if (ppoll(watched_.data(), watched_.size(), &timeout, nullptr) >= 0) return;
-    if (errno != EINTR) throw_errno("ppoll");
+    if (errno != EINTR && errno != ENOMEM) throw_errno("ppoll");
     for (pollfd& watch : watched_) watch.revents = 0;
   }
 

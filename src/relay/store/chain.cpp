@@ -264,16 +264,13 @@ class Chain::Impl {
     std::optional<Outcome> refusal = refusal_of(options.validator->verdict(block));
     if (!refusal || !refusal->body_unknown) return refusal;
     if (vouched) return std::nullopt;
-    std::optional<bool> last_lacked;
     for (size_t read = 0; parent && read < kBlocksSearchedForWitnesses;
          ++read, parent = parent->parent) {
       const ledger::BlockPtr before = held.read_block(parent);
       if (!before || !before->witnesses_in_doubt(ledger::kNoWitnessTime)) continue;
       // Once BIP141 is in force it stays so, and the body with witnesses is the valid one.
       if (has_witnesses_of_spends(*before) && !block.lacks_witnesses()) return std::nullopt;
-      if (!last_lacked) last_lacked = before->lacks_witnesses();
     }
-    refusal->body_usual = last_lacked.value_or(false) == block.lacks_witnesses();
     return refusal;
   }
 

@@ -104,7 +104,6 @@ struct Outcome {
   std::vector<ledger::Header> regained;
   bool inconclusive = false;  // Unavailable because the external validator said this.
   bool body_unknown = false;  // Likewise.
-  bool body_usual = false;    // If so: it has or lacks witnesses as the blocks before it suggest.
   bool interrupted = false;   // Unavailable because the caller asked for that.
 };
 

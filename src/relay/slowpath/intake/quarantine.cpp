@@ -355,7 +355,6 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
     item.waits_because = outcome.reason;
     set_inconclusive(item, outcome.inconclusive);
     item.body_unknown = outcome.body_unknown;
-    item.body_usual = outcome.body_usual;
     if (item.body_unknown) owner_.on_body_unknown(entry.hash);
     // The validator may have lost the parent in a crash.
     if (!item.inconclusive && shelved_.erase(entry.parent) > 0) owner_.on_lost(entry.parent->hash);

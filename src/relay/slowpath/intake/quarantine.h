@@ -60,7 +60,6 @@ class Quarantine {
     std::string waits_because;             // empty while only its turn is missing
     bool inconclusive = false;             // An external validator would not judge it.
     bool body_unknown = false;             // It cannot tell whether these are the valid bytes.
-    bool body_usual = false;               // See store::Outcome.
     bool vouched = false;                  // The peers have settled for these bytes.
     const ledger::Entry* entry = nullptr;  // once its header is in the tree
     // It and its waiting ancestors lead down to a validated block, and none is early.
