@@ -25,6 +25,7 @@ Across a restart no copy is left. Each file that changes in place therefore deal
 | Files of two slots, RocksDB's manifest | Are dropped from the cache, and read from the device. |
 
 The simulator's disk has the same fault. One seed in ten fails a block's sync, starts a new process on that cache, and later cuts the power.
+Without the block log's second write, 11 of the first 400 seeds lose a held block.
 
 ## Options
 

@@ -12,4 +12,6 @@ folder and its parent.
 **An option that lost.** Opening could do without its sync if no group lies beyond the log's mark. But a killed process may have cut a block off without
 syncing that, and a power cut could then bring its bytes back behind newer ones.
 
-**Test.** `Restart.ItTakesAFewSyncsHoweverManyBlocksWereMissed`.
+**Test.** `Restart.ItTakesAFewSyncsHoweverManyBlocksWereMissed`, which allows 6 syncs for 30 blocks. One by one they took 33.
+
+**Limit.** With an external validator each block still has its own sync.
