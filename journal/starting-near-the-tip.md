@@ -39,7 +39,8 @@ delivers: signatures that the mesh has collected beforehand can come from anyone
 | With no certificate, a fork below the root is read upwards from a trusted block | Reading it downwards by hash joins the two chains only if the holder also has the client's branch. A relay that was cut off does not. |
 
 An old certificate with an old tip is true, and would make a new client owe every block since. So what its first
-tree made it owe is void if a better one comes within 10 s.
+tree made it owe was void if a better one came within 10 s. That skipped blocks, and now holds only before the first
+block is delivered: see [deliveries](deliveries.md).
 
 A client with a tip may now jump too, since the new root is true. Its old tip may have lost meanwhile, and the new
 tree does not reach down to it. So it keeps the hashes of its old chain, reads older headers until one of them turns

@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "client/chain/anchoring.h"
-#include "client/chain/delivered.h"
 #include "client/chain/progress.h"
 #include "client/diagnoser.h"
 #include "client/egress.h"
@@ -29,7 +28,7 @@ using ledger::Entry;
 using wire::Type;
 
 ledger::HeaderTree starting_tree(const Options& options) {
-  if (options.headers && !options.memory.provisional) return ledger::HeaderTree(options.headers);
+  if (options.headers) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
   return roster.snapshot ? ledger::HeaderTree(roster.chain, roster.snapshot->anchor)
                          : ledger::HeaderTree(roster.chain);
@@ -97,21 +96,21 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   }
   void on_header(const Entry& entry) override;
   void on_tip_heard(const Entry& entry, Instant now) override {
-    if (entry.work > std::max({announced_work_, progress_.tip().work, progress_.most_work()})) {
+    const ledger::Work& floor = progress_.record().values().floor;
+    if (entry.work > std::max({announced_work_, progress_.tip().work, floor})) {
       announced_work_ = entry.work;
       context_.listener.on_tip_announced(entry);
     }
-    for (const Entry* hidden : progress_.on_tip_heard(entry)) tracker_.want(*hidden);
+    progress_.on_tip_heard(entry);
     adopt_own_block(entry, now);
   }
-  void on_unavailable(const Entry& entry, Instant now) override {
+  void on_unavailable(const Entry& entry, Instant /*now*/) override {
     if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
-    progress_.on_unavailable(entry, now);
+    progress_.on_unavailable(entry);
     contacts_due_ = kLongAgo;
   }
   void on_verdicts_withdrawn(ledger::Height from, Instant /*now*/) override {
-    for (const Entry* end : progress_.seek_gaps(from)) tracker_.want(*end);
-    contacts_due_ = kLongAgo;
+    progress_.withdraw_verdicts({from, UINT32_MAX});
   }
   uint64_t questions_dropped() const override { return egress_.dropped(); }
   void on_small_block(transfer::HolderId /*id*/, const Entry& entry, Bytes&& bytes,
@@ -133,8 +132,6 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     anchoring_.on_page(id, page);
   }
   void on_tree_replaced(ledger::HeaderTree old, Instant now);
-  void want_anew(Instant now);
-  void owe_from(ledger::Height height, Instant now);
   void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
 
@@ -163,8 +160,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   RelayList relay_list_{{context_, contacts_, relay_takers_, freshness_, tracker_, submitter_}};
   RosterWatch roster_watch_{context_};
   std::set<ledger::Hash> requested_;
-  Delivered delivered_;
   ledger::Work announced_work_;
+  ledger::Work complete_work_;  // as `freshness_` knows it
   uint64_t datagrams_ = 0;
   uint64_t dropped_ = 0;
   uint64_t answers_ = 0;              // to requests, that have paid for the next
@@ -378,26 +375,13 @@ void Client::Impl::on_header(const Entry& entry) {
   contacts_due_ = kLongAgo;  // It may prove an overdue tip.
 }
 
-void Client::Impl::want_anew(Instant now) {
+void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
+  catch_up_offers_.forget();
   tracker_.on_tree_replaced();
   for (const ledger::Hash& block : std::exchange(requested_, {})) request(block);
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].announcement()) on_announced(i, {}, now);
   }
-}
-
-void Client::Impl::owe_from(ledger::Height height, Instant now) {
-  const Entry& best = tracker_.best_tip();
-  progress_.owe_from(height);
-  want_anew(now);
-  // What only neighbours have told of is not told again until it changes.
-  if (best.parent != nullptr) tracker_.on_tip_known(best, now);
-  contacts_due_ = kLongAgo;
-}
-
-void Client::Impl::on_tree_replaced(ledger::HeaderTree old, Instant now) {
-  catch_up_offers_.forget();
-  want_anew(now);
   if (options_.kept_heights == 0) return old_trees_.push_back(std::move(old));
   context_.listener.on_forgotten(std::make_shared<const ledger::HeaderTree>(std::move(old)));
 }
@@ -423,7 +407,7 @@ void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry,
   neighbours_.on_block(block, entry, now);
   const bool requested = requested_.erase(entry.hash) > 0;
   if (!requested && !progress_.lacks(entry) && !progress_.seeks(entry)) return;
-  if (delivered_.add(entry) || requested) context_.listener.on_block(block, entry);
+  context_.listener.on_block(block, entry);
   if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
   progress_.on_held(entry, now);
   tracker_.poke();
@@ -480,7 +464,8 @@ Instant Client::Impl::advance_contacts(Instant now) {
   if (options_.follow && subscriptions_.adrift(now)) subscriptions_.renew(contacts_, now);
   for (size_t i = 0; const Contact& contact : contacts_)
     freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
-  contacts_due_ = std::min(contacts_due_, freshness_.update(progress_.complete_work(), now));
+  complete_work_ = progress_.complete_work();
+  contacts_due_ = std::min(contacts_due_, freshness_.update(complete_work_, now));
   return contacts_due_;
 }
 
@@ -544,13 +529,13 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   if (fetches_blocks(now)) forecast_.pause(now);
   context_.downlink->set_backlog(tracker_.backlog(now), now);
   next = std::min(next, fetcher_.advance(now));
+  for (const Entry* entry : progress_.take_wanted()) {
+    if (!tracker_.seeks(*entry)) tracker_.want(*entry);
+  }
   // Once more, for what a finished download has made room for.
   next = std::min(next, tracker_.advance(now, latest));
   next = std::min(next, progress_.advance(now));
-  if (const auto height = progress_.take_earlier_start()) {
-    owe_from(*height, now);
-    next = now;
-  }
+  if (progress_.complete_work() != complete_work_) contacts_due_ = kLongAgo;
   next = std::min(next, advance_contacts(now));
   if (now >= review_at_) review(now);
   diagnoser_.advance(now, wall);
@@ -608,7 +593,7 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
 
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
 
-void Client::owe_from(ledger::Height height, Instant now) { impl_->owe_from(height, now); }
+void Client::owe_from(ledger::Height height, Instant /*now*/) { impl_->progress_.owe_from(height); }
 
 void Client::reach_back() { impl_->anchoring_.reach_back(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
@@ -616,6 +601,10 @@ std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }
 ledger::Work Client::complete_work() const { return impl_->progress_.complete_work(); }
+std::optional<ledger::Height> Client::start() const {
+  return impl_->progress_.record().values().start;
+}
+const Verdicts& Client::verdicts() const { return impl_->progress_.verdicts(); }
 std::optional<Diagnosis> Client::proven_with(const ledger::Work& complete, Instant now) {
   return impl_->freshness_.proven_with(complete, now);
 }
@@ -651,6 +640,8 @@ Counters Client::counters() const {
   return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
           impl_->forecast_.counters().data_bytes};
 }
+
+void Client::check() const { impl_->progress_.check(); }
 
 Memory Client::memory() const {
   Memory memory{.downlink_bytes_per_s = impl_->context_.downlink->measured_rate()};

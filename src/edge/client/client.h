@@ -12,6 +12,7 @@
 #include <memory>
 #include <set>
 
+#include "client/chain/deliveries.h"
 #include "client/route.h"
 #include "client/status.h"
 #include "ledger/block.h"
@@ -86,8 +87,8 @@ class Listener {
   // The blocks of these heights, both included, were due to be delivered, and no relay in reach has
   // them. Nothing waits for them. If a relay has them within a week, they are delivered then.
   virtual void on_gap(ledger::Height /*first*/, ledger::Height /*last*/) {}
-  // A client that owed nothing has heard its first tip, and has delivered nothing yet. A host that
-  // keeps Memory must have memory(), which it may call from here, on disk before any tip.
+  // A new client has heard its first tip, or has come to owe blocks from below that. A host that
+  // keeps Memory must have memory(), which it may call from here, on disk before any later tip.
   virtual void on_first_debt() {}
   // Only from a runner with a state, before all else: the most work that it has had as its tip.
   virtual void on_resumed(const ledger::Work& /*work*/) {}
@@ -99,16 +100,10 @@ class Listener {
   // Only with Options::kept_heights, after each on_root: the earlier entries last for as long as
   // someone holds `old`.
   virtual void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& /*old*/) {}
-  // Never called: every height and work is true. Programs of 0.2.0 may override it.
-  virtual void on_provisional(bool /*provisional*/) {}
 };
 
 // What a client keeps across a restart, apart from its headers.
-//
-// The members from `complete` to `held` are the record of what it owes. That is good with any later
-// headers, so a host may store it late, once its user has had the blocks. But see on_first_debt.
 struct Memory {
-  using Lineage = std::vector<std::pair<ledger::Height, ledger::Hash>>;  // the lowest first
   struct Relay {
     wire::RelayId id = 0;
     std::optional<wire::Session> ticket;
@@ -124,24 +119,9 @@ struct Memory {
   };
 
   std::optional<ledger::Hash> tip;
-  // This block and its ancestors are held, or not wanted. Fetching resumes above it.
-  std::optional<ledger::Hash> complete;
-  // Or from this height, if that is lower or `complete` is not among the headers.
-  std::optional<ledger::Height> owed_from;
-  // Some blocks of the chain that was delivered below `owed_from`. All is owed above the highest
-  // that is still on the best chain.
-  Lineage lineage;
-  // The first and last heights of what was told as a gap. It is sought until the tip is so high.
-  std::vector<std::pair<ledger::Height, ledger::Height>> gaps;
-  ledger::Height gaps_until = 0;
-  // Delivered blocks that `complete` does not stand for, the newest first. Any others may come
-  // again.
-  static constexpr size_t kMostHeld = 1024;
-  std::vector<ledger::Hash> held;
-  // Only 0.2.0 set this: the root of the stored headers was one relay's claim. The client then
-  // starts a tree of its own, and fetching resumes once the true chain shows where.
-  bool provisional = false;
-  ledger::Work confirmed_work;  // of the best tip so far
+  // It is good with any later headers, so a host may store it late, once its user has had the
+  // blocks. But see on_first_debt. If it has not begun, all up to `tip` counts as delivered.
+  Deliveries record;
   std::vector<Relay> relays;
   double downlink_bytes_per_s = 0;  // 0: not measured yet
   std::vector<Neighbour> neighbours;
@@ -151,12 +131,12 @@ struct Memory {
   // Before the chain's `witness_time`: a block that a relay has validated bare, and one with
   // witnesses. Zero if there is none.
   std::array<ledger::Hash, 2> witness_marks{};
+};
 
-  bool has_record() const { return complete || owed_from; }
-  void take_record_of(const Memory& other) {
-    std::tie(complete, owed_from, lineage, gaps, gaps_until, held) = std::tie(
-        other.complete, other.owed_from, other.lineage, other.gaps, other.gaps_until, other.held);
-  }
+// On the best chain's blocks, by height.
+struct Verdicts {
+  transfer::RangeSet given_up;  // No holder in reach has them.
+  transfer::RangeSet sought;    // They were told as a gap, and a holder may have them now.
 };
 
 // Serving other clients. The relays are asked to list the port.
@@ -168,9 +148,6 @@ struct Serving {
   // The most that leaves it from one midnight UTC to the next. The default is under 1 TB a month.
   double gb_per_day = 30;
 };
-
-// A week of 30 s blocks: 4 MB of headers. Older ones can be had from the relays again.
-inline constexpr ledger::Height kWeekOfHeights = 20'160;
 
 struct Options {
   wire::RosterPtr roster;
@@ -316,8 +293,12 @@ class Client {
   // Its entries never change, and last as long as the client, unless Options::kept_heights is set.
   const ledger::HeaderTree& headers() const;
   const ledger::Entry& tip() const;
-  // It lacks no block of a chain with this much work, but for gaps and a first start's history.
+  // It lacks no block of a chain with this much work, but for gaps that it does not seek and a
+  // first start's history.
   ledger::Work complete_work() const;
+  // It owes the best chain from this height up. Nothing before it has heard of a tip.
+  std::optional<ledger::Height> start() const;
+  const Verdicts& verdicts() const;
   // Nothing in the first seconds, until it is known.
   std::optional<Status> status() const;
   std::optional<Diagnosis> diagnosis() const;
@@ -342,6 +323,8 @@ class Client {
   size_t unsent_transactions() const;
   Counters counters() const;
   Memory memory() const;
+  // Asserts its invariants.
+  void check() const;
 
  private:
   class Impl;

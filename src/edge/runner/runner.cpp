@@ -23,18 +23,11 @@ std::unique_ptr<State> open_state(const Options& options) {
   return std::make_unique<State>(options.state, *options.roster);
 }
 
-// Null if there is none to repeat: a claim that 0.2.0 had not confirmed, or one below a later tip
-// whose headers an earlier release failed to keep.
+// Null if there is none to repeat, or it is below a later tip whose headers were not kept.
 const ledger::Entry* last_tip_of(const State* state) {
-  if (state == nullptr || state->memory().provisional || !state->memory().tip) return nullptr;
+  if (state == nullptr || !state->memory().tip) return nullptr;
   const ledger::Entry* tip = state->headers()->find(*state->memory().tip);
-  return tip->work >= state->memory().confirmed_work ? tip : nullptr;
-}
-
-void owe_again(client::Memory& memory, const ledger::Entry& tip) {
-  memory.tip.reset();
-  memory.owed_from = std::min(memory.owed_from.value_or(tip.height), tip.height);
-  std::erase(memory.held, tip.hash);
+  return tip->work >= state->memory().record.values().floor ? tip : nullptr;
 }
 
 }  // namespace
@@ -123,11 +116,9 @@ class Runner::Impl : public Reporter {
 
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{.relays = options_.tickets};
-    if (!options_.catch_up) {
-      memory.tip.reset();
-      memory.take_record_of({});
-    }
-    if (refetches_tip_) owe_again(memory, *last_tip_);
+    if (!options_.catch_up) memory.record = client::Deliveries({.floor = resumed_work_});
+    if (refetches_tip_) memory.record.owe_again(*last_tip_);
+    if (!options_.catch_up || refetches_tip_) memory.tip.reset();
     std::vector<wire::Endpoint> locals = sockets_.locals();
     locals.resize(locals.size() - options_.hidden_bind.size());
     const auto last_local = static_cast<uint16_t>(locals.size() - 1);
@@ -152,8 +143,6 @@ class Runner::Impl : public Reporter {
   void report_remembered_tip() {
     if (!state_ || !options_.follow) return;
     on_resumed(resumed_work_);
-    // The client has begun another tree.
-    if (state_->memory().provisional) replace_headers({client_.headers(), root_});
     if (last_tip_ == nullptr) return;
     if (refetches_tip_) return await_tip();
     // It has told of tips ahead of the disk, so the stored one may be lower than the last. It
@@ -213,7 +202,7 @@ class Runner::Impl : public Reporter {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
     if (state_) {
       client::Memory memory = client_.memory();
-      if (!options_.follow) memory.take_record_of(state_->memory());
+      if (!options_.follow) memory.record = state_->memory().record;
       remember(std::move(memory));
       for (const auto& hidden : hidden_) hidden->keep_house();
     }
@@ -344,7 +333,8 @@ class Runner::Impl : public Reporter {
   const Options options_;
   const std::unique_ptr<State> state_;
   // Of earlier runs. The tip is kept until this one has told of a tip.
-  const ledger::Work resumed_work_ = state_ ? state_->memory().confirmed_work : ledger::Work{};
+  const ledger::Work resumed_work_ =
+      state_ ? state_->memory().record.values().floor : ledger::Work{};
   const std::optional<ledger::Hash> unlogged_tip_ = state_ ? state_->unlogged_tip() : std::nullopt;
   const ledger::Entry* last_tip_ = last_tip_of(state_.get());
   // Its user has moved its file away, or has named another folder.

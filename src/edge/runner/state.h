@@ -9,10 +9,6 @@
 
 namespace tessera::runner {
 
-// The `memory` file's content. Decoding throws InputError, naming `path`.
-Bytes encode_memory(const client::Memory& memory);
-client::Memory decode_memory(ByteView bytes, const std::filesystem::path& path);
-
 // `own`, or a later edition of it that is kept in `directory`, which another process may be using.
 wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::path& directory);
 // Likewise its tickets and vouchers. None if they cannot be read: they are private to its user.
@@ -24,12 +20,10 @@ class State {
   State(const std::filesystem::path& directory, const wire::Roster& roster);
 
   // As they were when it was opened.
-  const std::shared_ptr<const ledger::HeaderTree>& headers() const {
-    return log_.content().headers;
-  }
+  const std::shared_ptr<const ledger::HeaderTree>& headers() const { return headers_; }
   const client::Memory& memory() const { return memory_; }
 
-  // The block of memory().confirmed_work, if only the floor knew of it.
+  // The block that has the work of the record's floor, if only the file `floor` knew of it.
   const std::optional<ledger::Hash>& unlogged_tip() const { return unlogged_tip_; }
 
   // The roster that it was opened with, or a later edition of it that was kept here.
@@ -44,8 +38,8 @@ class State {
   // work.
   void set_tip(const ledger::Entry& tip);
   void flush();
-  // Flushes, and writes `memory` if it changed. The tip is the log's business. If it has no record
-  // of what is owed, the stored one stays.
+  // Flushes, and writes `memory` if it changed. The tip is the log's business. If its record has
+  // not begun, the stored one stays.
   void save(const client::Memory& memory);
 
  private:
@@ -56,10 +50,12 @@ class State {
   wire::RosterPtr roster_;
   wire::RosterPtr unkept_;
   std::optional<client::Memory> first_record_;
-  Bytes saved_;
-  std::vector<client::Memory::Neighbour> saved_neighbours_;
-  client::Memory memory_;
+  Bytes saved_;  // Empty if the file's content is in doubt.
+  std::optional<std::vector<client::Memory::Neighbour>> saved_neighbours_;
   HeaderLog log_;
+  std::shared_ptr<const ledger::HeaderTree> headers_;
+  client::Memory memory_;
+  client::Deliveries last_record_;
   WorkFloor floor_;
   std::optional<ledger::Hash> unlogged_tip_;
   ledger::Work tip_work_;

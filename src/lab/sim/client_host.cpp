@@ -103,7 +103,9 @@ void ClientHost::on_exposed(const wire::Endpoint& address, const ledger::Hash& b
 
 Instant ClientHost::advance() {
   const Instant middleman_due = middleman_ ? middleman_->advance(clock.now()) : kNever;
-  return std::min(middleman_due, client_->advance(clock.now(), clock.wall()));
+  const Instant due = client_->advance(clock.now(), clock.wall());
+  client_->check();
+  return std::min(middleman_due, due);
 }
 
 const adversary::Forgery* ClientHost::forgery() {

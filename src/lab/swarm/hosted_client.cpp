@@ -205,9 +205,7 @@ MempoolShare SharedState::share_of(ClientId client) const {
   return {setup.clients[client].known_tx, SmallDice(~setup.seed, client), client};
 }
 
-client::Memory SharedState::memory() const {
-  return {.tip = headers->best()->hash, .complete = headers->best()->hash};
-}
+client::Memory SharedState::memory() const { return {.tip = headers->best()->hash}; }
 
 void SharedState::log_neighbours(ClientId client, std::span<const wire::Endpoint> serving_ports,
                                  std::optional<size_t> hidden) {

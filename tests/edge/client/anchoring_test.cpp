@@ -33,14 +33,16 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
     tracker.advance(now, wall);
     anchoring.advance(now, wall);
     if (now >= Instant() + kReviewPeriod * reviews) anchoring.review(reviews++, now);
-    while (!fetcher.jobs().empty()) {
+    while (gets_blocks && !fetcher.jobs().empty()) {
       const Entry& entry = *tree.find(fetcher.jobs().front().download->hash());
       fetcher.cancel_if([&](const auto& job) { return job.download->hash() == entry.hash; });
       if (wants(entry)) delivered.push_back(entry.hash);
       progress.on_held(entry, now);
       tracker.poke();
     }
+    for (const Entry* entry : progress.take_wanted()) tracker.want(*entry);
     progress.advance(now);
+    progress.check();
   }
 
   void on_download_ended(const transfer::Fetcher::Job& /*job*/, Instant /*now*/) override {}
@@ -48,11 +50,9 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
     return progress.lacks(entry) || progress.seeks(entry);
   }
   void on_header(const Entry& /*entry*/) override {}
-  void on_tip_heard(const Entry& entry, Instant /*now*/) override {
-    for (const Entry* hidden : progress.on_tip_heard(entry)) tracker.want(*hidden);
-  }
-  void on_unavailable(const Entry& entry, Instant at) override {
-    progress.on_unavailable(entry, at);
+  void on_tip_heard(const Entry& entry, Instant /*now*/) override { progress.on_tip_heard(entry); }
+  void on_unavailable(const Entry& entry, Instant /*now*/) override {
+    progress.on_unavailable(entry);
   }
   void on_unavailable(const Entry& /*entry*/) override {}
   bool is_far(Height height) const override { return anchoring.is_far(height); }
@@ -83,7 +83,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
 
   const HeaderTree& truth;
   Options options;
-  HeaderTree tree = options.headers && !options.memory.provisional ? HeaderTree(options.headers)
+  HeaderTree tree = options.headers ? HeaderTree(options.headers)
                     : options.roster->snapshot
                         ? HeaderTree(kChain, options.roster->snapshot->anchor)
                         : HeaderTree(kChain);
@@ -97,6 +97,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
                         for (const auto& [id, holdings] : std::map(said)) announce(id, holdings);
                       }};
   std::map<HolderId, wire::Holdings> said;
+  bool gets_blocks = true;
   bool is_told_again = true;  // As by relays, and not by neighbours.
   std::vector<ledger::Hash> delivered;
   std::vector<std::pair<Height, Height>> gaps;
@@ -244,8 +245,8 @@ TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
   }
   expect_delivered(100, 3000);
 
-  // A fork below all that it has kept replaces all that it has kept.
-  const Height root = client->tree.root()->height;
+  // A fork below all that it has kept is found too.
+  ASSERT_GT(client->tree.root()->height, 2001);
   client->delivered.clear();
   grow(truth, at(2000), 1001, 1, kSpacing);
   const Entry* rival = grow(chain, HeaderTree::ancestor(chain.best(), 2000), 1001, 1, kSpacing);
@@ -253,7 +254,7 @@ TEST_F(Anchors, AClientThatKeepsRunningForgetsOldHeadersAndMissesNoBlock) {
   EXPECT_TRUE(reaches(rival, 10s));
   run_for(20s);
   std::vector<ledger::Hash> expected;
-  for (; rival->height >= root; rival = rival->parent) expected.push_back(rival->hash);
+  for (; rival->height > 2000; rival = rival->parent) expected.push_back(rival->hash);
   EXPECT_THAT(client->delivered, testing::UnorderedElementsAreArray(expected));
 }
 
@@ -344,14 +345,25 @@ TEST_F(Anchors, OneFakeBlockOfTheNearestRelayDoesNotDelayTheTip) {
   expect_delivered(kLength, kLength);
 }
 
-TEST_F(Anchors, AnOldCertificateWithAnOldTipNeitherPinsTheTipNorMakesTheChainOwed) {
+TEST_F(Anchors, AnOldCertificateWithAnOldTipDoesNotPinTheTipAndNoBlockAboveItIsSkipped) {
   start();
-  HeaderTree& old = copy(0, 5000);
+  HeaderTree& old = copy(0, kLength - 2000);
   join(0, old);
   ASSERT_TRUE(reaches(old.best(), 1s));
-  client->delivered.clear();
   join(1, truth);
-  EXPECT_TRUE(reaches(truth.best(), 500ms));
+  EXPECT_TRUE(reaches(truth.best(), 2500ms));  // Two seconds of that are for its ancestors.
+  expect_delivered(kLength - 2000, kLength);
+}
+
+TEST_F(Anchors, AnOldTipOfWhichNoBlockHasComeMakesNothingOwed) {
+  start();
+  client->gets_blocks = false;
+  join(0, copy(0, 5000));
+  ASSERT_TRUE(run_until([&] { return client->tracker.best_tip().height == 5000; }, 1s));
+  join(1, truth);
+  ASSERT_TRUE(run_until([&] { return client->tracker.best_tip().height == kLength; }, 500ms));
+  client->gets_blocks = true;
+  EXPECT_TRUE(reaches(truth.best(), 100ms));
   expect_delivered(kLength, kLength);
 }
 
@@ -491,7 +503,7 @@ TEST_F(Anchors, AGapIsFilledWhenARelayHasItsBlocksAfterARestartToo) {
   start(std::move(options));
   join(0, truth);
   expect_delivered(kLength - 1000, kLength - 301);
-  EXPECT_FALSE(client->progress.has_gaps());
+  EXPECT_TRUE(client->progress.record().values().gaps.empty());
 }
 
 TEST_F(Anchors, ItsOwnOutageMakesNoGapOfHeadersThatARelayHas) {
@@ -515,10 +527,10 @@ TEST_F(Anchors, AStoredClaimIsNotRepeatedAndFetchingResumesWhereItEnded) {
       inflate(anchor);
       anchor.height += 7;
     });
-    const ledger::Hash tip = claimed.best()->hash;
+    Deliveries::Values record = Deliveries::up_to(claimed, *claimed.best()).values();
+    record.floor = {};
     holders.clear();
-    start({.headers = std::make_shared<HeaderTree>(std::move(claimed)),
-           .memory = {.tip = tip, .complete = tip, .provisional = true}});
+    start({.memory = {.record = Deliveries(record)}});
     EXPECT_FALSE(client->progress.has_tip());
     join(0, truth);
     EXPECT_TRUE(reaches(truth.best(), 1s));

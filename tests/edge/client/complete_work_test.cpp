@@ -1,7 +1,6 @@
 // Up to where a client lacks nothing, which is what its freshness rests on.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "client/chain/lineage.h"
 #include "client/chain/progress.h"
 #include "miner/miner.h"
 
@@ -58,6 +57,10 @@ TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   progress.on_tip_heard(first);
   for (const Entry* entry : {rival.parent, &rival, &first, &next}) progress.on_held(*entry, now);
   progress.advance(now + 5s);
+  // The user has had another block of that height.
+  EXPECT_THAT(progress.take_wanted(), testing::Contains(first.parent));
+  EXPECT_EQ(progress.complete_work(), rival.work);
+  progress.on_held(*first.parent, now + 5s);
   EXPECT_EQ(progress.complete_work(), next.work);
 }
 
@@ -73,21 +76,60 @@ TEST_F(CompleteWork, AnOldRacesLoserIsNotANewClientsFirstTip) {
   // Unless some relay has it as its tip, since the other may never come.
   progress.on_tip_heard(loser);
   EXPECT_EQ(&progress.tip(), &loser);
-  EXPECT_EQ(progress.take_earlier_start(), loser.height);
+  EXPECT_EQ(progress.record().values().start, loser.height);
 }
 
 TEST_F(CompleteWork, AnOldTipThatIsHeardFirstAfterARestartMakesNothingOwed) {
   const Entry& old = mine_on(*base);
   const Entry& tip = mine_on(mine_on(mine_on(old)));
-  for (const Memory& memory :
-       {Memory{.confirmed_work = tip.work},
-        Memory{.owed_from = tip.height, .lineage = lineage_of(tip), .confirmed_work = tip.work}}) {
-    Progress progress(tree, {.memory = memory}, listener);
+  Deliveries without_tip = Deliveries::up_to(tree, tip);
+  without_tip.owe_again(tip);
+  for (const Deliveries& record : {Deliveries({.floor = tip.work}), without_tip}) {
+    Progress progress(tree, {.memory = {.record = record}}, listener);
     for (const Entry* heard : {&old, &tip}) progress.on_tip_heard(*heard);
     progress.on_held(tip, now);
     EXPECT_FALSE(progress.lacks(*tip.parent));
     EXPECT_EQ(progress.complete_work(), tip.work);
   }
+}
+
+// The client has had `base`. The next block is given up, and the one above it is the tip.
+class CompleteWorkWithAHole : public CompleteWork, public Listener {
+ protected:
+  CompleteWorkWithAHole() {
+    progress.on_tip_heard(tip);
+    progress.take_wanted();
+    progress.on_unavailable(hole);
+  }
+  void on_gap(ledger::Height /*first*/, ledger::Height /*last*/) override { ++gaps; }
+
+  const Entry& hole = mine_on(*base);
+  const Entry& tip = mine_on(hole);
+  int gaps = 0;
+  Progress progress{tree, {.memory = {.tip = base->hash}}, *this};
+};
+
+TEST_F(CompleteWorkWithAHole, NoGapIsToldOnAVerdictThatWasWithdrawn) {
+  progress.withdraw_verdicts({hole.height, UINT32_MAX});
+  progress.on_held(tip, now);
+  progress.advance(now + 5s);
+  EXPECT_EQ(gaps, 0);
+  EXPECT_EQ(progress.complete_work(), base->work);
+  EXPECT_THAT(progress.take_wanted(), testing::Contains(&hole));
+}
+
+TEST_F(CompleteWorkWithAHole, AGapIsLackingWhileItIsSoughtAndIsToldOnce) {
+  progress.on_held(tip, now);
+  for (const bool comes : {false, true}) {
+    ASSERT_EQ(progress.complete_work(), tip.work);
+    progress.withdraw_verdicts({hole.height, UINT32_MAX});
+    EXPECT_THAT(progress.take_wanted(), testing::Contains(&hole));
+    EXPECT_EQ(progress.complete_work(), base->work);
+    comes ? progress.on_held(hole, now) : progress.on_unavailable(hole);
+  }
+  EXPECT_EQ(progress.complete_work(), tip.work);
+  EXPECT_TRUE(progress.record().values().gaps.empty());
+  EXPECT_EQ(gaps, 1);
 }
 
 }  // namespace

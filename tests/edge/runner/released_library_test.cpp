@@ -26,26 +26,5 @@ TEST(ReleasedLibrary, AClientWithItsOwnEventLoopGreetsItsRelay) {
   EXPECT_EQ(outbox.sent_to.front(), address);
 }
 
-TEST(ReleasedLibrary, AClaimThatTheHostStoredIsNotTheTipAndIsNotReported) {
-  struct : client::Listener {
-    void on_provisional(bool /*provisional*/) override { ADD_FAILURE(); }
-  } listener;
-  struct : wire::Outbox {
-    void send_train(const wire::Path& /*path*/, ByteView /*train*/, size_t /*stride*/) override {}
-  } outbox;
-  const auto roster = std::make_shared<wire::Roster>(wire::Roster{
-      ledger::ChainParams::regtest(), {{0, {}, {*wire::parse_endpoint("192.0.2.1:8400")}}}});
-  ledger::Anchor claim = ledger::Anchor::genesis(roster->chain);
-  claim.height = 5'000'000;
-  transfer::Workshop workshop;
-  const client::Client client(
-      {.roster = roster,
-       .locals = {*wire::parse_endpoint("0.0.0.0")},
-       .headers = std::make_shared<ledger::HeaderTree>(roster->chain, claim),
-       .memory = {.provisional = true, .confirmed_work = {}}},
-      outbox, workshop, listener, Instant{});
-  EXPECT_EQ(client.tip().height, 0);
-}
-
 }  // namespace
 }  // namespace tessera

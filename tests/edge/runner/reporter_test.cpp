@@ -171,7 +171,7 @@ TEST_F(ReporterTest, BlocksDoNotCountAsDeliveredWhileTheListenerHasThemQueued) {
   options.listener_is_done = [] { return false; };
   Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
   report(reporter, chain[0]);
-  reporter.remember({.complete = chain[0]->hash()});
+  reporter.remember({.record = client::Deliveries::up_to(tree, *tree.best())});
   reporter.finish();
   EXPECT_TRUE(exists(block_file(scratch / "blocks", chain[0]->hash())));
   EXPECT_FALSE(exists(scratch / "state/memory"));

@@ -8,6 +8,10 @@
 namespace tessera::runner {
 namespace {
 
+ledger::Hash last_settled(const State& state) {
+  return state.memory().record.values().settled.back().second;
+}
+
 class StateTest : public testing::Test {
  protected:
   // Makes each of the first `count` blocks the tip in turn, and returns the file's size after each.
@@ -25,6 +29,16 @@ class StateTest : public testing::Test {
     State state(directory, roster);
     return advance(state, count);
   }
+  client::Deliveries record_up_to(size_t index) const {
+    ledger::HeaderTree tree(kRegtest);
+    for (const auto& block : chain) tree.add(block->header(), WallTime::max());
+    return client::Deliveries::up_to(tree, *tree.find(chain[index]->hash()));
+  }
+  void copy_stored(std::string_view name) {
+    create_directories(directory);
+    copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner" / name, directory);
+    roster.relays = {{.id = 0}, {.id = 1}, {.id = 2}};
+  }
   void open() { State(directory, roster); }
 
   Scratch scratch;
@@ -40,7 +54,7 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
     State state(directory, roster);
     advance(state, 3);
     state.log().add(chain[3]->header());
-    state.save({.complete = chain[1]->hash(),
+    state.save({.record = record_up_to(1),
                 .relays = {{3, ticket, {1, 2, 3}, {0, 77}}, {.id = 4}},
                 .downlink_bytes_per_s = 125e6,
                 .served_day = std::chrono::sys_days(std::chrono::days(20'000)),
@@ -50,7 +64,7 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
   const State state(directory, roster);
   EXPECT_EQ(state.headers()->size(), 5);
   EXPECT_EQ(state.memory().tip, chain[2]->hash());
-  EXPECT_EQ(state.memory().complete, chain[1]->hash());
+  EXPECT_EQ(last_settled(state), chain[1]->hash());
   EXPECT_EQ(state.memory().downlink_bytes_per_s, 125e6);
   EXPECT_EQ(state.memory().served_day.time_since_epoch().count(), 20'000);
   EXPECT_EQ(state.memory().served_bytes, 77);
@@ -115,18 +129,14 @@ TEST_F(StateTest, RefusesASecondUser) {
 }
 
 TEST_F(StateTest, OpensTheFirstReleasesStateWhole) {
-  create_directories(directory);
-  copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner/release-0.1.0/state",
-       directory);
-  roster.relays = {{.id = 0}, {.id = 1}};
+  copy_stored("release-0.1.0/state");
   const auto tip =
       ledger::Hash::from_hex("2754e3d5f44729b65daeb53164a358902e870209951fc559e86cce933a9d188c");
   for (int run = 0; run < 2; ++run) {
     State state(directory, roster);
     EXPECT_EQ(state.headers()->size(), 15);
     EXPECT_EQ(state.memory().tip, tip);
-    EXPECT_EQ(state.memory().complete, tip);
-    EXPECT_FALSE(state.memory().provisional);
+    EXPECT_EQ(last_settled(state), tip);
     ASSERT_EQ(state.memory().relays.size(), 2);
     EXPECT_TRUE(state.memory().relays[1].ticket);
     state.save(state.memory());
@@ -146,11 +156,12 @@ TEST_F(StateTest, OpensTheSecondReleasesStateWhole) {
     for (int run = 0; run < 2; ++run) {
       State state(scratch / name, roster);
       const client::Memory& memory = state.memory();
-      EXPECT_EQ(state.headers()->size(), provisional ? 2 : 126);
-      EXPECT_EQ(memory.tip, ledger::Hash::from_hex(tip));
-      EXPECT_EQ(memory.complete, memory.tip);
-      EXPECT_EQ(memory.provisional, provisional);
-      EXPECT_EQ(memory.confirmed_work, ledger::Work{{provisional ? 0U : 1402U}});
+      // Of a claim, only the hashes of what was delivered are kept.
+      EXPECT_EQ(state.headers()->size(), provisional ? 1 : 126);
+      EXPECT_EQ(state.headers()->root()->height == 0, provisional);
+      EXPECT_EQ(memory.tip, provisional ? std::nullopt : ledger::Hash::from_hex(tip));
+      EXPECT_EQ(last_settled(state), ledger::Hash::from_hex(tip));
+      EXPECT_EQ(memory.record.values().floor, ledger::Work{{provisional ? 0U : 1402U}});
       EXPECT_EQ(std::ranges::count_if(memory.relays,
                                       [](const auto& relay) { return relay.ticket.has_value(); }),
                 tickets);
@@ -159,9 +170,45 @@ TEST_F(StateTest, OpensTheSecondReleasesStateWhole) {
   }
 }
 
+TEST_F(StateTest, KeepsTheGapAndTheSideBlockOfTheFourthReleasesState) {
+  copy_stored("release-6f7cb8e/gap");
+  const auto tip =
+      ledger::Hash::from_hex("5a05d95e3dcd641323e55e7220110a57e9581e71d5b54a0e68c4e860c5673039");
+  for (int run = 0; run < 2; ++run) {
+    State state(directory, roster);
+    const ledger::HeaderTree& tree = *state.headers();
+    const client::Deliveries& record = state.memory().record;
+    EXPECT_EQ(state.memory().tip, tip);
+    EXPECT_EQ(record.values().floor, ledger::Work{{0x34a}});
+    EXPECT_THAT(record.values().gaps.ranges(), testing::ElementsAre(wire::Range{21, 224}));
+    ASSERT_EQ(tree.entries_from(420).size(), 2);
+    for (const ledger::Entry* entry : tree.entries_from(20)) {
+      EXPECT_FALSE(record.owes(tree, *entry));
+      EXPECT_EQ(record.was_delivered(tree, *entry), entry->height < 21 || entry->height > 223);
+    }
+    ASSERT_EQ(state.memory().relays.size(), 3);
+    EXPECT_TRUE(state.memory().relays[2].ticket);
+    state.save(state.memory());
+  }
+}
+
+TEST_F(StateTest, StillOwesTheHistoryThatTheFourthReleaseWasKilledIn) {
+  copy_stored("release-6f7cb8e/killed");
+  for (int run = 0; run < 2; ++run) {
+    State state(directory, roster);
+    const ledger::HeaderTree& tree = *state.headers();
+    ASSERT_EQ(tree.best()->height, 420);
+    EXPECT_GE(tree.find(state.memory().tip.value())->height, 382);
+    for (const ledger::Entry* entry : tree.entries_from(1))
+      EXPECT_EQ(state.memory().record.owes(tree, *entry), entry->height >= 360);
+    state.flush();  // That stores the converted record.
+  }
+  EXPECT_EQ(read_file(directory / "memory")[offsetof(FormatTag, version)], 3);
+}
+
 TEST_F(StateTest, ANewSnapshotChangesNothing) {
   prepare(5);
-  State(directory, roster).save({.complete = chain[4]->hash()});
+  State(directory, roster).save({.record = record_up_to(4)});
   ledger::HeaderTree tree(kRegtest);
   for (const auto& block : chain) tree.add(block->header(), WallTime::max());
 
@@ -169,7 +216,7 @@ TEST_F(StateTest, ANewSnapshotChangesNothing) {
   const State state(directory, roster);
   EXPECT_EQ(state.headers()->root()->height, 0);
   EXPECT_EQ(state.memory().tip, chain[4]->hash());
-  EXPECT_EQ(state.memory().complete, chain[4]->hash());
+  EXPECT_EQ(last_settled(state), chain[4]->hash());
 }
 
 TEST_F(StateTest, AnotherTreeTakesOverOnlyWithItsFirstTip) {
@@ -188,8 +235,7 @@ TEST_F(StateTest, AnotherTreeTakesOverOnlyWithItsFirstTip) {
     EXPECT_EQ(state.memory().tip, reaches_tip ? tip->hash : chain[4]->hash());
   }
   const State state(directory, roster);
-  EXPECT_FALSE(state.memory().provisional);
-  EXPECT_EQ(state.memory().confirmed_work, tip->work);
+  EXPECT_EQ(state.memory().record.values().floor, tip->work);
 }
 
 TEST_F(StateTest, ALongFileIsShortenedAndWhatIsOwedStaysOwed) {
@@ -202,7 +248,7 @@ TEST_F(StateTest, ALongFileIsShortenedAndWhatIsOwedStaysOwed) {
     State state(directory, roster);
     for (const ledger::Entry* entry : tree.entries_from(1)) state.log().add(entry->header);
     state.log().set_tip(tip->header);
-    state.save({.complete = complete->hash});
+    state.save({.record = client::Deliveries::up_to(tree, *complete)});
   }
   const size_t before = file_size(headers);
   for (int run = 0; run < 2; ++run) {
@@ -211,7 +257,7 @@ TEST_F(StateTest, ALongFileIsShortenedAndWhatIsOwedStaysOwed) {
     EXPECT_EQ(state.headers()->find(tip->hash)->work, tip->work);
     EXPECT_NE(state.headers()->find(rival->hash), nullptr);
     EXPECT_EQ(state.memory().tip, tip->hash);
-    EXPECT_EQ(state.memory().owed_from, 51);
+    EXPECT_EQ(state.memory().record.first_unsettled(*state.headers(), *tip), 51);
     EXPECT_LT(file_size(headers), before / 2);
   }
 }

@@ -31,6 +31,11 @@ class RangeSet {
     }
   }
 
+  bool contains(Range range) const {
+    const auto it = first_ending_after(range.begin);
+    return it != ranges_.end() && it->begin <= range.begin && range.end <= it->end;
+  }
+  bool contains(uint32_t offset) const { return contains({offset, offset + 1}); }
   // Whether removing `range` would cut one range in two.
   bool surrounds(Range range) const {
     const auto it = first_ending_after(range.end);

@@ -92,7 +92,9 @@ void Anchoring::on_certificate(HolderId id, const wire::Certificate& certificate
 void Anchoring::on_anchor(HolderId id, const wire::ChainAnchor& message, Instant now) {
   tracker_.questions().on_heard(id, now);
   if (!older_.on_anchor(id, message)) return;
-  for (const Entry* end : progress_.seek_gaps(message.lowest_block)) tracker_.want(*end);
+  // In answer to a survey, the anchor is the relay's tip.
+  const Height end = message.from == UINT32_MAX ? message.anchor.height + 1 : UINT32_MAX;
+  if (message.lowest_block < end) progress_.withdraw_verdicts({message.lowest_block, end});
 }
 
 void Anchoring::on_page(HolderId id, const wire::Headers& page) {
@@ -155,11 +157,11 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   others_want_ &= for_others < root;
   const Height wanted =
       wants_all_ ? 0 : progress_.wanted_root().value_or(others_want_ ? for_others : root);
-  if (wanted < root || surveys_ || progress_.has_gaps()) older_.survey(now);
+  if (wanted < root || surveys_ || !progress_.record().values().gaps.empty()) older_.survey(now);
   if (wanted >= root) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {
-    replace(transfer::graft(std::move(*outcome.found), tree_), false, now);
+    replace(transfer::graft(std::move(*outcome.found), tree_), now);
   } else if (outcome.exhausted) {
     wants_all_ = others_want_ = false;
     progress_.on_no_older_headers();
@@ -196,7 +198,7 @@ void Anchoring::forget_old_headers(Instant now) {
     return;
   }
   wants_all_ = false;
-  replace(transfer::cut_below(tree_, tip, tip.height - kept), false, now);
+  replace(transfer::cut_below(tree_, tip, tip.height - kept), now);
 }
 
 void Anchoring::adopt(HeaderTree window, Instant now) {
@@ -204,13 +206,10 @@ void Anchoring::adopt(HeaderTree window, Instant now) {
   for (const Entry* entry = window.best(); entry != nullptr; entry = entry->parent) {
     if (tree_.find(entry->hash) != nullptr) return tracker_.add_branch(*window.best());
   }
-  // A holder may have given a new client an old certificate, and an old tip above it.
-  const bool false_start = now < disputed_until_;
-  if (progress_.is_new()) disputed_until_ = now + transfer::kSilenceLimit;
-  replace(std::move(window), false_start, now);
+  replace(std::move(window), now);
 }
 
-void Anchoring::replace(HeaderTree tree, bool false_start, Instant now) {
+void Anchoring::replace(HeaderTree tree, Instant now) {
   const Height root = tree_.root()->height;
   const ledger::Hash best = tracker_.best_tip().hash;
   HeaderTree old = std::exchange(tree_, std::move(tree));
@@ -218,7 +217,7 @@ void Anchoring::replace(HeaderTree tree, bool false_start, Instant now) {
   older_.on_tree_replaced();
   claimants_.clear();
   replaced_ = true;
-  progress_.restart(false_start);
+  progress_.on_tree_replaced(old);
   on_replaced_(std::move(old), now);
   // What only neighbours have told of is not told again until it changes.
   const Entry* known = tree_.find(best);

@@ -77,7 +77,7 @@ class Anchoring {
   void renew_certificate(Instant now);
   void forget_old_headers(Instant now);
   void adopt(ledger::HeaderTree window, Instant now);
-  void replace(ledger::HeaderTree tree, bool false_start, Instant now);
+  void replace(ledger::HeaderTree tree, Instant now);
 
   ledger::HeaderTree& tree_;
   const Options& options_;
@@ -91,8 +91,6 @@ class Anchoring {
   wire::Certificate certificate_;
   uint64_t renewals_ = 0;
   transfer::HolderId reader_ = 0;  // It has the long reads' turn, or else the next that wants it.
-  // Until then, the blocks that a new client's first tree made it owe go with that tree.
-  Instant disputed_until_ = kLongAgo;
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   bool wants_all_ = false;
   bool others_want_ = false;

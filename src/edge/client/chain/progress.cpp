@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "client/chain/lineage.h"
-
 namespace tessera::client {
 namespace {
 
@@ -16,8 +14,8 @@ constexpr Duration kWaitForAncestors = 2s;
 // A new client's first tip does not wait for more history than this.
 constexpr Height kShortHistory = 1000;
 
-const Entry* find(const HeaderTree& tree, const std::optional<ledger::Hash>& hash) {
-  return hash ? tree.find(*hash) : nullptr;
+bool leads_to(const Entry& entry, const Entry* top) {
+  return HeaderTree::ancestor(top, entry.height) == &entry;
 }
 
 }  // namespace
@@ -26,378 +24,232 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
     : tree_(tree),
       listener_(listener),
       history_(options.history),
-      most_work_(options.memory.confirmed_work),
-      gaps_(options.memory) {
-  Memory memory = options.memory;
-  // The tree is not that of the stored headers, whose heights and work are one relay's claim. What
-  // was delivered from them counts if its hashes turn up in the true chain.
-  if (memory.provisional && options.headers) {
-    const Entry* complete = find(*options.headers, memory.complete ? memory.complete : memory.tip);
-    if (complete != nullptr && memory.owed_from.value_or(UINT32_MAX) > complete->height) {
-      remember_chain(complete);
-      memory.owed_from = complete->height + 1;
-    }
-    if (memory.tip) memory.held.push_back(*memory.tip);
-    memory.tip = memory.complete = std::nullopt;
+      record_(options.memory.record),
+      verdicts_{.given_up = record_.values().gaps} {
+  if (const Entry* tip = find(options.memory.tip)) {
+    tip_hash_ = tip->hash;
+    had_tip_ = true;
+    record_.raise_floor(tip->work);
+    if (!record_.has_begun()) record_ = Deliveries::up_to(tree, *tip, record_.values().floor);
   }
-  load(memory);
-  if (!owed_from_ || !former_.empty()) return;
-  std::ranges::copy_if(memory.lineage, std::back_inserter(former_),
-                       [&](const Place& place) { return place.first < owed_from_; });
+  read_tree();
+  count_anew();
 }
 
-void Progress::remember_chain(const Entry* complete) {
-  former_.clear();
-  replaced_ = 0;
-  for (const Entry* at = complete; at != nullptr; at = at->parent) {
-    former_.emplace_back(at->height, at->hash);
-  }
-  std::ranges::reverse(former_);
+const Entry* Progress::find(const std::optional<ledger::Hash>& hash) const {
+  return hash ? tree_.find(*hash) : nullptr;
 }
 
-// Goes down the former chain as far as the tree can tell.
-void Progress::find_fork(const Entry& tip) {
-  for (; !former_.empty(); former_.pop_back(), ++replaced_) {
-    const auto& [height, hash] = former_.back();
-    const Entry* entry = tree_.find(hash);
-    if (entry != nullptr && HeaderTree::ancestor(&tip, entry->height) == entry) {
-      owed_from_ = entry->height + 1;
-      former_ = {};
-      return;
-    }
-    if (height < tree_.root()->height) {
-      owed_from_ = height + 1;
-      return;
-    }
-    owed_from_ = height;
-  }
-}
-
-void Progress::find_held() {
-  std::erase_if(held_below_root_, [&](const ledger::Hash& hash) {
-    const Entry* entry = tree_.find(hash);
-    if (entry != nullptr) marks_[{entry->height, hash}] = {entry, true};
-    return entry != nullptr || !owed_from_;
-  });
-}
-
-void Progress::load(const Memory& memory) {
-  const Entry* tip = find(tree_, memory.tip);
+void Progress::read_tree() {
+  const Entry* tip = find(tip_hash_);
   best_ = tip_ = tip != nullptr ? tip : tree_.root();
-  if (tip != nullptr) most_work_ = std::max(most_work_, tip->work);
-  owed_from_ = memory.owed_from;
-  complete_ = memory.complete || owed_from_ ? find(tree_, memory.complete) : tip;
-  if (complete_ == nullptr && !owed_from_ && memory.complete) complete_ = tree_.root();
-  if (complete_ != nullptr && owed_from_ > complete_->height) owed_from_.reset();
-  if (owed_from_) complete_ = nullptr;
-
-  first_tip_ = find(tree_, first_hash_);
-  current_work_ = {};
-  marks_.clear();
-  held_below_root_ = memory.held;
-  find_held();
-  lesser_tips_.clear();
-  gap_ = nullptr;
-  forgotten_ = 0;
-  tip_heard_ = false;
-  jump_at_ = kNever;
+  first_ = find(first_hash_);
+  aim_ = current_ = nullptr;
+  lost_sides_.clear();
 }
 
-void Progress::write(Memory& memory, size_t most_held) const {
-  if (has_tip()) memory.tip = tip_->hash;
-  memory.confirmed_work = most_work_;
-  memory.owed_from = owed_from_;
-  // A gap that has not been reported yet is found again.
-  if (const Entry* complete = gap_ != nullptr ? gap_->parent : complete_) {
-    memory.complete = complete->hash;
-    memory.owed_from = owed_from_.value_or(complete->height + 1);
+// An old tip from a relay that lags has promised the user nothing while no block has come of it.
+void Progress::on_tree_replaced(const HeaderTree& old) {
+  record_.name_all(old);
+  if (is_new_ && record_.values().blocks.empty() && find(first_hash_) == nullptr) {
+    record_ = Deliveries({.floor = record_.values().floor});
+    first_hash_.reset();
   }
-  for (const auto& [place, mark] : std::views::reverse(marks_)) {
-    if (memory.held.size() == most_held) return;
-    const bool implied = complete_ != nullptr && !owed_from_ && below_complete(*mark.entry);
-    if (mark.held && !implied) memory.held.push_back(place.second);
-  }
-  const size_t more = std::min(held_below_root_.size(), most_held - memory.held.size());
-  std::copy_n(held_below_root_.begin(), more, std::back_inserter(memory.held));
-}
-
-void Progress::save(Memory& memory) const {
-  write(memory, Memory::kMostHeld);
-  if (earlier_start_) memory.owed_from = std::min(memory.owed_from, earlier_start_);
-  gaps_.save(memory);
-  if (owed_from_) {
-    memory.lineage = thinned(former_);
-  } else if (const Entry* complete = find(tree_, memory.complete)) {
-    memory.lineage = lineage_of(*complete);
-  }
-}
-
-// What was delivered is not delivered again.
-void Progress::reload(Memory memory) {
-  for (const auto& [place, mark] : marks_) {
-    if (mark.held) memory.held.push_back(place.second);
-  }
-  load(memory);
-}
-
-void Progress::restart(bool false_start) {
-  Memory memory;
-  write(memory, SIZE_MAX);
-  if (false_start) {
-    former_ = {};
-    gaps_ = Gaps({});
-    memory.complete.reset();
-    memory.owed_from.reset();
-  } else if (complete_ != nullptr && !owed_from_ && find(tree_, memory.complete) == nullptr) {
-    remember_chain(gap_ != nullptr ? gap_->parent : complete_);
-  }
-  if (false_start || find(tree_, memory.tip) == nullptr) {
-    tip_dropped_ |= has_tip();
-    memory.tip.reset();
-  }
-  reload(std::move(memory));
+  read_tree();
   listener_.on_root(*tree_.root(), *tip_);
-}
-
-void Progress::owe_from(Height height) {
-  Memory memory;
-  write(memory, SIZE_MAX);
-  memory.owed_from = std::min(memory.owed_from.value_or(height), height);
-  std::erase_if(former_, [&](const Place& place) { return place.first >= height; });
-  has_history_ = false;
-  reload(std::move(memory));
-}
-
-bool Progress::below_complete(const Entry& entry) const {
-  return entry.height <= complete_->height &&
-         HeaderTree::ancestor(complete_, entry.height) == &entry;
+  if (const Entry* aim = find(aim_hash_); aim != nullptr && record_.has_begun()) aim_at(*aim);
+  count_anew();
 }
 
 bool Progress::lacks(const Entry& entry) const {
-  return complete_ != nullptr && !marks_.contains({entry.height, entry.hash}) &&
-         (!below_complete(entry) || (entry.work > tip_->work && lesser_tips_.contains(&entry)));
+  const bool is_due =
+      record_.owes(tree_, entry) || (entry.work > tip_->work && early_tips_.contains(entry.hash) &&
+                                     !record_.was_delivered(tree_, entry));
+  return is_due && !(leads_to(entry, aim_) ? verdicts_.given_up.contains(entry.height)
+                                           : lost_sides_.contains(entry.hash));
 }
 
 bool Progress::seeks(const Entry& entry) const {
-  return gaps_.is_sought(entry.height) && complete_ != nullptr && entry.parent != nullptr &&
-         below_complete(entry);
+  return verdicts_.sought.contains(entry.height) && entry.parent != nullptr &&
+         leads_to(entry, aim_);
 }
 
 bool Progress::is_backlog(const Entry& entry) const {
-  return first_tip_ != nullptr && entry.height < first_tip_->height &&
-         HeaderTree::ancestor(first_tip_, entry.height) == &entry;
-}
-
-ledger::Work Progress::complete_work() const {
-  ledger::Work work;
-  if (!owed_from_) work = complete_ != nullptr ? complete_->work : tip_->work;
-  if (has_history_ && first_tip_ != nullptr) work = std::max(work, current_work_);
-  return std::min(work, tip_->work);
-}
-
-bool Progress::rooted(const Entry& entry) const {
-  const auto found = marks_.find({entry.height, entry.hash});
-  return (found != marks_.end() && found->second.rooted) || below_complete(entry);
-}
-
-bool Progress::current(const Entry& entry) const {
-  const auto found = marks_.find({entry.height, entry.hash});
-  return (found != marks_.end() && found->second.current) || is_history(entry);
-}
-
-// A side block that no relay had may be there now that its branch wins.
-std::vector<const Entry*> Progress::owe_again(const Entry& tip) {
-  const auto leads_to = [](const Entry& entry, const Entry* end) {
-    return HeaderTree::ancestor(end, entry.height) == &entry;
-  };
-  std::vector<const Entry*> owed;
-  if (tip.work <= best_->work || leads_to(*best_, &tip)) return owed;
-  for (auto& [place, mark] : marks_) {
-    const Entry& entry = *mark.entry;
-    if (!mark.held && leads_to(entry, &tip) && !leads_to(entry, best_) && !below_complete(entry))
-      owed.push_back(&entry);
-    if (!owed.empty() && leads_to(*owed.front(), &entry)) mark.rooted = mark.current = false;
-  }
-  for (const Entry* entry : owed) marks_.erase({entry->height, entry->hash});
-  return owed;
+  return &entry != first_ && leads_to(entry, first_);
 }
 
 // A relay that is cut off or dead may be heard first, with a tip that the client has long passed.
-const Entry* Progress::start_for(const Entry& heard) const {
-  if (heard.work >= most_work_) return &heard;
-  const Entry* had = has_tip() ? tip_ : tree_.best();
-  while (had->parent != nullptr && had->work > most_work_) had = had->parent;
-  return had->work > heard.work ? had : &heard;
+void Progress::begin(const Entry& heard) {
+  const ledger::Work& floor = record_.values().floor;
+  const Entry* had = tree_.best();
+  while (heard.work < floor && had->parent != nullptr && had->work > floor) had = had->parent;
+  first_ = heard.work < floor && had->work > heard.work ? had : &heard;
+  first_hash_ = first_->hash;
+  if (record_.has_begun()) return;
+  is_new_ = true;
+  record_.owe_from(first_, first_->height - std::min(first_->height, history_));
+  listener_.on_first_debt();
 }
 
-// At the first tip of each tree.
-void Progress::begin(const Entry& tip) {
-  const bool was_new = is_new();
-  if (was_new) {
-    has_history_ = history_ > 0;
-    first_hash_.reset();
+void Progress::on_tip_heard(const Entry& entry) {
+  if (!first_hash_) begin(entry);
+  const Entry& best = has_tip() && tip_->work >= entry.work ? *tip_ : entry;
+  if (aim_ == nullptr ? best.work >= record_.values().floor : best.work > aim_->work) aim_at(best);
+  if (entry.work > tip_->work && entry.work >= record_.values().floor && entry.parent != nullptr) {
+    if (entry.height < record_.values().start || !record_.owes(tree_, entry))
+      early_tips_.insert(entry.hash);
+    if (record_.was_delivered(tree_, entry)) take_held(entry, kLongAgo);
   }
-  find_held();
-  find_fork(tip);
-  // The genesis block is never owed, and the tip always is.
-  const Height from = std::max<Height>(
-      std::min(owed_from_.value_or(tip.height - std::min(tip.height, history_)), tip.height), 1);
-  const Height root = tree_.root()->height;
-  complete_ = HeaderTree::ancestor(&tip, std::max(from - 1, root));
-  owed_from_ = from <= root ? std::optional(from) : std::nullopt;
-  if (was_new) listener_.on_first_debt();
+  settle();
 }
 
-std::vector<const Entry*> Progress::on_tip_heard(const Entry& entry) {
-  const bool begins = complete_ == nullptr;
-  const Entry& start = begins ? *start_for(entry) : entry;
-  if (begins) begin(start);
-  if (!first_hash_) {
-    first_hash_ = start.hash;
-    first_tip_ = &start;
+void Progress::aim_at(const Entry& tip) {
+  const Entry* former = std::exchange(aim_, &tip);
+  aim_hash_ = tip.hash;
+  if (former != nullptr && leads_to(*former, &tip)) return;
+  wants_more_ = true;
+  const Height unsettled = record_.first_unsettled(tree_, tip);
+  const Height fork = former != nullptr ? HeaderTree::fork_point(former, &tip)->height + 1 : 0;
+  verdicts_.given_up.remove({former != nullptr ? fork : unsettled, UINT32_MAX});
+  if (unsettled <= tip.height) start_no_later(tip, unsettled);
+  if (former != nullptr) return;
+  for (const auto& [height, hash] : std::views::reverse(record_.values().blocks)) {
+    if (const Entry* held = tree_.find(hash)) take_held(*held, kLongAgo);
   }
-  if (entry.work > tip_->work && (below_complete(entry) || precedes_start(entry)) &&
-      entry.parent != nullptr) {
-    lesser_tips_.insert(&entry);
-    const auto mark = marks_.find({entry.height, entry.hash});
-    if (precedes_start(entry) && mark != marks_.end() && mark->second.held) move_tip(entry);
-  }
-  std::vector<const Entry*> hidden = owe_again(entry);
-  if (std::exchange(tip_heard_, true)) return hidden;
-  settle(marks_.begin());
-  for (const auto& [place, mark] : marks_) {
-    if (mark.held && mark.entry->work > best_->work && may_be_tip(*mark.entry)) best_ = mark.entry;
-    if (!mark.rooted) hidden.push_back(mark.entry->parent);
-  }
-  if (best_ != tip_) jump_at_ = kLongAgo;
-  std::ranges::copy(seek_gaps(UINT32_MAX), std::back_inserter(hidden));
-  return hidden;
 }
 
-std::vector<const Entry*> Progress::seek_gaps(Height lowest_block) {
-  gaps_.seek_from(lowest_block);
-  std::vector<const Entry*> ends;
-  if (complete_ == nullptr) return ends;
-  // A shorter branch has won since, and what comes at those heights is owed anyway.
-  if (!owed_from_) gaps_.give_up(complete_->height + 1, UINT32_MAX - 1);
-  for (const wire::Range& range : gaps_.sought()) {
-    if (const Entry* end = HeaderTree::ancestor(complete_, range.end - 1)) ends.push_back(end);
-  }
-  return ends;
+void Progress::take_held(const Entry& entry, Instant jump_at) {
+  const Deliveries::Values& record = record_.values();
+  if (entry.work <= best_->work || entry.work < record.floor) return;
+  if (entry.height < record.start && !early_tips_.contains(entry.hash)) return;
+  wants_more_ |= !leads_to(*best_, &entry);
+  best_ = &entry;
+  jump_at_ = std::min(jump_at_, jump_at);
+  start_no_later(entry, record_.first_unsettled(tree_, entry));
 }
 
-// While the fork is sought, that is lower than what is known to be owed, and ever more so.
-std::optional<Height> Progress::wanted_root() const {
-  if (!tip_heard_) return std::nullopt;
-  if (!owed_from_) {
-    const std::vector<wire::Range>& sought = gaps_.sought();
-    if (sought.empty() || sought.front().begin > tree_.root()->height) return std::nullopt;
-    return sought.front().begin - 1;
-  }
-  if (former_.empty()) return *owed_from_ - 1;
-  const size_t search = wire::kForkWindow + size_t{8} * replaced_;
-  const Height known = *owed_from_ - std::min(*owed_from_, former_.front().first);
-  return *owed_from_ - 1 - std::min<size_t>({search, known, *owed_from_ - 1});
+void Progress::start_no_later(const Entry& top, Height height) {
+  if (height >= record_.values().start) return;
+  is_new_ = false;
+  record_.owe_from(&top, height);
+  count_anew();
+  listener_.on_first_debt();
 }
 
-void Progress::report_gap(Height first, Height last) {
-  gaps_.add(first, last, tree_.best()->height);
-  listener_.on_gap(first, last);
+void Progress::owe_from(Height height) {
+  is_new_ = false;
+  record_.owe_from(record_.last_settled(tree_), height);
+  count_anew();
+}
+
+void Progress::on_held(const Entry& entry, Instant now) {
+  record_.add(entry);
+  if (leads_to(entry, aim_)) verdicts_.given_up.remove({entry.height, entry.height + 1});
+  if (!record_.has_begun()) return;
+  const bool waits =
+      !is_new_ || &entry != first_ || std::min(history_, entry.height) <= kShortHistory;
+  take_held(entry, waits ? now + kWaitForAncestors : now);
+  if (entry.parent == tip_ && entry.height >= record_.values().start) move_tip(entry);
+  settle();
+}
+
+void Progress::on_unavailable(const Entry& entry) {
+  if (!lacks(entry) && !seeks(entry)) return;
+  if (leads_to(entry, aim_)) {
+    verdicts_.given_up.add({entry.height, entry.height + 1});
+  } else {
+    lost_sides_.insert(entry.hash);
+  }
+  settle();
 }
 
 void Progress::on_no_older_headers() {
   if (!wanted_root()) return;
-  gaps_.give_up(0, tree_.root()->height);
-  if (!owed_from_) return;
-  former_ = {};
-  report_gap(*std::exchange(owed_from_, std::nullopt), tree_.root()->height);
-  held_below_root_.clear();
+  verdicts_.given_up.add({0, tree_.root()->height + 1});
+  settle();
 }
 
-bool Progress::precedes_start(const Entry& entry) const {
-  return most_work_ == ledger::Work{} && complete_ != nullptr && &entry != complete_ &&
-         entry.work <= complete_->work;
+void Progress::withdraw_verdicts(wire::Range heights) {
+  const uint32_t before = verdicts_.given_up.bytes();
+  verdicts_.given_up.remove(heights);
+  if (verdicts_.given_up.bytes() != before) count_anew();
+}
+
+void Progress::set_verdicts(const Verdicts& verdicts) {
+  if (aim_ == nullptr) return;
+  transfer::RangeSet given_up = record_.values().gaps;
+  given_up.remove({record_.first_unsettled(tree_, *aim_), UINT32_MAX});
+  given_up.remove(verdicts.sought);
+  for (const wire::Range& run : verdicts.given_up.ranges()) given_up.add(run);
+  if (given_up.ranges() == verdicts_.given_up.ranges()) return;
+  verdicts_.given_up = std::move(given_up);
+  count_anew();
+}
+
+// More may be lacking than was.
+void Progress::count_anew() {
+  complete_work_ = {};
+  current_ = nullptr;
+  wants_more_ = true;
+  settle();
+}
+
+// Brings all that follows from the record and the verdicts up to date.
+void Progress::settle() {
+  if (!record_.has_begun()) return;
+  transfer::RangeSet given_up = verdicts_.given_up;
+  const Height shared = aim_ != nullptr ? HeaderTree::fork_point(aim_, best_)->height + 1 : 0;
+  given_up.remove({shared, UINT32_MAX});
+  const Height from = std::min(record_.first_unsettled(tree_, *best_), best_->height);
+  transfer::RangeSet former_gaps = record_.values().gaps;
+  for (const wire::Range& gap : record_.settle(tree_, *best_, given_up))
+    listener_.on_gap(gap.begin, gap.end - 1);
+  // If their branch wins again, they are told again only on a new verdict.
+  former_gaps.remove(record_.values().gaps);
+  const uint32_t verdicts = verdicts_.given_up.bytes();
+  verdicts_.given_up.remove(former_gaps);
+  wants_more_ |= verdicts_.given_up.bytes() < verdicts;
+
+  const Height unsettled = record_.first_unsettled(tree_, *best_);
+  for (Height height = std::max(from, tree_.root()->height + 1); height < unsettled; ++height) {
+    const Entry& entry = *HeaderTree::ancestor(best_, height);
+    if (record_.was_delivered(tree_, entry)) move_tip(entry);
+  }
+  while (tip_ != best_ && leads_to(*tip_, best_)) {
+    const Entry& next = *HeaderTree::ancestor(best_, tip_->height + 1);
+    if (next.height >= record_.values().start && record_.was_delivered(tree_, next)) move_tip(next);
+    if (tip_ != &next) break;
+  }
+  if (tip_->work >= best_->work) jump_at_ = kNever;
+
+  if (const Entry* complete = HeaderTree::ancestor(best_, unsettled - 1))
+    complete_work_ = std::max(complete_work_, complete->work);
+  if (is_new_ && history_ > 0 && first_ != nullptr && first_->parent != nullptr) {
+    current_ = HeaderTree::fork_point(current_ != nullptr ? current_ : first_->parent, best_);
+    while (current_ != best_) {
+      const Entry& next = *HeaderTree::ancestor(best_, current_->height + 1);
+      if (lacks(next) && !is_backlog(next)) break;
+      current_ = &next;
+    }
+    complete_work_ = std::max(complete_work_, current_->work);
+  }
+
+  const uint32_t sought = std::exchange(verdicts_.sought, record_.values().gaps).bytes();
+  verdicts_.sought.remove(verdicts_.given_up);
+  verdicts_.sought.remove(
+      {aim_ != nullptr ? record_.first_unsettled(tree_, *aim_) : 0, UINT32_MAX});
+  wants_more_ |= verdicts_.sought.bytes() > sought;
 }
 
 void Progress::move_tip(const Entry& entry) {
-  if (entry.work <= tip_->work) return;
-  if (entry.work < most_work_ || (entry.work == most_work_ && tip_dropped_)) return;
-  if (!may_be_tip(entry)) return;
-  if (precedes_start(entry)) {
-    earlier_start_ = HeaderTree::fork_point(&entry, complete_)->height + 1;
-    listener_.on_first_debt();
-  }
+  const ledger::Work& floor = record_.values().floor;
+  if (entry.work <= tip_->work || entry.work < floor || (entry.work == floor && had_tip_)) return;
   tip_ = &entry;
-  most_work_ = entry.work;
-  gaps_.on_tip(entry.height);
+  tip_hash_ = entry.hash;
+  had_tip_ = true;
+  record_.raise_floor(entry.work);
   listener_.on_tip(entry);
 }
-
-// Reports each run of blocks on the way that were not to be had, once it has ended.
-void Progress::complete_to(const Entry& entry) {
-  std::vector<const Entry*> path;
-  for (const Entry* at = &entry; !below_complete(*at); at = at->parent) path.push_back(at);
-  for (const Entry* at : std::views::reverse(path)) {
-    const auto found = marks_.find({at->height, at->hash});
-    if (found != marks_.end() && !found->second.held) {
-      if (gap_ == nullptr || at->height < gap_->height) gap_ = at;
-      continue;
-    }
-    gaps_.on_held(at->height);
-    if (gap_ != nullptr && gap_->height < at->height)
-      report_gap(std::exchange(gap_, nullptr)->height, at->height - 1);
-  }
-  // A new client never fetches the block that it started from, so the chain must be able to return
-  // to that branch without it.
-  if (!path.empty() && path.back()->parent != complete_)
-    marks_.try_emplace({complete_->height, complete_->hash}, Mark{complete_, true, true});
-  complete_ = &entry;
-}
-
-void Progress::settle(Marks::iterator from) {
-  for (; from != marks_.end(); ++from) {
-    Mark& next = from->second;
-    if (next.rooted) continue;
-    if (has_history_ && !next.current) {
-      const Entry* parent = next.entry->parent;
-      next.current = parent == nullptr || current(*parent) || (!owed_from_ && rooted(*parent));
-      if (next.current) current_work_ = std::max(current_work_, next.entry->work);
-    }
-    next.rooted = next.entry->parent == nullptr || rooted(*next.entry->parent);
-    if (next.rooted && next.entry->work > complete_->work) complete_to(*next.entry);
-    if (next.held && (next.rooted || next.entry->parent == tip_)) move_tip(*next.entry);
-  }
-  if (tip_->work >= best_->work) jump_at_ = kNever;
-}
-
-void Progress::mark(const Entry& entry, bool held, Instant now) {
-  if (seeks(entry)) {
-    held ? gaps_.on_held(entry.height) : gaps_.give_up(entry.height, entry.height);
-    if (const auto old = marks_.find({entry.height, entry.hash}); old != marks_.end())
-      old->second.held |= held;
-  }
-  if (!lacks(entry)) return;
-
-  if (held && entry.work > best_->work && may_be_tip(entry)) {
-    best_ = &entry;
-    const bool waits =
-        !has_history_ || &entry != first_tip_ || std::min(history_, entry.height) <= kShortHistory;
-    jump_at_ = std::min(jump_at_, waits ? now + kWaitForAncestors : now);
-  }
-  settle(marks_.try_emplace({entry.height, entry.hash}, Mark{&entry, held}).first);
-  if (owed_from_) return;
-  // Only what `complete_` stands for is forgotten. A side block is one in a hundred, and a mark is
-  // smaller than its header.
-  forgotten_ = std::max(forgotten_, marks_.begin()->first.first);
-  for (; forgotten_ + 2 * wire::kForkWindow < complete_->height; ++forgotten_) {
-    const Entry* old = HeaderTree::ancestor(complete_, forgotten_);
-    if (old != nullptr) marks_.erase({old->height, old->hash});
-  }
-}
-
-void Progress::on_held(const Entry& entry, Instant now) { mark(entry, true, now); }
-
-void Progress::on_unavailable(const Entry& entry, Instant now) { mark(entry, false, now); }
 
 Instant Progress::advance(Instant now) {
   if (now >= jump_at_) {
@@ -405,6 +257,59 @@ Instant Progress::advance(Instant now) {
     move_tip(*best_);
   }
   return jump_at_;
+}
+
+std::vector<const Entry*> Progress::take_wanted() {
+  std::vector<const Entry*> wanted;
+  if (aim_ == nullptr || !std::exchange(wants_more_, false)) return wanted;
+  const Height sought = verdicts_.sought.empty() ? UINT32_MAX : verdicts_.sought.ranges()[0].begin;
+  for (const Entry* at : {aim_, best_}) {
+    const Height from = std::min(record_.first_unsettled(tree_, *at), sought);
+    for (; at != nullptr && at->height >= from; at = at->parent) {
+      if (lacks(*at) || seeks(*at)) wanted.push_back(at);
+    }
+  }
+  return wanted;
+}
+
+std::optional<Height> Progress::wanted_root() const {
+  if (aim_ == nullptr) return std::nullopt;
+  const Height root = tree_.root()->height;
+  if (!verdicts_.sought.empty() && verdicts_.sought.ranges()[0].begin <= root)
+    return verdicts_.sought.ranges()[0].begin - 1;
+  const Height unsettled = record_.first_unsettled(tree_, *aim_);
+  if (unsettled > root || verdicts_.given_up.contains({unsettled, root + 1})) return std::nullopt;
+  return record_.wanted_root(tree_);
+}
+
+bool Progress::owes_nothing() const {
+  return record_.has_begun() && record_.first_unsettled(tree_, *tip_) > tip_->height &&
+         verdicts_.sought.empty();
+}
+
+ledger::Work Progress::complete_work() const {
+  ledger::Work work = record_.has_begun() ? std::min(complete_work_, tip_->work) : tip_->work;
+  const Height history_end = is_new_ && history_ > 0 && first_ != nullptr ? first_->height : 0;
+  verdicts_.sought.for_each_within({history_end, UINT32_MAX}, [&](wire::Range run) {
+    const Entry* below = HeaderTree::ancestor(aim_, run.begin - 1);
+    work = std::min(work, below != nullptr ? below->work : ledger::Work{});
+  });
+  return work;
+}
+
+void Progress::save(Memory& memory) const {
+  if (has_tip()) memory.tip = tip_->hash;
+  memory.record = record_.to_store();
+}
+
+void Progress::check() const {
+  record_.check();
+  for (const Entry* entry : {tip_, best_, aim_, first_, current_})
+    assert(entry == nullptr || tree_.find(entry->hash) == entry);
+  assert(!has_tip() || tip_->work <= record_.values().floor);
+  assert(tip_->work <= best_->work);
+  for (const wire::Range& run : verdicts_.sought.ranges())
+    assert(record_.values().gaps.contains(run));
 }
 
 }  // namespace tessera::client

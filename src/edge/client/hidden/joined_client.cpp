@@ -59,20 +59,12 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     joined_.errands_.on_ended(index_, entry.hash, joined_.now_);
     recent_.push_back(entry.hash);
     joined_.handover_.on_block(index_, entry);
-    if (ledger::HeaderTree::ancestor(client->headers().best(), entry.height) == &entry) {
-      joined_.debt_.on_block(entry.height);
-    }
     joined_.hidden_source_ = is_public() ? std::nullopt : std::optional(index_ - 1);
-    if (chain() != nullptr) chain()->on_block(*client, block, entry);
+    if (chain() != nullptr) chain()->on_block(*client, block, entry, joined_.now_);
   }
   void on_tip(const Entry& entry) override {
     keeper_.on_tip(entry);
-    if (chain() == nullptr) return;
-    if (chain()->work() == ledger::Work{}) {
-      const ledger::Height from = client->memory().owed_from.value_or(entry.height);
-      if (joined_.debt_.on_first_tip(index_, from, joined_.now_)) joined_.listener_.on_first_debt();
-    }
-    chain()->on_tip(*client, entry);
+    if (chain() != nullptr) chain()->on_tip(*client, entry);
   }
   void on_unavailable(const Entry& entry) override {
     joined_.errands_.on_ended(index_, entry.hash, joined_.now_);
@@ -86,13 +78,6 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   }
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override {
     keeper_.on_forgotten(old);
-  }
-  void on_gap(ledger::Height first, ledger::Height last) override {
-    joined_.debt_.on_gap(index_, chain()->lacking(*client->headers().best(), first, last));
-  }
-  void on_first_debt() override {
-    const ledger::Height from = client->memory().owed_from.value();
-    if (joined_.debt_.on_first_debt(index_, from, joined_.now_)) joined_.listener_.on_first_debt();
   }
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     (is_public() ? joined_.listener_ : keeper_).on_neighbours(known);
@@ -150,11 +135,9 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
   options.randomness = secrets.key();
   first.client.emplace(options, outbox, assembler, first, now);
   const Memory users = first.client->memory();
-  debt_ = SharedDebt(hidden.size() + 1, users.has_record());
   for (HiddenAddress& address : hidden) {
-    address.memory.take_record_of(users);
+    address.memory.record = users.record;
     address.memory.tip = users.tip;
-    address.memory.confirmed_work = users.confirmed_work;
     const Instant start = now + secrets.below(kLatestStart);
     Member& member =
         *members_.emplace_back(std::make_unique<Member>(*this, outbox, *address.keeper, start));
@@ -202,13 +185,17 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   };
   advance_members();
   hand_over(now);
-  share_debt(now);
+  share_start();
   run_errands(now);
   const Instant next = advance_members();
+  std::vector<const Client*> working;
+  for (const auto& member : members_) {
+    if (member->client->hops(now)) working.push_back(&*member->client);
+  }
+  const Instant jump_at = chain_->advance(working, now);
   const Instant review_at = review_status(now);
   review_route();
-  return std::min(
-      {next, review_at, handover_.deadline(now), errands_.deadline(), debt_.deadline()});
+  return std::min({next, review_at, handover_.deadline(now), errands_.deadline(), jump_at});
 }
 
 void JoinedClient::hand_over(Instant now) {
@@ -236,49 +223,32 @@ void JoinedClient::hand_over(Instant now) {
   }
 }
 
-void JoinedClient::share_debt(Instant now) {
-  while (const auto told = debt_.next_to_tell(now))
-    members_[told->first]->wake().owe_from(told->second, now);
-  std::vector<bool> has_way;
-  has_way.reserve(members_.size());
-  for (const auto& member : members_) has_way.push_back(member->client->hops(now).has_value());
-  for (const wire::Range& gap : debt_.take_gaps(has_way)) listener_.on_gap(gap.begin, gap.end - 1);
+// Until the user has had a block, its start may yet go with its first tree.
+void JoinedClient::share_start() {
+  const Deliveries::Values& users = chain_->progress().record().values();
+  if (!users.start || users.blocks.empty()) return;
+  for (const auto& member : members_) {
+    if (member->client->start().value_or(UINT32_MAX) > *users.start)
+      member->wake().owe_from(*users.start, now_);
+  }
 }
 
-// Any record that covers the debt is safe, and the one that is furthest on brings the fewest blocks
-// again.
 Memory JoinedClient::memory() const {
-  if (!chain_) return own().memory();
-  Memory record;
-  ledger::Work most;
-  for (size_t index = 0; index < members_.size(); ++index) {
-    const Client& client = *members_[index]->client;
-    Memory its = client.memory();
-    if (!its.has_record()) continue;
-    debt_.cover(index, its);
-    const ledger::Work work = debt_.covers(index) ? client.complete_work() : ledger::Work{};
-    if (record.has_record() && std::tie(work, its.owed_from) <= std::tie(most, record.owed_from))
-      continue;
-    record = std::move(its);
-    most = work;
-  }
-  return chain_->memory(record);
+  Memory memory = own().memory();
+  if (chain_) chain_->progress().save(memory);
+  return memory;
+}
+
+void JoinedClient::check() const {
+  for (const auto& member : members_) member->client->check();
+  if (chain_) chain_->progress().check();
 }
 
 // The best of the clients', for each of which the user's blocks count as its own. But none is
-// better than stale unless it covers the user's debt, nor while the user lacks a block that another
-// has heard of and that is overdue.
+// better than stale while it counts on a block that the user lacks, nor while the user lacks one
+// that another has heard of and that is overdue.
 Instant JoinedClient::review_status(Instant now) {
-  ledger::Work complete;
-  for (size_t index = 0; index < members_.size(); ++index) {
-    if (!debt_.covers(index)) continue;
-    const Client& client = *members_[index]->client;
-    complete = std::max(complete, client.complete_work());
-    if (debt_.settled() && client.complete_work() >= client.tip().work)
-      chain_->on_complete(client.tip());
-  }
-  chain_->extend_complete();
-  complete = std::max(complete, chain_->complete_work());
+  const ledger::Work complete = chain_->progress().complete_work();
   heard_->update(complete, now);
   const Instant heard = heard_->first_heard_of_more();
   const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
@@ -287,12 +257,12 @@ Instant JoinedClient::review_status(Instant now) {
   for (size_t index = 0; index < members_.size(); ++index) {
     const auto& member = members_[index];
     std::optional<Diagnosis> its = member->client->diagnosis();
-    const std::optional<Diagnosis> helped =
-        member->client->proven_with(chain_->complete_work(), now);
+    const std::optional<Diagnosis> helped = member->client->proven_with(complete, now);
     if (helped) review_at = std::min(review_at, helped->proven_until);
     if (!its) continue;
     if (helped && helped->status < its->status) its = helped;
-    if (its->status != Status::stale && (!debt_.covers(index) || now >= overdue_at))
+    const bool user_lacks_more = member->client->complete_work() > complete;
+    if (its->status != Status::stale && (user_lacks_more || now >= overdue_at))
       its = {Status::stale, Reason::block_overdue, std::string(explain(Reason::block_overdue))};
     if (best ? its->status < best->status : index == 0 || its->status == Status::fresh)
       best = std::move(its);

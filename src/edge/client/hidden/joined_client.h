@@ -6,7 +6,7 @@
 // - A hidden client has no key, no named neighbours and none of the pool's transactions. What it
 //   skipped fetching would show whose blocks it had seen unmined.
 // - It has its own secrets, tickets, neighbours, headers and tip, and fetches every block itself.
-//   Only where it resumes is the user's: see SharedDebt.
+//   Only where it resumes is the user's: it starts from the user's record, and owes from as low.
 // - It starts a random time later, and runs only for its own datagrams and deadlines, so a datagram
 //   to one address hastens nothing at another.
 // - It fetches for the user only while nothing else works: see Errands.
@@ -20,7 +20,6 @@
 #include "client/hidden/errands.h"
 #include "client/hidden/handover.h"
 #include "client/hidden/joint_chain.h"
-#include "client/hidden/shared_debt.h"
 
 namespace tessera::client {
 
@@ -63,11 +62,12 @@ class JoinedClient {
   void reach_back();
   std::optional<ledger::Height> lowest_block();
   const ledger::HeaderTree& headers() const { return chain_ ? chain_->headers() : own().headers(); }
-  const ledger::Entry& tip() const { return chain_ ? chain_->tip() : own().tip(); }
+  const ledger::Entry& tip() const { return chain_ ? chain_->progress().tip() : own().tip(); }
   std::optional<Status> status() const { return diagnosis_ ? diagnosis_->status : own().status(); }
   std::optional<Diagnosis> diagnosis() const { return chain_ ? diagnosis_ : own().diagnosis(); }
   std::optional<Route> route() const { return chain_ ? route_ : own().route(); }
   Memory memory() const;
+  void check() const;
   // During on_block: the hidden address at which the block came, if it did.
   std::optional<size_t> hidden_source() const { return hidden_source_; }
   // Gives the hidden clients the roster that own() has just taken.
@@ -80,7 +80,7 @@ class JoinedClient {
   Instant review_status(Instant now);
   void review_route();
   void hand_over(Instant now);
-  void share_debt(Instant now);
+  void share_start();
 
   Listener& listener_;
   size_t public_locals_;
@@ -98,7 +98,6 @@ class JoinedClient {
   std::optional<size_t> hidden_source_;
   uint32_t roster_serial_;
   Errands errands_;
-  SharedDebt debt_{1, true};
 };
 
 }  // namespace tessera::client

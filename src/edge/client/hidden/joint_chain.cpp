@@ -31,37 +31,7 @@ JointChain::JointChain(const Client& own, const Options& options, Listener& list
       tree_(options.headers && options.headers->root() == own.headers().root()
                 ? HeaderTree(options.headers)
                 : copy_of(own.headers())),
-      tip_(own.tip().hash),
-      tip_work_(own.memory().confirmed_work),
-      has_tip_(own.tip().parent != nullptr) {
-  const Memory memory = own.memory();
-  for (const ledger::Hash& block : memory.held) {
-    if (const Entry* entry = tree_.find(block)) had_.add(*entry);
-  }
-  const Entry* complete = memory.complete ? tree_.find(*memory.complete) : nullptr;
-  if (complete != nullptr && !memory.owed_from) on_complete(*complete);
-}
-
-void JointChain::on_complete(const Entry& entry) {
-  if (entry.work <= complete_work_ || entry.work > tip_work_ || entry.parent == nullptr) return;
-  complete_ = entry.hash;
-  complete_work_ = entry.work;
-}
-
-void JointChain::extend_complete() {
-  const Entry* at = tree_.find(complete_);
-  if (at == nullptr) return;
-  for (at = HeaderTree::fork_point(at, &tip()); at != &tip();) {
-    at = HeaderTree::ancestor(&tip(), at->height + 1);
-    if (!had_.places().contains({at->height, at->hash})) return;
-    on_complete(*at);
-  }
-}
-
-const Entry& JointChain::tip() const {
-  const Entry* tip = tree_.find(tip_);
-  return tip != nullptr ? *tip : *tree_.root();
-}
+      progress_(tree_, options, listener) {}
 
 // With its ancestors. Null if none of them is in the tree.
 const Entry* JointChain::add(const Entry& entry) {
@@ -87,7 +57,7 @@ const Entry& JointChain::joined(const Client& from, const Entry& entry) {
 void JointChain::take_root_of(const HeaderTree& tree) {
   HeaderTree old = std::exchange(tree_, copy_of(tree));
   graft(tree_, old);
-  listener_.on_root(*tree_.root(), tip());
+  progress_.on_tree_replaced(old);
   if (!forgets_) return old_trees_.push_back(std::move(old));
   listener_.on_forgotten(std::make_shared<const HeaderTree>(std::move(old)));
 }
@@ -103,53 +73,52 @@ void JointChain::on_header(const Entry& entry) {
 }
 
 void JointChain::on_tip_announced(const Client& from, const Entry& entry) {
-  if (entry.work <= std::max(announced_work_, tip_work_)) return;
+  if (entry.work <= std::max(announced_work_, progress_.record().values().floor)) return;
   announced_work_ = entry.work;
-  listener_.on_tip_announced(joined(from, entry));
-}
-
-void JointChain::on_block(const Client& from, const ledger::BlockPtr& block, const Entry& entry) {
-  const bool is_new = had_.add(entry);
-  if (requested_.erase(entry.hash) > 0 || is_new) listener_.on_block(block, joined(from, entry));
-}
-
-void JointChain::on_tip(const Client& from, const Entry& entry) {
-  if (entry.work < tip_work_ || (entry.work == tip_work_ && has_tip_)) return;
-  has_tip_ = true;
   const Entry& tip = joined(from, entry);
-  tip_ = tip.hash;
-  tip_work_ = tip.work;
-  listener_.on_tip(tip);
+  listener_.on_tip_announced(tip);
+  progress_.on_tip_heard(tip);
+}
+
+void JointChain::on_block(const Client& from, const ledger::BlockPtr& block, const Entry& entry,
+                          Instant now) {
+  const Entry* known = tree_.find(entry.hash);
+  const bool is_new = !progress_.record().was_delivered(tree_, known != nullptr ? *known : entry);
+  if (requested_.erase(entry.hash) == 0 && !is_new) return;
+  const Entry& ours = joined(from, entry);
+  listener_.on_block(block, ours);
+  progress_.on_held(ours, now);
+}
+
+// It was not announced as news if it has the work of an earlier run's tip, or less than another's.
+void JointChain::on_tip(const Client& from, const Entry& entry) {
+  if (entry.work >= progress_.record().values().floor) progress_.on_tip_heard(joined(from, entry));
+}
+
+Instant JointChain::advance(std::span<const Client* const> working, Instant now) {
+  // An earlier run's tip is no news to any client.
+  if (progress_.has_tip()) progress_.on_tip_heard(progress_.tip());
+  std::optional<Verdicts> common;
+  for (const Client* client : working) {
+    const HeaderTree& its_tree = client->headers();
+    if (progress_.wanted_root() && its_tree.root()->height < tree_.root()->height &&
+        its_tree.find(tree_.root()->hash) != nullptr) {
+      take_root_of(its_tree);
+    }
+    const Verdicts& its = client->verdicts();
+    if (!common) common = its;
+    transfer::RangeSet disputed = common->given_up;
+    disputed.remove(its.given_up);
+    common->given_up.remove(disputed);
+    for (const wire::Range& run : its.sought.ranges()) common->sought.add(run);
+  }
+  if (common) progress_.set_verdicts(*common);
+  return progress_.advance(now);
 }
 
 void JointChain::on_unavailable(const Entry& entry) {
   const Entry* found = tree_.find(entry.hash);
   if (requested_.erase(entry.hash) > 0 && found != nullptr) listener_.on_unavailable(*found);
-}
-
-transfer::RangeSet JointChain::lacking(const Entry& top, ledger::Height first,
-                                       ledger::Height last) const {
-  transfer::RangeSet heights({first, last + 1});
-  const Delivered::Places& all = had_.places();
-  for (auto had = all.lower_bound({first, {}}); had != all.end() && had->first <= last; ++had) {
-    const Entry* on_chain = HeaderTree::ancestor(&top, had->first);
-    if (on_chain == nullptr || on_chain->hash == had->second)
-      heights.remove({had->first, had->first + 1});
-  }
-  return heights;
-}
-
-Memory JointChain::memory(const Memory& record) const {
-  Memory memory = own_.memory();
-  memory.take_record_of(record);
-  if (tip().parent != nullptr) memory.tip = tip_;
-  memory.confirmed_work = std::max(memory.confirmed_work, tip_work_);
-  const std::set<ledger::Hash> listed(memory.held.begin(), memory.held.end());
-  for (const auto& [height, hash] : std::views::reverse(had_.places())) {
-    if (memory.held.size() >= Memory::kMostHeld) break;
-    if (!listed.contains(hash)) memory.held.push_back(hash);
-  }
-  return memory;
 }
 
 }  // namespace tessera::client
