@@ -9,7 +9,7 @@ import time
 
 from kit import chain
 from kit.followers import Run
-from kit.harness import CONTROL, known_bug, ready, relay, verdict
+from kit.harness import CONTROL, ready, relay, verdict
 from kit.operators import (
     add_setting,
     command,
@@ -25,9 +25,6 @@ from kit.operators import (
     soon,
     stop,
 )
-
-if not CONTROL:
-    known_bug("operator-23")
 
 network(2)
 add_setting(0, "retain_blocks = 1000")

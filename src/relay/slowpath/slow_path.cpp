@@ -102,6 +102,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
                            now);
   }
   void on_header(const Entry& /*entry*/) override { headers_came_ = true; }
+  void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
+    older_.on_page(id, page);
+  }
 
   bool announces() const override { return resync_.done(); }
   void on_accepted(const Entry& entry, Arrival arrival, Instant now) override;
@@ -147,7 +150,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   BodyVotes body_votes_{context_, mesh_, quarantine_, fetcher_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
-  HeaderService headers_{inventory_, context_.port,
+  OlderChain older_{inventory_, tracker_.questions()};
+  HeaderService headers_{inventory_, older_, context_.port,
                          std::bind_front(&Archive::charge_answers, &archive_),
                          [this] { return announcer_.advertising(); }};
   SmallBlocks small_blocks_{context_, inventory_, headers_};
@@ -407,6 +411,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     if (forecast_.current() != before) next = now;  // Its followers are to be told.
   }
   certifier_.advance(now);
+  if (resync_.done()) next = std::min(next, older_.advance(now));
   roster_watch_.advance(now);
   census_.advance(now);
   return std::min({next, tracker_.advance(now, context_.block_clock), archive_.advance(now),

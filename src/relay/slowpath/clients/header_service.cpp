@@ -17,9 +17,11 @@ constexpr Duration kPortBusy = 5ms;
 
 }  // namespace
 
-HeaderService::HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge,
+HeaderService::HeaderService(const Inventory& inventory, OlderChain& older,
+                             const transfer::Pacer& port, Charge charge,
                              std::function<bool()> advertising)
     : inventory_(inventory),
+      older_(older),
       port_(port),
       charge_(std::move(charge)),
       advertising_(std::move(advertising)),
@@ -41,15 +43,32 @@ void HeaderService::account(const wire::Channel& channel, uint32_t datagrams, In
 
 void HeaderService::answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
   if (!admits(channel, request.from.height, now)) return;
-  const auto validated = [&](const ledger::Entry& entry) { return inventory_.validated(entry); };
-  account(channel, transfer::send_headers(channel, inventory_.tree(), request, validated), now);
+  // A peer reads headers for their blocks, and none below the root is held.
+  const ledger::HeaderTree* older =
+      channel.to_client ? older_.tree_for(request.from.height) : nullptr;
+  const auto validated = [&](const ledger::Entry& entry) {
+    if (older == nullptr) return inventory_.validated(entry);
+    return entry.height <= inventory_.tree().root()->height ||
+           inventory_.find_validated(entry.hash) != nullptr;
+  };
+  account(channel,
+          transfer::send_headers(channel, older != nullptr ? *older : inventory_.tree(), request,
+                                 validated),
+          now);
 }
 
 void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request, Instant now) {
   if (!admits(channel, request.from, now)) return;
-  account(channel,
-          transfer::send_chain(channel, inventory_.tree(), inventory_.tip(),
-                               inventory_.lowest_block(), request),
+  const ledger::HeaderTree* tree = &inventory_.tree();
+  const ledger::Entry* top = &inventory_.tip();
+  // So does a client that asks for an anchor.
+  if (const auto* older = request.with_anchor ? nullptr : older_.tree_for(request.from)) {
+    const ledger::Height end = request.from + transfer::kHeadersPerReply;
+    const ledger::Height height = std::clamp(end, tree->root()->height, top->height);
+    top = older->find(ledger::HeaderTree::ancestor(top, height)->hash);
+    tree = older;
+  }
+  account(channel, transfer::send_chain(channel, *tree, *top, inventory_.lowest_block(), request),
           now);
 }
 

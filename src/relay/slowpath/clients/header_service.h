@@ -10,6 +10,7 @@
 #pragma once
 
 #include "slowpath/intake/inventory.h"
+#include "slowpath/mesh/older_chain.h"
 #include "transfer/roster_exchange.h"
 #include "transfer/serve/pacer.h"
 #include "transfer/tracking/header_pages.h"
@@ -21,8 +22,8 @@ class HeaderService {
   // Charges a client's share, and says whether it is in good standing.
   using Charge = std::function<bool(const wire::Channel&, uint64_t datagrams, Instant now)>;
 
-  HeaderService(const Inventory& inventory, const transfer::Pacer& port, Charge charge,
-                std::function<bool()> advertising);
+  HeaderService(const Inventory& inventory, OlderChain& older, const transfer::Pacer& port,
+                Charge charge, std::function<bool()> advertising);
 
   void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);
@@ -40,6 +41,7 @@ class HeaderService {
   bool is_being_mended(const ledger::Hash& block, Instant now);
 
   const Inventory& inventory_;
+  OlderChain& older_;
   const transfer::Pacer& port_;
   Charge charge_;
   std::function<bool()> advertising_;

@@ -1,0 +1,46 @@
+#include "slowpath/mesh/older_chain.h"
+
+#include "transfer/tracking/header_pages.h"
+
+namespace tessera::slowpath {
+
+using transfer::Stretch;
+
+void OlderChain::on_page(transfer::HolderId id, const wire::Headers& page) {
+  if (stretch_ && id == reading_) stretch_->on_page(page);
+}
+
+Instant OlderChain::advance(Instant now) {
+  const ledger::HeaderTree& own = inventory_.tree();
+  const ledger::Entry& root = *own.root();
+  const transfer::Holders& peers = questions_.holders();
+  if (tree_ || root.height == 0 || peers.empty()) return kNever;
+  if (!peers.contains(reading_)) stretch_.reset();
+  if (!stretch_) {
+    if (now < retry_.recheck_at()) return retry_.recheck_at();
+    const auto next = peers.upper_bound(reading_);
+    reading_ = (next != peers.end() ? next : peers.begin())->first;
+    stretch_.emplace(own.params(), ledger::Anchor::genesis(own.params()), root.height, root.height);
+  }
+  const Instant due = stretch_->advance(reading_, questions_, now, WallTime::max());
+  if (stretch_->state() == Stretch::State::running) return due;
+  if (stretch_->tree().best()->hash == root.hash) tree_ = std::move(stretch_->tree());
+  stretch_.reset();
+  retry_.on_asked(now);
+  return now;
+}
+
+// Each height's entries are added in the order of the relay's own tree, so cursors mean the same.
+const ledger::HeaderTree* OlderChain::tree_for(ledger::Height from) {
+  const ledger::HeaderTree& own = inventory_.tree();
+  const ledger::Height root = own.root()->height;
+  if (!tree_ || from > root) return nullptr;
+  for (ledger::Height height = root + 1; height <= from + transfer::kHeadersPerReply; ++height) {
+    for (size_t i = 0; const ledger::Entry* entry = own.at_height(height, i); ++i) {
+      if (tree_->find(entry->hash) == nullptr) tree_->add_checked(entry->header, entry->hash);
+    }
+  }
+  return &*tree_;
+}
+
+}  // namespace tessera::slowpath
