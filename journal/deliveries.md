@@ -18,7 +18,7 @@ The record answers each question against the tree that it is handed, so nothing 
 an ordinary `Progress` that fetches nothing. It takes blocks from every address, and the verdicts that all addresses with a way share. That replaced `SharedDebt`
 and the second copies of the rules for the tip and for completeness.
 
-Those files had 1,078 lines and have LINES. The aim was 550. What remains is the rules themselves: early tips, history, the tip's wait, and the search for a fork.
+Those files had 1,078 lines and have 904. The aim was 550. What remains is the rules themselves: early tips, history, the tip's wait, and the search for a fork.
 
 ## Options
 
@@ -34,6 +34,8 @@ Those files had 1,078 lines and have LINES. The aim was 550. What remains is the
 
 - **Sparse names alone.** With 125 names, a fork 5,000 deep brought 481 blocks again, and one 300 deep brought 3, where none had come twice before. So the record names every
   block of a tree that is about to go, and thins them when it is stored or settles further. The fork is found by bisection.
+- **Counting only the best held block's chain.** With `--neighbours`, seed 454 left a client `stale` whose tip lacked its parent, although it had the whole
+  of a rival. Every whole branch now counts for the tip and for freshness.
 - **The model found four faults** in the first version, which the stories of `anchoring_test.cpp` passed:
 
 | Seeds of the first 3,000, or later | Fault |

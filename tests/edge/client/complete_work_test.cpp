@@ -64,6 +64,18 @@ TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   EXPECT_EQ(progress.complete_work(), next.work);
 }
 
+TEST_F(CompleteWork, CountsAWholeRivalOfATipThatLacksItsParent) {
+  const Entry& tip = mine_on(mine_on(*base));
+  const Entry& rival = mine_on(mine_on(*base));
+  Progress progress(tree, {.memory = {.tip = base->hash}}, listener);
+  progress.on_tip_heard(tip);
+  progress.on_held(tip, now);
+  progress.advance(now + 5s);
+  for (const Entry* entry : {&rival, rival.parent}) progress.on_held(*entry, now + 5s);
+  EXPECT_EQ(&progress.tip(), &tip);
+  EXPECT_EQ(progress.complete_work(), tip.work);
+}
+
 TEST_F(CompleteWork, AnOldRacesLoserIsNotANewClientsFirstTip) {
   const Entry& loser = mine_on(*base);
   const Entry& tip = mine_on(mine_on(mine_on(*base)));

@@ -1,5 +1,6 @@
 #include "client/chain/progress.h"
 
+#include <deque>
 #include <ranges>
 
 namespace tessera::client {
@@ -100,6 +101,8 @@ void Progress::on_tip_heard(const Entry& entry) {
       early_tips_.insert(entry.hash);
     if (record_.was_delivered(tree_, entry)) take_held(entry, kLongAgo);
   }
+  if (entry.work > complete_work_ && record_.was_delivered(tree_, entry))
+    follow_whole_branches(entry);
   settle();
 }
 
@@ -128,6 +131,24 @@ void Progress::take_held(const Entry& entry, Instant jump_at) {
   start_no_later(entry, record_.first_unsettled(tree_, entry));
 }
 
+// The best held block may lack an ancestor for long, and a rival with as much work lack none.
+void Progress::follow_whole_branches(const Entry& held) {
+  const Height from = record_.first_unsettled(tree_, held);
+  if (from <= tree_.root()->height) return;
+  for (Height height = from; height < held.height; ++height) {
+    if (!record_.was_delivered(tree_, *HeaderTree::ancestor(&held, height))) return;
+  }
+  for (std::deque<const Entry*> whole{&held}; !whole.empty(); whole.pop_front()) {
+    const Entry& entry = *whole.front();
+    if (entry.height < record_.values().start || entry.work > best_->work) continue;
+    move_tip(entry);
+    complete_work_ = std::max(complete_work_, entry.work);
+    for (size_t i = 0; const Entry* next = tree_.at_height(entry.height + 1, i); ++i) {
+      if (next->parent == &entry && record_.was_delivered(tree_, *next)) whole.push_back(next);
+    }
+  }
+}
+
 void Progress::start_no_later(const Entry& top, Height height) {
   if (height >= record_.values().start) return;
   is_new_ = false;
@@ -149,6 +170,7 @@ void Progress::on_held(const Entry& entry, Instant now) {
   const bool waits =
       !is_new_ || &entry != first_ || std::min(history_, entry.height) <= kShortHistory;
   take_held(entry, waits ? now + kWaitForAncestors : now);
+  follow_whole_branches(entry);
   if (entry.parent == tip_ && entry.height >= record_.values().start) move_tip(entry);
   settle();
 }
@@ -245,6 +267,7 @@ void Progress::move_tip(const Entry& entry) {
   const ledger::Work& floor = record_.values().floor;
   if (entry.work <= tip_->work || entry.work < floor || (entry.work == floor && had_tip_)) return;
   tip_ = &entry;
+  if (entry.work == best_->work) best_ = tip_;
   tip_hash_ = entry.hash;
   had_tip_ = true;
   record_.raise_floor(entry.work);

@@ -59,6 +59,7 @@ class Progress {
   void begin(const ledger::Entry& heard);
   void aim_at(const ledger::Entry& tip);
   void take_held(const ledger::Entry& entry, Instant jump_at);
+  void follow_whole_branches(const ledger::Entry& held);
   void start_no_later(const ledger::Entry& top, ledger::Height height);
   void count_anew();
   void settle();
