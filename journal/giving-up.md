@@ -43,9 +43,12 @@ A relay that answers polls and ignores questions may be a liar, or hold the bloc
 counts, by questions that really left and not by time. A path that loses half each way answers one in four, and 0.75^48 is one in a million.
 
 In virtual time, on a path that loses half each way beside a relay that prunes, the old rule failed in 4 of 8 seeds and the new one in none.
-`heavy_loss_gives_false_gap` (real time, 16 followers at 48%) failed before and passes. A mute liar now costs 12 to 34 s where it cost 10.
+A mute liar now costs 12 to 34 s where it cost 10.
 
-A holder that has described a block and sends nothing still has 10 s, or six times that if a quarter of its questions go unanswered.
+That was not enough: `heavy_loss_gives_false_gap` (real time, 16 followers at 48%) still failed in 2 of 6 runs. In the one that was traced, the holder's polls had been
+lost for over 10 s, so it counted as out of reach. So while any relay's answers take many repeats, a holder may be out of reach for 60 s.
+
+A holder that has described a block and sends nothing still has 10 s, or six times that if three of its answers take more than one repeat.
 
 ## Withdrawing a verdict
 

@@ -172,6 +172,16 @@ TEST_F(GivingUp, QuestionsThatNeverLeftCountForNothing) {
   EXPECT_THAT(unavailable, IsEmpty());
 }
 
+// On such a line a relay's polls too may all be lost for a long time.
+TEST_F(GivingUp, OnALossyLineARelayMayBeOutOfReachForLonger) {
+  add_pruned(0).lost_per_mille = 480;
+  add_hijacked(1);
+  seek(40s);
+  EXPECT_THAT(unavailable, IsEmpty());
+  seek(40s);
+  EXPECT_THAT(unavailable, SizeIs(kOld));
+}
+
 class GivingUpUnderLoss : public GivingUp, public testing::WithParamInterface<uint32_t> {};
 
 TEST_P(GivingUpUnderLoss, APathThatLosesHalfEachWayDeniesNothing) {

@@ -140,10 +140,13 @@ class TableModel final : BlockTable::Owner {
       table_.on_sent(kIds[holder], std::array<const ledger::Entry*, 1>{&block.entry});
       conduct_[holder].unanswered.push_back(listened_);
       if (!block.wanted || !block.wanted->awaited.contains(holder)) continue;
-      if (++block.wanted->ignored[holder] > 1) ++conduct_[holder].repeats;
+      ++block.wanted->ignored[holder];
     }
   }
 
+  bool lossy(size_t holder) const {
+    return 3 * conduct_[holder].repeats > conduct_[holder].answers;
+  }
   bool mute(size_t holder, size_t times) const {
     const std::vector<Duration>& sent = conduct_[holder].unanswered;
     return sent.size() >= times && listened_ >= sent.front() + kSilenceLimit;
@@ -161,6 +164,7 @@ class TableModel final : BlockTable::Owner {
     const bool first = memory.said[holder] != Said::yes && memory.said[holder] != Said::no;
     if (first || (holder >= kRelays && memory.said[holder] == Said::no)) memory.futile[holder] = {};
     if (holder >= kRelays && !held) memory.futile[holder] = memory.waited;
+    conduct_[holder].repeats += std::max<size_t>(memory.ignored[holder], 1) - 1;
     memory.ignored[holder] = 0;
     ++conduct_[holder].answers;
     memory.said[holder] = held ? Said::yes : Said::no;
@@ -182,7 +186,6 @@ class TableModel final : BlockTable::Owner {
     for (size_t holder = 0; holder < kIds.size(); ++holder) {
       Duration& futile = memory.futile[holder];
       const bool awaited = memory.awaited.contains(holder);
-      const bool lossy = 3 * conduct_[holder].repeats > conduct_[holder].answers;
       if (memory.said[holder] == Said::no) {
         if (holder >= kRelays && supplied_ >= before) futile = {};
       } else if (memory.said[holder] != Said::yes) {
@@ -190,7 +193,8 @@ class TableModel final : BlockTable::Owner {
       } else if (block.motion == Motion::some) {
         futile = {};
       } else if (!(lacking && awaited)) {
-        futile += block.motion == Motion::promised || lossy ? step / Hearing::kPatience : step;
+        futile +=
+            block.motion == Motion::promised || lossy(holder) ? step / Hearing::kPatience : step;
       }
     }
   }
@@ -198,10 +202,11 @@ class TableModel final : BlockTable::Owner {
   bool may_have(const Block& block, size_t holder) const {
     const Memory& memory = *block.wanted;
     const bool neighbour = holder >= kRelays;
+    const int patience = lossy(0) || lossy(1) || lossy(2) ? Hearing::kPatience : 1;
     const bool only_stock = neighbour && memory.all_deny();
     const bool lapsed = memory.futile[holder] >= kSilenceLimit;
     if (!usable(holder) &&
-        (only_stock || listened_ >= *conduct_[holder].away_since + kSilenceLimit))
+        (only_stock || listened_ >= *conduct_[holder].away_since + patience * kSilenceLimit))
       return false;
     if (memory.said[holder] == Said::yes || memory.said[holder] == Said::no) {
       if (memory.ignored[holder] >= Hearing::kMostIgnored) return false;

@@ -146,7 +146,7 @@ void BlockTable::on_listed(const ledger::Entry& entry, HolderId id) {
 void BlockTable::on_sent(HolderId id, std::span<const ledger::Entry* const> entries) {
   hearing_.on_sent(id);
   for (const ledger::Entry* entry : entries) {
-    if (Row* row = find(*entry)) hearing_.on_sent(id, row->said);
+    if (Row* row = find(*entry)) row->said.on_sent(id);
   }
 }
 

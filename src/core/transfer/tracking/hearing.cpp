@@ -32,15 +32,14 @@ void Testimony::on_asked(HolderId id, bool passed) {
   cell.awaited = true;
 }
 
+void Testimony::on_sent(HolderId id) {
+  const auto cell = cells.find(id);
+  if (cell != cells.end() && cell->second.awaited) ++cell->second.ignored;
+}
+
 void Hearing::on_sent(HolderId id) {
   Record& holder = holders_.at(id);
   if (holder.ignored++ == 0) holder.ignored_since = listened_;
-}
-
-void Hearing::on_sent(HolderId id, Testimony& block) {
-  const auto cell = block.cells.find(id);
-  if (cell == block.cells.end() || !cell->second.awaited) return;
-  if (cell->second.ignored++ > 0) ++holders_.at(id).repeated;
 }
 
 void Hearing::on_heard(HolderId id) {
@@ -56,6 +55,7 @@ bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
     holder.repeated /= 2;
   }
   Testimony::Cell& cell = block.cells[id];
+  if (cell.ignored > 1) holder.repeated += cell.ignored - 1;
   const bool news = cell.word < Word::denied;
   // A relay wins no time by describing a block again, nor by denying it in between.
   if (news || (!is_relay(id) && cell.word == Word::denied)) cell.futile = {};
@@ -83,6 +83,9 @@ void Hearing::advance(const std::function<Standing(HolderId)>& standing_of, Inst
     if (holder.standing == Standing::out_of_reach && !holder.away_since)
       holder.away_since = listened_;
   }
+  const bool lossy =
+      std::ranges::any_of(relays(), [&](HolderId id) { return holders_.at(id).is_lossy(); });
+  longest_away_ = (lossy ? kPatience : 1) * kSilenceLimit;
 }
 
 void Hearing::time(Testimony& block, const Facts& facts) const {
@@ -120,7 +123,7 @@ bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
   const auto found = block.cells.find(id);
   const Testimony::Cell cell = found != block.cells.end() ? found->second : Testimony::Cell{};
   const bool by_chance = !is_relay(id) && relays_deny;
-  if (holder.away_since && (by_chance || listened_ - *holder.away_since >= kSilenceLimit))
+  if (holder.away_since && (by_chance || listened_ - *holder.away_since >= longest_away_))
     return true;
   const uint32_t most_ignored = by_chance ? kMostIgnoredOfStock : kMostIgnored;
   const bool lapsed = cell.futile >= kSilenceLimit;

@@ -8,7 +8,8 @@
 //    supplied such a block.
 // 4. Silence is no denial. But one dead relay or one liar must not keep everyone stale for good, so
 //    a holder *defaults* if for kSilenceLimit it has
-//    - been out of reach;
+//    - been out of reach (kPatience times as long if the path to any relay loses questions, since
+//      this side's line may then lose its polls too);
 //    - described the block and sent next to nothing (kPatience times as long if it has promised
 //      the bytes, or its path loses questions); or
 //    - left kMostIgnored questions unanswered, of this block or of any in a row. Only questions
@@ -58,6 +59,7 @@ struct Testimony {
   bool denied_by_a_relay() const;
   bool says_no_more(HolderId id) const;
   void on_asked(HolderId id, bool passed);
+  void on_sent(HolderId id);
 
   boost::container::flat_map<HolderId, Cell> cells;
   std::optional<Duration> timed;  // by the Hearing's clock
@@ -84,9 +86,8 @@ class Hearing {
 
   void on_added(HolderId id) { holders_.try_emplace(id); }
   void on_removed(HolderId id) { holders_.erase(id); }
-  // One datagram, which asks about blocks, has left. Then once for each of those that is wanted.
+  // One datagram, which asks about blocks, has left.
   void on_sent(HolderId id);
-  void on_sent(HolderId id, Testimony& block);
   // It has answered about some block.
   void on_heard(HolderId id);
   // Returns whether that is its first word of this one.
@@ -110,7 +111,7 @@ class Hearing {
     std::optional<Duration> away_since;
     uint32_t ignored = 0;  // datagrams in a row
     Duration ignored_since{};
-    // Of its recent questions about a block.
+    // Of its recent answers about a block: how many, and the repeats that they took.
     uint32_t answered = 0;
     uint32_t repeated = 0;
 
@@ -122,6 +123,7 @@ class Hearing {
 
   boost::container::flat_map<HolderId, Record> holders_;
   Duration listened_{};  // The clock of rule 5.
+  Duration longest_away_ = kSilenceLimit;
   Instant last_heard_ = kLongAgo;
   bool heard_ = false;                // since the last pass
   std::optional<Duration> supplied_;  // by a neighbour, a block that a relay had denied
