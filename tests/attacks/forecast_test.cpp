@@ -214,23 +214,18 @@ TEST_F(Forecasts, ThatAreWhollyWrongOrUsedUpCostNoTime) {
   EXPECT_LT(deliver(other, node).time, without + kOneWay / 2);
 }
 
-TEST_F(Forecasts, HoldNothingPrivateAndNothingThatAReleasedPoolSends) {
-  Puppet released(world, 1);
-  world.run_for(1s);
+TEST_F(Forecasts, HoldNothingPrivate) {
   const Block& block = mine({.bytes = kBytes});
   const Transactions all = miner::loose_transactions(*block.block);
   const auto third = std::ssize(all) / 3;
   const Transactions open(all.begin(), all.begin() + third);
-  const Transactions secret(all.begin() + third, all.end() - third);
-  const Transactions unmarked(all.end() - third, all.end());
+  const Transactions secret(all.begin() + third, all.end());
   make_public(open);
   pool.send_ahead(secret);
-  for (const ledger::TxPtr& transaction : unmarked) send_unmarked(released, *transaction);
   world.run_for(5s);
   ASSERT_GE(world.relay(0).report().mempool_transactions, 3U * third);
   EXPECT_GT(shown(open), open.size() * 9 / 10);
   EXPECT_EQ(shown(secret), 0U);
-  EXPECT_EQ(shown(unmarked), 0U);
   publish(block);
 }
 

@@ -47,17 +47,16 @@ TEST_F(SentAhead, NothingOfItCanBeReadAndItsMarksReachEveryRelay) {
   EXPECT_EQ(readable_from(~Hosts{}, relays()), 0U);
 }
 
-TEST_F(SentAhead, WhatAReleasedPoolSendsIsPrivateAndEncryptedOnTheMesh) {
-  Puppet released(world, 1);
+TEST_F(SentAhead, WhatComesInTheClearIsNotTaken) {
+  Puppet careless(world, 1);
   world.run_for(1s);
-  for (const ledger::TxPtr& transaction : transactions) send_unmarked(released, *transaction);
-  expect_everywhere(transactions.size(), 0);
-  EXPECT_TRUE(std::ranges::any_of(*seen, [&](const Packet& packet) {
-    const auto want = sealed_message<wire::TxWant>(packet);
-    return want && packet.to == released.host() && want->wanted[0] == 1;
-  }));
-  EXPECT_EQ(readable_from(only(released.host())), transactions.size());
-  EXPECT_EQ(readable_from(relays()), 0U);
+  Bytes stream;
+  ledger::append_sized(stream, transactions.front()->bytes());
+  const wire::TxData data{1, 0, static_cast<uint32_t>(stream.size()), stream};
+  careless.send(0, data, wire::Type::filler);
+  careless.send(0, wire::MarkedTxData{.data = data});
+  expect_everywhere(0, 0);
+  EXPECT_EQ(readable_from(only(careless.host())), 1U);
 }
 
 TEST_F(SentAhead, APoolCannotPassItOffAsAnothers) {

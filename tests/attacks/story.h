@@ -24,18 +24,6 @@ inline WorldOptions traced(WorldOptions options) {
   return options;
 }
 
-// As a pool of release 0.1.0 sends it ahead, to the first relay.
-inline void send_unmarked(Puppet& pool, const ledger::Transaction& transaction) {
-  pool.send(0, wire::TxList{1, {transfer::brief_id(transaction.wtxid())}});
-  Bytes stream;
-  ledger::append_sized(stream, transaction.bytes());
-  const auto total = static_cast<uint32_t>(stream.size());
-  for (uint32_t at = 0; at < total; at += 1188) {
-    pool.send(
-        0, wire::TxData{1, at, total, ByteView(stream).subspan(at, std::min(total - at, 1188U))});
-  }
-}
-
 class Story : public testing::Test {
  protected:
   static constexpr size_t kBlockBytes = 20'000;

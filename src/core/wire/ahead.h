@@ -1,5 +1,5 @@
 // The messages that carry transactions ahead of their block, from a pool and between relays. They
-// travel encrypted. A TxList or a TxData on its own is what release 0.1.0 sends, and is private.
+// travel encrypted.
 #pragma once
 
 #include "wire/encrypted.h"

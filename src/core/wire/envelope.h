@@ -43,9 +43,8 @@ enum class Type : uint8_t {
   offer_status = 0x2a,
   receipt = 0x2b,
   upload = 0x2c,
-  tx_list = 0x2d,
   tx_want = 0x2e,
-  tx_data = 0x2f,
+  filler = 0x2f,
   enlist = 0x30,
   challenge = 0x31,
   ask_neighbours = 0x32,
@@ -108,8 +107,7 @@ constexpr bool is_slow_path_type(uint8_t type) { return (type & kSlowPathMask) =
 // What may come without a pass. A pool must submit while it hears nothing. An upload draws no
 // reply, is of no use without its token, and comes from a carrier's address on a one-way path.
 constexpr bool may_be_blind(Type type, bool pool) {
-  return type == Type::upload ||
-         (pool && (type == Type::offer || (type >= Type::tx_list && type <= Type::tx_data)));
+  return type == Type::upload || (pool && type == Type::offer);
 }
 
 // IPv4 addresses are held in their IPv6-mapped form.

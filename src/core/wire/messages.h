@@ -274,10 +274,17 @@ struct SignedReceipt {
   TESSERA_FIELDS(receipt)
 };
 
-// Sending transactions ahead. An id here is the first 8 bytes of a wtxid.
+// A submitter measures its uplink with these. A relay discards them.
+struct Filler {
+  static constexpr Type kType = Type::filler;
+  ByteView bytes;
+  TESSERA_FIELDS(bytes)
+};
+
+// Sending transactions ahead. An id here is the first 8 bytes of a wtxid. Lists and data travel
+// only inside the messages of ahead.h.
 
 struct TxList {
-  static constexpr Type kType = Type::tx_list;
   static constexpr size_t kMaxIds = 128;
   uint32_t batch = 0;
   List<uint64_t, kMaxIds> ids;
@@ -293,7 +300,6 @@ struct TxWant {
 
 // A slice of a stream of transactions, each preceded by its CompactSize length.
 struct TxData {
-  static constexpr Type kType = Type::tx_data;
   uint32_t stream = 0;
   uint32_t offset = 0;
   uint32_t total = 0;

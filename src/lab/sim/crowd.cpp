@@ -97,8 +97,8 @@ double mbit_of(double packets_per_s) {
 
 bool is_unscaled(wire::Type type) {
   using enum wire::Type;
-  return type == tx_list || type == tx_want || type == tx_data || type == marked_tx_list ||
-         type == marked_tx_data || type == usage;
+  return type == tx_want || type == filler || type == marked_tx_list || type == marked_tx_data ||
+         type == usage;
 }
 
 size_t type_index(const Packet& packet) {

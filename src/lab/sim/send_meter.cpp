@@ -9,7 +9,7 @@ namespace {
 
 bool is_bulk(wire::Type type) {
   using enum wire::Type;
-  return type == data || type == upload || type == carried_upload || type == tx_data ||
+  return type == data || type == upload || type == carried_upload || type == filler ||
          type == marked_tx_data;
 }
 

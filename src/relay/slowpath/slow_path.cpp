@@ -227,6 +227,7 @@ bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed, const wire::Pa
 bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                  wire::Channel& channel, Instant now) {
   if (sealed.type() == Type::upload) return fetcher_.on_data(sealed.payload, now);
+  if (sealed.type() == Type::filler) return true;
   if (sender.kind != SenderKind::node && transactions_.receive(sealed, sender, channel, now))
     return true;
   return wire::dispatch(

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <sodium.h>
 
+#include "wire/ahead.h"
 #include "wire/dispatch.h"
 #include "wire/long_detour.h"
 #include "wire/stamps.h"
@@ -124,8 +125,8 @@ TEST(Codec, TheLargestMessagesFitADatagram) {
   request.ranges.resize(Request::kMaxRanges);
   Headers headers;
   headers.headers.resize(headers.headers.capacity());
-  TxList list;
-  list.ids.resize(TxList::kMaxIds);
+  MarkedTxList list;
+  list.list.ids.resize(TxList::kMaxIds);
   const Bytes testimony = sealed(Testimony{.announcement = statement});
   for (const Bytes& datagram : {sealed(UploadRequest{request}), sealed(headers), sealed(list),
                                 sealed(LongDetour{.detour = {.datagram = testimony}})}) {

@@ -60,7 +60,7 @@ class EgressModel {
         return answer(script_.pick({1, 1, 5, 40}));
       case 3:
         require(passes(egress_, script_.pick({wire::Type::data, wire::Type::upload,
-                                              wire::Type::request_status, wire::Type::tx_data})) &&
+                                              wire::Type::request_status, wire::Type::filler})) &&
                     passes(egress_, wire::Type::request, 1, true),
                 "answers and block data are no questions");
         return;

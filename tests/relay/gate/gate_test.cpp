@@ -223,7 +223,7 @@ TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
       {without_pass(junior).seal(poll), into(Queue::juniors)},
       {expired.seal(poll), into(Queue::unproven)},
       {without_pass(pool).seal(wire::Offer{}), into(Queue::slow_pools)},
-      {without_pass(pool).seal(wire::TxData{}), into(Queue::slow_pools)},
+      {without_pass(pool).seal(wire::Filler{}), {Verdict::unproven}},
       {without_pass(pool).seal(subscribe), {Verdict::unproven}},
       {without_pass(pool).seal(request), {Verdict::unproven}},
       {without_pass(senior).seal(wire::Offer{}), {Verdict::unproven}},
@@ -403,7 +403,7 @@ TEST(SteerByType, SortsWithoutAGate) {
       {node.seal(wire::Poll{}), Queue::polls},
       {pool.seal(wire::Request{}), Queue::requests},
       {node.seal(wire::Subscribe{}), Queue::slow_nodes},
-      {pool.seal(wire::TxData{}), Queue::slow_pools},
+      {pool.seal(wire::Filler{}), Queue::slow_pools},
       {carried_from({}, node.seal(wire::Poll{})), Queue::polls},
       {carried_from({}, pool.seal(wire::Offer{})), Queue::slow_pools},
       {Bytes(1), Queue::hellos}};

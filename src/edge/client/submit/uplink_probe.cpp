@@ -20,10 +20,9 @@ constexpr uint32_t kQuickProbes = 4;
 // No path has these numbers, so a contact does not take the replies for its own.
 constexpr uint8_t kFirstTag = 0xfe;
 
-// A slice of an empty stream of transactions, which a relay reads no further.
 void send_filler(wire::Channel& channel) {
-  static constexpr std::array<uint8_t, wire::kMaxPayload - 3 * sizeof(uint32_t)> kZeros{};
-  channel.send(wire::TxData{.bytes = kZeros});
+  static constexpr std::array<uint8_t, wire::kMaxPayload> kZeros{};
+  channel.send(wire::Filler{kZeros});
 }
 
 }  // namespace

@@ -22,22 +22,19 @@ uint64_t account_of(const fastpath::Sender& sender) {
 
 bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                 wire::Channel& channel, Instant now) {
-  const auto on_list = [&](const wire::MarkedTxList& message) {
-    note_names(sender, message, now);
-    if (sender.proven) channel.send(receiver_.on_list(message, account_of(sender), now));
-  };
   wire::DatagramBuffer buffer;
   return wire::dispatch(
       sealed,
       [&](const wire::Encrypted<wire::MarkedTxList>& encrypted) {
-        if (const auto message = encrypted.open(sender.session.secret, buffer)) on_list(*message);
+        const auto message = encrypted.open(sender.session.secret, buffer);
+        if (!message) return;
+        note_names(sender, *message, now);
+        if (sender.proven) channel.send(receiver_.on_list(*message, account_of(sender), now));
       },
       [&](const wire::Encrypted<wire::MarkedTxData>& encrypted) {
         if (const auto message = encrypted.open(sender.session.secret, buffer))
           on_data(sender, *message, now);
-      },
-      [&](const wire::TxList& list) { on_list({.list = list}); },
-      [&](const wire::TxData& data) { on_data(sender, {.data = data}, now); });
+      });
 }
 
 wire::PoolId TransactionIntake::pool_of(const fastpath::Sender& sender) const {
