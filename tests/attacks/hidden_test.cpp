@@ -225,6 +225,29 @@ TEST_F(Hidden, ABlockThatCameThereLeavesIfTheRelaysInReachLackIt) {
   EXPECT_TRUE(saves(block, 9s));
 }
 
+// As pools' seed 381211934. The dead relay's last word, that it holds the block, stands for ever.
+TEST_F(Hidden, ABlockWhoseOnlyHolderDiedLeavesAgainAlthoughARivalHasWon) {
+  for (const HiddenLine& each : hider.hidden) world.network.link(0, each.host()).delay = 1ms;
+  world.run_for(15s);
+  auto split = separate(
+      only(0), (relays() & ~only(0)) | only(pool.host()) | only(node.host()) | only(server.host()));
+  const auto one_relay = separate(only(hider.host()), others() & ~only(0));
+  const Block& lost = mine();
+  hider.submit(lost, {.timeout = 60s});
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        return hider.joined().hidden(0).tip().hash == lost.hash &&
+               hider.joined().hidden(1).tip().hash == lost.hash;
+      },
+      1s));
+  world.relay(0).kill();
+  const auto cut = hijack();
+  const Block& rival = mine({.parent = lost.header.parent, .bytes = 1000, .variant = 1});
+  pool.submit(rival);
+  pool.submit(mine_on(rival));
+  EXPECT_TRUE(world.run_until([&] { return world.relay(1).holds(lost); }, 12s));
+}
+
 TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
   const auto choked = apply({block_bodies(only(hider.host()), others())});
   EXPECT_TRUE(saves(mine(), 8s));

@@ -201,12 +201,33 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
     open.came |= !has(open.tried, index) && descends(&client.tip(), tree.find(open.block->hash()));
 }
 
+// A relay that is gone never takes back its last word. Neighbours do not say which relays they
+// reach, so by way of them a word counts until the others have spoken long after it.
+std::vector<const wire::Holdings*> Handover::held_in_reach(size_t index, const Client& client,
+                                                           Instant now) const {
+  Instant latest = kLongAgo;
+  for (const auto& [from, heard] : heard_) {
+    if (from.first == index) latest = std::max(latest, heard.at);
+  }
+  const bool direct = client.route() == Route::relay;
+  std::vector<const wire::Holdings*> held;
+  for (const RelayView& relay : client.relays(now)) {
+    const auto found = heard_.find({index, relay.id});
+    if (found == heard_.end()) continue;
+    if (relay.advertising || (!direct && found->second.at + kPatience >= latest))
+      held.push_back(&found->second.holdings);
+  }
+  return held;
+}
+
 void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) const {
   std::optional<bool> on_no_branch;
-  for (const auto& [from, heard] : heard_) {
-    if (const Way& way = ways[from.first]; way.works) {
+  for (size_t index = 0; index < ways.size(); ++index) {
+    if (!ways[index].works) continue;
+    const Client& client = *ways[index].client;
+    for (const wire::Holdings* holdings : held_in_reach(index, client, now)) {
       on_no_branch = on_no_branch.value_or(true) &&
-                     surely_lacks(heard.holdings, open.block->hash(), way.client->headers());
+                     surely_lacks(*holdings, open.block->hash(), client.headers());
     }
   }
   std::optional<ledger::Work> its;

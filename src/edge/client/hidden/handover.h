@@ -121,6 +121,8 @@ class Handover {
 
   void add_holder(Open& open, wire::RelayId relay, Instant now);
   void let_descendants_wait(const Open& open, Instant now);
+  std::vector<const wire::Holdings*> held_in_reach(size_t index, const Client& client,
+                                                   Instant now) const;
   void note_lack(Open& open, std::span<const Way> ways, Instant now) const;
   bool is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
                            Instant now) const;
