@@ -61,6 +61,18 @@ TEST_F(OneWay, TheRelaysShowWhoIsCutOffForAsLongAsItLasts) {
   EXPECT_EQ(most(&slowpath::Report::carried_pools) + most(&slowpath::Report::carried_nodes), 0U);
 }
 
+// Nothing is owed here, but what the node says is true.
+TEST_F(OneWay, ACarrierThatHearsNothingIsEnough) {
+  const auto attack = hijack_one_way();
+  const auto deaf = apply({cut(relays(), carrier())});
+  world.run_for(30s);
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return saved(block) && node.holds(block); }, 5s));
+  EXPECT_EQ(node.status(), Status::fresh);
+  EXPECT_EQ(servers.front()->status(), Status::stale);
+}
+
 TEST_F(OneWay, TheCarrierShowsWhoDependsOnIt) {
   const auto dependents = [&] {
     return servers.front()->client().serving(servers.front()->clock.now())->dependents.size();

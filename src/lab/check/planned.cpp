@@ -74,6 +74,8 @@ Conditions conditions_of(const PlannedWays& ways) {
         .uplink_seconds_per_byte = plan.uplink_seconds_per_byte(number)});
     for (uint32_t relay = 0; relay < scenario.relays; ++relay)
       client.relays.push_back({ways.reach.path(number, relay)});
+    for (size_t relay = 0; const Spans& answered : ways.chains.answered(number))
+      client.relays[relay++].impaired = answered;
     for (const Spans& path : ways.chains.hidden_paths(number)) client.hidden.push_back({path});
     client.hidden_addresses = plan.clients[number].hidden.size();
   }

@@ -14,6 +14,7 @@ Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServ
     : ServerLinks(known.size()),
       plan_(plan),
       hidden_paths_(known.size()),
+      answered_(known.size()),
       mute_(known.size()),
       rogue_(known.size()) {
   for (const PlannedRogue& rogue : plan.rogues) {
@@ -24,23 +25,55 @@ Chains::Chains(const Plan& plan, const Reach& reach, const std::vector<KnownServ
   }
   for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
     live_.push_back(reach.live(relay));
+  std::vector<Asker> askers;
   for (uint32_t client = 0; client < known.size(); ++client) {
     std::vector<Spans>& paths = paths_.emplace_back();
     while (paths.size() < live_.size()) paths.push_back(reach.path(client, paths.size()));
     direct_.push_back(reach.to_live_relay(client));
     own_.push_back(direct_.back());
     add_links(reach, {client}, known[client]);
+    askers.push_back({{client}, known[client]});
     for (uint32_t number = 0; number < plan.clients[client].hidden.size(); ++number) {
       const auto found = hidden.find({client, number});
       const HiddenOutcome outcome = found != hidden.end() ? found->second : HiddenOutcome{};
       const Address address{client, number, outcome.exposed};
       add_links(reach, address, outcome.known);
+      askers.push_back({address, outcome.known});
       hidden_paths_[client].resize(plan.scenario.relays);
       for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
         const Spans path = reach.to_relay(address, relay) & reach.from_relay(address, relay);
         hidden_paths_[client][relay] |= path;
         own_.back() |= path & live_[relay];
       }
+    }
+  }
+  if (!plan.hijacks.empty()) find_answered(reach, askers);
+}
+
+// A question needs only to get there, link by link. Its answer comes straight back.
+void Chains::find_answered(const Reach& reach, const std::vector<Asker>& askers) {
+  // Each asker has a number of its own here. Only a public address serves.
+  std::vector<uint32_t> numbers(answered_.size());
+  for (uint32_t number = 0; number < askers.size(); ++number) {
+    if (!askers[number].address.hidden) numbers[askers[number].address.client] = number;
+  }
+  ServerLinks outward(askers.size());
+  for (uint32_t number = 0; const auto& [address, known] : askers) {
+    for (const auto& [server, when] : known) {
+      if (plan_.clients[server].serves)
+        outward.add(numbers[server],
+                    {number, {Spans{}, reach.to_server(address, server) & ~mute_[server]}});
+    }
+    ++number;
+  }
+  for (uint32_t relay = 0; relay < live_.size(); ++relay) {
+    std::vector<Spans> sends;
+    sends.reserve(askers.size());
+    for (const Asker& asker : askers) sends.push_back(reach.to_relay(asker.address, relay));
+    sends = outward.extend(std::move(sends), Through::any);
+    for (size_t number = 0; const auto& [address, known] : askers) {
+      answered_[address.client].resize(live_.size());
+      answered_[address.client][relay] |= sends[number++] & reach.from_relay(address, relay);
     }
   }
 }

@@ -41,11 +41,20 @@ class Chains : public ServerLinks {
   std::vector<Spans> public_ways() const { return ways_by({.hidden = false}); }
   // By relay: when a hidden address of the client has a path to it. Empty if it has none.
   const std::vector<Spans>& hidden_paths(uint32_t client) const { return hidden_paths_[client]; }
+  // By relay: when that may answer the client's questions. Servers pass those on also where they
+  // hear nothing, and nothing is owed by such a way. Empty if the plan has no hijack.
+  const std::vector<Spans>& answered(uint32_t client) const { return answered_[client]; }
   const Spans& rogue(uint32_t client) const { return rogue_[client]; }
 
  private:
+  struct Asker {
+    Address address;
+    KnownServers known;
+  };
+
   std::vector<Spans> ways_by(Use use) const;
   void add_links(const Reach& reach, const Address& address, const KnownServers& known);
+  void find_answered(const Reach& reach, const std::vector<Asker>& askers);
 
   const Plan& plan_;
   std::vector<Spans> direct_;
@@ -53,6 +62,7 @@ class Chains : public ServerLinks {
   std::vector<std::vector<Spans>> hidden_paths_;
   std::vector<std::vector<Spans>> paths_;  // By client and relay, without those.
   std::vector<Spans> live_;                // By relay.
+  std::vector<std::vector<Spans>> answered_;
   std::vector<Spans> mute_;
   std::vector<Spans> rogue_;
 };

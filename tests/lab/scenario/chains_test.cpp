@@ -1,5 +1,7 @@
 #include "scenario/chains.h"
 
+#include <ranges>
+
 #include "routing/campaign.h"
 #include "scenario/text.h"
 
@@ -66,6 +68,51 @@ TEST(Chains, EverySecondBlockOfAHijackGoesToAPoolThatHasOnlyNeighbours) {
     EXPECT_TRUE(!stranded.back() || chains.extend(chains.direct())[miner].contains(block.at));
   }
   EXPECT_THAT(stranded, ElementsAre(false, false, true, false, true, false));
+}
+
+// Whether a question gets from the client to the relay at that moment, by a plain search.
+bool gets_there(const Reach& reach, const std::vector<KnownServers>& known, uint32_t client,
+                uint32_t relay, Duration at) {
+  std::vector<uint32_t> found{client};
+  for (size_t next = 0; next < found.size(); ++next) {
+    const Address from{found[next]};
+    if (reach.to_relay(from, relay).contains(at)) return true;
+    for (const auto& [server, when] : known[from.client]) {
+      if (std::ranges::count(found, server) == 0 && reach.to_server(from, server).contains(at))
+        found.push_back(server);
+    }
+  }
+  return false;
+}
+
+TEST(Chains, SomeWithNoWayAreAnsweredByWayOfServersThatHearNothing) {
+  const Plan plan = plan_of(R"(relays = 8
+      nodes = 3000
+      client_class = [{serving_percent = 10}]
+      pool_class = [{count = 350}]
+      blocks = {count = 6, interval_s = 3}
+      event = [{at_s = 1, do = "hijack", prefixes = 14}])");
+  const routing::Adjacency neighbours =
+      routing::draw_neighbours(routing::World(rehearsal_setup(plan)));
+  std::vector<KnownServers> known(plan.clients.size());
+  // Such clients are rare, and rarer with more neighbours than two.
+  for (uint32_t client = 0; client < known.size(); ++client) {
+    for (const uint32_t server : neighbours[client] | std::views::take(2))
+      known[client][server] = kAlways;
+  }
+  const Reach reach(plan);
+  const Chains chains(plan, reach, known);
+  const std::vector<Spans> ways = chains.ways();
+  int without_a_way = 0;
+  for (uint32_t client = 0; client < known.size(); ++client) {
+    for (uint32_t relay = 0; relay < 8; ++relay) {
+      const bool answered = chains.answered(client)[relay].contains(3s);
+      EXPECT_EQ(answered, gets_there(reach, known, client, relay, 3s) &&
+                              reach.from_relay({client}, relay).contains(3s));
+      without_a_way += answered && !ways[client].contains(3s);
+    }
+  }
+  EXPECT_GT(without_a_way, 0);
 }
 
 // With a hijack that never ends, the lab's spans must say what the planner's search says.
