@@ -8,6 +8,6 @@ Rank 2. **Found by** a model tester.
 
 **Fix.** A server fetches a block twice at most, unless a submitter has asked for its receipts since. Carriers ask for none.
 
-**Left.** What a server carries is not counted in its daily budget.
+What a server carries counts toward its daily budget: see [carrying](../carrying.md).
 
 **Test.** `Cases.unjudged_block_circles`, which failed before.

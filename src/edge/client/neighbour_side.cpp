@@ -74,7 +74,8 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
     neighbours::Server* server = neighbours_.server();
     parts.uploads.set_reserve(
         {std::bind_front(&neighbours::Stock::find, &server->stock),
-         std::bind_front(&neighbours::ServingPort::admit_upload, &server->port)});
+         std::bind_front(&neighbours::ServingPort::admit_upload, &server->port),
+         std::bind_front(&neighbours::Server::admit_carrying, server)});
   }
   if (options.neighbours.size() > neighbours::kMostNamed) {
     throw InputError("{} neighbours are named, and {} is the most", options.neighbours.size(),

@@ -9,21 +9,58 @@ namespace {
 // One offer has faded to this after 9 s, in which the slowest blind push of a full block ends.
 constexpr double kLeastOffered = 0.01;
 constexpr wire::Network kPassedOn = wire::kIpv4Network << 1;
+// The first relay to get it may die.
+constexpr int64_t kCopies = 2;
+// For each of eight relays two samples of 10 KB, and as much in offers.
+constexpr int64_t kRoomBesideCopies = 320'000;
 
 }  // namespace
 
 // Its parent may be on the way too.
-bool Carrier::offers_new_work(const wire::Sealed& sealed) const {
-  bool sound = false;
+bool Carrier::has_unheard_work(const ledger::Header& header) const {
+  const ledger::Hash hash = header.hash();
+  return setup_.tree.find(hash) == nullptr &&
+         ledger::has_claimed_work(header, hash, setup_.roster->chain) &&
+         (setup_.tree.check(header, WallTime::max()) == ledger::HeaderVerdict::ok ||
+          ledger::comparable_work(header, setup_.host.tip().header));
+}
+
+bool Carrier::is_new(const ledger::Header& header) const {
+  const ledger::Entry* parent = setup_.tree.find(header.parent);
+  const bool connects = parent != nullptr
+                            ? parent->height + wire::kForkWindow > setup_.host.tip().height
+                            : std::ranges::count(rooms_, header.parent, &Room::block) > 0;
+  return connects && has_unheard_work(header);
+}
+
+// Returns the room that pays for it, if any.
+Carrier::Room* Carrier::on_question(const wire::Sealed& sealed, wire::Network network,
+                                    Instant now) {
+  Room* room = nullptr;
   wire::dispatch(sealed, [&](const wire::Offer& offer) {
     const ledger::Header& header = offer.info.header;
+    if (!has_unheard_work(header)) return;
+    offers_.charge(network, 1, now);
     const ledger::Hash hash = header.hash();
-    sound = setup_.tree.find(hash) == nullptr &&
-            ledger::has_claimed_work(header, hash, setup_.roster->chain) &&
-            (setup_.tree.check(header, WallTime::max()) == ledger::HeaderVerdict::ok ||
-             ledger::comparable_work(header, setup_.host.tip().header));
+    auto found = std::ranges::find(rooms_, hash, &Room::block);
+    if (found == rooms_.end()) {
+      if (!is_new(header) || !transfer::plausible(offer.info, setup_.roster->chain)) return;
+      rooms_.push_front({hash, network, kCopies * offer.info.body_bytes + kRoomBesideCopies});
+      found = rooms_.begin();
+    }
+    if (found->network == network && found->bytes > 0) room = &*found;
   });
-  return sound;
+  return room;
+}
+
+// An upload does not name its block, so any room of its network will do.
+Carrier::Room* Carrier::room_of(wire::Network network) {
+  const auto found = std::ranges::find_if(rooms_, [&](Room& room) {
+    if (room.network != network || room.bytes <= 0) return false;
+    if (setup_.tree.find(room.block) != nullptr) room.bytes = 0;
+    return room.bytes > 0;
+  });
+  return found != rooms_.end() ? &*found : nullptr;
 }
 
 std::optional<Hop> Carrier::next_hop(const wire::Path& from, const wire::Carried& carried,
@@ -54,17 +91,21 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
   if (way.carriers >= wire::kMostCarriers) return false;
   const wire::Network network = wire::network_of(path.remote) | (way.carriers > 0 ? kPassedOn : 0);
   const bool upload = carried.is_upload();
-  const bool known = port_.knows(wire::network_of(path.remote), now);
-  const Ration ration = upload  ? Ration::carried_upload
-                        : known ? Ration::known_question
-                                : Ration::carried_question;
-  if (!port_.has_share(ration, network, now)) return false;
-  if (upload && offers_.of(network, now) < kLeastOffered) return false;
-  if (!upload) {
+  Room* room = nullptr;
+  if (upload) {
+    if (offers_.of(network, now) < kLeastOffered) return false;
+    room = room_of(network);
+  } else {
     const std::optional<wire::Sealed> sealed = wire::Sealed::split(carried.rest);
     if (!sealed || sealed->to_client()) return false;
-    if (offers_new_work(*sealed)) offers_.charge(network, 1, now);
+    room = on_question(*sealed, network, now);
   }
+  const bool known = port_.knows(wire::network_of(path.remote), now);
+  const Ration ration = room != nullptr ? Ration::new_block
+                        : upload        ? Ration::carried_upload
+                        : known         ? Ration::known_question
+                                        : Ration::carried_question;
+  if (!port_.has_share(ration, network, now)) return false;
   if (way.carriers++ == 0 || upload) carried.head.from = path.remote;
   const std::optional<Hop> hop = next_hop(path, carried, now);
   if (!hop) return false;
@@ -72,7 +113,9 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
 
   wire::DatagramBuffer buffer;
   const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);
-  port_.charge(ration, network, datagram.size() + transfer::framing_bytes(path), now);
+  const size_t bytes = datagram.size() + transfer::framing_bytes(path);
+  port_.charge(ration, network, bytes, now);
+  if (room != nullptr) room->bytes -= static_cast<int64_t>(bytes);
   port_.pass_on(hop->path, datagram);
   if (!upload) note_sender(path, now);
   return true;

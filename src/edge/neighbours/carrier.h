@@ -6,11 +6,18 @@
 // 2. Questions and uploads each have a ration of the port's. What a neighbour only passes on is not
 //    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
-// 4. A sender's sidestep stands for the same neighbour for as long as that answers.
+// 4. A *new* block is one that no relay has stood for yet, and that has real work on top of a
+// recent
+//    block or of another new one. The first network to offer it has room for two copies of it,
+//    whatever that network has had. Only work makes room, so the day's rations need not bound it.
+// 5. A sender's sidestep stands for the same neighbour for as long as that answers.
 //
 // A flood from forged addresses can use up the allowance for the questions of networks that the
-// port does not know, and those networks' shares that it names.
+// port does not know, and those networks' shares that it names. Whoever hears of a block before
+// this client does can take its room, and leave its miner to the rations.
 #pragma once
+
+#include <boost/circular_buffer.hpp>
 
 #include "neighbours/places.h"
 #include "neighbours/serving_port.h"
@@ -25,6 +32,7 @@ class Carrier {
 
   // False if it is dropped.
   bool receive(const wire::Path& path, wire::Carried carried, Instant now);
+  bool is_new(const ledger::Header& header) const;
   // Those for whom it has lately carried a question. It is for people: the addresses are unproven.
   std::vector<wire::Endpoint> senders(Instant now) const;
 
@@ -39,7 +47,15 @@ class Carrier {
     Instant expires;
   };
 
-  bool offers_new_work(const wire::Sealed& sealed) const;
+  struct Room {
+    ledger::Hash block;
+    wire::Network network = 0;
+    int64_t bytes = 0;  // that are left
+  };
+
+  bool has_unheard_work(const ledger::Header& header) const;
+  Room* on_question(const wire::Sealed& sealed, wire::Network network, Instant now);
+  Room* room_of(wire::Network network);
   std::optional<Hop> next_hop(const wire::Path& from, const wire::Carried& carried,
                               Instant now) const;
   void note_sender(const wire::Path& path, Instant now);
@@ -47,6 +63,7 @@ class Carrier {
   const Setup& setup_;
   ServingPort& port_;
   Usage offers_{kMemory};
+  boost::circular_buffer<Room> rooms_{wire::kForkWindow};  // the newest first
   Places<Sender> senders_{kMostSenders};
 };
 

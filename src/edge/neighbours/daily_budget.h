@@ -1,4 +1,4 @@
-// What may leave a serving port in one day, from midnight UTC.
+// What may leave a serving client for others in one day, from midnight UTC.
 //
 // 1. Nothing leaves once the day's bytes are spent. The last train may pass the limit.
 // 2. Clients that have a relay get block data only from the first half. The rest is kept for those
@@ -8,6 +8,7 @@
 // 4. Block data and all else count apart for rule 3, so a client that has had its share of blocks
 //    stays fresh and gets its own saved.
 // 5. Replies to unproven addresses are nobody's share. ServingPort paces them by what is left.
+//    Nor are new blocks on their way up, which their work paces.
 //
 // The day's total survives a restart. The networks' shares start anew.
 #pragma once

@@ -24,6 +24,11 @@ class Server {
   // It is the client's own now, on a relay's word.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);
   Instant advance(Instant now, WallTime wall);
+  // Charges what the client would send from another port to carry this block on. False if it must
+  // not.
+  bool admit_carrying(const ledger::Header& header, size_t bytes) {
+    return port.admit_carrying(carrier_.is_new(header), bytes);
+  }
   // Those whose way to the relays is this port, in both directions or in one.
   std::vector<wire::Endpoint> dependents(Instant now) const;
 

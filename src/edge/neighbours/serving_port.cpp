@@ -8,9 +8,9 @@ namespace {
 // A secret is good in its own tick and the two after it.
 constexpr Duration kTick = wire::kGreetingLife / 2;
 // Of the cap, by Ration. At the default, 7,000 polls a second can be carried.
-constexpr std::array kParts{0.02, 0.02, 0.2, 0.1, 0.05, 0.05, 0.5};
-// Of the day's bytes, for each kind that is carried. At the default, one network can have 50 full
-// blocks carried at once.
+constexpr std::array kParts{0.02, 0.02, 0.2, 0.1, 0.5, 0.05, 0.05, 0.5};
+// Of the day's bytes, for each kind that is carried, new blocks aside. At the default, one network
+// can have 78 MB carried at once.
 constexpr double kCarriedPartOfADay = 0.125;
 // One proof fades to this in seven hours.
 constexpr double kLeastProofs = 0.001;
@@ -23,6 +23,9 @@ constexpr double kLeastGreetingRate = 10'000;
 constexpr Duration kMostBacklog = 1s;
 // Copies of a greet get one answer in this time.
 constexpr Duration kGreetMemory = 100ms;
+
+// No network has this number.
+constexpr wire::Network kAllOfferers = wire::kIpv4Network << 3;
 
 bool is_carried(Ration kind) { return kind >= Ration::carried_question; }
 uint64_t tick_at(Instant now) { return now.time_since_epoch() / kTick; }
@@ -72,6 +75,13 @@ bool ServingPort::admit_upload(const wire::Path& path, size_t bytes, Instant now
     return false;
   charge(Ration::carried_upload, network, bytes, now);
   cap_.charge(bytes, now);
+  sent_bytes_ += bytes;
+  return true;
+}
+
+bool ServingPort::admit_carrying(bool is_new, size_t bytes) {
+  const auto use = is_new ? DailyBudget::Use::unproven : DailyBudget::Use::other;
+  if (!budget_.spend(use, kAllOfferers, bytes)) return false;
   sent_bytes_ += bytes;
   return true;
 }

@@ -25,6 +25,7 @@ enum class Ration : uint8_t {
   known_greeting,
   brief,
   listing,
+  new_block,
   carried_question,
   known_question,
   carried_upload
@@ -64,6 +65,10 @@ class ServingPort final : public wire::Outbox {
   // Charges what the client would send a neighbour from another port. False if it must not.
   bool admit_upload(const wire::Path& path, size_t bytes, Instant now);
 
+  // The same for what it would send to carry a block on. Only the day's end stops a new block.
+  // Strangers have any number of others, so those together have one network's share of the day.
+  bool admit_carrying(bool is_new, size_t bytes);
+
   // For block data, whose queue charges the cap itself.
   wire::Outbox& data_outbox() { return data_outbox_; }
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
@@ -101,7 +106,7 @@ class ServingPort final : public wire::Outbox {
   transfer::Port cap_;
   DailyBudget budget_;
   DataOutbox data_outbox_{*this};
-  std::array<Shares, 7> shares_;  // by Ration
+  std::array<Shares, 8> shares_;  // by Ration
   Usage proofs_{1h};
   Instant now_ = kLongAgo;
   uint64_t sent_bytes_ = 0;

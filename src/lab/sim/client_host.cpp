@@ -147,6 +147,7 @@ void ClientHost::start() {
                           .forecasts = spec_.forecasts};
   if (spec_.serves_mbit) {
     options.serve = {static_cast<uint16_t>(spec_.addresses), *spec_.serves_mbit};
+    if (spec_.serves_gb_per_day) options.serve->gb_per_day = *spec_.serves_gb_per_day;
     middleman_ = adversary::rogue({.serving_local = options.serve->local,
                                    .kind_at = [this](Instant) { return rogue_kind_; },
                                    .forgery_at = [this](Instant) { return forgery(); }},

@@ -29,6 +29,7 @@ struct ClientSpec {
   double known_tx = 0;          // with World::known: the chance that it holds any one transaction
   Duration batch_time = kTurn;  // see Process
   size_t hidden_addresses = 0;
+  std::optional<double> serves_gb_per_day;  // in place of the default
 };
 
 // The verdict on each signed announcement seen so far.

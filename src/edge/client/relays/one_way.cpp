@@ -66,7 +66,7 @@ std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
     const Lead lead{candidates_[turn_++ % candidates_.size()]};
     if (lead != own) leads.push_back(lead);
   }
-  if (has_candidates() && !begins && (missed || stalled_)) {
+  if (!candidates_.empty() && !begins && (missed || stalled_)) {
     const uint64_t turn = sidestep_turn_++;
     leads.insert(favourite_ == Favourite::sidestep ? leads.begin() : leads.end(),
                  {candidates_[turn % candidates_.size()],

@@ -65,7 +65,7 @@ class OneWay {
   bool on_answer(uint64_t nonce);
   // An outbox that leads through the next candidate, until the next call. There must be one.
   wire::Outbox& next_blind_way();
-  bool has_candidates() const { return !candidates_.empty(); }
+  size_t candidates() const { return candidates_.size(); }
 
  private:
   enum class Favourite : uint8_t { straight, carrier, sidestep };

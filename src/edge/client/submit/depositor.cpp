@@ -17,7 +17,7 @@ constexpr Duration kFirstPush = 250ms;
 
 }  // namespace
 
-void Depositor::advance(std::span<const wire::Path> carriers, bool for_another, Instant now) {
+void Depositor::advance(std::span<const wire::Path> carriers, Instant now) {
   uint64_t acknowledged = 0;
   for (const auto& [path, account] : uploads_.find(block_->hash())->accounts)
     acknowledged += account.acknowledged;
@@ -34,21 +34,20 @@ void Depositor::advance(std::span<const wire::Path> carriers, bool for_another, 
   const auto next = std::ranges::min_element(accounts_, {}, &Account::due);
   if (next == accounts_.end() || now < std::max(next->due, rests_until_)) return;
   next->due = now + kFirstGap * (1 << std::min(next->deposits++, kDoublings));
-  deposit(next->carrier, for_another, now);
+  deposit(next->carrier, now);
 }
 
-void Depositor::follow(const Depositor& parent, bool for_another, Instant now) {
-  if (parent.last_.at == now && last_.at < now) deposit(parent.last_.carrier, for_another, now);
+void Depositor::follow(const Depositor& parent, Instant now) {
+  if (parent.last_.at == now && last_.at < now) deposit(parent.last_.carrier, now);
 }
 
-void Depositor::deposit(const wire::Path& carrier, bool for_another, Instant now) {
+void Depositor::deposit(const wire::Path& carrier, Instant now) {
   const uint32_t bytes = block_->info().body_bytes;
   auto plan = std::make_shared<transfer::SendPlan>(block_);
   plan->add_protected(wire::Part::body, {{0, bytes}}, kLoss);
   const Duration time = kFirstPush * (1 << deposits_++ % (2 * kDoublings));
   last_ = {carrier, now};
-  if (!for_another || uploads_.may_give(carrier, plan->datagrams(), now))
-    uploads_.deposit(carrier, std::move(plan), bytes / to_seconds(time), now);
+  uploads_.deposit(carrier, std::move(plan), bytes / to_seconds(time), now);
 }
 
 void Depositor::stop() {

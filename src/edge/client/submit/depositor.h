@@ -17,10 +17,10 @@ class Depositor {
       : block_(std::move(block)), uploads_(uploads) {}
 
   // Call it while no relay has the block, with the carriers that are in use. It has no
-  // timer, since offers are repeated more often. `for_another`: the serving budget pays.
-  void advance(std::span<const wire::Path> carriers, bool for_another, Instant now);
+  // timer, since offers are repeated more often.
+  void advance(std::span<const wire::Path> carriers, Instant now);
   // In its place, while the parent is on its way: the block goes right behind each of its deposits.
-  void follow(const Depositor& parent, bool for_another, Instant now);
+  void follow(const Depositor& parent, Instant now);
   void stop();
 
  private:
@@ -34,7 +34,7 @@ class Depositor {
     Instant at = kLongAgo;
   };
 
-  void deposit(const wire::Path& carrier, bool for_another, Instant now);
+  void deposit(const wire::Path& carrier, Instant now);
 
   transfer::PreparedBlockPtr block_;
   Uploads& uploads_;

@@ -45,9 +45,10 @@ std::string printable(ByteView text) {
 }  // namespace
 
 Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::RangeSet& unconfirmed,
-                       SubmitOptions options, bool follows, Context& context, Uploads& uploads,
-                       Instant now)
-    : prepared_(std::move(prepared)),
+                       SubmitOptions options, bool follows, bool for_another, Context& context,
+                       Uploads& uploads, Instant now)
+    : carried(for_another),
+      prepared_(std::move(prepared)),
       unconfirmed_(prepared_->info().sketch_bytes > 0
                        ? unconfirmed
                        : transfer::RangeSet({0, prepared_->info().body_bytes})),
@@ -61,7 +62,7 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
   const Uploads::Item* earlier = uploads.find(prepared_->hash());
   second_body_ =
       earlier != nullptr && earlier->block->bytes().size() != prepared_->info().body_bytes;
-  uploads.hold(prepared_);
+  uploads.hold(prepared_, carried);
   // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
   if (unconfirmed_.ranges().size() == 1 &&
       unconfirmed_.bytes() > prepared_->info().body_bytes / 2 &&
@@ -218,7 +219,7 @@ wire::Offer Submission::offer_to(const Route& route, Instant now) const {
 void Submission::push(const Route& route, transfer::SendPlanPtr plan, Priority priority,
                       Instant now, double most_bytes_per_s) {
   wire::Offer offer = offer_to(route, now);
-  if (!plan) return route.path->channel.send(offer);
+  if (!plan) return uploads_.offer(route, offer);
   offer.data_follows = plan->datagrams() > 0;
   uploads_.push(priority, route, std::move(plan), offer, now, most_bytes_per_s);
 }
@@ -249,7 +250,9 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
       plan = first_plan(uplink.wide() ? most : std::min(most, kSharedBytes));
     } else if (!large() || uplink.wide()) {
       plan = first_plan(0);
-      if (!burst && !uploads_.has_room(plan->datagrams())) plan = nullptr;
+      if (!uploads_.has_spare_for(route, *plan) ||
+          (!burst && !uploads_.has_room(plan->datagrams())))
+        plan = nullptr;
     }
     push(route, plan, burst ? Priority::burst : Priority::push, now);
   }
@@ -266,7 +269,8 @@ void Submission::repeat_offer(const Target& target, transfer::Source& best, cons
   const transfer::Source* chosen = holder && holder->taker == target.taker ? holder->path : &best;
   for (const transfer::SourcePtr& path : target.taker->paths()) {
     if (settled && path.get() != chosen) continue;
-    path->channel.send(offer_to({target.taker, path.get()}, now));
+    const Route route{target.taker, path.get()};
+    uploads_.offer(route, offer_to(route, now));
   }
 }
 
@@ -428,34 +432,43 @@ std::string Submission::progress_so_far() const {
   return delivered() ? "a relay has it but gave no receipt" : "the upload did not finish";
 }
 
-// One path at a time, so that several blocks take turns.
-Instant Submission::advance_blind(Instant now) {
-  if (!context_.options.pool_key || uploads_.pushes_blindly(prepared_->hash())) return kNever;
-  if (const Instant at = std::max(blind_at_, uploads_.lease_ends()); now < at) return at;
-  struct Way {
-    Route route;
-    OneWay* one_way = nullptr;
-    wire::Session session;
-  };
-  std::vector<Way> routes;
+// Those of this round. A relay passes the block on, so a carrier needs it for one relay only. That
+// one may be dead, so the relays take turns.
+std::vector<Submission::BlindWay> Submission::blind_ways(Instant now) const {
+  std::vector<Route> routes;
   for (const Target& target : targets_) {
     const bool open =
         is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart);
     if (!open || !target.taker->relay()) continue;
-    for (const transfer::SourcePtr& path : target.taker->paths()) {
-      const Route route{target.taker, path.get()};
-      OneWay* one_way = target.taker->one_way(*path);
-      const wire::Session& session = path->channel.session;
-      if (one_way != nullptr && one_way->has_candidates())
-        routes.push_back({route, one_way, session});
-      routes.push_back({route, nullptr, session});
-    }
+    for (const transfer::SourcePtr& path : target.taker->paths())
+      routes.push_back({target.taker, path.get()});
+  }
+  const auto carriers_of = [](const Route& route) {
+    const OneWay* one_way = route.taker->one_way(*route.path);
+    return one_way != nullptr ? one_way->candidates() : 0;
+  };
+  const auto carriable = static_cast<size_t>(std::ranges::count_if(routes, carriers_of));
+  std::vector<BlindWay> ways;
+  for (size_t place = 0; const Route& route : routes) {
+    const wire::Session& session = route.path->channel.session;
+    const size_t carriers = carriers_of(route);
+    if (carriers > 0 && (place++ + blind_rounds_ * carriers) % carriable < carriers)
+      ways.push_back({route, route.taker->one_way(*route.path), session});
+    ways.push_back({route, nullptr, session});
   }
   // A pool that hears nothing cannot know whether a relay has moved on to its other key.
-  for (size_t i = 0, usual = routes.size(); i < usual; ++i) {
-    if (const auto other = routes[i].route.taker->other_session())
-      routes.push_back({routes[i].route, routes[i].one_way, *other});
+  for (size_t i = 0, usual = ways.size(); i < usual; ++i) {
+    if (const auto other = ways[i].route.taker->other_session())
+      ways.push_back({ways[i].route, ways[i].one_way, *other});
   }
+  return ways;
+}
+
+// One path at a time, so that several blocks take turns.
+Instant Submission::advance_blind(Instant now) {
+  if (!context_.options.pool_key || uploads_.pushes_blindly(prepared_->hash())) return kNever;
+  if (const Instant at = std::max(blind_at_, uploads_.lease_ends()); now < at) return at;
+  const std::vector<BlindWay> routes = blind_ways(now);
   if (blind_paths_ >= routes.size()) {
     blind_paths_ = 0;
     ++blind_rounds_;
@@ -485,8 +498,7 @@ Instant Submission::advance_blind(Instant now) {
 void Submission::advance_deposits(const Company& company, Instant now) {
   if (options_.only_first || !lacks_a_way()) return depositor_.stop();
   if (company.parent != nullptr) {
-    if (company.older < kDepositsAtOnce)
-      depositor_.follow(company.parent->depositor_, carried, now);
+    if (company.older < kDepositsAtOnce) depositor_.follow(company.parent->depositor_, now);
     return;
   }
   std::vector<wire::Path> carriers;
@@ -500,7 +512,7 @@ void Submission::advance_deposits(const Company& company, Instant now) {
     if (!target.taker->relay() && target.state)
       std::erase(carriers, target.taker->paths().front()->channel.path);
   }
-  depositor_.advance(carriers, carried, now);
+  depositor_.advance(carriers, now);
 }
 
 Instant Submission::advance(const Company& company, Instant now) {

@@ -13,8 +13,8 @@
 // agree, the others first have 2 s to save it, so that liars gain nothing by being near.
 //
 // A pool that hears nothing sends the whole block with repair data down every path to a relay,
-// again and again, more slowly each time. Before each path it tries the next of its neighbours as a
-// carrier to that relay.
+// again and again, more slowly each time. Before a path it tries the next of its neighbours as a
+// carrier to that relay, but in one round for no more relays than it has neighbours.
 //
 // A block that stands still on one-way paths is deposited with their carriers.
 #pragma once
@@ -42,7 +42,8 @@ class Submission {
 
   // `follows`: its parent is being submitted, and no relay has that yet.
   Submission(transfer::PreparedBlockPtr prepared, const transfer::RangeSet& unconfirmed,
-             SubmitOptions options, bool follows, Context& context, Uploads& uploads, Instant now);
+             SubmitOptions options, bool follows, bool for_another, Context& context,
+             Uploads& uploads, Instant now);
   Submission(const Submission&) = delete;
   ~Submission() { uploads_.release(prepared_->hash()); }
 
@@ -86,7 +87,7 @@ class Submission {
   const std::optional<SubmitResult>& result() const { return result_; }
   void give_up() { deadline_ = kLongAgo; }
 
-  bool carried = false;  // for a neighbour, so the listener is not told of it
+  const bool carried;  // for a neighbour, so the listener is not told of it
 
  private:
   struct Target {
@@ -99,6 +100,12 @@ class Submission {
     std::optional<wire::OfferStatus::State> state;
     bool withholds = false;
     bool needs_pages = false;
+  };
+
+  struct BlindWay {
+    Route route;
+    OneWay* one_way = nullptr;  // Null if it leads straight to the relay.
+    wire::Session session;
   };
 
   // No relay has it. Nor has a neighbour answered, if it is carried.
@@ -119,6 +126,7 @@ class Submission {
   bool push_was_lost(const Target& target) const;
   Instant next_offer(const Target& target, const Company& company, Instant now) const;
   Instant advance_offers(const Company& company, Instant now);
+  std::vector<BlindWay> blind_ways(Instant now) const;
   Instant advance_blind(Instant now);
   void advance_deposits(const Company& company, Instant now);
   void note_answer(Instant now);

@@ -56,9 +56,9 @@ bool Submitter::start(const Pending& pending, Instant now) {
   if (waits) return false;
   const Submission* parent = parent_of(*pending.block);
   const bool follows = parent != nullptr && !parent->delivered();
-  Submission& submission = submissions_.emplace_back(
-      pending.block, pending.unconfirmed, pending.options, follows, context_, uploads_, now);
-  submission.carried = pending.carried;
+  Submission& submission =
+      submissions_.emplace_back(pending.block, pending.unconfirmed, pending.options, follows,
+                                pending.carried, context_, uploads_, now);
   for (Taker* taker : takers_) submission.add(*taker);
   by_hash_.emplace(submission.prepared().hash(), &submission);
   return true;

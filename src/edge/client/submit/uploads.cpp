@@ -1,5 +1,6 @@
 #include "client/submit/uploads.h"
 
+#include "client/relays/one_way.h"
 #include "transfer/fetch/window.h"
 #include "wire/deposit.h"
 
@@ -27,6 +28,17 @@ constexpr double kMostDemandedRate = transfer::mbit_to_bytes_per_s(16);
 constexpr Duration kPatience = 400ms;
 // A queue of 64 KB at 3 Mbit/s, and a little more.
 constexpr Duration kLongestGrace = 200ms;
+// An offer, a request and a reply between the farthest relays, and as long for the bytes.
+constexpr Duration kMeshTime = 800ms;
+// A poll period, in which the path may get another carrier. Eight relays then draw 0.6 Mbit/s.
+constexpr Duration kLongestSampleGap = 1s;
+// It takes 11 s to get there. The end of a stall of 2 s is found within 0.4 s.
+constexpr Duration kSampleGapStep = 50ms;
+
+bool is_dear(const TakerPath& route, const Uploads::Item& item) {
+  const OneWay* one_way = route.taker->one_way(*route.path);
+  return route.taker->relay() && (item.for_another || (one_way != nullptr && one_way->carrier()));
+}
 
 // Of the uplink's rate, which a holder must keep up. Another would start from nothing, and all
 // paths may be as slow, so much is asked only in the first moments of a long upload.
@@ -86,6 +98,7 @@ uint32_t Uploads::Account::acknowledge(const wire::UploadRequest& message, uint3
   acknowledged += bytes;
   renewed |= bytes > 0;
   awaited &= bytes == 0;
+  if (bytes > 0) samples = {};
   return bytes;
 }
 
@@ -117,11 +130,12 @@ Uploads::Item& Uploads::keep(const ledger::BlockPtr& block, const wire::BlockInf
   return item;
 }
 
-void Uploads::hold(const transfer::PreparedBlockPtr& prepared) {
+void Uploads::hold(const transfer::PreparedBlockPtr& prepared, bool for_another) {
   Item& item = items_[prepared->hash()];
   kept_.remove(prepared->hash());
   if (item.submissions == 0) item = {prepared->block(), prepared->info(), prepared};
   assert(item.info == prepared->info());
+  item.for_another = for_another && (item.submissions == 0 || item.for_another);
   ++item.submissions;
 }
 
@@ -155,6 +169,26 @@ bool Uploads::has_room(uint32_t datagrams) const {
   return backlog() + from_seconds(bytes / rate()) <= kPatience;
 }
 
+bool Uploads::has_spare_for(const Route& route, const transfer::SendPlan& plan) const {
+  return plan.datagrams() <= transfer::Link::kLeastTrain ||
+         !is_dear(route, items_.at(plan.prepared().hash()));
+}
+
+bool Uploads::affords(const Item& item, uint32_t datagrams) const {
+  return !item.for_another ||
+         reserve_->carries(item.info.header, size_t{datagrams} * transfer::kWireBytesPerDatagram);
+}
+
+bool Uploads::affords(const Route& route, const Item& item, uint32_t datagrams, Instant now) const {
+  if (route.taker->relay() || item.submissions > 0) return affords(item, datagrams);
+  return !reserve_ ||
+         reserve_->allows(route.path->channel.path, size_t{datagrams} * wire::kMaxDatagram, now);
+}
+
+void Uploads::offer(const Route& route, const wire::Offer& offer) {
+  if (affords(items_.at(offer.info.header.hash()), 1)) route.path->channel.send(offer);
+}
+
 void Uploads::send(Priority priority, Transmission transmission, Instant now) {
   if (priority != Priority::burst)
     return static_cast<void>(queue_.push(std::move(transmission), lane_of(priority)));
@@ -167,7 +201,10 @@ void Uploads::send(Priority priority, Transmission transmission, Instant now) {
 void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
                    const wire::Offer& offer, Instant now, double most_bytes_per_s) {
   const ledger::Hash hash = plan->prepared().hash();
-  items_.at(hash).accounts[route.path].note_sent(route, plan->datagrams());
+  Item& item = items_.at(hash);
+  if (!affords(item, plan->datagrams() + 1)) return;
+  item.accounts[route.path].note_sent(route, plan->datagrams());
+  const bool takes_turn = priority != Priority::blind && !has_spare_for(route, *plan);
   // The loss of the offer would waste the data. In a run of small blocks that is less than a spare.
   const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
   Transmission transmission(route.path->channel, std::move(plan),
@@ -182,6 +219,9 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
   if (priority == Priority::blind)
     transmission.bytes_per_s = std::min(most_bytes_per_s, uplink_.rate() ? rate() : HUGE_VAL);
   send(priority, std::move(transmission), now);
+  if (!takes_turn) return;
+  item.turn_of = route.taker;
+  item.turn_ends = now + backlog() + patience_with(route);
 }
 
 bool Uploads::pushes_blindly(const ledger::Hash& hash) {
@@ -190,6 +230,7 @@ bool Uploads::pushes_blindly(const ledger::Hash& hash) {
 
 void Uploads::deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess,
                       Instant now) {
+  if (!affords(items_.at(plan->prepared().hash()), plan->datagrams() + 1)) return;
   const wire::Offer offer{.info = plan->prepared().info(), .data_follows = true};
   const uint64_t token = transfer::push_token(wire::kDepositSession, plan->prepared().hash());
   wire::Channel way{&egress_, carrier, wire::kDepositSession};
@@ -206,10 +247,6 @@ bool Uploads::deposits() {
 
 void Uploads::stop_deposit(const ledger::Hash& hash) {
   queue_.cancel_if(is_in(lane_of(Priority::deposit), hash));
-}
-
-bool Uploads::may_give(const wire::Path& path, uint32_t datagrams, Instant now) {
-  return !reserve_ || reserve_->allows(path, size_t{datagrams} * wire::kMaxDatagram, now);
 }
 
 void Uploads::stop_blind_pushes() {
@@ -285,6 +322,7 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   if (const auto other = looks ? reserve_->find(request.block) : nullptr) {
     item = &keep(other->block(), other->info());
     item->prepared = other;
+    item->for_another = true;
   }
   if (item != nullptr && !item->prepared)
     item->prepared = std::make_shared<transfer::PreparedBlock>(item->block);
@@ -313,21 +351,28 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   });
   const bool at_once = leased && (uplink_.wide() || !waits);
   // A block or sketch of one datagram costs the holder no more than refusing it again and again.
-  const bool barred =
-      item->prepared->bytes(request.part).size() > wire::kPieceBytes && bars(route, *item, now);
-  const bool spare = uplink_.wide() || (!waits && !barred);
+  const bool dear = is_dear(route, *item);
+  const bool out_of_turn = dear && now < item->turn_ends && route.taker != item->turn_of;
+  const bool barred = item->prepared->bytes(request.part).size() > wire::kPieceBytes &&
+                      (out_of_turn || bars(route, *item, now));
+  const bool wide = uplink_.wide() && !dear;
+  const bool spare = wide || (!waits && !barred);
   if (!at_once && (!spare || queue_.size() >= kMostQueued)) return refuse(request, path);
+
+  if (dear && !at_once) {
+    const Duration gap = std::min(kSampleGapStep * account.samples.times(), kLongestSampleGap);
+    if (now < account.samples.due(gap, gap)) return;
+    account.samples.on_asked(now);
+  }
 
   wire::Request granted = request;
   granted.patience_ms = wire::to_wire_ms(kPatience);
-  if (auto asked = request.ranges; !at_once && !uplink_.wide())
+  if (auto asked = request.ranges; !at_once && !wide)
     granted.ranges = transfer::take_front(asked, kSampleBytes);
   Transmission reply(path.channel, granted, item->prepared);
   reply.owner = route.taker;
   const uint32_t datagrams = reply.datagrams_left();
-  if (!route.taker->relay() && item->submissions == 0 &&
-      !may_give(path.channel.path, datagrams, now))
-    return refuse(request, path);
+  if (!affords(route, *item, datagrams, now)) return refuse(request, path);
   // A thin uplink's queue may be nearly full with the last train of a push.
   const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
   if (at_once) {
@@ -378,6 +423,8 @@ void Uploads::on_received(const Route& route, const ledger::Hash& hash, Instant 
     if (holds && !lease_->urgent) lease_.reset();
     return;
   }
+  item->turn_of = nullptr;
+  item->turn_ends = now + kMeshTime;
   // The relay that took this block is the one to take those behind it.
   if (std::ranges::none_of(items_, [](const auto& entry) { return entry.second.urgent(); })) {
     lease_.reset();

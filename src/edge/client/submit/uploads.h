@@ -14,6 +14,11 @@
 // - A push stops if its taker keeps asking, and acknowledges none of it within that timeout.
 // - A wide uplink's spare time goes to anyone. Any other has none while the lease is live, and
 //   otherwise carries one sample at a time for each path, to find those that data reaches.
+// - Bytes are *dear* if a volunteer pays for them: those for a relay by way of a carrier, and those
+//   of a neighbour's block. No uplink is wide for these. The other relays wait until a push has had
+//   time to be acknowledged, and for the mesh once one has the block. So it leaves about once.
+//   Samples that are not acknowledged back off to one a second.
+// - All that leaves for a neighbour's block is charged to the serving budget as it is queued.
 #pragma once
 
 #include <list>
@@ -24,6 +29,7 @@
 #include "client/submit/taker.h"
 #include "client/submit/uplink_probe.h"
 #include "transfer/serve/send_queue.h"
+#include "transfer/tracking/retry.h"
 
 namespace tessera::client {
 
@@ -56,6 +62,7 @@ class Uploads {
     bool renewed = false;       // It has acknowledged more since it last took the lease.
     bool awaited = false;       // It has acknowledged none of what was sent last.
     bool leased = false;        // It has had the lease.
+    transfer::Retry samples;    // since it last acknowledged anything
     std::set<uint64_t> tokens;  // of its requests
 
     // A copy of a small request must not buy a large reply again.
@@ -72,6 +79,10 @@ class Uploads {
     transfer::PreparedBlockPtr prepared;  // made when first needed
     uint32_t submissions = 0;             // It is kept while any is under way.
     bool delivered = false;               // to some relay
+    bool for_another = false;             // It is no block of this client's own.
+    // Until then no taker but this one gets dear bytes. It is only ever compared.
+    const Taker* turn_of = nullptr;
+    Instant turn_ends = kLongAgo;
     std::map<const transfer::Source*, Account> accounts;
 
     bool urgent() const { return submissions > 0 && !delivered; }
@@ -85,6 +96,8 @@ class Uploads {
     std::function<transfer::PreparedBlockPtr(const ledger::Hash&)> find;
     // Whether a neighbour may have these bytes of a block that is not being submitted.
     std::function<bool(const wire::Path&, size_t bytes, Instant now)> allows;
+    // Whether these bytes may leave to carry that block on.
+    std::function<bool(const ledger::Header&, size_t bytes)> carries;
   };
   void set_reserve(Reserve reserve) { reserve_ = std::move(reserve); }
 
@@ -92,7 +105,7 @@ class Uploads {
   // Keeps it as one of the last few.
   Item& keep(const ledger::BlockPtr& block, const wire::BlockInfo& info);
   // Keeps it until it is released as often. No other body of that hash may be held meanwhile.
-  void hold(const transfer::PreparedBlockPtr& prepared);
+  void hold(const transfer::PreparedBlockPtr& prepared, bool for_another);
   void release(const ledger::Hash& hash);
   // Nothing refers to the taker or its paths afterwards.
   void forget(const Taker& taker);
@@ -100,6 +113,10 @@ class Uploads {
   // Sends a held block's data unasked, behind its offer.
   void push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
             const wire::Offer& offer, Instant now, double most_bytes_per_s = HUGE_VAL);
+  // The offer of a held block, with nothing behind it.
+  void offer(const Route& route, const wire::Offer& offer);
+  // Whether the route may be pushed the plan although another is given the block first.
+  bool has_spare_for(const Route& route, const transfer::SendPlan& plan) const;
   // Of the queue: most of the uplink's if that is known, and otherwise a cautious one.
   double rate() const;
   // Whether the queue is still short with these in it.
@@ -111,8 +128,6 @@ class Uploads {
   void deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess, Instant now);
   bool deposits();
   void stop_deposit(const ledger::Hash& hash);
-  // Charges a serving client's budget with so much for a neighbour. False if it has no room.
-  bool may_give(const wire::Path& path, uint32_t datagrams, Instant now);
 
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;
@@ -147,6 +162,9 @@ class Uploads {
   static constexpr transfer::Lane lane_of(Priority priority) {
     return static_cast<transfer::Lane>(priority);
   }
+  // These charge the serving budget with what it must pay. False if it has no room.
+  bool affords(const Item& item, uint32_t datagrams) const;
+  bool affords(const Route& route, const Item& item, uint32_t datagrams, Instant now) const;
   void send(Priority priority, transfer::Transmission transmission, Instant now);
   // Takes out what waits for that taker, of one block or of all.
   void cancel(const Taker& taker, const ledger::Hash* block = nullptr);

@@ -1,0 +1,122 @@
+// What it costs a volunteer to carry a hijacked pool's blocks to eight relays, and what it counts.
+#include "attacks/chain_story.h"
+#include "wire/carried.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr size_t kBytes = 300'000;
+
+class Carrying : public ChainStory {
+ protected:
+  // With the default, the ration for carried uploads is spent after four blocks.
+  explicit Carrying(double gb_per_day = 0.5)
+      : ChainStory(0, {.relays = 8, .block_bytes = kBytes}),
+        volunteer(world.add_client({.serves_mbit = 200, .serves_gb_per_day = gb_per_day})) {
+    servers.push_back(&volunteer);
+  }
+
+  void SetUp() override {
+    ChainStory::SetUp();
+    world.run_for(5s);
+  }
+
+  Hosts miner() const { return only(pool.host()); }
+  Hosts carrier() const { return only(volunteer.host()); }
+  Interference hijack_one_way() { return apply({cut(miner(), relays()), cut(carrier(), miner())}); }
+  // Counts the bytes that are sent, whether or not they arrive, but for polls and other small talk.
+  Interference weigh(Hosts from, Hosts to) {
+    return apply({{from, to, Harm::none, [this](Packet& packet) {
+                     if (packet.bytes.size() > 500) weight += packet.bytes.size();
+                     return true;
+                   }}});
+  }
+  uint64_t spent() const {
+    return volunteer.client().serving(volunteer.clock.now())->sent_bytes_today;
+  }
+  void publish_blocks(size_t count) {
+    for (size_t i = 0; i < count && !HasFailure(); ++i) {
+      publish(mine({.bytes = kBytes}));
+      world.run_for(500ms);
+    }
+  }
+
+  ClientHost& volunteer;
+  size_t weight = 0;
+};
+
+TEST_F(Carrying, OneWayEachBlockPassesAboutOnceAndHasRoom) {
+  const auto attack = hijack_one_way();
+  world.run_for(10s);
+  const auto scales = weigh(miner(), carrier());
+  publish_blocks(12);
+  EXPECT_LT(weight, 12 * kBytes * 3 / 2);
+}
+
+TEST_F(Carrying, SoItDoesForAPoolThatHearsNothing) {
+  const auto attack = apply({cut(miner(), relays()), cut(~miner(), miner())});
+  world.run_for(10s);
+  const auto scales = weigh(miner(), carrier());
+  for (int i = 0; i < 12; ++i) {
+    const Block& block = mine({.bytes = kBytes});
+    weight = 0;
+    pool.submit(block, {.timeout = 3s});
+    ASSERT_TRUE(world.run_until([&] { return node.holds(block); }, 3s)) << "block " << i;
+    EXPECT_LT(weight, kBytes * 3 / 2);
+    world.run_for(3s);
+  }
+}
+
+TEST_F(Carrying, APoolWhoseBlockIsDroppedBacksOff) {
+  const auto attack = hijack_one_way();
+  world.run_for(10s);
+  const auto scales = weigh(miner(), carrier());
+  auto dropped = apply({{miner(), carrier(), Harm::impairs,
+                         [](const Packet& packet) { return packet.bytes.size() < 1000; }}});
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block, {.timeout = 60s});
+  world.run_for(10s);
+  weight = 0;
+  world.run_for(30s);
+  EXPECT_LT(weight, 30 * 2'000'000 / 8) << "2 Mbit/s";
+  dropped.lift();
+  EXPECT_TRUE(world.run_until([&] { return saved(block); }, 5s));
+}
+
+TEST_F(Carrying, InAChainEachBlockLeavesAboutOnceAndIsCounted) {
+  const auto attack = separate(miner(), relays());
+  world.run_for(10s);
+  publish_blocks(1);  // The volunteer measures its uplink.
+  const uint64_t before = spent();
+  const auto scales = weigh(carrier(), relays());
+  publish_blocks(6);
+  EXPECT_LT(weight, 6 * kBytes * 3 / 2);
+  EXPECT_GE(spent() - before, weight);
+}
+
+class CarryingOnATinyBudget : public Carrying {
+ protected:
+  static constexpr double kBudget = 2e6;
+
+  CarryingOnATinyBudget() : Carrying(kBudget / 1e9) {}
+  // The checker takes every server for one that has some of its budget left.
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
+  }
+};
+
+TEST_F(CarryingOnATinyBudget, NoMoreLeavesThanTheDayAllows) {
+  const auto attack = separate(miner(), relays());
+  world.run_for(10s);
+  const auto scales = weigh(carrier(), relays());
+  for (int i = 0; i < 12; ++i) {
+    pool.submit(mine({.bytes = kBytes}));
+    world.run_for(1s);
+  }
+  EXPECT_GT(weight, kBudget / 2);
+  EXPECT_LT(weight, kBudget + kBytes);
+}
+
+}  // namespace
+}  // namespace tessera::sim
