@@ -48,6 +48,7 @@ void mount_own_processes() {
 
 // Runs `body` in a child, which gets `signal` if this process dies or is asked to end.
 int run_child(int signal, const std::function<int()>& body) {
+  hold_signals();  // run_program() releases them in the child.
   std::fflush(nullptr);
   const pid_t child = checked(fork(), "cannot fork");
   if (child == 0) {
@@ -83,13 +84,11 @@ WorkFolder::~WorkFolder() {
 
 int run_in_sandbox(const fs::path& parent, bool keep, Namespaces namespaces,
                    const std::function<int(const fs::path&)>& body) {
-  hold_signals();
   const int code = run_child(SIGTERM, [&] {
     setpgid(0, 0);
     if (namespaces == Namespaces::own) make_namespaces();
     const WorkFolder scratch(parent, keep);
     return run_child(SIGKILL, [&] {
-      release_signals();
       if (namespaces == Namespaces::own) mount_own_processes();
       return body(scratch.path());
     });
