@@ -26,6 +26,7 @@ Follower::Follower(const fs::path& roster, const Command& more)
                        "--announcements"} +
                more) {}
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a malformed line may end the test.
 Follower::~Follower() {
   const auto work_of = [](const Json& event) {
     return ledger::Work::from_hex(event.at("work").get<std::string>()).value_or(ledger::Work{});

@@ -82,6 +82,7 @@ enum class Type : uint8_t {
   snapshot_request = 0x44,
   snapshot_data = 0x45,
   detour = 0x46,
+  long_detour = 0x47,
   usage = 0x48,
   ask_vote = 0x58,
   path_probe = 0x5b,

@@ -346,12 +346,20 @@ struct Testimony {
   TESSERA_FIELDS(nonce, advertising, tip, work, announcement)
 };
 
-// A sealed Inquiry or Testimony on its way round a dead link. Each relay passes it on once.
+// A sealed Inquiry or Testimony on its way round a dead link, at its first or last step.
 struct Detour {
   static constexpr Type kType = Type::detour;
   RelayId to = 0;
   ByteView datagram;
   TESSERA_FIELDS(to, datagram)
+};
+
+// Any step between those.
+struct LongDetour {
+  static constexpr Type kType = Type::long_detour;
+  uint8_t hops = 0;  // the relays that have passed it on
+  Detour detour;
+  TESSERA_FIELDS(hops, detour)
 };
 
 // Asks a peer for a receipt on behalf of a submitter.

@@ -25,7 +25,9 @@ constexpr size_t kMostEntries = 5000;
 
 std::vector<std::string> words_of(const std::string& cell) {
   std::vector<std::string> words;
-  boost::split(words, cell, boost::is_any_of(" ,;\r\n"));
+  boost::split(words, cell, [](char c) {
+    return std::string_view(" ,;\r\n").find(c) != std::string_view::npos;
+  });
   std::erase(words, "");
   return words;
 }

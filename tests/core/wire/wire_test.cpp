@@ -3,7 +3,7 @@
 
 #include "wire/ahead.h"
 #include "wire/dispatch.h"
-#include "wire/long_detour.h"
+#include "wire/messages.h"
 #include "wire/stamps.h"
 
 namespace tessera::wire {

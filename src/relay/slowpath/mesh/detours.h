@@ -13,7 +13,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "slowpath/mesh/mesh.h"
-#include "wire/long_detour.h"
+#include "wire/messages.h"
 
 namespace tessera::slowpath {
 
