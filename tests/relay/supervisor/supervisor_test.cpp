@@ -92,7 +92,7 @@ class Supervisor {
     pid_t found = 0;
     const bool running = eventually([&] {
       for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-        found = std::stoi(entry.path().filename());
+        found = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
         if (found != former && status_of(found, "PPid") == std::to_string(pid_) &&
             status_of(found, "Name") == name) {
           return true;
