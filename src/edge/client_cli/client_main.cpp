@@ -5,6 +5,7 @@
 
 #include "base/command_line.h"
 #include "base/error.h"
+#include "base/hangup.h"
 #include "bridge/bridge.h"
 #include "client_cli/follow.h"
 #include "client_cli/signals.h"
@@ -381,7 +382,6 @@ void raise_descriptor_limit() {
   checked(setrlimit(RLIMIT_NOFILE, &limit), "cannot raise the limit on open files");
 }
 
-// The loader calls this before any library's constructor, which is as early as a program can act.
 [[gnu::used, gnu::section(".preinit_array")]] void (*const kAtStart)() = [] { hold_hangup(true); };
 
 int run(int argc, char** argv) {

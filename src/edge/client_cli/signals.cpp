@@ -8,6 +8,8 @@
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <csignal>
 
+#include "base/hangup.h"
+
 namespace tessera::client_cli {
 namespace {
 
@@ -54,13 +56,6 @@ void tell_systemd_ready() {
 }
 
 }  // namespace
-
-void hold_hangup(bool held) {
-  sigset_t hangup;
-  sigemptyset(&hangup);
-  sigaddset(&hangup, SIGHUP);
-  pthread_sigmask(held ? SIG_BLOCK : SIG_UNBLOCK, &hangup, nullptr);
-}
 
 void stand_in_for_init() {
   if (getpid() != 1) return;

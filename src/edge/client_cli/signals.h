@@ -6,9 +6,6 @@
 
 namespace tessera::client_cli {
 
-// While SIGHUP is held it waits, where it would have ended a program that is still starting.
-void hold_hangup(bool held);
-
 // For the main thread of every command. As a container's first process, it would otherwise be deaf
 // to SIGINT and SIGTERM, and collect as zombies whatever its hooks leave running.
 void stand_in_for_init();

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/command_line.h"
+#include "base/hangup.h"
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
@@ -211,6 +212,8 @@ void add_signing_commands(CLI::App& roster, Arguments& args) {
                     [&] { return export_roster(args.config); });
 }
 
+[[gnu::used, gnu::section(".preinit_array")]] void (*const kAtStart)() = [] { hold_hangup(true); };
+
 int run(int argc, char** argv) {
   Arguments args;
   CLI::App app("A Tessera block relay.", "tessera-relay");
@@ -222,6 +225,7 @@ int run(int argc, char** argv) {
       *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1);
   add_member_commands(roster, args);
   add_signing_commands(roster, args);
+  app.parse_complete_callback([&] { hold_hangup(app.got_subcommand("run")); });
   if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   return args.exit_code;
 }
