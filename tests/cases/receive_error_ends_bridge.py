@@ -15,12 +15,12 @@ def listens(port):
         return link.connect_ex(("127.0.0.1", port)) == 0
 
 
-bridge("--bind", "127.0.0.1:8500")
+bridge("--bind", "127.0.0.1:8500", "--zmq", "tcp://127.0.0.1:8405")
 if not CONTROL:
     sh("ss -K -ua > /dev/null && ss -K -tl > /dev/null")
 block, raw = next(blocks(100))
 assert submit(raw).returncode == 0
-good = until(lambda: block in output("bridge") and listens(8403) and listens(8404), 5)
+good = until(lambda: block in output("bridge") and all(map(listens, (8403, 8404, 8405))), 5)
 verdict(
     good and "restarting" not in output("relay-0"), f"{tail('bridge', 1)}; {tail('relay-0', 1)}"
 )

@@ -1,10 +1,24 @@
 #include "notify/publisher.h"
 
+#include <dlfcn.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <csignal>
 
 #include "base/error.h"
+
+// The library accepts by this call, and aborts at most errors, so it gets only a harmless one. The
+// kernel may have closed the socket, as `ss -K` asks.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int accept4(int socket, sockaddr* peer, socklen_t* size, int flags) {
+  static const auto real = reinterpret_cast<decltype(&accept4)>(dlsym(RTLD_NEXT, "accept4"));
+  const int accepted = real(socket, peer, size, flags);
+  if (accepted >= 0 || errno == EAGAIN) return accepted;
+  listen(socket, SOMAXCONN);
+  errno = ECONNABORTED;
+  return accepted;
+}
 
 namespace tessera::notify {
 namespace {
