@@ -46,7 +46,7 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
   std::erase_if(out_of_turn_, [&](const auto& call) { return now >= call.second; });
   out_of_turn_.emplace(block->hash(), now + kTurnTime);
   NodeVerdict verdict = co_await node_.submit(block, more_params, kSubmitTime);
-  verdict = co_await doubt(verdict, block);
+  verdict = co_await doubt(verdict, block, false);
   out_of_turn_.erase(block->hash());
   if (verdict.has_block()) {
     note_taken(block->hash(), verdict);
@@ -79,13 +79,16 @@ bool NodeFeed::has_accepted(const ledger::Hash& block) const {
       taken_, [&](const Taken& each) { return each.block == block && each.accepted; });
 }
 
-// bcoin calls a block a duplicate also while it keeps it as an orphan.
-asio::awaitable<NodeVerdict> NodeFeed::doubt(NodeVerdict verdict, ledger::BlockPtr block) {
+// A node may call a block known that it cannot connect: bcoin an orphan, and Bitcoin Core one above
+// a bare header. A node that does not say what it has is doubted only about a former orphan.
+asio::awaitable<NodeVerdict> NodeFeed::doubt(NodeVerdict verdict, ledger::BlockPtr block,
+                                             bool trusts_silence) {
   const bool was_orphan = std::ranges::count(orphans_, block->hash()) > 0;
   if (verdict.kind == Kind::orphan && !was_orphan) orphans_.push_back(block->hash());
-  if (verdict.kind == Kind::known && was_orphan && !is_taken(block->header().parent)) {
-    const std::optional<bool> connected = co_await node_.has_connected(block->hash(), kTurnTime);
-    if (connected != true) verdict.kind = Kind::orphan;
+  const ledger::Hash parent = block->header().parent;
+  if (verdict.kind == Kind::known && !is_taken(parent)) {
+    const std::optional<bool> has_parent = co_await node_.has_block(parent, kTurnTime);
+    if (!has_parent.value_or(!was_orphan || trusts_silence)) verdict.kind = Kind::orphan;
   }
   co_return verdict;
 }
@@ -115,9 +118,9 @@ asio::awaitable<uint32_t> NodeFeed::depth_of_gap(ledger::Hash top) {
   while (!beyond || *beyond > lacked + 1) {
     const uint32_t depth = beyond ? std::midpoint(lacked, *beyond) : 2 * lacked + 1;
     const std::optional<ledger::Hash> block = handlers_.ancestor(top, depth);
-    std::optional<bool> connected;
-    if (block) connected = co_await node_.has_connected(*block, kTurnTime);
-    if (connected == false) {
+    std::optional<bool> held;
+    if (block) held = co_await node_.has_block(*block, kTurnTime);
+    if (held == false) {
       lacked = depth;
     } else {
       beyond = depth;
@@ -205,7 +208,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   arrivals_.on_call(hash);
   NodeVerdict verdict = co_await node_.submit(waiting.block, waiting.more_params, kTurnTime);
   // The node may have had the parent from another peer, and the bridge may not have it to give.
-  if (waiting.backoff < kLongestBackoff) verdict = co_await doubt(verdict, waiting.block);
+  verdict = co_await doubt(verdict, waiting.block, waiting.backoff == kLongestBackoff);
   if (verdict.has_block()) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, true);

@@ -88,7 +88,8 @@ class NodeFeed {
   boost::asio::awaitable<void> pause_until(Instant end);
   // Returns whether the node answered.
   boost::asio::awaitable<bool> give(Place place);
-  boost::asio::awaitable<NodeVerdict> doubt(NodeVerdict verdict, ledger::BlockPtr block);
+  boost::asio::awaitable<NodeVerdict> doubt(NodeVerdict verdict, ledger::BlockPtr block,
+                                            bool trusts_silence);
   void note_taken(const ledger::Hash& block, const NodeVerdict& verdict);
   boost::asio::awaitable<void> note_orphan(Place place);
   boost::asio::awaitable<uint32_t> depth_of_gap(ledger::Hash top);

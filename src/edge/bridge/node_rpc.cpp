@@ -35,6 +35,13 @@ NodeVerdict::Kind kind_of(std::string_view text) {
   return NodeVerdict::Kind::refused;
 }
 
+// Bitcoin Core counts no transactions in a block that it has never had. It needs none of those that
+// are on its chain, below a snapshot.
+bool is_bare(const nlohmann::json& header) {
+  return header.value("nTx", nlohmann::json()) == 0 &&
+         header.value("confirmations", nlohmann::json()) == -1;
+}
+
 }  // namespace
 
 NodeVerdict NodeVerdict::of(const monitor::Response& response) {
@@ -113,14 +120,14 @@ asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string
   co_return verdict;
 }
 
-asio::awaitable<std::optional<bool>> NodeRpc::has_connected(ledger::Hash block, Duration timeout) {
+asio::awaitable<std::optional<bool>> NodeRpc::has_block(ledger::Hash block, Duration timeout) {
   monitor::Request request{.repeatable = true};
   request.body =
       fmt::format(R"({{"id":1,"method":"getblockheader","params":["{}"]}})", block.hex());
   try {
     const monitor::Response response = co_await call(std::move(request), timeout);
     const rpc::Answer answer = rpc::parse_answer(response.body).value_or(rpc::Answer{});
-    if (answer.result.contains("height")) co_return true;
+    if (answer.result.contains("height")) co_return !is_bare(answer.result);
     if (answer.error && std::ranges::count(kNotFound, answer.error->code) > 0) co_return false;
     co_return std::nullopt;
   } catch (const rpc::NoAnswer&) {

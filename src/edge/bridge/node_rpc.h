@@ -42,9 +42,9 @@ class NodeRpc {
   boost::asio::awaitable<NodeVerdict> submit(ledger::BlockPtr block, std::string more_params,
                                              Duration timeout);
 
-  // Whether the node says that it has the header in its index, as it has of no orphan. Nothing if
-  // it does not say.
-  boost::asio::awaitable<std::optional<bool>> has_connected(ledger::Hash block, Duration timeout);
+  // Whether the node says that it has had the block, and not as an orphan or a bare header. Nothing
+  // if it does not say.
+  boost::asio::awaitable<std::optional<bool>> has_block(ledger::Hash block, Duration timeout);
 
   std::string name() const { return url_.server.text(); }
   // Why the last call() got no answer. Empty if it got one.
