@@ -6,7 +6,9 @@ A node that says when BIP 141 began must make relay 0 take the block in the firs
 
 With --silent the node cannot say. Relay 0 then gets the same answers in both runs, so no rule is
 right in both. It takes the block: to wait would stop all saving for good after one lost disk.
+With --denied the same holds of a node that forbids the relay that call.
 """
+# Variant: --denied
 # Variant: --silent
 import shutil
 import sys
@@ -16,7 +18,8 @@ from kit.harness import DIR, init, ready, relay, until, verdict
 from kit.mock_node import PruningNode
 from kit.operators import height, save, send, status, stop
 
-SILENT = "--silent" in sys.argv
+DENIED = "--denied" in sys.argv
+SILENT = DENIED or "--silent" in sys.argv
 
 
 class OnlyACommitment(list):
@@ -25,6 +28,7 @@ class OnlyACommitment(list):
 
 
 class Node(PruningNode):
+    denied = {"getdeploymentinfo"} if DENIED else set()
     first_height = 0
     said: set[str] = set()
 

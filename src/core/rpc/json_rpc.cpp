@@ -84,8 +84,8 @@ Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
     throw NoAnswer(fmt::format("the validating node did not answer {}: {}", method, error.what()));
   }
   if (response.status == kUnauthorized || response.status == kForbidden) {
-    throw NoAnswer(fmt::format("the validating node refuses the credentials (HTTP status {})",
-                               response.status));
+    throw Denied(fmt::format("the validating node refuses the credentials (HTTP status {})",
+                             response.status));
   }
   // Errors come with statuses 404 and 500, so the body decides.
   if (auto answer = parse_answer(response.body)) return std::move(*answer);

@@ -18,6 +18,12 @@ class NoAnswer : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The node does not allow the call, as with Bitcoin Core's rpcwhitelist, or not with that password.
+class Denied : public NoAnswer {
+ public:
+  using NoAnswer::NoAnswer;
+};
+
 struct Answer {
   struct Error {
     int64_t code = 0;

@@ -203,11 +203,13 @@ Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
   return {Kind::wrong_body, "the validating node holds this block with other witnesses"};
 }
 
-std::optional<bool> RpcValidator::needs_witnesses(const ledger::Hash& block) const {
+std::optional<bool> RpcValidator::needs_witnesses(const ledger::Hash& block) const try {
   const json::json_pointer first_height("/deployments/segwit/height");
   const json rules = node_.call("getdeploymentinfo", json::array({block.hex()})).result;
   if (!rules.contains(first_height)) return std::nullopt;
   return rules.at("height").get<int64_t>() >= rules.at(first_height).get<int64_t>();
+} catch (const rpc::Denied&) {
+  return std::nullopt;
 }
 
 // bcoin gives its reason for a rejection once, perhaps to another peer, and from then on says

@@ -14,7 +14,7 @@
 // A node speaks of hashes. Where a hash leaves the witnesses in doubt, these bytes count as valid
 // only if the node has just accepted them, or its copy is read back and is the same. A fault that
 // the other body may not have counts only against the bytes. A node that has pruned its copy is
-// asked from which height BIP141 is in force. If it cannot say, as only Bitcoin Core can, the
+// asked from which height BIP141 is in force. Only Bitcoin Core can say. If it does not, the
 // choice between the two bodies is left to the caller.
 #pragma once
 

@@ -192,8 +192,12 @@ TEST_F(RpcValidatorTest, WitnessesFromBeforeTheirTimeAreValidOnlyIfTheNodeHasJud
     node.answer("getdeploymentinfo", result(rules));
     EXPECT_EQ(verdict_after(result("duplicate")).kind, kind) << first_height;
   }
-  node.answer("getdeploymentinfo", error(-32601, "Method not found"));
-  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::body_unknown);
+  node.answer("getdeploymentinfo", {503, "Work queue depth exceeded"});
+  EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::unavailable);
+  for (const monitor::Response& refusal : {error(-32601, "Method not found"), {403, ""}}) {
+    node.answer("getdeploymentinfo", refusal);
+    EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::body_unknown) << refusal.status;
+  }
   --witness_time;
   EXPECT_EQ(verdict_after(result("duplicate")).kind, Kind::valid);
 }
