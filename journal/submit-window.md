@@ -15,5 +15,6 @@ The first three were judged by reasoning, and not built. The lowest blocks would
 blocks are being set aside, or saved after that. A small branch sets none aside, and keeps its timeout.
 
 **Measured,** in real time on a busy machine, one run each: `validator_large_branch_stalls --huge` takes 45 s in all, and `--crash` 46 s.
+A branch of 4,300 small blocks took 190 s. The relays' calls to two mock nodes in one Python process set that pace: they were shown a steady 42 blocks a second, at five calls each.
 
 **Cost.** A block that was set aside is read and uploaded twice. On the way back a submitter may hold 384 MiB, not 256.

@@ -1,3 +1,4 @@
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/asio/co_spawn.hpp>
@@ -51,6 +52,10 @@ asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host, R
     throw boost::system::system_error(error);
   }
   std::string().swap(message.body());
+  // On a used connection the kernel delays an ACK by 40 ms, and a host that leaves Nagle's
+  // algorithm on keeps the end of its answer back until then. Each write undoes this.
+  const int on = 1;
+  setsockopt(stream.socket().native_handle(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 
   boost::beast::flat_buffer buffer(kReadBytes);
   buffer.reserve(kReadBytes);  // Beast reads no more at a time than there is room for.
