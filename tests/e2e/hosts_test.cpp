@@ -127,5 +127,12 @@ TEST_F(Hosts, AnAddressIsNotItsOwnBecauseItCanBeBound) {
   EXPECT_THAT(operate("check", 0), Exits(0, "is not an address of this host"));
 }
 
+TEST_F(Hosts, AnAddressIsNotItsOwnBecauseItsRouteIsLocal) {
+  if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP();
+  ASSERT_EQ(shell("ip link set lo up && ip route add local 2001:db8::/64 dev lo"), 0);
+  replace_in(files_.roster_file(), "[::1]", "[2001:db8::1]");
+  EXPECT_THAT(operate("check", 0), Exits(0, "\"[::]:"));
+}
+
 }  // namespace
 }  // namespace tessera::e2e

@@ -100,11 +100,19 @@ std::optional<wire::Endpoint> address_of(const ifaddrs& interface) {
   return address.endpoint();
 }
 
+bool can_be_bound(wire::Endpoint address) {
+  address.port = 0;
+  const SocketAddress local = SocketAddress::of(address);
+  const Descriptor socket(::socket(local.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return bind(socket.get(), &local.any, local.size()) == 0;
+}
+
 }  // namespace
 
 bool is_own_address(const wire::Endpoint& address) {
   const wire::Endpoint any = *wire::parse_endpoint(is_ipv4(address) ? "0.0.0.0" : "::");
-  return is_wildcard(address) || route_of(any, address).type == RTN_LOCAL;
+  return is_wildcard(address) ||
+         (route_of(any, address).type == RTN_LOCAL && can_be_bound(address));
 }
 
 std::optional<InterfaceSpeed> speed_behind(std::span<const wire::Endpoint> addresses,

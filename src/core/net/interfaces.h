@@ -5,8 +5,9 @@
 
 namespace tessera::net {
 
-// Whether this host now takes what is sent to it. The port is ignored. That a socket can be bound
-// to it proves nothing, since ip_nonlocal_bind allows any.
+// Whether this host now takes what is sent to it, and a socket can be bound to it. The port is
+// ignored. Neither shows the other: ip_nonlocal_bind allows any address, and a local route to a
+// whole IPv6 prefix allows none.
 bool is_own_address(const wire::Endpoint& address);
 
 struct InterfaceSpeed {
