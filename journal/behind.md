@@ -47,7 +47,8 @@ These options were reasoned through, and only the first and the last were built.
 | Believe it until this relay's own chain next grows | A relay on a weaker fork would be `fresh` after each of its own blocks. A liar could show two headers by turns. |
 | Believe it for the work of the headers that it has shown, each once | Chosen. A peer that is truly ahead shows more than this relay gains. A liar pays a block for a block. |
 
-A header counts once because its time must be later than that of the last one, which needs no list. It
+Only blocks that were made since the peer showed its tip use its credit up
+([relay-37](bugs/relay-37-catching-up-ends-the-doubt.md)). A header counts once because its time must be later than that of the last one, which needs no list. It
 may have a quarter of the current work, as after a retargeting, so a liar's least price is a quarter of
 the network's mining power, spent on blocks that earn nothing. A restart forgets what has counted, which
 gives a liar one more block.

@@ -144,6 +144,36 @@ TEST_F(Lagging, ByOnePeerWithNoHeadersDownToItsTipForOneBlockOfEachThatItShows) 
   expect_never_behind();
 }
 
+// It gains work all the while, but by no block that was made after the peer's tip was shown.
+TEST_F(Lagging, WhileItCatchesUpOnBlocksOlderThanOnePeersUnlinkedTip) {
+  const auto missed = world.blocks.mine_branch(world.blocks.best(), 6);
+  publish(*missed[0]);
+  const Block& unlinked = mine({.parent = missed.back()->hash, .bytes = 1000});
+  const Interference claim = peers_claim(only(world.relays[1].host()), unlinked.header);
+  ASSERT_TRUE(becomes(node, Status::stale, 7s));
+  for (const Block* block : std::span(missed).subspan(1, 3)) {
+    publish(*block);
+    EXPECT_FALSE(becomes(node, Status::fresh, 1100ms));
+  }
+  expect_recovery(publish(mine_on(*missed[3])), 1s);
+}
+
+// A slow clock lets each block in late. By that clock, the block is then nearly two hours early.
+TEST_F(Lagging, WhileItTakesOnePeersEarlyBlocksLate) {
+  world.relays[1].set_skew(3h);
+  const Block& parent = publish(mine());
+  const auto ahead_by = [&](const Block& below, Duration lead) -> const Block& {
+    return mine({.parent = below.hash, .bytes = 1000, .time = block_time(world.now() + lead)});
+  };
+  const Block& late = ahead_by(parent, 110min);
+  const Block& early = ahead_by(ahead_by(late, 150min), 3h);
+  const Interference claim = peers_claim(only(world.relays[1].host()), early.header);
+  ASSERT_TRUE(becomes(node, Status::stale, 7s));
+  publish(late);
+  EXPECT_FALSE(becomes(node, Status::fresh, 3s));
+  expect_recovery(publish(mine_on(late)), 1s);
+}
+
 TEST_F(Lagging, NotByOnePeerWithABlockFromTheFuture) {
   for (int made = 0; made < 6; ++made)
     publish(mine({.bytes = 1000, .time = block_time(world.now() + 5min + made * 1s)}));

@@ -9,6 +9,8 @@ constexpr Duration kPeriod = 100ms;
 // With more, the last one grows.
 constexpr size_t kMostDebts = 32;
 
+WallTime time_of(const ledger::Header& header) { return WallTime(int64_t{header.time} * 1s); }
+
 }  // namespace
 
 bool Lag::has_real_work(const ledger::Header& header, const ledger::Entry* parent) const {
@@ -46,23 +48,26 @@ bool Lag::is_rejected(const Tip& tip) const {
 }
 
 bool Lag::is_early(const ledger::Header& header, WallTime clock) const {
-  return clock < WallTime((int64_t{header.time} - context_.roster().chain.max_future_s) * 1s);
+  return clock + context_.roster().chain.max_future_s * 1s < time_of(header);
 }
 
 bool Lag::is_timely_for(const Peer& peer, const Tip& tip, Instant now) const {
   return peer.heard() && peer.clock.seq != 0 && !is_early(tip.header, peer.clock.at(now));
 }
 
-// The relay's own chain shows that its clock is slow if it is further ahead than miners run by
-// chance. Otherwise it takes most of the clocks.
+// Whether a time of the relay's own chain is further ahead than miners run by chance.
+bool Lag::shows_slow_clock(WallTime time) const {
+  return context_.block_clock + context_.roster().chain.max_future_s / 2 * 1s < time;
+}
+
+// The relay's own chain may show that its clock is slow. Otherwise it takes most of the clocks.
 bool Lag::is_kept_out_by_own_clock(const Tip& tip, Instant now) const {
-  const WallTime clock = context_.block_clock;
   const ledger::Entry& own = inventory_.tip();
   const WallTime median(std::chrono::seconds(inventory_.tree().median_time(&own)));
   const auto finds_timely = [&](const Peer& peer) { return is_timely_for(peer, tip, now); };
   const size_t timely = std::ranges::count_if(mesh_.peers() | std::views::values, finds_timely);
-  return clock + context_.roster().chain.max_future_s / 2 * 1s < median ||
-         is_early(own.header, clock) || 2 * timely > mesh_.peers().size() + 1;
+  return shows_slow_clock(median) || is_early(own.header, context_.block_clock) ||
+         2 * timely > mesh_.peers().size() + 1;
 }
 
 // To feign either, a liar would have to outmine the network for a whole fork window.
@@ -73,11 +78,23 @@ bool Lag::is_out_of_reach(const Tip& tip) const {
   return entry->height > fork->height + wire::kForkWindow || !inventory_.can_build_on(*entry);
 }
 
-ledger::Work Lag::credit_for(const Tip& tip, const ledger::Work& own) {
+bool Lag::has_credit(const Tip& tip, const ledger::Work& own) {
   Credit& credit = credits_[tip.holder];
-  if (tip.header.time > credit.time)
-    credit = {std::max(credit.work, own) + ledger::work_of(tip.header.bits), tip.header.time};
-  return std::min(credit.work, tip.work);
+  if (tip.header.time > credit.time) {
+    credit = {std::max(credit.work, own) + ledger::work_of(tip.header.bits), tip.header.time,
+              std::min(time_of(tip.header), context_.block_clock)};
+  }
+  return credit.work > own;
+}
+
+// A relay that catches up, or whose slow clock lets blocks in late, gains work although the peer is
+// right. Only a block that was made since the peer showed its tip speaks against the peer.
+void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own) {
+  const WallTime made = time_of(inventory_.tip().header);
+  for (Credit& credit : credits_ | std::views::values) {
+    const bool is_news = made >= credit.shown && !shows_slow_clock(made);
+    if (credit.work > before && !is_news) credit.work = credit.work + (own - before);
+  }
 }
 
 std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
@@ -93,7 +110,7 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);
   std::optional<Tip> in_doubt;
-  for (size_t holders = 0, sound = 0; Tip tip : ahead) {
+  for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
     if (++holders > heard / 2) return tip;
     if (is_rejected(tip)) continue;
     const bool early = is_early(tip.header, context_.block_clock);
@@ -101,15 +118,16 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     if (early && !is_timely_for(mesh_.peers().at(tip.holder), tip, now)) continue;
     if (++sound == 2) return tip;
     if (!early && inventory_.tree().find(tip.header.parent) != nullptr) continue;
-    tip.work = credit_for(tip, own);
-    if (tip.work > own) in_doubt = tip;
+    if (has_credit(tip, own)) in_doubt = tip;
   }
   if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
   return in_doubt;
 }
 
 void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
-  if (std::exchange(own_, own) == own && now < next_look_) return;
+  const ledger::Work before = std::exchange(own_, own);
+  if (before == own && now < next_look_) return;
+  if (own > before) carry_credits_over(before, own);
   next_look_ = now + kPeriod;
   const std::optional<Tip> target = find_target(own, now);
   if (!target) {
