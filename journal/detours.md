@@ -20,8 +20,8 @@ that, and each relay went on sending over 10,000 packets a second after the last
 | The same at 300, and a resync that adds less load | Chosen. |
 
 The rate is divided among the targets. With one shared rate, questions for a dead relay, which never end,
-would crowd out those for a live one. A relay's questions, its answers and what it passes on have a lane
-each for the same reason.
+would crowd out those for a live one. A relay's questions, its answers, and the questions and the answers
+that it passes on have a lane each for the same reason.
 
 `Detour` keeps its layout, and is the first and the last step. Only the steps between are the new
 `LongDetour`, which 0.4.0 drops. So during an upgrade only a way through a new relay and then an old one
@@ -56,3 +56,21 @@ the start of a small roster, and so the simulator's later draws. `Crowds.Packets
 59.2% where it needs 60, and `Crowds.PortsStayUsefulAfterAHijack` 89.8% where it needs 90. The cause lies in
 delivery under overload, which has no slack on those bounds, and is not mended. The chosen rule leaves a roster of
 eight as it was.
+
+## Narrow links
+
+These runs are in virtual time. Each has a random mesh with most links dead: a tree with a few more links, or two or three
+regions that single links join in a chain. From a quarter to nearly all of the relays lose their disks at once. A cell has the
+slowest of 12 runs, until all advertise. Listening alone takes 1.7 s.
+
+| | 12 relays | 16 relays | 24 relays |
+|---|---|---|---|
+| One lane for all that is passed on ([relay-38](bugs/relay-38-questions-crowd-out-answers.md)) | 9.8 s | 4 runs over 40 s | 7 runs over 40 s |
+| The same, with a burst of random length, so that no asker always wins | 2.6 s | 19 s | 6 runs over 40 s |
+| A lane for questions and one for answers. Chosen. | 1.7 s | 6.0 s | 34 s |
+| Both | 1.7 s | 4.2 s | 23 s |
+
+The random burst adds too little for one more rule. Rosters of 5 to 10 took 1.7 s in all of 75 runs, even with one lane.
+
+What stays slow is a large roster whose regions single links join, since six random ways seldom include that link. A single
+emptied relay took up to 3.1 s on a roster of 16, and 8.8 s on one of 24. On one of 40, half of 12 runs took over 40 s.

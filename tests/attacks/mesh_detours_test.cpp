@@ -71,6 +71,27 @@ TEST_F(MeshDetours, EndThoughNoRelayRemembersThem) {
   EXPECT_EQ(detours_within(2s), 0U);
 }
 
+class TwoRegions : public MeshDetours {
+ protected:
+  TwoRegions() : MeshDetours(12) {}
+};
+
+// Only relays 0 and 1 join the even ones with the odd. The questions alone fill that link's rate.
+TEST_F(TwoRegions, AnswersGetPastEveryonesQuestions) {
+  Hosts even;
+  for (size_t id = 0; id < world.relays.size(); id += 2) even |= only(id);
+  const Hosts odd = relays() & ~even;
+  const auto apart = separate(even & ~only(0), odd);
+  const auto one_link = separate(only(0), odd & ~only(1));
+  world.run_for(3s);
+  for (size_t id = 2; id < world.relays.size(); ++id) {
+    restart_emptied(world.relay(id));
+    world.run_for(10ms);
+  }
+  EXPECT_TRUE(world.run_until(
+      [&] { return std::ranges::all_of(world.relays, &RelayHost::advertising); }, kResyncTime));
+}
+
 class LargestRoster : public MeshDetours {
  protected:
   LargestRoster() : MeshDetours(wire::kMaxRelays) {}

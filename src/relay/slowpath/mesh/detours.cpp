@@ -38,7 +38,9 @@ void Detours::pass_on(wire::LongDetour passed, const Peer& from, Instant now) {
   if (!to.paths.empty()) to.channel().send(passed.detour);
   if (!to.falters(now) || passed.hops >= kMostHops - 1) return;
   ++passed.hops;
-  for (Peer* way : take_ways(to, from, Lane::passing, now)) way->channel().send(passed);
+  const bool asks = wire::type_of(passed.detour.datagram) == wire::Type::inquiry;
+  for (Peer* way : take_ways(to, from, asks ? Lane::passing_questions : Lane::passing_answers, now))
+    way->channel().send(passed);
 }
 
 }  // namespace tessera::slowpath

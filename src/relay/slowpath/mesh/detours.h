@@ -6,7 +6,7 @@
 // 4. What a relay gives out has a rate, which is divided among the targets, so that a dead one
 //    takes nothing from the others. What is over it is dropped: the asker repeats until answered.
 //
-// So a relay sends at most 3 * kRate datagrams a second after a first burst, and one for each that
+// So a relay sends at most 4 * kRate datagrams a second after a first burst, and one for each that
 // it hands over, whatever the size of the roster and whatever its peers send.
 #pragma once
 
@@ -43,7 +43,8 @@ class Detours {
 
  private:
   // Each has its own rate, so that neither its own questions nor other relays' hold up an answer.
-  enum class Lane : uint8_t { asking, answering, passing };
+  // An answer ends a question's repeats, so a mesh that is full of questions still clears.
+  enum class Lane : uint8_t { asking, answering, passing_questions, passing_answers };
   using Ways = wire::List<Peer*, wire::kMaxRelays>;
 
   // None if the lane is full.
