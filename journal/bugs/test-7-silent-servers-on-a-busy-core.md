@@ -9,4 +9,4 @@ yet logged their first line.
 
 **Fix.** The lab waits until the relays advertise, and only then starts the silent servers.
 
-**Test.** None in the suite, since it needs a starved core. A run under `taskset` beside a busy loop failed before.
+**Test.** `Cases.lab_gives_up_on_slow_relays`, in which each relay starts 6 s late. It failed before.

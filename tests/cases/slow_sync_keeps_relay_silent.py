@@ -2,9 +2,11 @@
 """A relay on a slow disk must advertise again after a few syncs, and log what it waits for.
 
 Each sync of relay 0 takes 1.5 s. It is killed and started again, with its disk intact. With --pause
-it is stopped for 4 s instead, and with --control it is left alone.
+it is stopped for 4 s instead, and with --control it is left alone. With --missed it misses 600
+blocks before the start, and may sync its block log only a few times for them.
 """
 # Variant: --pause
+# Variant: --missed
 import os
 import re
 import signal
@@ -17,17 +19,24 @@ from kit.operators import save
 from kit.stores import height, status, stop
 
 SYNC_S = 1.5
-PAUSE = "--pause" in sys.argv
+PAUSE, MISSED = "--pause" in sys.argv, 600 * ("--missed" in sys.argv)
+# One to open the log, two for the floor, and the rest for runs of blocks. Each run takes all that
+# came during the sync before.
+MOST_LOG_SYNCS = 10
 SLOW, SYNCS = DIR / "slow", DIR / "syncs"
 (DIR / "slow.c").write_text(
     f"""
 #include <fcntl.h>
+#include <stdio.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int slowly(int call, int fd) {{
   if (access("{SLOW}", F_OK) == 0) {{
     int count = open("{SYNCS}", O_WRONLY | O_CREAT | O_APPEND, 0600);
-    write(count, "s", 1);
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    readlink(link, path, sizeof path - 1);
+    dprintf(count, "%s\\n", path);
     close(count);
     usleep({SYNC_S} * 1e6);
   }}
@@ -44,7 +53,8 @@ process = relay(0, env=env)
 relay(1)
 relay(2)
 assert ready(20, 3)
-save(chain.empty_chain(3))
+blocks = chain.empty_chain(3 + MISSED)
+save(blocks[:3])
 assert until(lambda: height(0) == 3, 10)
 
 SYNCS.touch()
@@ -57,12 +67,17 @@ if PAUSE and not CONTROL:
     assert until(lambda: "silent" in output("relay-0")[logged:], 5)
 elif not CONTROL:
     stop(process, 0, signal.SIGKILL)
+    if MISSED:
+        save(blocks[3:], timeout=60)
     relay(0, env=env)
 began = time.monotonic()
 back = until(lambda: status(0).get("ready"), 30)
 reasons = re.findall(r"silent: (.*)", output("relay-0")[logged:])
+syncs = SYNCS.read_text().count("/blocks-")
 verdict(
-    back and (CONTROL or "work floor" in reasons[-1]),
-    f"after {time.monotonic() - began:.1f} s and {SYNCS.stat().st_size} syncs relay 0 is ready:"
+    back
+    and syncs <= MOST_LOG_SYNCS
+    and (CONTROL or height(0) == len(blocks) and "work floor" in reasons[-1]),
+    f"after {time.monotonic() - began:.1f} s and {syncs} syncs of its log, relay 0 is ready:"
     f" {back}. It logged {reasons}",
 )
