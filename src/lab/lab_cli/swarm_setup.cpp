@@ -1,5 +1,7 @@
 #include "lab_cli/swarm_setup.h"
 
+#include <numeric>
+
 #include "lab_cli/network.h"
 #include "lab_cli/process.h"
 
@@ -20,21 +22,22 @@ bool replays(const scenario::Event& event) {
 swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const Rogues& rogues,
                          const ClientOptions& options, swarm::Venue& venue) {
   const scenario::Scenario& scenario = plan.scenario;
-  swarm::Setup setup{.seed = scenario.seed + options.clients.front(),
-                     .roster = options.roster,
-                     .rtt_between =
-                         [&plan, ids = options.clients](swarm::ClientId a, swarm::ClientId b) {
-                           return plan.rtt_between(ids[a], ids[b]);
-                         },
-                     .other_transactions = blocks.other_transactions(),
-                     .remember_traffic = std::ranges::any_of(scenario.events, replays),
-                     .threads = options.threads,
-                     .processes = venue.is_virtual() ? 0 : kSeparateProcesses,
-                     .process_namespaces = !options.host && (plan.anyone_serves() ||
-                                                             !options.roster->signers.keys.empty()),
-                     .client_program = program("tessera-client"),
-                     .directory = options.scratch,
-                     .venue = &venue};
+  swarm::Setup setup{
+      .seed = scenario.seed + options.clients.front(),
+      .roster = options.roster,
+      .rtt_between = [&plan, ids = options.clients](
+                         swarm::ClientId a,
+                         swarm::ClientId b) { return plan.rtt_between(ids[a], ids[b]); },
+      .other_transactions = blocks.other_transactions(),
+      .remember_traffic = std::ranges::any_of(scenario.events, replays),
+      .ports_mbit = std::reduce(scenario.relay_port_mbit.begin(), scenario.relay_port_mbit.end()),
+      .threads = options.threads,
+      .processes = venue.is_virtual() ? 0 : kSeparateProcesses,
+      .process_namespaces =
+          !options.host && (plan.anyone_serves() || !options.roster->signers.keys.empty()),
+      .client_program = program("tessera-client"),
+      .directory = options.scratch,
+      .venue = &venue};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
   uint32_t further_addresses = 0;
   size_t next_hidden = plan.clients.size();

@@ -50,7 +50,8 @@ struct Setup {
   std::vector<ledger::TxPtr> other_transactions;
   // Must be set if Fate::replay or Cut::replay will be used: links then keep old datagrams.
   bool remember_traffic = false;
-  unsigned threads = 0;  // the most for the nodes, and again for the pools; 0: half of the cores
+  double ports_mbit = 0;  // of all relays together; 0: not known
+  unsigned threads = 0;   // the most for the nodes, and again for the pools; 0: half of the cores
 
   // This many nodes, spread over the list, are `tessera-client follow` processes; all nodes if
   // there are fewer. Pools never are.

@@ -20,9 +20,11 @@ constexpr Duration kLongestBatch = 12ms;
 // When a thread is behind, a client whose link was busy this lately runs first. If it ran late, its
 // link would stand idle, and that time is never made up.
 constexpr Duration kStreaming = 30ms;
-// Eight 10 Gbit/s ports fill 1 GB of delay and queues: 70 KB for each of 14,350 clients. With
-// more clients, it is the pushed sketch that all of them have in flight at once.
-constexpr size_t kReservePerLink = 128 << 10;
+// What is in flight has come through the relays' ports within a delay and a link's queue, 100 ms
+// each. For eight 10 Gbit/s ports that is 2 GB, however many clients share it. Where they are few,
+// each has little more in flight than a pushed sketch and a train.
+constexpr Duration kLongestFlight = 2 * model::kQueueTime;
+constexpr double kMostReservePerLink = 128 << 10;
 // Pools are pushed the whole block at once, and upload through the same memory.
 constexpr size_t kReservePerPool = 1 << 20;
 
@@ -147,10 +149,15 @@ void Shard::add(ClientId id, bool is_process) {
 
 void Shard::reserve() {
   if (!real_) return;
+  const Setup& setup = shared_.setup;
+  const double in_flight = setup.ports_mbit * 1e6 / 8 * to_seconds(kLongestFlight);
+  const double share = in_flight / static_cast<double>(setup.clients.size());
+  const auto per_link =
+      static_cast<size_t>(share > 0 ? std::min(share, kMostReservePerLink) : kMostReservePerLink);
   size_t bytes = 0;
   for (const Station& station : stations_) {
     if (station.spec.link.rtt.empty() && !station.capped) continue;
-    bytes += station.spec.pool_key ? kReservePerPool : kReservePerLink;
+    bytes += station.spec.pool_key ? kReservePerPool : per_link;
   }
   pool_.reserve(bytes);
 }
