@@ -116,7 +116,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   size_t index_ = joined_.members_.size();
   wire::Outbox& outbox_;
   Listener& keeper_;
-  boost::circular_buffer<ledger::Hash> recent_{size_t{2} * wire::kForkWindow};
+  boost::circular_buffer_space_optimized<ledger::Hash> recent_{size_t{2} * wire::kForkWindow};
 };
 
 JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, wire::Outbox& outbox,
