@@ -102,13 +102,15 @@ void DeliveryLog::on_send(const wire::Endpoint& to, ByteView train, size_t strid
     const auto request = request_in(train.subspan(offset, std::min(stride, train.size() - offset)));
     if (!request)
       return add({.type = *type, .sent = true}, to, (train.size() - offset - 1) / stride + 1, now);
-    add(on_request(*request, now), to, 1, now);
+    Kind kind = on_request(*request, now);
+    kind.type = *type;
+    add(kind, to, 1, now);
   }
 }
 
 DeliveryLog::Kind DeliveryLog::on_request(const wire::Request& request, Instant now) {
   Lack* lack = lack_of(request.block);
-  const Kind other{.type = Type::request, .sent = true};
+  const Kind other{.sent = true};
   if (request.withdraws()) return other;
   Question* question = question_of(request.token);
   if (question == nullptr) {
@@ -120,7 +122,7 @@ DeliveryLog::Kind DeliveryLog::on_request(const wire::Request& request, Instant 
     question->again = true;
   }
   if (lack == nullptr) return other;
-  return {Type::request, request.part, true, question->again, true};
+  return {.part = request.part, .sent = true, .again = question->again, .of_block = true};
 }
 
 void DeliveryLog::on_receive(const wire::Endpoint& from, ByteView datagram, Instant arrived) {

@@ -153,6 +153,7 @@ TEST_F(Deliveries, ARequestIsSeenInsideItsCarrier) {
   send(wire::Carried::of(request(1, 1, Part::body, {0, 1180}, 255), 0, 5).for_carrier(outer), 0ms);
   get_data(1, 100ms);
   EXPECT_EQ(have(1, 100ms)->repair, 100ms);
+  EXPECT_EQ(lines()[0], "0-0 sent 1 carried (body, again), peer 1");
 }
 
 TEST_F(Deliveries, OtherMessagesTakeOneLineForEachTypeAndWait) {
