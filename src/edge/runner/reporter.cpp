@@ -104,6 +104,11 @@ void Reporter::repeat_tip(const ledger::Entry& entry) {
 }
 
 void Reporter::begin_record(client::Memory memory) {
+  client::Deliveries::Values debt = memory.record.values();
+  debt.blocks.clear();
+  memory.record = client::Deliveries(debt);
+  if (debt.start) memory.record.owe_from(nullptr, *debt.start);
+  ++debts_;
   batch_.flushes = true;
   record([this, memory = std::move(memory)](HeaderLog& /*log*/) { state_->begin_record(memory); });
 }
@@ -275,10 +280,11 @@ void Reporter::tell(const Batch& batch) {
 
 void Reporter::save_memory() {
   std::unique_lock lock(mutex_);
-  const client::Memory memory = *std::exchange(unsaved_, std::nullopt);
+  const Remembered latest = *std::exchange(unsaved_, std::nullopt);
   lock.unlock();
+  if (latest.debts != debts_) return;
   write_state([&] {
-    state_->save(memory);
+    state_->save(latest.memory);
     if (std::exchange(state_fails_, false)) on_state_error_("");
   });
 }

@@ -4,8 +4,9 @@
 // Blocks, headers and tips reach the listener once they are on disk. All else overtakes them, but
 // for `fresh`: a listener never hears that before the tip that makes it true, and hears `stale`
 // while a tip is stuck on its way. The client's memory says which blocks need not be fetched again,
-// so it is saved only when the listener has had those. Its first record of what is owed says that
-// nothing was delivered yet, and goes to the disk ahead of the first tip.
+// so it is saved only when the listener has had those. Whenever the client takes on a debt, a
+// record that nothing of it was delivered goes to the disk ahead of the next tip, and no earlier
+// memory follows that.
 #pragma once
 
 #include <atomic>
@@ -62,7 +63,7 @@ class Reporter : public client::Listener {
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
   void soon(Worker::Task call);
-  void remember(client::Memory memory) { batch_.memory = std::move(memory); }
+  void remember(client::Memory memory) { batch_.memory = {std::move(memory), debts_}; }
 
   // What overrides the client's own diagnosis just now, if anything. From any thread.
   std::optional<client::Diagnosis> own_diagnosis() const;
@@ -73,13 +74,17 @@ class Reporter : public client::Listener {
   void finish();
 
  private:
+  struct Remembered {
+    client::Memory memory;
+    uint64_t debts = 0;  // that had begun by then
+  };
   struct Batch {
     std::vector<ledger::BlockPtr> blocks;  // to be written
     std::vector<std::function<void(HeaderLog&)>> records;
     bool has_tip = false;
     bool flushes = false;  // Its calls wait until its records are on disk.
     std::vector<Worker::Task> calls;
-    std::optional<client::Memory> memory;
+    std::optional<Remembered> memory;
     size_t bytes = 0;
 
     bool empty() const { return blocks.empty() && records.empty() && calls.empty() && !memory; }
@@ -125,13 +130,14 @@ class Reporter : public client::Listener {
   std::atomic<bool> overdue_ = false;
   std::atomic<ptrdiff_t> tips_told_ = 0;  // since the last flush
   std::atomic<uint64_t> status_changes_ = 0;
+  std::atomic<uint64_t> debts_ = 0;
   bool state_fails_ = false;
 
   std::mutex mutex_;
   std::condition_variable room_;
   // All that waits for the disk, as one: the slower that is, the fewer flushes each block costs.
   Batch unwritten_;
-  std::optional<client::Memory> unsaved_;
+  std::optional<Remembered> unsaved_;
   size_t backlog_bytes_ = 0;
   bool failed_ = false;
 

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "runner/chains.h"
+#include "runner/memory_file.h"
 #include "transfer/header_chains.h"
 
 namespace tessera::runner {
@@ -43,6 +44,9 @@ class ReporterTest : public testing::Test, public client::Listener {
     reporter.on_block(block, entry);
     reporter.on_tip(entry);
     reporter.flush(now);
+  }
+  client::Deliveries stored_record() const {
+    return decode_memory(read_file(scratch / "state/memory"), "memory").record;
   }
 
   Scratch scratch;
@@ -175,6 +179,26 @@ TEST_F(ReporterTest, BlocksDoNotCountAsDeliveredWhileTheListenerHasThemQueued) {
   reporter.finish();
   EXPECT_TRUE(exists(block_file(scratch / "blocks", chain[0]->hash())));
   EXPECT_FALSE(exists(scratch / "state/memory"));
+}
+
+TEST_F(ReporterTest, ADebtThatGoesAheadOfTheListenerCountsNoBlockAsDelivered) {
+  options.listener_is_done = [] { return false; };
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  for (size_t i = 0; i < 3; ++i) report(reporter, chain[i]);
+  client::Deliveries record = client::Deliveries::up_to(tree, *tree.best());
+  record.add(*tree.best());
+  reporter.begin_record({.record = record});
+  reporter.finish();
+  for (const ledger::Entry* entry : tree.entries_from(1))
+    EXPECT_TRUE(stored_record().owes(tree, *entry)) << entry->height;
+}
+
+TEST_F(ReporterTest, AMemoryFromBeforeTheStartFellDoesNotRaiseItAgain) {
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  reporter.remember({.record = client::Deliveries({.start = 60})});
+  reporter.begin_record({.record = client::Deliveries({.start = 20})});
+  reporter.finish();
+  EXPECT_EQ(stored_record().values().start, 20);
 }
 
 TEST_F(ReporterTest, ReceivingWaitsAtTheBacklogsLimitAndSaysStaleFirst) {
