@@ -506,6 +506,30 @@ TEST_F(Anchors, AGapIsFilledWhenARelayHasItsBlocksAfterARestartToo) {
   EXPECT_TRUE(client->progress.record().values().gaps.empty());
 }
 
+TEST_F(Anchors, ARelayThatKeepsClaimingTheBlocksOfAGapReopensItEverMoreRarely) {
+  start({.history = 300});
+  transfer::FakeHolder& relay = join(0, copy(kLength - 700, kLength));
+  relay.lowest_block = kLength - 200;
+  expect_delivered(kLength - 200, kLength);
+  ASSERT_TRUE(run_until([&] { return client->progress.owes_nothing(); }, 60s));
+  // It answers each survey alike, and is surveyed again whenever it has been out of reach.
+  const auto reopens = [&] {
+    relay.source->usable = false;
+    run_for(2s);
+    relay.source->usable = true;
+    client->anchoring.on_anchor(
+        0, {.from = UINT32_MAX, .anchor = {.height = kLength}, .lowest_block = 1}, client->now);
+    const bool sought = !client->progress.owes_nothing();
+    EXPECT_TRUE(run_until([&] { return client->progress.owes_nothing(); }, 60s));
+    return sought;
+  };
+  std::vector<int> turns;
+  for (int turn = 0; turn < 16; ++turn) {
+    if (reopens()) turns.push_back(turn);
+  }
+  EXPECT_THAT(turns, testing::ElementsAre(0, 1, 3, 7, 15));
+}
+
 TEST_F(Anchors, ItsOwnOutageMakesNoGapOfHeadersThatARelayHas) {
   start({.history = 2000});
   join(0, copy(kLength - 200, kLength));

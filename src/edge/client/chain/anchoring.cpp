@@ -20,6 +20,10 @@ constexpr uint32_t kMostIgnored = 3;
 // Of a long read. A holder that trickles, or has a long cheap chain, takes no more than its share.
 constexpr uint64_t kReviewsPerTurn = 6;
 constexpr uint64_t kReviewsPerRenewal = 12;
+// Of one relay, that it has blocks of a gap. The client is stale while it seeks them, so a relay
+// that never brings them is believed ever more rarely. One that comes and goes can claim every 12
+// reviews, and 64 of those are Verdicts::kLongestRest.
+constexpr uint64_t kClaimsPerReopening = 64;
 
 }  // namespace
 
@@ -94,7 +98,13 @@ void Anchoring::on_anchor(HolderId id, const wire::ChainAnchor& message, Instant
   if (!older_.on_anchor(id, message)) return;
   // In answer to a survey, the anchor is the relay's tip.
   const Height end = message.from == UINT32_MAX ? message.anchor.height + 1 : UINT32_MAX;
-  if (message.lowest_block < end) progress_.withdraw_verdicts({message.lowest_block, end});
+  if (message.lowest_block >= end) return;
+  const wire::Range claimed{message.lowest_block, end};
+  bool reopens = false;
+  progress_.record().values().gaps.for_each_within(
+      claimed, [&](wire::Range run) { reopens |= !progress_.verdicts().sought.contains(run); });
+  if (!reopens || transfer::takes_turn(claims_[id]++, kClaimsPerReopening))
+    progress_.withdraw_verdicts(claimed);
 }
 
 void Anchoring::on_page(HolderId id, const wire::Headers& page) {
@@ -157,7 +167,9 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   others_want_ &= for_others < root;
   const Height wanted =
       wants_all_ ? 0 : progress_.wanted_root().value_or(others_want_ ? for_others : root);
-  if (wanted < root || surveys_ || !progress_.record().values().gaps.empty()) older_.survey(now);
+  const bool has_gaps = !progress_.record().values().gaps.empty();
+  if (!has_gaps) claims_.clear();
+  if (wanted < root || surveys_ || has_gaps) older_.survey(now);
   if (wanted >= root) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {

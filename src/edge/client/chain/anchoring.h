@@ -87,7 +87,8 @@ class Anchoring {
   OlderHeaders older_{tree_, tracker_.questions()};
   std::map<transfer::HolderId, Claimant> claimants_;
   std::map<transfer::HolderId, wire::CheckpointAnswer> answers_;
-  wire::RosterPtr roster_ = options_.roster;  // by which the signatures were checked
+  std::map<transfer::HolderId, uint64_t> claims_;  // to blocks of a gap, since there was none
+  wire::RosterPtr roster_ = options_.roster;       // by which the signatures were checked
   wire::Certificate certificate_;
   uint64_t renewals_ = 0;
   transfer::HolderId reader_ = 0;  // It has the long reads' turn, or else the next that wants it.
