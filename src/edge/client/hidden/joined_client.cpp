@@ -5,12 +5,17 @@
 
 #include "client/freshness.h"
 #include "client/neighbour_side.h"
+#include "transfer/tracking/retry.h"
 #include "wire/entropy.h"
 #include "wire/nonce_tree.h"
 
 namespace tessera::client {
 
 using ledger::Entry;
+
+// A relay that comes into reach has ended the verdicts that it can by then: after its first rest of
+// kSilenceLimit, or once it is asked again how far back it goes, which takes about as long.
+constexpr Duration kVerdictsSettle = 2 * transfer::kSilenceLimit;
 
 // One client, and what becomes of its reports and datagrams.
 class JoinedClient::Member final : public Listener, public wire::Outbox {
@@ -188,14 +193,29 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   share_start();
   run_errands(now);
   const Instant next = advance_members();
-  std::vector<const Client*> working;
-  for (const auto& member : members_) {
-    if (member->client->hops(now)) working.push_back(&*member->client);
-  }
-  const Instant jump_at = chain_->advance(working, now);
+  const Instant jump_at = chain_->advance(judges(now), now);
   const Instant review_at = review_status(now);
   review_route();
   return std::min({next, review_at, handover_.deadline(now), errands_.deadline(), jump_at});
+}
+
+// Those that have a way. But one with only neighbours never gives a block up, and they can get it
+// nothing that every relay denies to another.
+std::vector<const Client*> JoinedClient::judges(Instant now) {
+  std::vector<const Client*> working;
+  std::vector<const Client*> direct;
+  for (const auto& member : members_) {
+    const std::optional<uint32_t> hops = member->client->hops(now);
+    if (hops) working.push_back(&*member->client);
+    if (hops == 0) direct.push_back(&*member->client);
+  }
+  const auto speaks_for_all = [&](const Client* client) {
+    return !client->verdicts().given_up.empty() &&
+           std::ranges::all_of(client->relays(now), &RelayView::advertising);
+  };
+  if (direct.size() == working.size() || std::ranges::none_of(direct, speaks_for_all))
+    all_heard_since_ = now;
+  return now < all_heard_since_ + kVerdictsSettle ? working : direct;
 }
 
 void JoinedClient::hand_over(Instant now) {

@@ -76,6 +76,7 @@ class JoinedClient {
  private:
   class Member;
 
+  std::vector<const Client*> judges(Instant now);
   void run_errands(Instant now);
   Instant review_status(Instant now);
   void review_route();
@@ -93,6 +94,7 @@ class JoinedClient {
   // As of the last advance(). Before the first, no announcement counts as signed since.
   WallTime wall_ = WallTime::max() - 24h;
   Instant wall_at_ = now_;
+  Instant all_heard_since_ = now_;  // by a client with verdicts, while another hears no relay
   std::optional<Diagnosis> diagnosis_;
   std::optional<Route> route_;
   std::optional<size_t> hidden_source_;

@@ -95,11 +95,11 @@ void JointChain::on_tip(const Client& from, const Entry& entry) {
   if (entry.work >= progress_.record().values().floor) progress_.on_tip_heard(joined(from, entry));
 }
 
-Instant JointChain::advance(std::span<const Client* const> working, Instant now) {
+Instant JointChain::advance(std::span<const Client* const> judges, Instant now) {
   // An earlier run's tip is no news to any client.
   if (progress_.has_tip()) progress_.on_tip_heard(progress_.tip());
   std::optional<Verdicts> common;
-  for (const Client* client : working) {
+  for (const Client* client : judges) {
     const HeaderTree& its_tree = client->headers();
     if (progress_.wanted_root() && its_tree.root()->height < tree_.root()->height &&
         its_tree.find(tree_.root()->hash) != nullptr) {

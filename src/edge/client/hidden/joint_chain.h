@@ -4,7 +4,7 @@
 // another. The user has one more of each, which this keeps, so that its entries compare and link as
 // a single client's do, and its tip, gaps and freshness follow the same rules: see Progress.
 // - A header or block that any client reports reaches the user once.
-// - A block is given up once every client that has a way has given it up, and a gap is sought while
+// - A block is given up once every client that has a say has given it up, and a gap is sought while
 //   one of them seeks it.
 // - The tree takes a client's root when that client reports a block or tip that does not join it,
 //   or has older headers that the record needs.
@@ -32,8 +32,8 @@ class JointChain {
   void on_root(const Client& from);
   // The user is to get this block again.
   void request(const ledger::Hash& block) { requested_.insert(block); }
-  // `working`: the clients that have a way.
-  Instant advance(std::span<const Client* const> working, Instant now);
+  // `judges`: the clients that have a say.
+  Instant advance(std::span<const Client* const> judges, Instant now);
 
   const ledger::HeaderTree& headers() const { return tree_; }
   const Progress& progress() const { return progress_; }
