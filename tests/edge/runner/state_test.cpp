@@ -36,7 +36,8 @@ class StateTest : public testing::Test {
   }
   void copy_stored(std::string_view name) {
     create_directories(directory);
-    copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner" / name, directory);
+    copy(std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/edge/runner" / name, directory,
+         std::filesystem::copy_options::recursive);
     roster.relays = {{.id = 0}, {.id = 1}, {.id = 2}};
   }
   void open() { State(directory, roster); }
@@ -167,6 +168,26 @@ TEST_F(StateTest, OpensTheSecondReleasesStateWhole) {
                 tickets);
       state.save(memory);
     }
+  }
+}
+
+TEST_F(StateTest, OpensTheThirdReleasesStateWholeWithItsHiddenAddress) {
+  copy_stored("release-9eb7dc3/pool");
+  const auto tip =
+      ledger::Hash::from_hex("4c1bc733b537120d6ebd00b7e2d7603a472e61710a38cfc44fa76cebb894078f");
+  for (int run = 0; run < 2; ++run) {
+    State state(directory, roster);
+    State hidden(directory / "hidden/127.0.3.1", roster);
+    for (State* each : {&state, &hidden}) {
+      EXPECT_EQ(each->headers()->size(), 32);
+      EXPECT_EQ(each->memory().tip, tip);
+      ASSERT_EQ(each->memory().relays.size(), 3);
+      EXPECT_EQ(each->memory().relays[2].ticket.has_value(), each == &hidden);  // A pool has none.
+      each->save(each->memory());
+    }
+    // The public address had no block above 20, and the user had them all.
+    for (const ledger::Entry* entry : state.headers()->entries_from(20))
+      EXPECT_TRUE(state.memory().record.was_delivered(*state.headers(), *entry)) << entry->height;
   }
 }
 
