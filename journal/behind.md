@@ -19,7 +19,9 @@ Time is kept for each amount of work, not for the gap: in a burst of blocks a he
 one behind, but never for 2 s on the same one.
 
 What is left: if most of a relay's peers announce a block with real work and withhold it, that relay
-proves no freshness until the next block. With two relays on the roster, that is one peer.
+proves no freshness until the next block. If no headers link that block, their claim of work stands until
+the chain's median time has passed the block's, which they choose. With two relays on the roster, or one
+peer in reach, that takes one liar, and ends when it is taken off the roster.
 
 ## What such a relay does
 
