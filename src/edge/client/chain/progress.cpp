@@ -29,7 +29,7 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
       verdicts_{.given_up = record_.values().gaps} {
   if (const Entry* tip = find(options.memory.tip)) {
     tip_hash_ = tip->hash;
-    had_tip_ = true;
+    had_tip_ = tip->work >= record_.values().floor;  // A full disk may have kept only the floor.
     record_.raise_floor(tip->work);
     if (!record_.has_begun()) record_ = Deliveries::up_to(tree, *tip, record_.values().floor);
   }
