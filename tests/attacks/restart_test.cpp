@@ -365,6 +365,20 @@ TEST_F(Restart, ItTakesAFewSyncsHoweverManyBlocksWereMissed) {
   EXPECT_LE(relay.syncs() - before, 6U);
 }
 
+TEST_F(Restart, ARunThatDoesNotFitIsNotWrittenAgainForEachBlock) {
+  const ledger::Height fitting = relay.report().height + 40;
+  relay.kill();
+  for (int missed = 0; missed < 60; ++missed) publish(mine());
+  relay.job_time = 100ms;
+  relay.fill_disk(55 * kBlockBytes);
+  const uint64_t before = relay.syncs();
+  relay.start();
+  ASSERT_TRUE(world.run_until([&] { return relay.report().height >= fitting; }, 20s));
+  EXPECT_LE(relay.syncs() - before, 12U);
+  relay.fill_disk(std::nullopt);
+  EXPECT_TRUE(advertises_within(kResyncTime));
+}
+
 TEST_F(Restart, ATipThatRotsIsMendedFromMemoryAndNotAnnouncedMeanwhile) {
   const Block& block = publish(mine());
   const auto alone = separate(only(0), ~only(0));

@@ -314,6 +314,7 @@ void CoinDb::ingest(std::span<const Change> changes,
 
 CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
                                  const std::optional<ledger::Hash>& block) {
+  given_up_bytes_ = 0;
   heed_failed_merge();
   prepare_to_write();
   try {
@@ -321,11 +322,18 @@ CoinDb::VersionPtr CoinDb::write(std::span<const Change> changes,
     ingest(changes, block);
   } catch (const DiskError&) {
     stop_writing();
+    given_up_bytes_ = disk_.size(prefix_ + kNewTable);
     disk_.remove(prefix_ + kNewTable);
     throw;
   }
   block_ = block;
   return std::make_shared<Version>(instance_);
+}
+
+uint64_t CoinDb::bytes_taken() const {
+  uint64_t bytes = given_up_bytes_;
+  for (const std::string& name : disk_.list(prefix_)) bytes += disk_.size(name);
+  return bytes;
 }
 
 void CoinDb::close() {

@@ -75,6 +75,8 @@ class CoinDb {
   // No Version may be in use during these. After close(), open() reads from the device.
   void close();
   void clear();
+  // What its files take, with the table that the last write had to give up.
+  uint64_t bytes_taken() const;
 
  private:
   void heed_failed_merge();
@@ -86,6 +88,7 @@ class CoinDb {
   Disk& disk_;
   bool threads_;
   bool closed_ = false;
+  uint64_t given_up_bytes_ = 0;
   std::string prefix_;
   std::shared_ptr<MergeWatch> merges_;
   std::shared_ptr<Instance> instance_;

@@ -26,6 +26,10 @@ constexpr size_t kMergesPerBatch = 32;
 // More blocks than these during a change-over are a backlog, which must not outrun the database.
 constexpr ledger::Height kChangeOverBlocks = 100;
 
+// The most room that a database's files can take. A file system adds under 1% for its own records,
+// and rounds a few small files up to its blocks of at most 1 MB.
+uint64_t with_overhead(uint64_t bytes) { return bytes + bytes / 16 + (4 << 20); }
+
 }  // namespace
 
 CoinState::CoinState(const Images& images, const HeldBlocks& held, Workers& readers,
@@ -554,10 +558,10 @@ void CoinState::rebuild(const Entry* target) {
   try {
     start_below(target);
   } catch (const DiskFull&) {
-    // A quota or a thin volume can be full, and mended, with no change in the room that is shown.
-    const bool filled = disk.room() < Images::kImportCoins * sizeof(Coin);
+    // Room that it never got may be enough. Another program had it, or a thin volume lacked it.
+    const uint64_t had = with_overhead(stored_.bytes_taken());
     stored_.clear();
-    if (filled) too_little_room_ = disk.room();
+    too_little_room_ = std::min(disk.room(), had);
     throw;
   }
   too_little_room_.reset();

@@ -39,6 +39,7 @@ class StoredCoins {
 
   void open(const std::function<const ledger::Entry*(const ledger::Hash&)>& find_block);
   void move(std::span<const Step> steps);
+  uint64_t bytes_taken() const { return db_.bytes_taken(); }
 
   // No Position may be in use during these.
   void close();

@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "store/fixture.h"
+#include "store/forwarding_disk.h"
 #include "store/records.h"
 #include "store/signature_cache.h"
 
@@ -310,6 +311,38 @@ TEST(Rebuild, ThatFillsTheDiskGivesTheRoomBackAndWaitsForMore) {
   }
   rig.disk.set_capacity(MemoryDisk::kUnlimited);
   EXPECT_THAT(rig.chain->accept(next), IsAccepted());
+}
+
+// Neither disk ever shows more room than just after the failure.
+TEST(Rebuild, ThatFailedForLackOfRoomWhichIsBackAlreadyIsRepeated) {
+  constexpr uint64_t kRoom = 30 << 20;
+  struct Shared final : ForwardingDisk {
+    using ForwardingDisk::ForwardingDisk;
+    uint64_t room() const override { return full && !thin ? 0 : kRoom; }
+    void write(const std::string& name, uint64_t offset, ByteView bytes) override {
+      if (full) throw DiskFull("no space left");
+      ForwardingDisk::write(name, offset, bytes);
+    }
+    // Another program has met the full disk too, and tidies up at the same time.
+    void remove(const std::string& name) override {
+      if (!thin && name == "coindb-CURRENT") full = false;
+      ForwardingDisk::remove(name);
+    }
+    bool thin = false;
+    bool full = true;
+  };
+  for (const bool thin : {false, true}) {
+    Rig rig;
+    rig.grow(20);
+    rig.chain.reset();
+    for (const std::string& name : rig.disk.list("coindb-")) rig.disk.remove(name);
+    Shared disk(rig.disk);
+    disk.thin = thin;
+    Chain chain(disk, rig.params, rig.options);
+    ASSERT_THAT(disk.list("coindb-"), testing::IsEmpty());
+    disk.full = false;
+    EXPECT_THAT(chain.accept(rig.miner.mine({.bytes = Rig::kBlockBytes}).block), IsAccepted());
+  }
 }
 
 }  // namespace

@@ -285,7 +285,8 @@ const Quarantine::Item* Quarantine::first_in_line() const {
 
 void Quarantine::add_run() {
   const bool silent = !owner_.announces();
-  const size_t most_blocks = silent ? kMostItems / kCatchUpShare : kMostRunBlocks;
+  const size_t most_blocks =
+      std::min(longest_run_, silent ? kMostItems / kCatchUpShare : kMostRunBlocks);
   const size_t most_bytes = silent ? kMostBytes / kCatchUpShare : kMostRunBytes;
   const ledger::Height singly = silent ? 0 : kTakenSingly;
   const ledger::Height highest = by_height_.rbegin()->first.first;
@@ -341,6 +342,11 @@ void Quarantine::validate(Item& item, Instant started) {
 void Quarantine::on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now) {
   const std::vector<Item*> items = std::exchange(validating_, {});
   if (outcomes.size() > 1) context_.count("runs_accepted");
+  if (items.size() > 1 && outcomes.size() == 1) {
+    longest_run_ = items.size() / 2;
+  } else if (outcomes.front().block) {
+    longest_run_ = 2 * std::min(longest_run_, kMostItems);
+  }
   for (size_t i = 0; i < items.size(); ++i) {
     items[i]->validating = false;
     changed_.push_back(hash_of(*items[i]));

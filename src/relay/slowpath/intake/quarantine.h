@@ -138,6 +138,9 @@ class Quarantine {
   std::multimap<Instant, ledger::Hash> retries_;
   Instant review_all_at_ = kNever;
   std::vector<Item*> validating_;
+  // It halves when the store refuses a run, and doubles with each success. So a run that does not
+  // fit the disk is not validated and written again for each of its blocks.
+  size_t longest_run_ = SIZE_MAX;
   std::stop_source side_validation_{std::nostopstate};
   Instant validating_since_;
   std::map<ledger::Hash, std::string> verdicts_;
