@@ -5,6 +5,7 @@
 #include "config/sample_roster.h"
 #include "support/paths.h"
 #include "support/scratch.h"
+#include "wire/checkpoint.h"
 
 namespace tessera::config {
 namespace {
@@ -384,6 +385,25 @@ TEST_F(RosterOfRelease020, GoesOnWithLinksAndIsNeverTakenFromTheNetwork) {
   mixed.editions[0] = again.editions[0];
   EXPECT_EQ(choose(again, mixed).roster->serial(), 1);
   EXPECT_THAT([&] { parse_roster(to_text(mixed), "r"); }, Refuses("release 0.2.0 has signed"));
+}
+
+TEST(RostersOfLaterReleases, OpenWholeWithTheirLinksAndStandForTheCertificate) {
+  for (const char* release : {"release-0.3.0", "release-6f7cb8e"}) {
+    SCOPED_TRACE(release);
+    const auto files = std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/core/config" / release;
+    const Roster first = *load_roster(files / "first.toml");
+    for (const bool relay : {false, true}) {
+      const auto kept = files / (relay ? "kept-by-relay" : "kept-by-client");
+      const wire::RosterChoice choice = with_kept(first, read_kept(kept), kept, relay);
+      EXPECT_EQ(choice.roster->serial(), 3);
+      EXPECT_EQ(choice.roster->pools.size(), relay ? 3 : 0);
+      EXPECT_THAT(choice.warnings, IsEmpty());
+      Roster held = first;
+      EXPECT_TRUE(wire::take_edition(held, choice.roster->editions.at(1)));
+    }
+    const auto certificate = wire::Certificate::from_bytes(read_file(files / "certificate"), first);
+    EXPECT_TRUE(certificate.complete(first));
+  }
 }
 
 }  // namespace
