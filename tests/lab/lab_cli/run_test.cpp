@@ -49,6 +49,12 @@ TEST_F(Lab, DeliversOverTheScenariosLinksAndReportsIt) {
   EXPECT_GT(summary()["fast_path_resident_bytes"], 0);
   EXPECT_GE(summary()["sends_per_client"], 1);
   EXPECT_GE(summary()["swarm"]["sends_by_type"]["poll"], 21);
+  EXPECT_GE(summary()["sends_per_client_by_type"]["poll"], 1);
+  EXPECT_EQ(summary()["floor_ms"], 200);
+  const Json slowest = summary()["time_went"]["blocks"][0]["slowest"][0];
+  EXPECT_GE(slowest["mesh_ms"].get<double>() + slowest["validation_ms"].get<double>(), 150);
+  EXPECT_GE(slowest["notice_ms"], 50);
+  EXPECT_THAT(slowest["events"].dump(), testing::AllOf(HasSubstr("data ("), HasSubstr("relay 1")));
   EXPECT_EQ(records({{"event", "have"}}).size(), 21U);
   EXPECT_EQ(records({{"event", "saved"}}).at(0)["relays"], Json({0, 1}));
   EXPECT_THAT(read_text(folder_ / "out/report.html"),
