@@ -36,6 +36,39 @@ A serving client denies a block that it has not in stock, and then fetches it fo
 The cost falls on a client that has neighbours while a relay is dead: each window of 512 pruned blocks takes 10 s, so by arithmetic a week's
 absence takes 400 s to be told. If every relay answers, neighbours are asked once and nothing waits.
 
+### A second look
+
+A model tester ran whole clients in virtual time beside a relay that prunes, with the two others hijacked, and got false gaps in six of seven settings without
+loss ([client-50](bugs/client-50-gap-beside-a-delivering-neighbour.md), [neighbour-35](bugs/neighbour-35-sizes-asked-of-a-pruned-relay.md)).
+The wait had guarded only a neighbour's denial. It now guards the block, whatever the neighbour has said or left unsaid.
+
+| Setting (blocks of 900 kB, and some 200 small ones) | Before | After |
+|---|---|---|
+| 10 blocks, the neighbour's uplink 0.5 Mbit/s | Gap after 47 s | All in 262 s |
+| 50 blocks, its uplink 2 Mbit/s | Gap after 54 s | All in 341 s |
+| 20 blocks, its downlink 2 Mbit/s | Gap after 163 s | All in 220 s |
+| 50 blocks, the client's downlink 2 Mbit/s | Gap after 37 s | All in 267 s |
+| 10 blocks, the client's downlink 0.5 Mbit/s | Gap after 14 s | No gap in 4 seeds. All in 253 to 841 s, but for one seed that lacked three after 900 s |
+| 700 blocks of 2 kB | Gap after 11 s | All in 63 s |
+| 30 blocks of 50 kB, 40% lost each way on all the client's paths | Gap in 3 of 4 seeds | In none of 6 |
+| The same, 45% lost each way to the neighbour alone | Gap in 2 of 4 seeds | In 3 of 6 |
+
+In the traced run of the last row the neighbour was out of reach: after four lost greetings, one that was not named is tried only every 20 s.
+
+How long to wait for the next block:
+
+| Option | Outcome |
+|---|---|
+| 10 s | A neighbour that needs 18 s for a block gives a false gap. |
+| 60 s always | Not built. With one dead relay, a week's absence would take 40 minutes to be told. |
+| The neighbour withholds its denial while it fetches | Not built. Older ones do not, and silence spends the asker's budget. |
+| **60 s, but 10 s if the missing relays are down** | Chosen. Announcements already say whom each relay hears. A neighbour that needs over two block intervals for a block cannot follow the chain. |
+
+So in a hijack that spares some relay, a true gap takes 60 s for each 512 blocks.
+
+A neighbour that drips a false body looks like a slow one until the body is whole. By arithmetic it can hold a block's verdict for 20 minutes with each download of 4 MB.
+That was not run.
+
 ## Silence
 
 A relay that answers polls and ignores questions may be a liar, or hold the block behind a bad path. The two runs look the same
@@ -55,6 +88,10 @@ A holder that has described a block and sends nothing still has 10 s, or six tim
 Asking about every gap all the time would cost questions for a week. `Verdicts` instead remembers who had not said "no more", and acts when one of those turns
 up. A client is `stale` while it seeks, so a relay that comes and goes could keep it so. Each relay therefore rests between two withdrawals, twice as long each time:
 in 600 s of virtual time, 50 returns cause 6.
+
+A neighbour that turned up once withdrew the verdicts too. That missed one that had been there all along, and the gaps of an earlier run
+([client-51](bugs/client-51-gap-never-filled-through-a-neighbour.md)), and made the client `stale` for one that had nothing. Now, while a relay is missing, one
+neighbour or mute relay is asked about the two ends of the gaps every 5 s, and only a description withdraws.
 
 A relay that described blocks and never sent them withdraws nothing by announcing a tip. With that trigger a liar would cost 10 s of `stale` again and again.
 

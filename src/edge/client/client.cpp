@@ -112,6 +112,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_verdicts_withdrawn(ledger::Height from, Instant /*now*/) override {
     progress_.withdraw_verdicts({from, UINT32_MAX});
   }
+  transfer::RelaySet running_relays() const override;
   uint64_t questions_dropped() const override { return egress_.dropped(); }
   void on_small_block(transfer::HolderId /*id*/, const Entry& entry, Bytes&& bytes,
                       Instant now) override {
@@ -368,6 +369,15 @@ void Client::Impl::on_offer_status(size_t index, transfer::Source& source,
   if (status.state == wire::OfferStatus::State::received) {
     catch_up_offers_.on_received(contacts_[index], status.block, progress_.tip(), now);
   }
+}
+
+// A relay is down if those that hear half of the roster do not hear it.
+transfer::RelaySet Client::Impl::running_relays() const {
+  transfer::RelaySet heard;
+  for (const Contact& contact : contacts_) {
+    if (contact.serves()) heard |= contact.announcement()->heard;
+  }
+  return heard.any() ? heard : ~heard;
 }
 
 void Client::Impl::on_header(const Entry& entry) {

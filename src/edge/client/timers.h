@@ -52,6 +52,7 @@
 //     Renew a server's old certificate                Anchoring      12; more at first
 //     Let another holder have the long read           Anchoring      6
 //     Ask again how far back a relay goes             OlderHeaders   12; 1 in a new survey
+//     Ask after a gap, while a relay is missing       Anchoring      6; more at first
 //
 // Pacers are not counted, since they only delay what an event or a timer above has called for:
 // Egress, Link, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,

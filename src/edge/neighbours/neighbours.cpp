@@ -119,6 +119,17 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
   }
 }
 
+// A relay signs only the sizes of blocks that it holds, and those in reach may lag or have pruned.
+void Neighbours::ask_sizes(const wire::AskSizes& ask, Instant now) {
+  for (transfer::Source* way : ways_up(now)) way->channel.send(ask);
+  if (setup_.host.reaches_all_relays() || !upstream(now).empty()) return;
+  Neighbourhood::Members answering;
+  std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(answering),
+                       &Neighbour::answers);
+  if (!answering.empty())
+    answering[setup_.entropy.word() % answering.size()]->source->channel.send(ask);
+}
+
 // One that was given up may be back, and be the only way.
 void Neighbours::poll_close() {
   for (const auto& member : neighbourhood_.members()) {

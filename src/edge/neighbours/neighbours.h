@@ -58,6 +58,7 @@ class Neighbours {
   void on_sizes(const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
   void pass_up(wire::Offer offer, Instant now);
+  void ask_sizes(const wire::AskSizes& ask, Instant now);
   // Whether the relays alone give the client all that it needs.
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
   Instant chase(bool direct, Instant now);
@@ -74,9 +75,7 @@ class Neighbours {
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
-  SizeQuestions sizes_{setup_, bodies_, [this](const wire::AskSizes& ask, Instant now) {
-                         for (transfer::Source* way : ways_up(now)) way->channel.send(ask);
-                       }};
+  SizeQuestions sizes_{setup_, bodies_, std::bind_front(&Neighbours::ask_sizes, this)};
   News news_{setup_, bodies_};
   UnnamedSides unnamed_sides_{setup_, neighbourhood_};
   std::unique_ptr<Server> server_;

@@ -49,6 +49,14 @@ class GivingUp : public Following {
       }
     }
   }
+  // As in the client's upkeep.
+  void ask_after_gaps() {
+    RangeSet given_up;
+    for (const ledger::Hash& block : unavailable)
+      given_up.add({tree.find(block)->height, tree.find(block)->height + 1});
+    tracker.ask_after(given_up, now);
+    seek(1s);
+  }
   size_t lacking() const { return tip->height - held.size(); }
 
   bool wants(const Entry& entry) const override {
@@ -59,9 +67,11 @@ class GivingUp : public Following {
     std::erase_if(unavailable, [&](const auto& block) { return tree.find(block)->height >= from; });
     for (ledger::Height height = from; height <= kOld; ++height) tracker.want(*at(height));
   }
+  RelaySet running_relays() const override { return running; }
   uint64_t questions_dropped() const override { return drops_all ? ++dropped : 0; }
 
   const Entry* tip = grow(truth, truth.root(), kOld + wire::kForkWindow + 1);
+  RelaySet running;
   bool bodies_come = true;
   bool drops_all = false;
   mutable uint64_t dropped = 0;
@@ -129,6 +139,22 @@ TEST_F(GivingUp, ADeadRelayAndNeighboursWithNothingKeepNobodyWaitingForGood) {
   EXPECT_THAT(unavailable, SizeIs(kOld));
 }
 
+// One that needs over a minute for a block looks the same until then, and is asked again later.
+TEST_F(GivingUp, WhileTheMissingRelayRunsANeighbourWithNothingHasAMinute) {
+  add_pruned(0);
+  add_hijacked(1);
+  running.set();
+  FakeHolder& neighbour = add(kNeighbour, truth);
+  neighbour.has_bodies = false;
+  seek(59s);
+  EXPECT_THAT(unavailable, IsEmpty());
+  seek(4s);
+  EXPECT_THAT(unavailable, SizeIs(kOld));
+  neighbour.has_bodies = true;
+  ask_after_gaps();
+  EXPECT_EQ(lacking(), 0U);
+}
+
 TEST_F(GivingUp, ANeighbourThatSendsFalseBytesWithoutEndKeepsNobodyWaitingForGood) {
   add_pruned(0);
   FakeHolder& liar = add(kNeighbour, truth);
@@ -158,9 +184,10 @@ TEST_F(GivingUp, ARelayThatIgnoresEveryQuestionDefaultsUntilItAnswers) {
   EXPECT_THAT(unavailable, IsEmpty());
   seek(30s);
   EXPECT_THAT(unavailable, SizeIs(kOld));
+  ask_after_gaps();
+  EXPECT_EQ(withdrawals, 0U) << "so far it may be either";
   mute.silent = false;
-  tracker.on_description(1, {tip->hash, true, tip->height, info_of(*tip)}, now);
-  seek(1s);
+  ask_after_gaps();
   EXPECT_EQ(lacking(), 0U);
 }
 
@@ -217,13 +244,18 @@ TEST_F(GivingUp, AVerdictIsWithdrawnWhenALaggingRelayCatchesUp) {
   }
 }
 
-TEST_F(GivingUp, AVerdictIsWithdrawnWhenANeighbourTurnsUp) {
+TEST_F(GivingUp, AVerdictIsWithdrawnWhenANeighbourTurnsUpWithTheBlocks) {
   FakeHolder& pruned = add_pruned(0);
   add_hijacked(1);
   seek(12s);
   ASSERT_THAT(unavailable, SizeIs(kOld));
+  FakeHolder& neighbour = add(kNeighbour, truth);
+  neighbour.has_bodies = false;
+  ask_after_gaps();
+  EXPECT_EQ(withdrawals, 0U);
+  neighbour.has_bodies = true;
   pruned.source->usable = false;
-  add(kNeighbour, truth);
+  tracker.on_description(kNeighbour, {at(kOld)->hash, true, kOld, info_of(*at(kOld))}, now);
   seek(2s);
   EXPECT_EQ(withdrawals, 0U) << "with no relay in reach, it might seek them for good";
   pruned.source->usable = true;
@@ -237,10 +269,11 @@ TEST_F(GivingUp, WhatEveryRelayHasPrunedIsNotSoughtAgain) {
   pruned.source->usable = false;
   seek(1s);
   pruned.source->usable = true;
-  add(kNeighbour, truth).has_bodies = false;
-  seek(1s);
+  const FakeHolder& neighbour = add(kNeighbour, truth);
+  ask_after_gaps();
   EXPECT_THAT(unavailable, SizeIs(kOld));
   EXPECT_EQ(withdrawals, 0U);
+  EXPECT_EQ(neighbour.asked, 0U);
 }
 
 TEST_F(GivingUp, ALiarThatComesAndGoesWithdrawsVerdictsEverMoreRarely) {

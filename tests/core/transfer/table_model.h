@@ -65,6 +65,13 @@ class TableModel final : BlockTable::Owner {
       return std::count(said.begin(), said.begin() + kRelays, Said::no) == kRelays;
     }
     bool no_more(size_t relay) const { return said[relay] == Said::no && passed.contains(relay); }
+    bool starved() const {
+      for (size_t holder = kRelays; holder < kIds.size(); ++holder) {
+        if (said[holder] == Said::yes && futile[holder] >= Hearing::kLongestStep)
+          return waited < Hearing::kLongestStep;
+      }
+      return false;
+    }
     bool from_neighbour() const {
       return std::count(said.begin() + kRelays, said.end(), Said::yes) > 0;
     }
@@ -96,6 +103,7 @@ class TableModel final : BlockTable::Owner {
         return true;
       case 3:
         (command < 64 ? discredited_ : command < 112 ? lagging_ : usable_) ^= 1U << holder;
+        if (command < 32) running_ ^= 1U << holder;
         return true;
       case 4:
         table_.on_listed(block.entry, kIds[holder]);
@@ -230,6 +238,10 @@ class TableModel final : BlockTable::Owner {
     BlockTable::Verdict verdict{&block.entry};
     for (size_t holder = 0; holder < kIds.size(); ++holder) {
       if (may_have(block, holder)) return std::nullopt;
+      const Duration wait =
+          ((running_ >> holder & 1) != 0 ? Hearing::kPatience : 1) * kSilenceLimit;
+      if (holder < kRelays && block.wanted->said[holder] != Said::no && block.wanted->waited < wait)
+        return std::nullopt;
       if (holder < kRelays && !block.wanted->no_more(holder))
         verdict.open_to.push_back(kIds[holder]);
     }
@@ -323,7 +335,7 @@ class TableModel final : BlockTable::Owner {
       } else {
         const bool fetching = block.state != State::lacking;
         if (fetching || !memory.denied()) under_way.push_back(&block);
-        if (memory.fetching && !fetching) ++memory.failures;
+        if (memory.fetching && !fetching && !memory.starved()) ++memory.failures;
         if (fetching != memory.fetching && memory.failures <= 3) memory.rounds.clear();
         if (fetching && !memory.fetching) memory.rounds.push_back(now_);
         memory.fetching = fetching;
@@ -370,6 +382,7 @@ class TableModel final : BlockTable::Owner {
   bool has_passed(HolderId relay, const ledger::Entry& /*entry*/) const override {
     return (lagging_ >> relay & 1) == 0;
   }
+  RelaySet running_relays() const override { return running_; }
   Motion motion_of(const ledger::Entry& entry) const override {
     return blocks_[entry.hash.bytes[0]].motion;
   }
@@ -392,6 +405,7 @@ class TableModel final : BlockTable::Owner {
   bool heard_ = false;
   uint32_t discredited_ = 0;
   uint32_t lagging_ = 0;
+  uint32_t running_ = 0;
   uint32_t usable_ = UINT32_MAX;
   Instant now_;
 };

@@ -16,6 +16,16 @@ constexpr uint32_t kQuickRestarts = 3;
 constexpr std::array kLanes{BlockTable::Lane::news, BlockTable::Lane::missed,
                             BlockTable::Lane::backlog};
 
+// Its download stood still while neighbours supplied others, as some do on a crowded line.
+bool has_starved(const Testimony& block) {
+  const auto stood_still = [](const auto& each) {
+    const auto& [id, cell] = each;
+    return !is_relay(id) && cell.word == Testimony::Word::described &&
+           cell.futile >= Hearing::kLongestStep;
+  };
+  return block.waited < Hearing::kLongestStep && std::ranges::any_of(block.cells, stood_still);
+}
+
 }  // namespace
 
 // How full each window is, as a pass goes up the table.
@@ -171,6 +181,8 @@ bool BlockTable::nobody_has(Row& row, State state, const Owner& owner) {
       .lacking = state == State::lacking,
       .motion = owner.motion_of(*row.entry),
       .believes_neighbours = row.failures <= kQuickRestarts,
+      .at_stake = owner.may_give_up(*row.entry),
+      .running = owner.running_relays(),
       .has_passed = [&](HolderId relay) { return owner.has_passed(relay, *row.entry); }};
   if (!facts.lacking && facts.motion == Motion::some && facts.believes_neighbours)
     hearing_.on_supplied(row.said);
@@ -214,7 +226,7 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
                             Instant now) {
   const bool fetching = state != State::lacking;
   if (std::exchange(row.fetching, fetching) != fetching) {
-    row.failures += fetching ? 0 : 1;
+    row.failures += fetching || has_starved(row.said) ? 0 : 1;
     if (row.failures <= kQuickRestarts) row.retry = {};
     if (fetching) row.retry.on_asked(now);
   }

@@ -64,6 +64,8 @@ class BlockTable {
     virtual Standing standing_of(HolderId id, Instant now) const = 0;
     // Whether the relay's signed tip shows that it has had the block, if it was ever to have it.
     virtual bool has_passed(HolderId relay, const ledger::Entry& entry) const = 0;
+    // All but those that are known to be down.
+    virtual RelaySet running_relays() const = 0;
     virtual Motion motion_of(const ledger::Entry& entry) const = 0;
     // If so it may still leave a crowded table, until it is wanted again.
     virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
@@ -108,6 +110,7 @@ class BlockTable {
   void on_sent(HolderId id, std::span<const ledger::Entry* const> entries);
   // It has answered about some block. Returns whether it had been mute.
   bool on_heard(HolderId id);
+  bool is_mute(HolderId id) const { return hearing_.is_mute(id); }
   void on_answer(const ledger::Entry& entry, HolderId id, bool held);
   // The pass ends once it has asked about `batch`.
   Decisions advance(const Owner& owner, const Window& window, Instant now, size_t batch = SIZE_MAX);

@@ -117,6 +117,14 @@ bool Hearing::all_relays_deny(const Testimony& block) const {
                              [&](HolderId id) { return block.word_of(id) == Word::denied; });
 }
 
+bool Hearing::awaits_neighbours(const Testimony& block, const Facts& facts) const {
+  if (!facts.at_stake || std::ranges::all_of(holders_ | std::views::keys, is_relay)) return false;
+  return std::ranges::any_of(relays(), [&](HolderId id) {
+    return block.word_of(id) != Word::denied &&
+           block.waited < (facts.running[id] ? kPatience : 1) * kSilenceLimit;
+  });
+}
+
 bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
                         bool relays_deny) const {
   const Record& holder = holders_.at(id);
@@ -140,7 +148,7 @@ bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
 
 bool Hearing::nobody_has(const Testimony& block, const Facts& facts) const {
   const bool relays_deny = all_relays_deny(block);
-  return (facts.lacking || facts.motion != Motion::some) &&
+  return (facts.lacking || facts.motion != Motion::some) && !awaits_neighbours(block, facts) &&
          std::ranges::all_of(holders_, [&](const auto& holder) {
            return rules_out(holder.first, block, facts, relays_deny);
          });

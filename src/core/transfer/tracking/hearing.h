@@ -3,9 +3,11 @@
 // 1. Some relay must have said *no more*: it denied the block, though its signed tip had passed it
 //    when it was asked. Any other relay's denial is *not yet*, and lapses once its tip passes.
 // 2. Every other holder, neighbours too, must have denied the block or defaulted.
-// 3. A neighbour denies what it is still fetching for its asker. So unless every relay has denied
-//    the block itself, a neighbour must deny it again after kSilenceLimit in which no neighbour has
-//    supplied such a block.
+// 3. A neighbour denies what it is still fetching for its asker, and a busy one ignores questions,
+//    or lets a described block wait or leave its stock. So unless every relay has denied the block
+//    itself, nothing is given up until no neighbour has supplied such a block for kSilenceLimit,
+//    and only a denial after that counts. The wait is kPatience times as long unless those relays
+//    are known to be down: a neighbour that needs longer for one block cannot follow the chain.
 // 4. Silence is no denial. But one dead relay or one liar must not keep everyone stale for good, so
 //    a holder *defaults* if for kSilenceLimit it has
 //    - been out of reach (kPatience times as long if the path to any relay loses questions, since
@@ -16,8 +18,8 @@
 //      that really left count.
 // 5. Only time in which some relay answers counts, so never this side's own outage or pause.
 //
-// So liars delay a window of blocks by a minute at most, and cannot have one given up that an
-// honest holder in reach has.
+// So liars that send no bytes delay a window of blocks by a few minutes at most, and cannot have
+// one given up that an honest holder in reach has.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -81,6 +83,8 @@ class Hearing {
     bool lacking = false;  // It has no download.
     Motion motion = Motion::none;
     bool believes_neighbours = true;  // about its description
+    bool at_stake = false;            // It may be given up, and is not only in the way.
+    RelaySet running;                 // for all that is known
     std::function<bool(HolderId relay)> has_passed;
   };
 
@@ -119,6 +123,7 @@ class Hearing {
   };
 
   bool is_mute(const Record& holder, uint32_t most_ignored) const;
+  bool awaits_neighbours(const Testimony& block, const Facts& facts) const;
   bool rules_out(HolderId id, const Testimony& block, const Facts& facts, bool relays_deny) const;
 
   boost::container::flat_map<HolderId, Record> holders_;

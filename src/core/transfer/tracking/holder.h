@@ -1,6 +1,7 @@
 // Someone who can be asked about headers and blocks, over one or more paths.
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "ledger/header_tree.h"
@@ -13,6 +14,7 @@ namespace tessera::transfer {
 // A relay's is its RelayId. A neighbour's is any number that no relay can have.
 using HolderId = uint32_t;
 constexpr bool is_relay(HolderId id) { return id < wire::kMaxRelays; }
+using RelaySet = std::bitset<wire::kMaxRelays>;
 
 struct Holder {
   std::vector<SourcePtr> paths;

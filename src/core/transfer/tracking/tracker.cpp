@@ -65,6 +65,28 @@ void Tracker::scan(HolderId id, ledger::Height from) {
   poke();
 }
 
+// Relays prune from below and lag from above, so whoever has some of a gap has one of its ends.
+void Tracker::ask_after(const RangeSet& given_up, Instant now) {
+  if (given_up.empty()) return;
+  std::vector<HolderId> askable;
+  bool has_a_relay = false;
+  bool lacks_a_relay = false;
+  for (const auto& [id, holder] : holders_) {
+    const bool in_reach = standing_of(id, now) != Standing::out_of_reach;
+    if (in_reach && (!is_relay(id) || table_.is_mute(id))) askable.push_back(id);
+    if (is_relay(id)) (in_reach && !table_.is_mute(id) ? has_a_relay : lacks_a_relay) = true;
+  }
+  if (!has_a_relay || !lacks_a_relay || askable.empty()) return;
+  std::vector<ledger::Hash> ends;
+  for (const auto height : {given_up.ranges().back().end - 1, given_up.ranges().front().begin}) {
+    if (const Entry* end = ledger::HeaderTree::ancestor(best_tip_, height))
+      ends.push_back(end->hash);
+  }
+  const HolderId id = askable[gap_questions_++ % askable.size()];
+  for (const Range& run : given_up.ranges()) verdicts_.on_given_up(run, {&id, 1}, now);
+  questions_.describe(id, ends, now);
+}
+
 void Tracker::add_branch(const Entry& tip) {
   std::vector<const Entry*> branch;
   for (const Entry* at = &tip; tree_.find(at->hash) == nullptr; at = at->parent)
@@ -457,7 +479,8 @@ Instant Tracker::decide(Instant now) {
   for (const HolderId id : decisions.defaulters) holders_.at(id).discredited = now;
   for (const auto& [entry, open_to] : decisions.unavailable) {
     if (on_best_chain(*entry))
-      verdicts_.on_given_up(entry->height, {open_to.data(), open_to.size()}, now);
+      verdicts_.on_given_up({entry->height, entry->height + 1}, {open_to.data(), open_to.size()},
+                            now);
     fetcher_.cancel_if([&](const Fetcher::Job& job) {
       return !job.offerer && job.download->hash() == entry->hash;
     });

@@ -50,6 +50,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
     virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
     // Blocks that were unavailable may be had now, from this height up (verdicts.h).
     virtual void on_verdicts_withdrawn(ledger::Height /*from*/, Instant /*now*/) {}
+    // All but those that are known to be down. Neighbours may have a way to these.
+    virtual RelaySet running_relays() const { return {}; }
     // See Questions::Owner.
     virtual uint64_t questions_dropped() const { return 0; }
     // For an owner whose tree need not begin where the holders' do. See HeaderSync::Owner.
@@ -104,6 +106,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool urgent(const ledger::Entry& entry) const;
   // Reads the holder's headers from this height, unless it is reading them already.
   void scan(HolderId id, ledger::Height from);
+  // While some relay is out of reach or mute, asks the next neighbour or mute relay about the ends
+  // of the owner's gaps, whichever run gave them up. A description withdraws the verdicts.
+  void ask_after(const RangeSet& given_up, Instant now);
   bool scanning(HolderId id) const { return sync_.reading(id); }
   bool seeks(const ledger::Entry& entry) const { return table_.contains(entry); }
   bool seeks_a_loser() const { return sync_.seeks_a_side() || table_.has_rival(*this); }
@@ -153,6 +158,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool is_rival(const ledger::Entry& entry) const override;
   Standing standing_of(HolderId id, Instant now) const override;
   bool has_passed(HolderId relay, const ledger::Entry& entry) const override;
+  RelaySet running_relays() const override { return owner_.running_relays(); }
   Motion motion_of(const ledger::Entry& entry) const override;
 
   uint64_t questions_dropped() const override { return owner_.questions_dropped(); }
@@ -181,6 +187,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   HeaderSync sync_;
   BlockTable table_;
   Verdicts verdicts_{holders_};
+  size_t gap_questions_ = 0;
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;

@@ -4,13 +4,13 @@ namespace tessera::transfer {
 
 using ledger::Height;
 
-void Verdicts::on_given_up(Height height, std::span<const HolderId> open_to, Instant now) {
+void Verdicts::on_given_up(Range heights, std::span<const HolderId> open_to, Instant now) {
   const bool first = given_up_.empty();
-  given_up_.add({height, height + 1});
+  given_up_.add(heights);
   if (first) look(now);
   for (const HolderId id : open_to) {
     std::optional<Height>& from = party_of(id).open_from;
-    from = std::min(from.value_or(height), height);
+    from = std::min(from.value_or(heights.begin), heights.begin);
   }
 }
 
@@ -19,7 +19,9 @@ void Verdicts::turn_up(HolderId id, std::optional<Height> from) {
   if (from) lowest = std::min(lowest.value_or(*from), *from);
 }
 
-void Verdicts::on_no_longer_mute(HolderId id) { turn_up(id, party_of(id).open_from); }
+void Verdicts::on_no_longer_mute(HolderId id) {
+  if (is_relay(id)) turn_up(id, party_of(id).open_from);
+}
 
 void Verdicts::on_described(HolderId id, Height height) {
   given_up_.for_each_within({height, height + 1}, [&](Range /*range*/) {
@@ -30,13 +32,13 @@ void Verdicts::on_described(HolderId id, Height height) {
 void Verdicts::look(Instant now) {
   std::erase_if(seen_, [&](const auto& each) { return !holders_.contains(each.first); });
   for (const auto& [id, holder] : holders_) {
+    if (!is_relay(id)) break;
     const Seen is{holder.path(now) != nullptr, holder.tip != nullptr ? holder.tip->height : 0};
     const Seen was = std::exchange(seen_[id], is);
     const std::optional<Height> from = party_of(id).open_from;
     // A relay's tip comes a little after the relay, and counts as a rise then.
-    const bool reaches = !is_relay(id) || is.tip >= from;
-    const bool rose =
-        is_relay(id) && is.tip > was.tip && was.tip + 1 < given_up_.ranges().back().end;
+    const bool reaches = is.tip >= from;
+    const bool rose = is.tip > was.tip && was.tip + 1 < given_up_.ranges().back().end;
     if (is.in_reach && reaches && (!was.in_reach || rose)) turn_up(id, from);
   }
 }
@@ -44,8 +46,8 @@ void Verdicts::look(Instant now) {
 Verdicts::Outcome Verdicts::advance(Instant now) {
   if (given_up_.empty()) return {};
   look(now);
-  const bool has_a_relay = std::ranges::any_of(
-      seen_, [](const auto& each) { return is_relay(each.first) && each.second.in_reach; });
+  const bool has_a_relay =
+      std::ranges::any_of(seen_, [](const auto& each) { return each.second.in_reach; });
   Outcome outcome;
   for (auto& [id, party] : parties_) {
     if (!party.may_hold_from || !has_a_relay) continue;

@@ -1,9 +1,9 @@
 // The heights at which blocks of the best chain were given up, and when that no longer stands.
 //
 // A verdict is *open* to each relay that did not say "no more" itself, and to the neighbours unless
-// every relay had denied the block (hearing.h). It is withdrawn when such a holder comes into
+// every relay had denied the block (hearing.h). It is withdrawn when such a relay comes into
 // reach, answers after it was mute, or its tip rises among those heights; and when any holder
-// describes such a block.
+// describes such a block. Neighbours come and go all day, so only a description counts of them.
 //
 // The owner is stale while it seeks them again. So a withdrawal waits until some relay is in reach,
 // as no verdict could follow it otherwise. And each relay, and the neighbours together, then
@@ -24,7 +24,7 @@ class Verdicts {
 
   explicit Verdicts(const Holders& holders) : holders_(holders) {}
 
-  void on_given_up(ledger::Height height, std::span<const HolderId> open_to, Instant now);
+  void on_given_up(Range heights, std::span<const HolderId> open_to, Instant now);
   void on_no_longer_mute(HolderId id);
   // It has described a block of the best chain that is not sought.
   void on_described(HolderId id, ledger::Height height);
@@ -54,7 +54,7 @@ class Verdicts {
   const Holders& holders_;
   RangeSet given_up_;
   std::map<HolderId, Party> parties_;
-  std::map<HolderId, Seen> seen_;  // kept while anything is given up
+  std::map<HolderId, Seen> seen_;  // of the relays; kept while anything is given up
 };
 
 }  // namespace tessera::transfer

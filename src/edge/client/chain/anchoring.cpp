@@ -24,6 +24,8 @@ constexpr uint64_t kReviewsPerRenewal = 12;
 // that never brings them is believed ever more rarely. One that comes and goes can claim every 12
 // reviews, and 64 of those are Verdicts::kLongestRest.
 constexpr uint64_t kClaimsPerReopening = 64;
+// Longer than the 3 s in which a neighbour asks all of its own holders.
+constexpr uint64_t kReviewsPerGapQuestion = 6;
 
 }  // namespace
 
@@ -198,6 +200,8 @@ void Anchoring::renew_certificate(Instant now) {
 void Anchoring::review(uint64_t turn, Instant now) {
   if (transfer::takes_turn(turn, kReviewsPerRenewal)) renew_certificate(now);
   older_.review(turn, now);
+  if (transfer::takes_turn(turn, kReviewsPerGapQuestion))
+    tracker_.ask_after(progress_.verdicts().given_up, now);
   if (turn % kReviewsPerTurn == 0) ++reader_;
 }
 

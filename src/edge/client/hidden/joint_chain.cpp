@@ -95,6 +95,21 @@ void JointChain::on_tip(const Client& from, const Entry& entry) {
   if (entry.work >= progress_.record().values().floor) progress_.on_tip_heard(joined(from, entry));
 }
 
+// They were told while the client had no way. Only a relay that has passed them can end its search.
+transfer::RangeSet JointChain::gaps_still_lacked(const Client& client, Instant now) const {
+  transfer::RangeSet lacked;
+  for (const wire::Range& run : progress_.record().values().gaps.ranges()) {
+    const Entry* last =
+        HeaderTree::ancestor(&progress_.tip(), std::max(run.end - 1, tree_.root()->height));
+    if (last != nullptr && client.complete_work() < last->work && client.hops(now) == 0 &&
+        client.relays_work() >= last->work) {
+      lacked.add(run);
+    }
+  }
+  lacked.remove(client.verdicts().given_up);
+  return lacked;
+}
+
 Instant JointChain::advance(std::span<const Client* const> judges, Instant now) {
   // An earlier run's tip is no news to any client.
   if (progress_.has_tip()) progress_.on_tip_heard(progress_.tip());
@@ -111,6 +126,8 @@ Instant JointChain::advance(std::span<const Client* const> judges, Instant now) 
     disputed.remove(its.given_up);
     common->given_up.remove(disputed);
     for (const wire::Range& run : its.sought.ranges()) common->sought.add(run);
+    const transfer::RangeSet lacked = gaps_still_lacked(*client, now);
+    for (const wire::Range& run : lacked.ranges()) common->sought.add(run);
   }
   if (common) progress_.set_verdicts(*common);
   return progress_.advance(now);

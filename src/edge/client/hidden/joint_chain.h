@@ -5,7 +5,7 @@
 // a single client's do, and its tip, gaps and freshness follow the same rules: see Progress.
 // - A header or block that any client reports reaches the user once.
 // - A block is given up once every client that has a say has given it up, and a gap is sought while
-//   one of them seeks it.
+//   one of them seeks it, or has gained a relay and still lacks it.
 // - The tree takes a client's root when that client reports a block or tip that does not join it,
 //   or has older headers that the record needs.
 #pragma once
@@ -42,6 +42,7 @@ class JointChain {
   const ledger::Entry* add(const ledger::Entry& entry);
   const ledger::Entry& joined(const Client& from, const ledger::Entry& entry);
   void take_root_of(const ledger::HeaderTree& tree);
+  transfer::RangeSet gaps_still_lacked(const Client& client, Instant now) const;
 
   const Client& own_;
   Listener& listener_;

@@ -1,0 +1,148 @@
+// A node returns from an absence, and the one relay in its reach has pruned what it missed.
+#include "attacks/chain_story.h"
+
+namespace tessera::sim {
+namespace {
+
+class Gaps : public ChainStory {
+ protected:
+  static constexpr size_t kLargeBytes = 900'000;
+
+  explicit Gaps(size_t server_count = 1)
+      : ChainStory(server_count, {.block_bytes = kLargeBytes, .has_deadlines = false}) {
+    world.relay(2).store_options.retain_blocks = wire::kForkWindow;
+  }
+
+  // The first of them leave the servers' stocks, and relay 2.
+  void miss(ClientHost& absent, size_t count, size_t bytes) {
+    publish(mine());
+    absent.stop();
+    while (missed.size() < count) missed.push_back(&publish(mine({.bytes = bytes})));
+    for (size_t more = 0; more < 3 * wire::kForkWindow; ++more) publish(mine({.bytes = 1000}));
+    ASSERT_FALSE(world.relay(2).holds(*missed.back()));
+  }
+  size_t lacking(const ClientHost& client) const {
+    return std::ranges::count_if(missed, [&](const Block* block) { return !client.holds(*block); });
+  }
+  static bool has_gap(const ClientHost& client) {
+    return !client.joined().memory().record.values().gaps.empty();
+  }
+  // It asks once a second, since a record is dear to copy.
+  bool comes_true(const std::function<bool()>& holds, Duration limit) {
+    for (const Time end = world.now() + limit; !holds() && world.now() < end;) world.run_for(1s);
+    return holds();
+  }
+  void expect_all_and_no_gap(Duration limit) {
+    comes_true([&] { return lacking(node) == 0 || has_gap(node); }, limit);
+    EXPECT_FALSE(has_gap(node));
+    EXPECT_EQ(lacking(node), 0U);
+  }
+  Hosts keepers() const { return only(0) | only(1); }
+  Hosts server() const { return only(servers.front()->host()); }
+
+  std::vector<const Block*> missed;
+};
+
+class HiddenGaps : public Gaps {
+ protected:
+  HiddenGaps() : Gaps(0) {}
+
+  // The public address reaches only relay 2. The hidden one is cut off from `lost` at first.
+  void expect_stale_until_it_has_them(Hosts lost) {
+    miss(hider, 4, kLargeBytes);
+    const HostId line = hider.hidden.front().host();
+    world.network.set_line(line, {.down_mbit = 8});
+    const auto hijacked = separate(only(hider.host()), keepers());
+    auto line_cut = separate(only(line), lost);
+    hider.start();
+    ASSERT_TRUE(comes_true([&] { return has_gap(hider) && hider.status() == Status::fresh; }, 80s));
+    line_cut.lift();
+    ASSERT_TRUE(world.run_until([&] { return lacking(hider) < missed.size(); }, 30s));
+    EXPECT_EQ(hider.status(), Status::stale);
+    EXPECT_TRUE(becomes(hider, Status::fresh, 30s));
+    EXPECT_EQ(lacking(hider), 0U);
+  }
+
+  ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 1});
+};
+
+TEST_F(HiddenGaps, APoolIsStaleWhileAnAddressThatHadNoWayFetchesThem) {
+  expect_stale_until_it_has_them(relays());
+}
+
+TEST_F(HiddenGaps, APoolIsStaleWhileAnAddressThatHadGivenThemUpFetchesThem) {
+  expect_stale_until_it_has_them(keepers());
+}
+
+TEST_F(Gaps, ANeighbourThatNeedsLongForEachBlockIsWaitedFor) {
+  miss(node, 4, kLargeBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  world.network.set_line(servers.front()->host(), {.down_mbit = 0.4});
+  node.start();
+  expect_all_and_no_gap(200s);
+}
+
+// Its queue is long, and it ignores the questions that exceed the node's ration.
+TEST_F(Gaps, NoneIsToldWhileANeighbourWithAThinUplinkDelivers) {
+  miss(node, 10, kLargeBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  world.network.set_line(servers.front()->host(), {.up_mbit = 0.5});
+  node.start();
+  expect_all_and_no_gap(600s);
+}
+
+// Some downloads starve there, and start again many times.
+TEST_F(Gaps, NoneIsToldWhileANeighbourFillsTheNodesThinLine) {
+  miss(node, 10, kLargeBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  world.network.set_line(node.host(), {.down_mbit = 0.5});
+  node.start();
+  comes_true([&] { return lacking(node) == 0 || has_gap(node); }, 400s);
+  EXPECT_FALSE(has_gap(node));
+  EXPECT_LT(lacking(node), missed.size());
+}
+
+// The node has no word of these bodies' sizes, and relay 2 can give none.
+TEST_F(Gaps, TheSizesOfPrunedBlocksAreAskedThroughANeighbour) {
+  miss(node, 700, 2000);
+  const auto hijacked = separate(only(node.host()), keepers());
+  node.start();
+  expect_all_and_no_gap(300s);
+}
+
+TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyBriefly) {
+  world.relay(0).kill();
+  world.relay(0).store_options.retain_blocks = wire::kForkWindow;
+  world.relay(0).start();
+  world.run_for(kResyncTime);
+  miss(node, 700, 2000);
+  world.relay(1).kill();
+  node.start();
+  EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 30s));
+}
+
+TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
+  miss(node, 10, kBlockBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  auto server_too = separate(server(), keepers());
+  node.start();
+  ASSERT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 80s));
+  world.run_for(60s);
+  server_too.lift();
+  EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
+}
+
+TEST_F(Gaps, ThoseOfAnEarlierRunAreFilledThroughANeighbour) {
+  miss(node, 10, kBlockBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  auto alone = separate(only(node.host()), server());
+  node.start();
+  ASSERT_TRUE(comes_true([&] { return has_gap(node); }, 80s));
+  node.stop();
+  alone.lift();
+  node.start();
+  EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
+}
+
+}  // namespace
+}  // namespace tessera::sim
