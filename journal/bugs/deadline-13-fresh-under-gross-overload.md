@@ -1,6 +1,6 @@
 # deadline-13: under gross overload a client stays `fresh` too long
 
-**Found by** `SmallCrowd.MoreThanThePortsCarryShowsInEveryFigure`, once crowds were checked for wrong answers under P8. Rank 2. **Open** in part.
+**Found by** `SmallCrowd.MoreThanThePortsCarryShowsInEveryFigure`, once crowds were checked for wrong answers under P8. Rank 2. Mended as far as a client can know; the rest is a limit.
 
 **How it shows.** The ports are given ten times their capacity, and their relays believe them three times as fast as they are.
 A client said `fresh` for 7 s or more after a relay in its reach had announced a block that it lacked. P8 allows 6 s.
@@ -10,22 +10,29 @@ A client said `fresh` for 7 s or more after a relay in its reach had announced a
 1. The client counted its 4.5 s from when it heard of the block.
 2. A lost poll of a seldom polled relay was repeated only at its next regular time, 3 or 7 s later.
 3. If the other relays announced the block within 1.5 s of the client's hearing of it, or if its relay had been silent for 8 s, it still passed for new.
+4. If another relay told of it first, the silence of the relay that had had it for seconds counted for nothing.
 
 **Fixes.**
 
 1. A block dates from its relay's last answer without it. Relays that do not announce it within 1.5 s vouch for no longer than 4.5 s from that answer.
 2. Such a poll is repeated each second, five times.
-3. If the first word of a block is the answer to a poll, and polls of that relay were lost before it, no word counts for over 5.8 s from that relay's last answer. One lost poll is enough, or two of a crowded relay.
+3. If the first word of a block is the answer to a poll, and polls of that relay were lost before it, no word counts for over 5.8 s from that relay's last answer. One lost poll is enough.
+4. Whoever tells of a block, it may be as old as the last answer of any relay whose polls are being lost. That ends once the relay has been silent for 12 s.
 
 **Cost.** Such a block, if it takes over 1.5 s, may show as a moment of `stale`; after a longer silence it does so at once. A few more polls.
 At first the third rule held for notices too. A model tester showed that a one-way cut to one relay then gave `stale` at every block (`Staleness.NoticesOf*`).
+By the fourth, a block that comes 6 to 12 s after a relay has died or been cut off shows as `stale` until it arrives. Without that end, every block would.
 
-**What is left.** Of 20 such crowds on ports that count packets, 7 still show it, where 9 did.
-Nothing helps clients that no word of the block reaches in time, or only that of a relay which got it late. In the run that was traced, the
-holder's port dropped nearly all of its heartbeats for 6 s, and all of one client's polls or their answers for 6.6 s. That client cannot tell this from
-a relay that is cut off, beside which P8 requires `fresh`. The promises call such a path none, but the checker does not see a port's drops and counts it as whole.
+**The limit.** Nothing helps a client that no word of the block reaches. In the run that was traced, the holder's port dropped nearly all of its
+heartbeats for 6 s, and all of one client's polls or their answers for 6.6 s. `SilentRelay.*` plays such a run beside one in which that relay is dead.
+The node receives the same bytes at the same times in both, and P8 demands `stale` in one and `fresh` in the other. It stays `fresh`, or one dead relay
+would keep every client `stale` for good. A bounded `stale` would only move the wrong answer to its end.
+
+The promises call such a path none, but the checker does not see a port's drops. So it tells this case apart by name, and it still fails every seed
+and story. Only the crowds at ten times their ports' load allow it.
 
 **Tried.** Keeping clients off the port while the peers lack the block ([deadline-6](deadline-6-slow-entry.md)) does not end it: the mesh's own traffic overflows these ports.
 
 **Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`, and `SeldomPolled.NorWhenTheOthersAnnounceItRightAfterPollsWereLost`, whose six
-phases fail without the second fix or without the third. `SmallCrowd.NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock` is expected to fail.
+phases fail without the second fix or without the third. `Staleness.ABlockIsAsOldAsASilentRelaysLastAnswer` fails without the fourth.
+`SmallCrowd.NobodyWhoHasWordOfABlockStaysFreshWhileItsHoldersPortDrops` holds a crowd to them all.

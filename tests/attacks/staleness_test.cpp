@@ -30,6 +30,26 @@ TEST_F(Staleness, NoticesOfARelayThatNoPollReachesAreNews) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 5s));
 }
 
+// All that relay 2 sends the node is lost from now on. The others tell of its block 4 s later.
+TEST_F(Staleness, ABlockIsAsOldAsASilentRelaysLastAnswer) {
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto slow_mesh = apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
+  const auto overflow = apply({{only(2), victim(), Harm::none, [](Packet&) { return false; }}});
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  world.run_for(4s);
+  slow_mesh.lift();
+  world.run_for(2s);
+  EXPECT_EQ(node.status(), Status::stale);
+  EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::block_overdue);
+}
+
+TEST_F(Staleness, ARelayThatIsLongDeadMakesNoBlockOld) {
+  world.relay(2).kill();
+  world.run_for(12s);
+  pool.submit(mine());
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 5s));
+}
+
 // The node polls relay 2 seldom, and its notices are lost. The other relays hear it, but never get
 // its block.
 class SeldomPolled : public Staleness, public testing::WithParamInterface<int> {};

@@ -14,10 +14,10 @@ constexpr Duration kSearchTime = 1500ms;
 constexpr size_t kMostTips = 16;
 // A regular poll and its repeats show within this whether a relay has a block.
 constexpr Duration kTimeToAgree = 1500ms;
-// A relay that is polled seldom answers within this. After longer it was out of reach.
-constexpr Duration kLongestPollGap = (kCrowdedPeriods + 1) * kPollPeriod;
 // P8 allows 6 s from any one relay's announcement, and a timer may be a little late.
 constexpr Duration kLongestUnheard = 5800ms;
+// A relay that has been silent for this long was out of reach when any block that counts came.
+constexpr Duration kLongestPollGap = 2 * kLongestUnheard;
 
 }  // namespace
 
@@ -37,6 +37,10 @@ void Freshness::Relay::prove(const ledger::Work& work, const Until& until) {
 Freshness::Until Freshness::Relay::current(const ledger::Work& held) const {
   if (tips.empty()) return {kNever, kNever};
   return tips.front().work <= held ? tips.front().proven : Until{};
+}
+
+Instant Freshness::Relay::last_word() const {
+  return std::max(answered.any - kProofLife, attested.any - kWordLife);
 }
 
 void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work,
@@ -63,8 +67,7 @@ void Freshness::on_told(size_t relay, const ledger::Header& tip, const ledger::W
   const size_t known = its.tips.size();
   on_announced(relay, tip, work, now);
   if (!its.missed || its.tips.size() == known || its.tips.back().work != work) return;
-  const Instant last_word = std::max(its.answered.any - kProofLife, its.attested.any - kWordLife);
-  its.tips.back().due = last_word + kLongestUnheard;
+  its.tips.back().due = its.last_word() + kLongestUnheard;
 }
 
 void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
@@ -150,6 +153,19 @@ Instant Freshness::ignorance_ends(const Relay& relay, const std::optional<Tip>& 
   return std::max(lacking->born_after + kWordLife, agreed_by);
 }
 
+// When a block that was heard of at this time may be too old, by rule 3.
+Instant Freshness::silence_counts_at(Instant heard, Instant now) const {
+  Instant first = kNever;
+  bool direct = false;
+  for (const Relay& relay : relays_) {
+    direct |= now < relay.answered.any;
+    const bool has_told = !relay.tips.empty() && relay.tips.back().work > held_;
+    if (relay.missed && !has_told && heard < relay.last_word() + kLongestPollGap)
+      first = std::min(first, relay.last_word() + kLongestUnheard);
+  }
+  return direct ? first : kNever;
+}
+
 Instant Freshness::update(const ledger::Work& held, Instant now) {
   held_ = held;
   if (const Instant due = std::exchange(answer_due_, kLongAgo); due > kLongAgo)
@@ -158,7 +174,11 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   Until until;
   bool answered = false;
   const std::optional<Tip> lacking = first_proven_lacking();
+  Instant due = kNever;
   for (Relay& relay : relays_) {
+    for (const Tip& tip : relay.tips) {
+      if (lacking && tip.work > held && tip.work <= lacking->work) due = std::min(due, tip.due);
+    }
     while (relay.tips.size() > 1 && relay.tips[1].work <= held) {
       relay.tips[1].proven.extend(relay.tips[0].proven);
       relay.tips.erase(relay.tips.begin());
@@ -175,9 +195,10 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   }
   const Instant heard = lacking ? lacking->heard : kNever;
   const bool was_stale = status_.value_or(Status::stale) == Status::stale;
-  const Instant behind_at = !lacking    ? kNever
-                            : was_stale ? now
-                                        : std::min(heard + kWordLife, lacking->due);
+  const Instant behind_at = !lacking ? kNever
+                            : was_stale
+                                ? now
+                                : std::min({heard + kWordLife, due, silence_counts_at(heard, now)});
   behind_ = behind_at <= now || (lacking && now >= std::max(heard + kTimeToAgree, until.any));
   until.limit({behind_at, behind_at});
 

@@ -10,13 +10,16 @@
 //      work than the client has ends all freshness kWordLife after it was heard, since the relays
 //      that know nothing of it may be the liars. From a relay that had not answered lately it may
 //      be seconds old already. So the answers of relays that do not soon announce it too count
-//      only for kWordLife from that relay's last. If polls of it were lost meanwhile, no word
-//      counts for more than 6 s from then: the others may have got the block as late as the client.
-//   3. A client that has started or is stale stays so until it has every such header's block.
-//   4. A polled relay must also go on answering: see Proof.
+//      only for kWordLife from that relay's last.
+//   3. A relay whose polls are lost may have had such a block since its last answer, whoever tells
+//      of it. So no word counts for more than 6 s from then, unless that relay has sent a notice
+//      of it, or had been silent for 12 s, or no relay answers directly any more.
+//   4. A client that has started or is stale stays so until it has every such header's block.
+//   5. A polled relay must also go on answering: see Proof.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
 // freshness earlier than it must, by the time between two polls. It keeps 16 tips of each relay.
+// A silent relay's block of which no other has told cannot count: that relay may as well be dead.
 #pragma once
 
 #include <memory>
@@ -59,6 +62,8 @@ class Freshness {
   bool doubts_a_tip(const ledger::Work& work) const;
   // Of a header that proves more work than the client holds. kNever if there is none.
   Instant first_heard_of_more() const;
+  // As of the last update(), it is stale for want of a block whose header proves its work.
+  bool behind() const { return behind_; }
   // A tip whose lateness is what keeps a relay that answers from making the client fresh.
   std::optional<ledger::Header> overdue_tip(Instant now) const;
   // As of the last update(): until then a relay that hears half of the roster is in reach, and
@@ -92,10 +97,12 @@ class Freshness {
     bool missed = false;  // polls, since its last answer
 
     void prove(const ledger::Work& work, const Until& until);
+    Instant last_word() const;  // when it was asked for
     Until current(const ledger::Work& held) const;
   };
 
   std::optional<Tip> first_proven_lacking() const;
+  Instant silence_counts_at(Instant heard, Instant now) const;
   Instant ignorance_ends(const Relay& relay, const std::optional<Tip>& lacking) const;
 
   const ledger::HeaderTree& tree_;
@@ -107,7 +114,7 @@ class Freshness {
   Until confirmed_;
   Instant direct_until_ = kLongAgo;
   Instant answer_due_ = kLongAgo;
-  bool behind_ = false;  // by rule 2 or 3
+  bool behind_ = false;  // by rules 2 to 4
   std::optional<Status> status_;
   Instant proven_until_ = kNever;
   std::shared_ptr<Freshness> twin_;  // It hears the same, for proven_with().

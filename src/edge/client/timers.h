@@ -89,9 +89,14 @@ inline constexpr Duration kProbeGap = 100ms;
 inline constexpr Duration kPollPeriod = 1s;
 // Only a relay that lies about its peers makes a client wait for these, and P2 still holds then.
 inline constexpr int kCoveredPeriods = 3;
-// With ten times the clients, polls cost a relay more than blocks do. One such liar is then still
-// caught at once by the client's second subscription.
-inline constexpr int kCrowdedPeriods = 7;
+// With ten times the clients, polls cost a relay more than blocks do. This leaves a block the last
+// of P2's 5 s.
+inline constexpr int kCrowdedPeriods = 4;
+// While a client is stale for want of a block, the ports need their packets for blocks. This still
+// leaves no answer older than P8's 6 s when it catches up.
+inline constexpr int kBacklogPeriods = 5;
+// A spare path's pass lasts 8.6 s or more.
+inline constexpr int kSparePeriods = 7;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.
 inline constexpr Duration kHurriedPeriod = 250ms;
 // So are polls by carriers, for this long after the last relay is lost. Its proof runs out then.

@@ -43,7 +43,9 @@ void Finder::review(uint64_t turn, Instant now) {
   if (paths.empty()) return;
 
   nonce_ = setup_.entropy.word();
-  const bool few = neighbourhood_.answering() < kEnoughNeighbours;
+  // If no relay has listed anyone, another's sample will show the first server as well.
+  const bool none_listed = neighbourhood_.members().empty() && paths.size() > 1;
+  const bool few = neighbourhood_.answering() < kEnoughNeighbours && !none_listed;
   const bool moved = std::exchange(nearest_, paths.front().relay) != paths.front().relay;
   if (moved || few || turn <= kReviewsPerRound || !nearest_answered_) {
     paths.front().source->channel.send(wire::AskNeighbours{nonce_});

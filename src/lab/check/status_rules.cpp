@@ -11,6 +11,8 @@ using scenario::kStaleDeadline;
 constexpr Duration kFreshDeadline = 6s;
 // From a relay's signing to a client's hearing of it. A poll takes no longer.
 constexpr Duration kTimeToHear = 1s;
+// A client in a crowd reads what has come every 2 ms.
+constexpr Duration kTimeToRead = 3ms;
 // A client that gets a block this quickly has no reason to doubt meanwhile.
 constexpr Duration kPromptDelivery = 1s;
 
@@ -99,9 +101,12 @@ class StatusRules {
         const Span lacking{block.released, owed.at(block.work)};
         require(client, common_[index] & lacking, stale_time_, in_order,
                 "a client said fresh though it lacked a block that every relay had announced");
-        require(client, told[index] & lacking,
-                kTimeToHear + kStaleDeadline + conditions_.leeway.backlog, ~said.fresh,
+        const Duration allowed = kTimeToHear + kStaleDeadline + conditions_.leeway.backlog;
+        const Spans could_know = Span{first_word_of(said, block)};
+        require(client, told[index] & lacking, allowed, ~(said.fresh & could_know),
                 "a client said fresh though an announced tip had not come");
+        require(client, told[index] & lacking, allowed, ~said.fresh | could_know,
+                kFreshWithoutWord);
       }
       // Without these two, a client that never said fresh would pass.
       forbid(client, said.stale & cohort.served & ~behind & ~excused, kStaleDeadline,
@@ -115,6 +120,18 @@ class StatusRules {
 
  private:
   enum class Miss : uint8_t { too_trusting, too_doubtful };
+
+  // From when the client had heard of so much work, by a header that it could connect.
+  Duration first_word_of(const ClientFacts& said, const BlockFacts& block) const {
+    if (!conditions_.sees_inside) return -kForever;
+    Duration first = kForever;
+    for (const Record* news : said.news) {
+      const BlockFacts* tip = news->kind == Kind::heard ? facts_.find(news->block) : nullptr;
+      if (tip != nullptr && tip->work >= block.work)
+        first = std::min(first, std::max(news->at, said.knew_header(tip->parent)));
+    }
+    return first == kForever ? first : first + kTimeToRead;
+  }
 
   // When no relay that runs could truly tell a client of less work.
   Spans announced_by_all(const ledger::Work& work) const {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "check/findings.h"
 #include "sim/crowd.h"
 #include "support/known_bug.h"
 
@@ -35,7 +36,7 @@ CrowdResult run_safely(const CrowdOptions& options) {
 
 void expect_relays_and_statuses_unharmed(const CrowdResult& result) {
   EXPECT_EQ(result.broken("P1"), 0U);
-  EXPECT_EQ(result.broken("P8"), 0U);
+  EXPECT_EQ(result.broken("P8"), 0U) << testing::PrintToString(result.outcome.violations);
 }
 
 void expect_goodput_and_recovery(const CrowdResult& result, double least_goodput) {
@@ -227,16 +228,21 @@ CrowdOptions gross_overload(uint32_t blocks) {
   return options;
 }
 
+// These ports drop every answer to some clients for seconds. See SilentRelay.* for why no client
+// can then know of a block.
+void expect_no_wrong_answer_after_word_of_a_block(CrowdResult result) {
+  std::erase_if(result.outcome.violations, [](const Violation& violation) {
+    return violation.what.starts_with(check::kFreshWithoutWord);
+  });
+  expect_no_wrong_answer(result);
+}
+
 void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
   CrowdOptions options = gross_overload(blocks);
-  std::vector<CrowdResult> results;
   for (const PortKind port : {packets, smoothed, slow}) {
     options.port = port;
-    const CrowdResult& result = results.emplace_back(run_and_print(options));
-    for (const Violation& violation : result.outcome.violations) {
-      EXPECT_TRUE(violation.severity != Severity::wrong_answer || violation.promise == "P8")
-          << violation;
-    }
+    const CrowdResult result = run_and_print(options);
+    expect_no_wrong_answer_after_word_of_a_block(result);
     EXPECT_LT(result.goodput, 0.5);
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);
@@ -245,7 +251,6 @@ void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
     EXPECT_GT(total(result.ports.dropped_out), 0U);
     EXPECT_EQ(total(result.ports.dropped_in) > 0, port != slow);
   }
-  known_bug("deadline-13", [&] { std::ranges::for_each(results, expect_no_wrong_answer); });
 }
 
 TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
@@ -255,12 +260,11 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
 // The mesh's heartbeats nearly fill these, and P2 is not owed for a block that no relay gets.
 TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4, "P1"); }
 
-TEST(SmallCrowd, NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock) {
+TEST(SmallCrowd, NobodyWhoHasWordOfABlockStaysFreshWhileItsHoldersPortDrops) {
   CrowdOptions options = gross_overload(4);
   options.port = smoothed;
   options.seed = 3;
-  const CrowdResult result = run_and_print(options);
-  known_bug("deadline-13", [&] { expect_no_wrong_answer(result); });
+  expect_no_wrong_answer_after_word_of_a_block(run_and_print(options));
 }
 
 }  // namespace

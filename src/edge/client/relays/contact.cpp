@@ -420,7 +420,7 @@ Instant Contact::next_poll(size_t path) const {
   if (polling.spare && polling.unproven == 0) {
     return covered_                  ? kNever
            : polling.unanswered == 1 ? polling.poll_at
-                                     : polling.polled + kCrowdedPeriods * kPollPeriod;
+                                     : polling.polled + kSparePeriods * kPollPeriod;
   }
   if (submitting_ && polling.unanswered > 1)
     return std::min(polling.poll_at, polling.polled + kHurriedPeriod);
@@ -429,8 +429,9 @@ Instant Contact::next_poll(size_t path) const {
     return polling.poll_at;
   // It may hold a block that no other has, and another such gap would outlast P8's 6 s.
   if (polling.unanswered > 0 && polling.unanswered <= kQuickRepeats) return polling.phase;
+  const int if_crowded = behind_ ? kBacklogPeriods : kCrowdedPeriods;
   return polling.phase +
-         ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
+         ((announcement_->crowded ? if_crowded : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
 void Contact::send_poll(size_t path, size_t address, Instant stamped) {
@@ -497,6 +498,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
+  if (std::exchange(behind_, company.behind) != behind_) due_ = kLongAgo;
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (covered_ && !covered && near != nullptr && !near->steady_) {
@@ -535,8 +537,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   serves_ &= announcement_ && announcement_->hears_half();
   serves_directly_ &= serves_;
   update_steady();
-  // A crowded relay's last answer is old at the best of times, so one chance loss must not count.
-  if (unanswered > (announcement_ && announcement_->crowded ? 2U : 1U)) proof_.on_missed();
+  if (unanswered > 1) proof_.on_missed();
   if (unanswered <= kQuickRepeats) return due_;
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.

@@ -2,11 +2,12 @@
 // last said.
 //
 // From each local address it polls one of the relay's addresses: once a second, or every third
-// while another relay covers this one. When a poll goes unanswered, the repeat goes to all of them,
-// and the first to answer is used from then on; so spare prefixes cost nothing until they are
-// needed. A second address is kept ready by a rare poll, since a path may carry polls and no
-// blocks. A poll's reply echoes a stamp under the session's secret: that, and never a signed time,
-// is what proves the relay's word recent. OneWay takes a path through a neighbour where need be.
+// while another relay covers this one, or a little less often if it is crowded. When a poll goes
+// unanswered, the repeat goes to all of them, and the first to answer is used from then on; so
+// spare prefixes cost nothing until they are needed. A second address is kept ready by a rare poll,
+// since a path may carry polls and no blocks. A poll's reply echoes a stamp under the session's
+// secret: that, and never a signed time, is what proves the relay's word recent. OneWay takes a
+// path through a neighbour where need be.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -89,6 +90,7 @@ class Contact {
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
+    bool behind = false;            // The client is stale for want of a block.
   };
   // Any relay but the near one is polled again only as the budget allows, or at its regular time:
   // the near one may lie, and a relay that has lost its disk needs this client's witness.
@@ -184,6 +186,7 @@ class Contact {
   bool serves_directly_ = false;
   bool submitting_ = false;
   bool last_chance_ = false;
+  bool behind_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;

@@ -109,8 +109,14 @@ void Subscribers::sweep(Instant now) {
   });
 }
 
+// A node polls some relay twice a second. That is soon enough for a request that would join a long
+// queue, and the port's packets are better spent on that.
+bool Subscribers::has_spare_notices(Instant now) const {
+  return !context_.port.strained(now) || now >= context_.port.served_at() + kBackupDelay;
+}
+
 void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
-                           transfer::SendQueue& queue) {
+                           transfer::SendQueue& queue, Instant now) {
   if (subscriber.terms.heard_work > news_->work) return;
   const uint32_t datagrams = plan ? plan->datagrams() : 0;
   const uint64_t token =
@@ -120,7 +126,8 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
   const auto rival = recipe > 0 ? news_->plans->rival_notice(recipe) : std::nullopt;
   if (recipe > 0) context_.count("recipes_pushed");
   // Where one relay is the first to tell, a lost notice would cost most.
-  const bool twice = &queue == &to_nodes_ ? !subscriber.terms.backup : datagrams > 0;
+  const bool first_to_tell = &queue == &to_nodes_ && !subscriber.terms.backup;
+  const bool twice = datagrams > 0 || (first_to_tell && has_spare_notices(now));
   context_.port.on_sent(datagrams);
   queue.push({subscriber.channel, std::move(plan), token,
               [announcement = news_->announcement, datagrams, tail, recipe, rival,
@@ -148,12 +155,12 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
   if (tip) news_->plans.emplace(std::move(*tip), forecast_);
-  tell_pools();
+  tell_pools(now);
 }
 
 // A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes
 // first.
-void Subscribers::tell_pools() {
+void Subscribers::tell_pools(Instant now) {
   std::vector<std::pair<Subscriber*, transfer::SendPlanPtr>> turns;
   for (auto& [key, pool] : pools_) {
     turns.emplace_back(
@@ -162,7 +169,7 @@ void Subscribers::tell_pools() {
   std::ranges::stable_sort(turns, {}, [](const auto& turn) {
     return !turn.second ? 2 : turn.second->recipe_bytes() == 0 ? 1 : 0;
   });
-  for (auto& [pool, plan] : turns) tell_one(*pool, std::move(plan), to_pools_);
+  for (auto& [pool, plan] : turns) tell_one(*pool, std::move(plan), to_pools_, now);
 }
 
 void Subscribers::stop_telling() {
@@ -219,7 +226,7 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   recipes_wait_ |= std::ranges::any_of(turns, has_recipe);
   if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
     to_nodes_.set_part(std::max(kNodeShare, 1 - kRateBesideRecipes / context_.port.rate()));
-  for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_);
+  for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_, now);
   news_->plans.reset();
   news_->nodes_told = true;
 }
@@ -235,7 +242,7 @@ Instant Subscribers::advance(Instant now) {
   }
   if (now >= backups_at_) {
     backups_at_ = kNever;
-    if (news_) tell_nodes(true, now);
+    if (news_ && has_spare_notices(now)) tell_nodes(true, now);
   }
   if (now >= sweep_at_ && to_nodes_.idle()) {
     sweep_at_ = now + 1s;

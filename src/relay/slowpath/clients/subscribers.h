@@ -49,8 +49,10 @@ class Subscribers {
     bool nodes_told = false;
   };
 
-  void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue);
-  void tell_pools();
+  bool has_spare_notices(Instant now) const;
+  void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue,
+                Instant now);
+  void tell_pools(Instant now);
   void tell_nodes(bool backups, Instant now);
   void sweep(Instant now);
 
