@@ -69,8 +69,9 @@ std::string describe_transfer(Type type, ByteView payload) {
       return say_data("upload", payload);
     case Type::request_status:
       return say<RequestStatus>("request-status", payload, [](const auto& m) {
-        return fmt::format("{} token {:x}",
-                           named(m.state, {"queued", "busy", "uncached", "absent"}), m.token);
+        return fmt::format("{} token {:x} wait {} ms",
+                           named(m.state, {"queued", "busy", "uncached", "absent"}), m.token,
+                           m.wait_ms);
       });
     case Type::offer:
       return parse<Offer>(payload) ? say<Offer>("offer", payload, say_offer)

@@ -14,6 +14,22 @@ TEST(Port, KeepsItsRulesWhateverItIsTold) {
     EXPECT_GT(met[name], 100U) << name;
 }
 
+TEST(Port, UpkeepDelaysDataButLeavesItMostOfTheRate) {
+  Port port(1e6);
+  const Instant now{};
+  port.review(now);
+  port.charge(1000, now);
+  port.on_upkeep(1000);
+  EXPECT_EQ(port.free_at(), now + 2ms);
+  for (int count = 0; count < 1000; ++count) port.on_upkeep(1000);
+  EXPECT_LT(port.free_at(), now + Port::kPeriod / 4);
+
+  const Instant before = port.free_at();
+  port.review(now + Port::kPeriod);
+  port.on_upkeep(1000);
+  EXPECT_EQ(port.free_at(), before + 1ms);
+}
+
 // The parameter is how many periods late the reports come.
 class Bottleneck : public testing::TestWithParam<size_t> {
  protected:

@@ -217,6 +217,17 @@ TEST(SmallCrowd, ALightLoadOnTruePortsIsDeliveredWholeAndTheSameEachTime) {
   EXPECT_EQ(run_crowd(options).outcome.trace_hash, result.outcome.trace_hash);
 }
 
+// Heartbeats and usage reports leave by the same port as the blocks.
+TEST(SmallCrowd, AFullPortWhoseRateIsKnownDropsNothing) {
+  CrowdOptions options = shaped(Shape::herd, 1, honest);
+  options.nodes = 60;
+  options.block_bytes = 1'000'000;
+  options.block_s = 3;
+  options.blocks = 2;
+  options.load = 1;
+  EXPECT_EQ(total(run_crowd(options).ports.dropped_out), 0U);
+}
+
 // The blocks need 40 s of the ports, so no rules can do better.
 CrowdOptions gross_overload(uint32_t blocks) {
   CrowdOptions options = kSmall;

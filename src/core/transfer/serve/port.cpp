@@ -33,12 +33,22 @@ constexpr double kGrowth = 0.0003;
 constexpr double kCautiousGrowth = kGrowth / 125;
 // Double in six minutes.
 constexpr double kIdleGrowth = 1.0004;
+// Eight relays' upkeep is 2% of 25 Mbit/s. After a deep cut it may be more than the whole rate, and
+// would leave no turn for data.
+constexpr double kUpkeepPart = 0.125;
 
 }  // namespace
+
+// It only lengthens what is charged already: an idle port has nothing to hold back.
+void Port::on_upkeep(size_t wire_bytes) {
+  upkeep_bytes_ += wire_bytes;
+  if (time_for(upkeep_bytes_) <= kPeriod * kUpkeepPart) charge(wire_bytes, kLongAgo);
+}
 
 Instant Port::review(Instant now, double small_loss) {
   if (now < review_at_) return review_at_;
   review_at_ = now + kPeriod;
+  upkeep_bytes_ = 0;
   // A report comes a round trip after the loss, so it may be of the period before.
   const uint32_t sent_now = sent_.exchange(0);
   const uint32_t sent = std::max(sent_now, std::exchange(sent_before_, sent_now));

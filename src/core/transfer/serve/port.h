@@ -42,6 +42,8 @@ class Port : public Pacer {
   void on_lost(uint32_t datagrams) { lost_.fetch_add(datagrams, std::memory_order_relaxed); }
   // These are sent too, but nobody will report on them. By the reviewer's thread.
   void on_other(size_t bytes) { other_bytes_ += bytes; }
+  // These leave at once, whatever waits, so data must make room for them. By the reviewer's thread.
+  void on_upkeep(size_t wire_bytes);
   // New blocks had to wait long, or the port has overflowed.
   void on_strain(Instant now) { strained_at_ = now; }
   // The reviewer has its own proof of overflow. The rate is divided by so much, which no trial
@@ -83,6 +85,7 @@ class Port : public Pacer {
   Instant review_at_ = kLongAgo;
   uint32_t sent_before_ = 0;
   size_t other_bytes_ = 0;
+  size_t upkeep_bytes_ = 0;  // in this period
   Instant used_at_ = kLongAgo;
   Instant served_at_ = kLongAgo;
   double load_ = 0;

@@ -1,5 +1,6 @@
 #include "slowpath/mesh/loss_meter.h"
 
+#include "transfer/coding/packer.h"
 #include "wire/messages.h"
 
 namespace tessera::slowpath {
@@ -22,6 +23,12 @@ constexpr Duration kSettling = 1s;
 constexpr Duration kSampleLife = 60s;
 constexpr double kLeastArrived = 1 / transfer::Port::kDeepestCut;
 
+// What flows all the time, through no paced queue.
+bool is_upkeep(std::optional<wire::Type> type) {
+  using enum wire::Type;
+  return type == heartbeat || type == usage || type == tally || type == tally_answer;
+}
+
 }  // namespace
 
 void LossMeter::send_train(const wire::Path& path, ByteView train, size_t stride) {
@@ -32,6 +39,7 @@ void LossMeter::send_train(const wire::Path& path, ByteView train, size_t stride
     line.sent_data |= stride > kSmallDatagram && type != wire::Type::heartbeat;
   }
   port_.on_other(train.size());
+  if (is_upkeep(type)) port_.on_upkeep(transfer::wire_bytes(path, train, stride));
   outbox_.send_train(path, train, stride);
 }
 
