@@ -31,6 +31,8 @@ would keep every client `stale` for good. A bounded `stale` would only move the 
 The promises call such a path none, but the checker does not see a port's drops. So it tells this case apart by name, and it still fails every seed
 and story. Only the crowds at ten times their ports' load allow it.
 
+Two ways round the fourth fix are [deadline-32](deadline-32-dated-too-late.md), and a slow mesh that loses no poll is [deadline-33](deadline-33-slow-mesh-hides-an-age.md).
+
 **Tried.** Keeping clients off the port while the peers lack the block ([deadline-6](deadline-6-slow-entry.md)) does not end it: the mesh's own traffic overflows these ports.
 
 **Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`, and `SeldomPolled.NorWhenTheOthersAnnounceItRightAfterPollsWereLost`, whose six

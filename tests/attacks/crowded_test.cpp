@@ -52,5 +52,38 @@ TEST_F(CrowdedRelay, IsEnoughWhenTheSubscribedOnesLie) {
   }
 }
 
+// While the node is stale for want of one block, it asks relay 2 only every 5 s. That relay gets a
+// second block right after an answer, and the node gets the first before it asks again.
+TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
+  const Hosts victim = only(node.host());
+  Time asked{};
+  const auto watch = apply({{victim, only(2), Harm::none, [&](Packet& packet) {
+                               if (wire::type_of(packet.bytes) == wire::Type::poll)
+                                 asked = world.now();
+                               return true;
+                             }}});
+  for (int round = 0; round < 8; ++round) {
+    const Block& first = mine();
+    auto backlog = apply({block_bodies(relays(), victim)});
+    pool.submit(first);
+    world.run_for(10s);
+    auto lies = near_relays_stop_at(first);
+    ASSERT_TRUE(world.run_until([&, before = asked] { return asked > before; }, 6s));
+    world.run_for(110ms);
+    const Time due = world.now() + 6s;
+    pool.submit(mine(), {.first = {2}});
+    world.run_for(3600ms + round * 150ms);
+    backlog.lift();
+    world.run_until([&] { return node.holds(first); }, due - world.now());
+    auto starved = apply({block_bodies(relays(), victim)});
+    world.run_for(due - world.now());
+    EXPECT_EQ(node.status(), Status::stale) << round;
+    starved.lift();
+    lies.lift();
+    world.run_for(5s);
+    publish(mine());
+  }
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -1,6 +1,7 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
 #include "attacks/story.h"
 #include "client/freshness.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -84,7 +85,46 @@ TEST_P(SeldomPolled, NorWhenTheOthersAnnounceItRightAfterPollsWereLost) {
   world.run_for(due - world.now());
   EXPECT_EQ(node.status(), Status::stale);
 }
+
+// The others tell of the block 3 s late. Relay 2's first word, by a notice or an answer, is then of
+// a second one.
+TEST_P(SeldomPolled, NorWhenItsFirstWordIsOfALaterBlock) {
+  const bool by_notice = GetParam() % 2 == 0;
+  if (!by_notice) world.network.link(node.host(), 2).delay = 100ms;
+  for (const size_t far : {0, 1}) world.network.link(node.host(), far).delay = 40ms;
+  world.run_for(10s + GetParam() * 500ms);
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto slow_mesh = apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
+  auto overflow = apply({{only(2), victim(), Harm::none, [](Packet&) { return false; }}});
+  const Block& block = mine();
+  const Time due = world.now() + 6s;
+  pool.submit(block, {.first = {2}, .only_first = true});
+  world.run_for(3s);
+  slow_mesh.lift();
+  ASSERT_TRUE(world.run_until(
+      [&] { return node.client().relays(node.clock.now())[0].held_tip == block.hash; }, 2s));
+  overflow.lift();
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  world.run_for(due - world.now());
+  EXPECT_EQ(node.status(), Status::stale);
+}
 INSTANTIATE_TEST_SUITE_P(Phases, SeldomPolled, testing::Range(0, 6));
+
+// No poll is lost. The others tell of the block 3 s late, and the node never gets it.
+TEST_F(Staleness, ASlowMeshMakesNoBlockLookNew) {
+  world.network.link(node.host(), 2).delay = 100ms;
+  world.run_for(10500ms);
+  const auto starved = apply({block_bodies(relays(), victim()),
+                              {only(2), victim(), Harm::none, [](Packet& packet) {
+                                 return wire::type_of(packet.bytes) != wire::Type::notice;
+                               }}});
+  auto slow_mesh = apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  world.run_for(2500ms);
+  slow_mesh.lift();
+  world.run_for(3600ms);
+  known_bug("deadline-33", [this] { EXPECT_EQ(node.status(), Status::stale); });
+}
 
 // The way to the node is open only in the moments after every slow path has stopped. The checker
 // takes that for a cut, but the fast paths still pass on what was signed just before.

@@ -43,6 +43,10 @@ Instant Freshness::Relay::last_word() const {
   return std::max(answered.any - kProofLife, attested.any - kWordLife);
 }
 
+Instant Freshness::Relay::silence_due() const {
+  return missed ? last_word() + kLongestUnheard : kNever;
+}
+
 void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work,
                              Instant now) {
   if (twin_) twin_->on_announced(relay, tip, work, now);
@@ -50,12 +54,13 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   if (const auto next = std::ranges::lower_bound(tips, work, {}, &Tip::work); next != tips.end()) {
     // It was overtaken on its way, and may be the only one whose header connects.
     if (held_ < work && work < next->work && tips.size() < kMostTips)
-      tips.insert(next, {tip, work, next->heard, next->born_after, {}, next->due});
+      tips.insert(next, {tip, work, next->heard, next->born_after, {}, next->due, next->polled});
     return;
   }
   const Instant asked = relays_[relay].answered.any - kProofLife;
+  const Instant born_after = now < asked + kLongestPollGap ? asked : kNever;
   if (tips.size() < kMostTips)
-    return tips.push_back({tip, work, now, now < asked + kLongestPollGap ? asked : kNever});
+    return tips.push_back({tip, work, now, born_after, {}, relays_[relay].silence_due()});
   tips.back().header = tip;
   tips.back().work = work;
 }
@@ -66,8 +71,10 @@ void Freshness::on_told(size_t relay, const ledger::Header& tip, const ledger::W
   Relay& its = relays_[relay];
   const size_t known = its.tips.size();
   on_announced(relay, tip, work, now);
-  if (!its.missed || its.tips.size() == known || its.tips.back().work != work) return;
-  its.tips.back().due = its.last_word() + kLongestUnheard;
+  if (its.tips.size() == known || its.tips.back().work != work) return;
+  const Instant due = its.last_word() + kLongestUnheard;
+  if (now + kTimeToAgree > due) its.tips.back().due = due;
+  its.tips.back().polled = true;
 }
 
 void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
@@ -153,17 +160,25 @@ Instant Freshness::ignorance_ends(const Relay& relay, const std::optional<Tip>& 
   return std::max(lacking->born_after + kWordLife, agreed_by);
 }
 
-// When a block that was heard of at this time may be too old, by rule 3.
-Instant Freshness::silence_counts_at(Instant heard, Instant now) const {
+// When that block may be too old, by rule 3. Word of a later block does not say when a relay got
+// this one.
+Instant Freshness::silence_counts_at(const Tip& lacking, Instant now) const {
+  const bool direct =
+      std::ranges::any_of(relays_, [&](const Relay& relay) { return now < relay.answered.any; });
   Instant first = kNever;
-  bool direct = false;
   for (const Relay& relay : relays_) {
-    direct |= now < relay.answered.any;
-    const bool has_told = !relay.tips.empty() && relay.tips.back().work > held_;
-    if (relay.missed && !has_told && heard < relay.last_word() + kLongestPollGap)
-      first = std::min(first, relay.last_word() + kLongestUnheard);
+    bool has_told = false;
+    Instant due = relay.silence_due();
+    for (const Tip& tip : relay.tips) {
+      if (tip.work <= held_) continue;
+      has_told |= tip.work <= lacking.work;
+      if (tip.work <= lacking.work && tip.polled) first = std::min(first, tip.due);
+      due = std::min(due, tip.due);
+    }
+    if (has_told || !direct) continue;
+    if (lacking.heard - (kLongestPollGap - kLongestUnheard) < due) first = std::min(first, due);
   }
-  return direct ? first : kNever;
+  return first;
 }
 
 Instant Freshness::update(const ledger::Work& held, Instant now) {
@@ -174,11 +189,7 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   Until until;
   bool answered = false;
   const std::optional<Tip> lacking = first_proven_lacking();
-  Instant due = kNever;
   for (Relay& relay : relays_) {
-    for (const Tip& tip : relay.tips) {
-      if (lacking && tip.work > held && tip.work <= lacking->work) due = std::min(due, tip.due);
-    }
     while (relay.tips.size() > 1 && relay.tips[1].work <= held) {
       relay.tips[1].proven.extend(relay.tips[0].proven);
       relay.tips.erase(relay.tips.begin());
@@ -198,7 +209,7 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   const Instant behind_at = !lacking ? kNever
                             : was_stale
                                 ? now
-                                : std::min({heard + kWordLife, due, silence_counts_at(heard, now)});
+                                : std::min(heard + kWordLife, silence_counts_at(*lacking, now));
   behind_ = behind_at <= now || (lacking && now >= std::max(heard + kTimeToAgree, until.any));
   until.limit({behind_at, behind_at});
 

@@ -13,13 +13,15 @@
 //      only for kWordLife from that relay's last.
 //   3. A relay whose polls are lost may have had such a block since its last answer, whoever tells
 //      of it. So no word counts for more than 6 s from then, unless that relay has sent a notice
-//      of it, or had been silent for 12 s, or no relay answers directly any more.
+//      of that very block, or had been silent for 12 s, or no relay answers directly any more. The
+//      same holds of a relay that was asked too late for rule 2 to end freshness in time.
 //   4. A client that has started or is stale stays so until it has every such header's block.
 //   5. A polled relay must also go on answering: see Proof.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
 // freshness earlier than it must, by the time between two polls. It keeps 16 tips of each relay.
 // A silent relay's block of which no other has told cannot count: that relay may as well be dead.
+// A seldom polled relay's block passes for new if the others get it seconds late: deadline-33.
 #pragma once
 
 #include <memory>
@@ -89,6 +91,7 @@ class Freshness {
     Instant born_after;    // as far as polls tell; kNever if they do not
     Until proven{};        // by proofs that the relay had no more
     Instant due = kNever;  // if word of it may have been lost
+    bool polled = false;   // Its word was no notice, which would show it to be new.
   };
   struct Relay {
     std::vector<Tip> tips;  // by work: the best that the client holds, and those that it lacks
@@ -98,11 +101,12 @@ class Freshness {
 
     void prove(const ledger::Work& work, const Until& until);
     Instant last_word() const;  // when it was asked for
+    Instant silence_due() const;
     Until current(const ledger::Work& held) const;
   };
 
   std::optional<Tip> first_proven_lacking() const;
-  Instant silence_counts_at(Instant heard, Instant now) const;
+  Instant silence_counts_at(const Tip& lacking, Instant now) const;
   Instant ignorance_ends(const Relay& relay, const std::optional<Tip>& lacking) const;
 
   const ledger::HeaderTree& tree_;
