@@ -89,6 +89,7 @@ int run_in_sandbox(const fs::path& parent, bool keep, Namespaces namespaces,
     if (namespaces == Namespaces::own) make_namespaces();
     const WorkFolder scratch(parent, keep);
     return run_child(SIGKILL, [&] {
+      release_signals();
       if (namespaces == Namespaces::own) mount_own_processes();
       return body(scratch.path());
     });
