@@ -9,4 +9,4 @@ it had never been acknowledged, and the withdrawal took that turn.
 
 **Fix.** Such a request is withdrawn only while the budget has room.
 
-**Test.** That seed, in `Seeds.KeepEveryPromiseAlongChains`.
+**Tests.** That seed, in `Seeds.KeepEveryPromiseAlongChains`, and `Downloading.ARequestThatWasNeverAcknowledged*`, which fails without the fix.

@@ -88,6 +88,33 @@ TEST_F(Downloading, ARequestLeavesALongQueueAndIsWithdrawn) {
   for (const Asked& each : asked) EXPECT_EQ(each.withdrawn, each.supplier == 0);
 }
 
+// The budget then lets one datagram through now and then, which the next request needs.
+TEST_F(Downloading, ARequestThatWasNeverAcknowledgedIsWithdrawnOnlyWhileTheBudgetHasRoom) {
+  struct Budget final : wire::Outbox {
+    void send_train(const wire::Path& /*path*/, ByteView /*train*/, size_t /*stride*/) override {
+      ++sent;
+    }
+    Instant takes_request_at() const override { return room_at; }
+    Instant room_at;
+    size_t sent = 0;
+  };
+  Source& relay = *add_relay(Manner::silent, 40ms).source;
+  wire::Outbox* const stage = relay.channel.outbox;
+  for (const bool spent : {false, true}) {
+    link = relay.link = std::make_shared<Link>();
+    asked.clear();
+    start();
+    run_for(10ms);
+    ASSERT_FALSE(asked.empty());
+    Budget budget;
+    budget.room_at = spent ? now : kLongAgo;
+    relay.channel.outbox = &budget;
+    download->withdraw_all(now);
+    relay.channel.outbox = stage;
+    EXPECT_EQ(budget.sent, spent ? 0 : asked.size());
+  }
+}
+
 TEST_F(Downloading, ARequestStaysWhereNoOtherSupplierShouldBeTwiceAsQuick) {
   add_relay(Manner::honest, 20ms).queue = 1500ms;
   add_relay(Manner::honest, 60ms).queue = 1500ms;
