@@ -28,6 +28,13 @@ among the [known issues](../../docs/known-issues.md).
 | [store-21](store-21-cut-lifts-pruning-limit.md) | A short cut during a catch-up let pruning pass a fork |  |
 | [store-22](store-22-blocks-above-a-snapshot.md) | A start from a snapshot left the stored blocks above it unheld |  |
 | [store-23](store-23-old-side-block-in-the-way.md) | An old side block started over for each new tip, and held up the floor |  |
+| [store-24](store-24-write-error-between-descriptors.md) | A `saved` block was on one disk only |  |
+| [store-25](store-25-merge-damage-unheeded.md) | Damage that a merge found was ignored |  |
+| [store-26](store-26-failed-merge-fills-disk.md) | A merge without room filled the disk every second |  |
+| [store-27](store-27-a-sync-for-each-missed-block.md) | A start waited for a sync for each block that it had missed |  |
+| [store-28](store-28-precheck-forgets-a-parent.md) | A precheck could forget a coin of the same block |  |
+| [store-29](store-29-a-run-written-again-for-each-block.md) | A run that did not fit the disk was written again for each of its blocks |  |
+| [store-30](store-30-a-rebuild-waits-for-room-that-it-has.md) | A rebuild waited for room that it had |  |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -44,8 +51,13 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-14](relay-14-full-relay-swallows-uploads.md) | A relay whose disk had long been full swallowed each new block |  |
 | [relay-15](relay-15-refill-gives-up-block.md) | A relay gave up an old block during a peer's read error |  |
 | [relay-16](relay-16-mesh-flees-to-slower-path.md) | The mesh fled from a lossy path to a far slower one |  |
-| [relay-17](relay-17-most-relays-lag-together.md) | Relays that lagged together stayed ready, and kept their clients `fresh` | yes |
+| [relay-17](relay-17-most-relays-lag-together.md) | Relays that lagged together stayed ready, and kept their clients `fresh` |  |
 | [relay-30](relay-30-sealed-trains-mistimed.md) | A relay replayed full blocks at 35 Mbit/s on an unlimited link |  |
+| [relay-32](relay-32-slow-disk-keeps-relay-silent.md) | A relay on a slow disk never came back from a restart or a pause |  |
+| [relay-33](relay-33-mesh-floods-itself.md) | 48 or 64 relays that started together never settled |  |
+| [relay-34](relay-34-question-without-pass.md) | A peer's question without a pass could be replayed at any age |  |
+| [relay-37](relay-37-catching-up-ends-the-doubt.md) | A relay that caught up part of the way said that it was ready |  |
+| [relay-38](relay-38-questions-crowd-out-answers.md) | Relays that restarted together beside a narrow link crowded out each other's answers |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -55,18 +67,28 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-7](bridge-7-unjudged-witnesses.md) | A relay served witnesses that its node had never judged |  |
 | [bridge-8](bridge-8-many-chain-tips.md) | Relays stayed on a losing branch once their node knew 11,100 stale tips |  |
 | [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
-| [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge | yes |
-| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled | yes |
-| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
+| [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge |  |
+| [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled |  |
+| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung |  |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
 | [bridge-20](bridge-20-refill-of-a-deep-fork.md) | A refill of a fork over 512 blocks deep took two minutes |  |
 | [bridge-21](bridge-21-dials-itself.md) | A bridge that waited for its node could take the node's port |  |
 | [bridge-22](bridge-22-false-trouble-after-catch-up.md) | A false `trouble (node)` for a minute after bcoin had caught up |  |
-| [bridge-23](bridge-23-withheld-blocks-fill-the-window.md) | With a validator, a fork's first blocks kept back those that they waited for | yes |
+| [bridge-23](bridge-23-withheld-blocks-fill-the-window.md) | With a validator, a fork's first blocks kept back those that they waited for |  |
 | [bridge-24](bridge-24-orphan-tip-stalls-bcoin.md) | With the peer port and `--node-rpc`, bcoin did not catch up after a long outage |  |
 | [bridge-25](bridge-25-service-bits-before-the-tip.md) | False service bits before the first tip |  |
-| [bridge-26](bridge-26-large-backlog-by-rpc-alone.md) | With `--node-rpc` alone, a node that has missed over 64 MB gets none of it | yes |
+| [bridge-26](bridge-26-large-backlog-by-rpc-alone.md) | With `--node-rpc` alone, a node that has missed over 64 MB gets none of it |  |
+| [bridge-27](bridge-27-calls-use-up-ports.md) | Calls to a node used up the local ports |  |
+| [bridge-28](bridge-28-own-block-counted-for-another-peer.md) | A block that the bridge gave was counted as first from another peer |  |
+| [bridge-29](bridge-29-listener-taken-for-node.md) | Pool software that listens at the peer port was taken for a node |  |
+| [bridge-30](bridge-30-passing-socket-errors.md) | One failed read ended a program |  |
+| [bridge-31](bridge-31-inherited-signals.md) | Programs and hooks relied on how they were started |  |
+| [bridge-32](bridge-32-key-by-acl.md) | A key that an ACL gave to the service's user was refused |  |
+| [bridge-33](bridge-33-loose-block-taken-for-kept.md) | With `--node-rpc` alone, a node that called the tip known got none of the blocks below it |  |
+| [bridge-34](bridge-34-reused-connection-waits-for-ack.md) | A call on a reused connection took 40 ms longer |  |
+| [bridge-35](bridge-35-denied-call-stops-relay.md) | A node that denied `getdeploymentinfo` stopped its relay at a pruned block |  |
+| [bridge-36](bridge-36-new-bridge-fetches-from-lagging-tip.md) | A new bridge that first hears a relay far behind fetches every block since | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -96,12 +118,22 @@ among the [known issues](../../docs/known-issues.md).
 | [client-32](client-32-old-headers-behind-neighbours.md) | A cut-off client that owed blocks below a checkpoint stayed `stale` |  |
 | [client-33](client-33-low-serving-cap.md) | Behind a serving cap near 3 Mbit/s, a client paced itself to 0.8 |  |
 | [client-34](client-34-upkeep-passes-straight-polls.md) | While a client sought carriers, upkeep could take the tokens of its polls |  |
-| [client-35](client-35-saved-below-the-tip.md) | A pool with a hidden address is told `saved` of a block that no relay holds | yes |
+| [client-35](client-35-saved-below-the-tip.md) | A pool with a hidden address is told `saved` of a block that no relay holds |  |
 | [client-36](client-36-blocks-printed-twice.md) | A client that starts during a split prints blocks twice |  |
 | [client-37](client-37-old-loser-as-first-tip.md) | A new client's first tip is an old race's loser, and it is `fresh` with holes |  |
 | [client-38](client-38-old-tip-heard-first.md) | An old tip that is heard first makes a returning client owe all since |  |
-| [client-39](client-39-submit-takes-state.md) | Root's `submit --state` keeps a stopped bridge from starting | yes |
-| [client-40](client-40-false-gap-at-heavy-loss.md) | A false `gap` on a path that loses just under half | yes |
+| [client-39](client-39-submit-takes-state.md) | Root's `submit --state` keeps a stopped bridge from starting |  |
+| [client-40](client-40-false-gap-at-heavy-loss.md) | A false `gap` on a path that loses just under half |  |
+| [client-41](client-41-gap-on-a-lagging-relays-word.md) | Blocks are given up on a lagging relay's word, while a neighbour serves them |  |
+| [client-43](client-43-failed-sync-believed.md) | A client believed a failed sync, and later could not start |  |
+| [client-44](client-44-drafts-outlive-a-kill.md) | Half-written files outlived a kill |  |
+| [client-45](client-45-blocks-above-first-tip-skipped.md) | A new client skipped the blocks above its first tip, with no `gap` |  |
+| [client-46](client-46-gap-told-after-holder-returns.md) | A `gap` was told after its holders were back, and `fresh` came before the blocks |  |
+| [client-47](client-47-falling-start-stores-untold-blocks.md) | When a client's start fell, it stored blocks as delivered whose lines were never written |  |
+| [client-48](client-48-relay-keeps-reopening-gap.md) | A relay that claimed the blocks of a gap, and never brought them, made a client `stale` at every survey |  |
+| [client-49](client-49-no-tip-after-a-full-disk.md) | After a full state disk, a client gave no tip until the next block |  |
+| [client-50](client-50-gap-beside-a-delivering-neighbour.md) | A false `gap` beside a neighbour that is slow, or busy delivering |  |
+| [client-51](client-51-gap-never-filled-through-a-neighbour.md) | A gap stays open although a neighbour can fill it |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -115,6 +147,9 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-11](hidden-11-gap-omits-replaced-blocks.md) | A gap left out the blocks that had replaced the tip |  |
 | [hidden-12](hidden-12-errands-lost-with-the-tree.md) | A node's requests were lost when the header tree was replaced |  |
 | [hidden-13](hidden-13-no-refill-in-a-hijack.md) | In a hijack, relays that had fallen behind were not refilled |  |
+| [hidden-14](hidden-14-dead-relays-last-word.md) | A dead relay's last word kept a lost block from leaving again |  |
+| [hidden-15](hidden-15-neighbours-hold-back-gap.md) | An address that reached only neighbours kept a pool `stale`, although another heard every relay |  |
+| [hidden-16](hidden-16-fresh-while-a-late-address-fills-a-gap.md) | A pool is `fresh` while an address that had no way fetches the blocks of a gap |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -128,14 +163,18 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-11](neighbour-11-losers-hold-places.md) | Withheld losers took a server's places by turns, and a new tip waited |  |
 | [neighbour-12](neighbour-12-one-relay-replaces-all.md) | One relay's list could replace every neighbour that had failed |  |
 | [neighbour-13](neighbour-13-one-host-fills-its-network.md) | One host could take all directory places of its network |  |
-| [neighbour-14](neighbour-14-server-without-a-certificate.md) | Behind a serving client of 0.2.0, a newer client gets no tip | yes |
+| [neighbour-14](neighbour-14-server-without-a-certificate.md) | Behind a serving client of 0.2.0, a newer client gets no tip |  |
 | [neighbour-15](neighbour-15-uploads-past-the-budget.md) | A cut-off volunteer's guide drew a block as an upload without end |  |
 | [neighbour-16](neighbour-16-deep-refill.md) | Through a neighbour, relays on a shorter deep fork were not refilled |  |
 | [neighbour-17](neighbour-17-old-tip-first.md) | A server told new clients first of a stopped relay's tip |  |
 | [neighbour-18](neighbour-18-half-of-a-low-cap.md) | Behind a low serving cap, a client now and then used half of it |  |
-| [neighbour-19](neighbour-19-unjudged-block-circles.md) | Serving clients handed each other an unjudged block for ever | yes |
+| [neighbour-19](neighbour-19-unjudged-block-circles.md) | Serving clients handed each other an unjudged block for ever |  |
 | [neighbour-30](neighbour-30-new-server-lacks-old-headers.md) | A server that had started lately fetched no block below its checkpoint |  |
 | [neighbour-31](neighbour-31-forgotten-best-tip.md) | After dropping old headers, a cut-off server fetched nothing until the next block |  |
+| [neighbour-32](neighbour-32-rivals-outrun-their-receipts.md) | Behind a neighbour, rivals that come faster than their receipts are missed | yes |
+| [neighbour-33](neighbour-33-later-holdings-end-the-search-for-a-fork.md) | Other holdings end the search for a fork, which then never comes |  |
+| [neighbour-34](neighbour-34-one-way-pool-runs-dry.md) | A hijacked pool's blocks stopped after about 25 through one volunteer |  |
+| [neighbour-35](neighbour-35-sizes-asked-of-a-pruned-relay.md) | A neighbour's bodies are never admitted, since the relay in reach cannot sign their sizes |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -158,9 +197,13 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-20](operator-20-reload-and-restart.md) | `reload` misjudged what needs a restart |  |
 | [operator-21](operator-21-false-stranding.md) | A relay thought itself stranded, and gave up all its blocks |  |
 | [operator-22](operator-22-damaged-only-copy.md) | A damaged only copy of an old block kept a returning relay behind for good |  |
-| [operator-23](operator-23-old-roster-meets-snapshot-relay.md) | A client whose roster is mostly out of date gets no tip from relays that began at a snapshot | yes |
+| [operator-23](operator-23-old-roster-meets-snapshot-relay.md) | A client whose roster is mostly out of date gets no tip from relays that began at a snapshot |  |
 | [operator-24](operator-24-wrong-reason-for-no-snapshot.md) | A stranded relay with no room blamed its peers |  |
 | [operator-25](operator-25-leading-zero.md) | A leading zero made a number on the command line octal |  |
+| [operator-26](operator-26-roster-sync-not-repeated.md) | A power cut could undo a revocation |  |
+| [operator-27](operator-27-ready-and-deaf.md) | A relay behind a NAT was `ready` and deaf, or capped by an idle tunnel |  |
+| [operator-28](operator-28-hijack-alerts-miss-and-lapse.md) | A hijack raised no alert, or one that ended before it did |  |
+| [operator-30](operator-30-local-route-stops-the-start.md) | A relay whose address lay in a local route did not start |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive | yes |
@@ -173,9 +216,9 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-10](deadline-10-tip-after-deep-fork.md) | The first tip after a deep fork waits for the coin database |  |
 | [deadline-11](deadline-11-old-tip-at-nearest-relay.md) | One relay that announces an old tip makes a node `stale` |  |
 | [deadline-12](deadline-12-made-up-chain-through-a-neighbour.md) | A relay's made-up chain, passed on by a neighbour, starves a client |  |
-| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long | yes |
+| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long |  |
 | [deadline-14](deadline-14-throttled-upload.md) | A throttled path holds an upload beside a sound one | yes |
-| [deadline-15](deadline-15-liars-beside-crowded-relays.md) | Lying relays can hold a node back for 7 s while the honest ones are crowded | yes |
+| [deadline-15](deadline-15-liars-beside-crowded-relays.md) | Lying relays can hold a node back for 7 s while the honest ones are crowded |  |
 | [deadline-16](deadline-16-seeds-depend-on-the-compiler.md) | A seed was another run with another compiler |  |
 | [deadline-17](deadline-17-storm-of-greetings.md) | Replays kept two servers greeting each other |  |
 | [deadline-18](deadline-18-replay-one-block-at-a-time.md) | A relay replayed from a slow peer one block at a time |  |
@@ -183,9 +226,14 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | yes |
 | [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled | yes |
 | [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down | yes |
-| [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still | yes |
+| [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |
+| [deadline-31](deadline-31-withdrawals-take-the-last-tokens.md) | Under heavy loss, withdrawals take the tokens that requests need |  |
+| [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
+| [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
 | [test-5](test-5-failed-once.md) | Tests that failed once |  |
 | [test-6](test-6-cases-timed-by-the-wall-clock.md) | The cases timed their waits by the wall clock |  |
+| [test-7](test-7-silent-servers-on-a-busy-core.md) | `silent_servers` ended a run whose relays were slow to start |  |
+| [test-8](test-8-answered-by-deaf-carriers.md) | The lab's checker took a client for cut off that relays were answering |  |

@@ -64,7 +64,8 @@ std::optional<std::vector<Row>> split_rows(std::string_view text, char separator
 // "Hash power (%)" becomes "hash_power".
 std::string heading_of(const std::string& cell) {
   std::vector<std::string> words;
-  boost::split(words, boost::to_lower_copy(cell.substr(0, kMostHeadBytes)), !boost::is_alnum());
+  boost::split(words, boost::to_lower_copy(cell.substr(0, kMostHeadBytes)),
+               [](unsigned char c) { return std::isalnum(c) == 0; });
   std::erase(words, "");
   return boost::join(words, "_");
 }
