@@ -27,6 +27,7 @@ fetch_everything() {
   mapfile -t tools < <(grep -hv '^#' .ci/packages.txt tests/packages.txt)
   scripts/install-packages "${tools[@]}"
   fetch_once prometheus unpack_prometheus
+  ln -sfn "$cache/prometheus" build-promtool
   fetch_once zeromq from_debian deb-src source zeromq3
   tests/bcoin/run-node build/bcoin # Which fills npm's own cache for the other builds.
 }
