@@ -25,7 +25,10 @@ Doubling the wait got there too soon: after a stall of 2 s, the block of `SoundC
 
 The cost is time where the first relay fails: up to 1.2 s before the second gets a sample, of the 5 s that such a submitter has.
 
-A pool that hears nothing sends one copy for each carrier in a round, and the relays take turns. Deposits in place of those pushes were
+A pool that hears nothing sends its first whole copy once for each carrier, and later ones for every relay. One relay a round cost a carrier
+only eight copies in the 60 s of a submission, but could lose the block ([neighbour-36](bugs/neighbour-36-deaf-pool-tries-relays-one-by-one.md)).
+Now it is sent 48. It passed on 23 of them while it had ration left, since it takes uploads for 9 s after the last new offer.
+Deposits in place of those pushes were
 not built: all depositors share one ration, which a flood can spend, and the carrier must know the parent.
 
 ## The carrier
@@ -39,8 +42,11 @@ not built: all depositors share one ration, which a flood can spend, and the car
 On real processes, 45 blocks of 0.9 MB cost the pool 45 MB. Room does not lift the rate cap: at ten such blocks a second the carrier drops
 some datagrams, and each block passed 1.5 to 1.6 times.
 
-An upload does not name its block, so a network's rooms are spent on whatever it sends. Whoever hears of every block before the volunteer can make it
-pass on two blocks' worth of junk each time, within its daily budget.
+An upload does not name its block, so a network's rooms are spent on whatever it sends, except behind the offer that begins the push of
+a block with no room ([neighbour-37](bugs/neighbour-37-older-pushes-spend-the-room.md)).
+Whoever hears of every block before the volunteer can make it
+pass on two blocks' worth of junk each time, within its daily budget. A stranger who so took each room, and sent 50 Mbit/s of junk,
+did not delay the miner's six blocks: they passed on the miner's share of the ration.
 
 ## The budget
 

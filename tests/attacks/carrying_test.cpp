@@ -24,6 +24,7 @@ class Carrying : public ChainStory {
   Hosts miner() const { return only(pool.host()); }
   Hosts carrier() const { return only(volunteer.host()); }
   Interference hijack_one_way() { return apply({cut(miner(), relays()), cut(carrier(), miner())}); }
+  Interference deafen() { return apply({cut(miner(), relays()), cut(~miner(), miner())}); }
   // Counts the bytes that are sent, whether or not they arrive, but for polls and other small talk.
   Interference weigh(Hosts from, Hosts to) {
     return apply({{from, to, Harm::none, [this](Packet& packet) {
@@ -54,7 +55,7 @@ TEST_F(Carrying, OneWayEachBlockPassesAboutOnceAndHasRoom) {
 }
 
 TEST_F(Carrying, SoItDoesForAPoolThatHearsNothing) {
-  const auto attack = apply({cut(miner(), relays()), cut(~miner(), miner())});
+  const auto attack = deafen();
   world.run_for(10s);
   const auto scales = weigh(miner(), carrier());
   for (int i = 0; i < 12; ++i) {
@@ -66,6 +67,34 @@ TEST_F(Carrying, SoItDoesForAPoolThatHearsNothing) {
     world.run_for(3s);
   }
 }
+
+// It cannot know that they have arrived, so it still pushes them.
+TEST_F(Carrying, ItsOlderBlocksLeaveANewOneItsRoom) {
+  const auto attack = deafen();
+  world.run_for(10s);
+  for (int i = 0; i < 6; ++i) {
+    const Block& block = mine({.bytes = kBytes});
+    pool.submit(block, {.timeout = 60s});
+    ASSERT_TRUE(world.run_until([&] { return node.holds(block); }, 60s)) << "block " << i;
+    world.run_for(3s);
+  }
+}
+
+class CarryingToOneRelay : public Carrying, public testing::WithParamInterface<HostId> {
+ protected:
+  CarryingToOneRelay() : Carrying(30) {}
+};
+
+TEST_P(CarryingToOneRelay, APoolThatHearsNothingSoonTriesIt) {
+  const auto attack = deafen();
+  const auto narrow = separate(carrier(), relays() & ~only(GetParam()));
+  world.run_for(15s);
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block, {.timeout = 60s});
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, CarryingToOneRelay, testing::Values(0, 3, 7));
 
 TEST_F(Carrying, APoolWhoseBlockIsDroppedBacksOff) {
   const auto attack = hijack_one_way();

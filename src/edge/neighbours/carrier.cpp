@@ -39,6 +39,7 @@ Carrier::Room* Carrier::on_question(const wire::Sealed& sealed, wire::Network ne
   Room* room = nullptr;
   wire::dispatch(sealed, [&](const wire::Offer& offer) {
     const ledger::Header& header = offer.info.header;
+    if (offer.data_follows) set_open(network, false);
     if (!has_unheard_work(header)) return;
     offers_.charge(network, 1, now);
     const ledger::Hash hash = header.hash();
@@ -50,13 +51,20 @@ Carrier::Room* Carrier::on_question(const wire::Sealed& sealed, wire::Network ne
     }
     if (found->network == network && found->bytes > 0) room = &*found;
   });
+  if (room != nullptr) set_open(network, true);
   return room;
 }
 
-// An upload does not name its block, so any room of its network will do.
+void Carrier::set_open(wire::Network network, bool open) {
+  for (Room& room : rooms_) {
+    if (room.network == network) room.open = open;
+  }
+}
+
+// An upload does not name its block, so any open room of its network will do.
 Carrier::Room* Carrier::room_of(wire::Network network) {
   const auto found = std::ranges::find_if(rooms_, [&](Room& room) {
-    if (room.network != network || room.bytes <= 0) return false;
+    if (room.network != network || !room.open || room.bytes <= 0) return false;
     if (setup_.tree.find(room.block) != nullptr) room.bytes = 0;
     return room.bytes > 0;
   });

@@ -7,9 +7,9 @@
 //    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
 // 4. A *new* block is one that no relay has stood for yet, and that has real work on top of a
-// recent
-//    block or of another new one. The first network to offer it has room for two copies of it,
-//    whatever that network has had. Only work makes room, so the day's rations need not bound it.
+//    recent block or of another new one. The first network to offer it has room for two copies of
+//    it, whatever that network has had. Only work makes room, so the day's rations need not bound
+//    it. The push of a block with no room shuts its network's rooms until one of theirs is offered.
 // 5. A sender's sidestep stands for the same neighbour for as long as that answers.
 //
 // A flood from forged addresses can use up the allowance for the questions of networks that the
@@ -51,10 +51,12 @@ class Carrier {
     ledger::Hash block;
     wire::Network network = 0;
     int64_t bytes = 0;  // that are left
+    bool open = true;
   };
 
   bool has_unheard_work(const ledger::Header& header) const;
   Room* on_question(const wire::Sealed& sealed, wire::Network network, Instant now);
+  void set_open(wire::Network network, bool open);
   Room* room_of(wire::Network network);
   std::optional<Hop> next_hop(const wire::Path& from, const wire::Carried& carried,
                               Instant now) const;

@@ -432,8 +432,8 @@ std::string Submission::progress_so_far() const {
   return delivered() ? "a relay has it but gave no receipt" : "the upload did not finish";
 }
 
-// Those of this round. A relay passes the block on, so a carrier needs it for one relay only. That
-// one may be dead, so the relays take turns.
+// Those of this round. A relay passes the block on, so at first a carrier gets it for one relay
+// only. It may reach just one of the others, and the rounds grow too slow to try those one by one.
 std::vector<Submission::BlindWay> Submission::blind_ways(Instant now) const {
   std::vector<Route> routes;
   for (const Target& target : targets_) {
@@ -452,7 +452,8 @@ std::vector<Submission::BlindWay> Submission::blind_ways(Instant now) const {
   for (size_t place = 0; const Route& route : routes) {
     const wire::Session& session = route.path->channel.session;
     const size_t carriers = carriers_of(route);
-    if (carriers > 0 && (place++ + blind_rounds_ * carriers) % carriable < carriers)
+    if (carriers > 0 &&
+        (blind_rounds_ > 1 || (place++ + blind_rounds_ * carriers) % carriable < carriers))
       ways.push_back({route, route.taker->one_way(*route.path), session});
     ways.push_back({route, nullptr, session});
   }

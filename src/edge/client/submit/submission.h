@@ -14,7 +14,7 @@
 //
 // A pool that hears nothing sends the whole block with repair data down every path to a relay,
 // again and again, more slowly each time. Before a path it tries the next of its neighbours as a
-// carrier to that relay, but in one round for no more relays than it has neighbours.
+// carrier to that relay, but the first whole copy goes so to no more relays than it has neighbours.
 //
 // A block that stands still on one-way paths is deposited with their carriers.
 #pragma once
