@@ -1,10 +1,17 @@
 #include "swarm/interceptor.h"
 
+#include "wire/carried.h"
+
 namespace tessera::swarm {
 
 void Interceptor::tamper(Packet& packet) {
   for (size_t offset = 0; offset < packet.size; offset += packet.stride) {
-    model::tamper(packet.datagram_at(offset), dice_);
+    ByteSpan datagram = packet.datagram_at(offset);
+    if (const auto carried = wire::Carried::split(datagram)) {
+      model::tamper(datagram.first(datagram.size() - carried->rest.size()), dice_);
+      datagram = datagram.last(carried->rest.size());
+    }
+    model::tamper(datagram, dice_);
   }
 }
 

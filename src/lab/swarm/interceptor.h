@@ -12,7 +12,8 @@ class Interceptor {
  public:
   explicit Interceptor(SmallDice dice) : dice_(dice) {}
 
-  // Changes one byte of each datagram.
+  // Changes one byte of each datagram. A carried one has one changed in its head and one behind it:
+  // no seal covers the head, so a change there alone can leave the path open.
   void tamper(Packet& packet);
 
   // Keeps a train's first datagram: the latest of each kind, for each path and direction.

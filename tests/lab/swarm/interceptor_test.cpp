@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/carried.h"
+
 namespace tessera::swarm {
 namespace {
 
@@ -12,6 +14,22 @@ TEST(Interceptor, TamperingChangesOneByteOfEachDatagram) {
   Interceptor(SmallDice(1, 0)).tamper(train);
   for (size_t offset = 0; offset < train.size; offset += train.stride) {
     EXPECT_EQ(std::ranges::count_if(train.datagram_at(offset), std::identity()), 1);
+  }
+}
+
+TEST(Interceptor, TamperingBreaksTheSealOfEachCarriedDatagram) {
+  PacketPool pool;
+  Interceptor interceptor(SmallDice(1, 0));
+  const Bytes sealed(80);
+  wire::DatagramBuffer buffer;
+  const ByteView carried = wire::Carried::of(sealed, 0, 0).for_carrier(buffer);
+  for (int i = 0; i < 100; ++i) {
+    Packet* packet = pool.copy_of(carried);
+    interceptor.tamper(*packet);
+    ASSERT_EQ(std::ranges::count_if(packet->bytes().last(sealed.size()), std::identity()), 1);
+    ASSERT_FALSE(std::ranges::equal(packet->bytes().first(sizeof(wire::CarriedHead)),
+                                    carried.first(sizeof(wire::CarriedHead))));
+    pool.give_back(packet);
   }
 }
 
