@@ -175,6 +175,8 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-33](neighbour-33-later-holdings-end-the-search-for-a-fork.md) | Other holdings end the search for a fork, which then never comes |  |
 | [neighbour-34](neighbour-34-one-way-pool-runs-dry.md) | A hijacked pool's blocks stopped after about 25 through one volunteer |  |
 | [neighbour-35](neighbour-35-sizes-asked-of-a-pruned-relay.md) | A neighbour's bodies are never admitted, since the relay in reach cannot sign their sizes |  |
+| [neighbour-36](neighbour-36-deaf-pool-tries-relays-one-by-one.md) | A pool that heard nothing never tried the one relay that its carrier reached |  |
+| [neighbour-37](neighbour-37-older-pushes-spend-the-room.md) | A pool that heard nothing spent a new block's room on its older blocks |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -229,7 +231,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |
 | [deadline-31](deadline-31-withdrawals-take-the-last-tokens.md) | Under heavy loss, withdrawals take the tokens that requests need |  |
 | [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
-| [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new |  |
+| [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
@@ -237,3 +239,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-6](test-6-cases-timed-by-the-wall-clock.md) | The cases timed their waits by the wall clock |  |
 | [test-7](test-7-silent-servers-on-a-busy-core.md) | `silent_servers` ended a run whose relays were slow to start |  |
 | [test-8](test-8-answered-by-deaf-carriers.md) | The lab's checker took a client for cut off that relays were answering |  |
+| [test-9](test-9-tampered-path-stayed-open.md) | A tampered path stayed open, and the lab called P8 broken |  |
