@@ -37,6 +37,10 @@ class Gaps : public ChainStory {
     EXPECT_FALSE(has_gap(node));
     EXPECT_EQ(lacking(node), 0U);
   }
+  Interference narrow_path(Hosts from, Hosts to) {
+    return apply(
+        {{from, to, Harm::impairs, [](Packet& each) { return each.bytes.size() < 1000; }}});
+  }
   Hosts keepers() const { return only(0) | only(1); }
   Hosts server() const { return only(servers.front()->host()); }
 
@@ -72,6 +76,19 @@ TEST_F(HiddenGaps, APoolIsStaleWhileAnAddressThatHadNoWayFetchesThem) {
 
 TEST_F(HiddenGaps, APoolIsStaleWhileAnAddressThatHadGivenThemUpFetchesThem) {
   expect_stale_until_it_has_them(keepers());
+}
+
+TEST_F(HiddenGaps, AnAddressThatGetsNoLargeDatagramDoesNotKeepAPoolStale) {
+  miss(hider, 4, kBlockBytes);
+  const Hosts line = only(hider.hidden.front().host());
+  const auto hijacked = separate(only(hider.host()), keepers());
+  auto line_cut = separate(line, relays());
+  hider.start();
+  ASSERT_TRUE(comes_true([&] { return has_gap(hider) && hider.status() == Status::fresh; }, 80s));
+  const auto narrow = narrow_path(relays(), line);
+  line_cut.lift();
+  world.run_for(20s);
+  EXPECT_FALSE(world.run_until([&] { return hider.status() != Status::fresh; }, 60s));
 }
 
 TEST_F(Gaps, ANeighbourThatNeedsLongForEachBlockIsWaitedFor) {
@@ -129,6 +146,19 @@ TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
   ASSERT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 80s));
   world.run_for(60s);
   server_too.lift();
+  EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
+}
+
+TEST_F(Gaps, TheyAreFilledThroughANeighbourThoughTheKeepersAnswerQuestions) {
+  miss(node, 10, kBlockBytes);
+  const auto hijacked = narrow_path(keepers(), only(node.host()));
+  auto alone = separate(only(node.host()), server());
+  node.start();
+  ASSERT_TRUE(comes_true([&] { return has_gap(node); }, 120s));
+  // The keepers' first claims have reopened it by then, in vain.
+  world.run_for(300s);
+  ASSERT_EQ(node.status(), Status::fresh);
+  alone.lift();
   EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
 }
 

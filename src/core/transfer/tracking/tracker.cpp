@@ -75,6 +75,8 @@ void Tracker::ask_after(const RangeSet& given_up, Instant now) {
     const bool in_reach = standing_of(id, now) != Standing::out_of_reach;
     if (in_reach && (!is_relay(id) || table_.is_mute(id))) askable.push_back(id);
     if (is_relay(id)) (in_reach && !table_.is_mute(id) ? has_a_relay : lacks_a_relay) = true;
+    // Its path may carry answers and no blocks, so a neighbour may get more from it.
+    lacks_a_relay |= is_relay(id) && holder.discredited != kLongAgo;
   }
   if (!has_a_relay || !lacks_a_relay || askable.empty()) return;
   std::vector<ledger::Hash> ends;

@@ -95,9 +95,12 @@ void JointChain::on_tip(const Client& from, const Entry& entry) {
   if (entry.work >= progress_.record().values().floor) progress_.on_tip_heard(joined(from, entry));
 }
 
-// They were told while the client had no way. Only a relay that has passed them can end its search.
+// They were told while the client had no way. Only a relay that has passed them can end its search,
+// and only by a path that carries headers and blocks.
 transfer::RangeSet JointChain::gaps_still_lacked(const Client& client, Instant now) const {
   transfer::RangeSet lacked;
+  const std::optional<Diagnosis> diagnosis = client.diagnosis();
+  if (diagnosis && diagnosis->reason == Reason::small_datagrams_only) return lacked;
   for (const wire::Range& run : progress_.record().values().gaps.ranges()) {
     const Entry* last =
         HeaderTree::ancestor(&progress_.tip(), std::max(run.end - 1, tree_.root()->height));
