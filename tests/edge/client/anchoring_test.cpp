@@ -635,6 +635,26 @@ TEST_F(Anchors, AServingClientGetsACertificateToHandOn) {
   EXPECT_EQ(honest.answered, 1);
 }
 
+TEST_F(Anchors, AServingClientSoonReplacesTheCertificateOfALostBranch) {
+  start({.headers = std::make_shared<HeaderTree>(std::move(copy(0, kLength))),
+         .memory = {.tip = truth.best()->hash},
+         .serve = Serving{}});
+  const auto has_one = [&] { return client->anchoring.certificate().is_on(*truth.best()); };
+  join(0, truth);
+  run_for(20s);
+  ASSERT_TRUE(has_one());
+  grow(truth, at(kLength - 200), 201, 1, kSpacing);
+  transfer::FakeHolder& relay = join(0, truth, 0);  // It is still collecting votes.
+  ASSERT_TRUE(reaches(truth.best(), 3s));
+  run_for(2s);
+  ASSERT_FALSE(has_one());
+  relay.certificate = newest_of(truth, 2);
+  EXPECT_TRUE(run_until(has_one, kReviewPeriod + 200ms));
+  const auto answered = relay.answered;
+  run_for(1min);
+  EXPECT_EQ(relay.answered, answered);
+}
+
 TEST_F(Anchors, WhenNobodyAnswersAllQuestionsTogetherHaveAFixedRate) {
   start({.history = 2000});
   join(0, truth);

@@ -187,7 +187,9 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
 void Anchoring::renew_certificate(Instant now) {
   const Entry& tip = progress_.tip();
   if (!options_.serve || tip.height <= kFar) return;
-  if (progress_.owes_nothing() && !certificate_.is_on(tip)) certificate_ = {};
+  // One that is ahead of the tip may be of the chain that is being fetched.
+  const bool is_passed = progress_.owes_nothing() || certificate_.anchor().work <= tip.work;
+  if (is_passed && !certificate_.is_on(tip)) certificate_ = {};
   const Height recent = wire::checkpoint_height(tip.height);
   if (certificate_.anchor().height + wire::kCheckpointInterval >= recent) return;
   std::vector<HolderId> ids;
@@ -198,7 +200,9 @@ void Anchoring::renew_certificate(Instant now) {
 }
 
 void Anchoring::review(uint64_t turn, Instant now) {
-  if (transfer::takes_turn(turn, kReviewsPerRenewal)) renew_certificate(now);
+  // An old certificate still serves. Without one, a new client behind this one may get no tip.
+  if (!certificate_.is_on(progress_.tip()) || transfer::takes_turn(turn, kReviewsPerRenewal))
+    renew_certificate(now);
   older_.review(turn, now);
   if (transfer::takes_turn(turn, kReviewsPerGapQuestion))
     tracker_.ask_after(progress_.verdicts().given_up, now);
