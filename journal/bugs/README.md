@@ -134,6 +134,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-49](client-49-no-tip-after-a-full-disk.md) | After a full state disk, a client gave no tip until the next block |  |
 | [client-50](client-50-gap-beside-a-delivering-neighbour.md) | A false `gap` beside a neighbour that is slow, or busy delivering |  |
 | [client-51](client-51-gap-never-filled-through-a-neighbour.md) | A gap stays open although a neighbour can fill it |  |
+| [client-53](client-53-gap-stays-open-behind-a-narrow-path.md) | A gap stays open beside a neighbour while its keepers answer only questions |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -150,6 +151,7 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-14](hidden-14-dead-relays-last-word.md) | A dead relay's last word kept a lost block from leaving again |  |
 | [hidden-15](hidden-15-neighbours-hold-back-gap.md) | An address that reached only neighbours kept a pool `stale`, although another heard every relay |  |
 | [hidden-16](hidden-16-fresh-while-a-late-address-fills-a-gap.md) | A pool is `fresh` while an address that had no way fetches the blocks of a gap |  |
+| [hidden-18](hidden-18-narrow-hidden-path-keeps-a-pool-stale.md) | A pool with a gap stays `stale` while one address gets no large datagram |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -177,6 +179,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-35](neighbour-35-sizes-asked-of-a-pruned-relay.md) | A neighbour's bodies are never admitted, since the relay in reach cannot sign their sizes |  |
 | [neighbour-36](neighbour-36-deaf-pool-tries-relays-one-by-one.md) | A pool that heard nothing never tried the one relay that its carrier reached |  |
 | [neighbour-37](neighbour-37-older-pushes-spend-the-room.md) | A pool that heard nothing spent a new block's room on its older blocks |  |
+| [neighbour-38](neighbour-38-server-long-without-a-certificate.md) | After a deep fork, a new client behind a server had no tip for 12 s |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |

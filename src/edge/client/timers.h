@@ -49,7 +49,7 @@
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
 //     Renew the listings                              Enlister       32; more until one is answered
-//     Renew a server's old certificate                Anchoring      12; more at first
+//     Renew a server's old certificate                Anchoring      12; 1 while it has none
 //     Let another holder have the long read           Anchoring      6
 //     Ask again how far back a relay goes             OlderHeaders   12; 1 in a new survey
 //     Ask after a gap, while a relay is missing       Anchoring      6; more at first

@@ -214,7 +214,7 @@ Asn Sheet::asn(const Row& row) const {
 }
 
 double Sheet::amount(const Row& row, size_t column) const {
-  std::string text = boost::trim_right_copy_if(row.cells[column], boost::is_any_of(" %"));
+  std::string text = row.cells[column].substr(0, row.cells[column].find_last_not_of(" %") + 1);
   // 1,146 may be a thousand or one. So may 1.146, where semicolons hint at a decimal comma.
   static const std::regex grouped("[1-9][0-9]{0,2}[.,][0-9]{3}");
   constexpr size_t kGroupedBytes = 7;

@@ -106,8 +106,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool urgent(const ledger::Entry& entry) const;
   // Reads the holder's headers from this height, unless it is reading them already.
   void scan(HolderId id, ledger::Height from);
-  // While some relay is out of reach or mute, asks the next neighbour or mute relay about the ends
-  // of the owner's gaps, whichever run gave them up. A description withdraws the verdicts.
+  // While some relay is out of reach, mute or discredited, asks the next neighbour or mute relay
+  // about the ends of the owner's gaps, whichever run gave them up. A description withdraws the
+  // verdicts.
   void ask_after(const RangeSet& given_up, Instant now);
   bool scanning(HolderId id) const { return sync_.reading(id); }
   bool seeks(const ledger::Entry& entry) const { return table_.contains(entry); }
