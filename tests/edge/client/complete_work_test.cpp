@@ -76,6 +76,19 @@ TEST_F(CompleteWork, CountsAWholeRivalOfATipThatLacksItsParent) {
   EXPECT_EQ(progress.complete_work(), tip.work);
 }
 
+// A bridge that restarts has only its floor, and must learn where relays that lag stand.
+TEST_F(CompleteWork, AClientWithNoTipGetsARelaysTipBelowItsFloorButDoesNotFollowIt) {
+  const Entry& lagging = mine_on(*base);
+  const Entry& last = mine_on(mine_on(lagging));
+  Progress progress(tree, {.memory = {.record = Deliveries({.floor = last.work})}}, listener);
+  progress.on_tip_heard(lagging);
+  EXPECT_TRUE(progress.lacks(lagging));
+  progress.on_held(lagging, now);
+  progress.advance(now + 5s);
+  EXPECT_FALSE(progress.lacks(lagging));
+  EXPECT_FALSE(progress.has_tip());
+}
+
 TEST_F(CompleteWork, AnOldRacesLoserIsNotANewClientsFirstTip) {
   const Entry& loser = mine_on(*base);
   const Entry& tip = mine_on(mine_on(mine_on(*base)));

@@ -96,7 +96,7 @@ void Progress::on_tip_heard(const Entry& entry) {
   if (!first_hash_) begin(entry);
   const Entry& best = has_tip() && tip_->work >= entry.work ? *tip_ : entry;
   if (aim_ == nullptr ? best.work >= record_.values().floor : best.work > aim_->work) aim_at(best);
-  if (entry.work > tip_->work && entry.work >= record_.values().floor && entry.parent != nullptr) {
+  if (entry.work > tip_->work && entry.parent != nullptr) {
     if (entry.height < record_.values().start || !record_.owes(tree_, entry))
       early_tips_.insert(entry.hash);
     if (record_.was_delivered(tree_, entry)) take_held(entry, kLongAgo);

@@ -5,7 +5,9 @@
 //   1. The tip moves only to a held block with strictly more work, so among equals the first stays.
 //      It follows the blocks in chain order, unless ancestors keep it waiting.
 //   2. The first tip that a new client hears of decides its start. A block from before that becomes
-//      its tip only if some relay has announced it as one, and the start then falls.
+//      its tip only if some relay has announced it as one, and the start then falls. An announced
+//      tip above the client's own is delivered even below the floor, where it cannot become the
+//      tip. That is how a restarted bridge learns where relays that lag stand, and refills them.
 //   3. A verdict that nobody has a block stands until it is withdrawn, or the best chain changes
 //      below it. Only a standing one makes a gap. A gap without one is sought, and counts as
 //      lacking.
