@@ -239,7 +239,7 @@ Violation check_amounts(const TxFields& tx, std::span<const Coin> spent) {
 }
 
 Amount fee_of(const TxFields& tx, std::span<const Coin> spent) {
-  return *total_value(spent) - *total_value(tx.outputs);
+  return total_value(spent).value() - total_value(tx.outputs).value();
 }
 
 CheckedBlock check_spending(const Block& block, BlockContext context, const ChainParams& params,
