@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "client/egress_model.h"
+#include "support/known_bug.h"
 
 namespace tessera::client {
 namespace {
@@ -66,6 +67,22 @@ TEST_F(Budgeting, EachKindLeavesSomeToTheNext) {
   EXPECT_EQ(drain(Type::archive_request) + drain(Type::ask_neighbours), 0U);
   drain(Type::poll);
   EXPECT_GT(drain(Type::offer), 0U);
+}
+
+// Neighbours that are cut off are asked as often as there is a token. A relay answers
+// a poll each second, and is then asked about blocks.
+TEST_F(Budgeting, ASearchAmongSilentNeighboursLeavesRoomForQuestionsAboutBlocks) {
+  egress.set_duties({.relay_paths = 4, .addresses = 4, .neighbours = 8, .served = true});
+  size_t dropped = 0;
+  for (const Type search : {Type::greet, Type::watch, Type::ask_attestation}) {
+    for (const Type question : {Type::get_headers, Type::describe}) {
+      egress.set_time(now += 1s);
+      egress.on_answers(1);
+      EXPECT_GT(drain(search), 0U);
+      if (!passes(egress, question)) ++dropped;
+    }
+  }
+  known_bug("deadline-34", [&] { EXPECT_EQ(dropped, 0U); });
 }
 
 TEST(Egress, AClientThatIsServedMaySendLessThanOneThatSearchesOrSubmits) {
