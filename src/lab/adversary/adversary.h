@@ -7,6 +7,7 @@
 #pragma once
 
 #include "ledger/block.h"
+#include "swarm/venue.h"
 #include "wire/roster.h"
 
 namespace tessera::adversary {
@@ -18,6 +19,7 @@ struct Scope {
   wire::Endpoint first_source{};
   uint32_t source_count = 1;
   uint64_t seed = 0;
+  swarm::Venue* venue = &swarm::this_host();  // A virtual one opens no socket.
 };
 
 struct Tally {

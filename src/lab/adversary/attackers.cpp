@@ -19,7 +19,7 @@ std::vector<swarm::Port> open_ports(swarm::Ports& ports, const Scope& scope, uin
 
 std::vector<Contact> make_contacts(const Scope& scope, uint32_t first, uint32_t members,
                                    Duration join_gap, wire::Outbox& outbox) {
-  const Instant start = monotonic_now();
+  const Instant start = scope.venue->now();
   std::vector<Contact> contacts(members * scope.relays.size());
   for (uint32_t index = 0; index < contacts.size(); ++index) {
     const wire::Path path{target_address(scope, index % scope.relays.size()),
@@ -53,10 +53,13 @@ Attackers::Attackers(const Scope& scope, uint32_t first, uint32_t members, Tacti
     : scope_(scope),
       tactic_(tactic),
       dice_(scope.seed, first),
-      ports_(pool_, std::nullopt),
+      log_(*scope.venue),
+      worker_(scope.venue->make_worker(log_)),
+      ports_(worker_->make_ports(std::nullopt)),
       members_(open_ports(ports_, scope, first, members)),
-      contacts_(make_contacts(scope, first, members, join_gap, *this)),
-      worker_([this] { return step(); }, log_) {}
+      contacts_(make_contacts(scope, first, members, join_gap, *this)) {
+  worker_->start([this] { return step(); });
+}
 
 void Attackers::add_to(Tally& tally) const {
   log_.check();
@@ -81,20 +84,19 @@ void Attackers::send_train(const wire::Path& path, ByteView train, size_t stride
   }
 }
 
-bool Attackers::step() {
+Instant Attackers::step() {
   const bool drained = ports_.drain([this](swarm::Packet* packet) {
     receive(*packet);
-    pool_.give_back(packet);
+    worker_->pool().give_back(packet);
   });
-  const Instant began = monotonic_now();
+  const Instant began = now();
   visit_due_ = std::max(visit_due_, began - kVisitGap);
-  for (Instant now = began; visit_due_ <= began && now - began < swarm::kTick;
-       now = monotonic_now()) {
-    visit(contacts_[next_visit_++ % contacts_.size()], now);
+  for (Instant at = began; visit_due_ <= began && at - began < swarm::kTick; at = now()) {
+    visit(contacts_[next_visit_++ % contacts_.size()], at);
     visit_due_ += kVisitGap / contacts_.size();
   }
   ports_.flush();
-  return drained;
+  return drained ? std::max(visit_due_, began + swarm::kTick) : swarm::Worker::kAtOnce;
 }
 
 void Attackers::start_again(uint32_t member) {
@@ -136,7 +138,8 @@ void Attackers::receive(swarm::Packet& packet) {
     wire::DataHeader header;
     wire::decode(in, header);
     const uint32_t after_first = (packet.size + packet.unread - 1) / packet.stride;
-    if (contact->admitted && header.left <= after_first) tactic_.on_served(*contact, header.token);
+    if (contact->admitted && header.left <= after_first)
+      tactic_.on_served(*contact, header.token, now());
   } else if (const auto sealed = wire::Sealed::split(datagram)) {
     on_sealed(*contact, *sealed);
   }
@@ -146,7 +149,7 @@ void Attackers::join(Contact& contact, const wire::Cookie& cookie) {
   const uint32_t relay = scope_.relays[contact.index % scope_.relays.size()];
   for (const wire::PublicKey& key : scope_.roster->relays[relay].keys.all()) {
     if (key.epoch() != cookie.epoch) continue;
-    if (!contact.join) contact.join = wire::start_join(wire::SecretKey::random_seed(), key);
+    if (!contact.join) contact.join = wire::start_join(scope_.venue->secret(dice_), key);
     contact.channel.session = contact.join.value().session;
     send_unsealed(contact, wire::Join{.epoch = cookie.epoch,
                                       .cookie = cookie.cookie,
@@ -175,7 +178,7 @@ void Attackers::on_sealed(Contact& contact, const wire::Sealed& sealed) {
     const auto notice = wire::parse<wire::Notice>(sealed.payload);
     if (notice) hear(contact, notice->announcement);
   } else if (contact.admitted) {
-    tactic_.on_sealed(contact, sealed);
+    tactic_.on_sealed(contact, sealed, now());
   }
 }
 

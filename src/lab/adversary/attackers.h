@@ -4,8 +4,7 @@
 
 #include "adversary/scope.h"
 #include "model/dice.h"
-#include "swarm/ports.h"
-#include "swarm/worker.h"
+#include "swarm/log.h"
 
 namespace tessera::adversary {
 
@@ -29,9 +28,9 @@ class Tactic {
   // Whether a member starts again with a new port and new tickets. Asked before each round of
   // visits to its contacts.
   virtual bool starts_again(uint32_t /*member*/, Instant /*now*/) { return false; }
-  virtual void on_sealed(Contact& /*contact*/, const wire::Sealed& /*sealed*/) {}
+  virtual void on_sealed(Contact& /*contact*/, const wire::Sealed& /*sealed*/, Instant /*now*/) {}
   // The last datagram of a reply has come.
-  virtual void on_served(Contact& /*contact*/, uint64_t /*token*/) {}
+  virtual void on_served(Contact& /*contact*/, uint64_t /*token*/, Instant /*now*/) {}
 };
 
 class Attackers final : wire::Outbox {
@@ -42,8 +41,10 @@ class Attackers final : wire::Outbox {
   // number N joins after N `join_gap`s. `tactic` must outlive it.
   Attackers(const Scope& scope, uint32_t first, uint32_t members, Tactic& tactic,
             Duration join_gap = {});
+  ~Attackers() override { worker_->stop(); }
 
-  void post(std::function<void()> order) { worker_.post(std::move(order)); }
+  void post(std::function<void()> order) { worker_->post(std::move(order)); }
+  Instant now() const { return scope_.venue->now(); }
   void add_to(Tally& tally) const;
 
   // For their thread only.
@@ -52,7 +53,7 @@ class Attackers final : wire::Outbox {
 
  private:
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
-  bool step();
+  Instant step();
   void visit(Contact& contact, Instant now);
   void start_again(uint32_t member);
   void receive(swarm::Packet& packet);
@@ -62,17 +63,16 @@ class Attackers final : wire::Outbox {
   Scope scope_;
   Tactic& tactic_;
   model::SmallDice dice_;
-  swarm::PacketPool pool_;
-  swarm::Ports ports_;
+  swarm::Log log_;
+  std::unique_ptr<swarm::Worker> worker_;
+  swarm::Ports& ports_;
   std::vector<swarm::Port> members_;
   std::vector<Contact> contacts_;
   size_t next_visit_ = 0;
-  Instant visit_due_ = monotonic_now();
+  Instant visit_due_ = now();
   std::atomic<uint64_t> sent_ = 0;
   std::atomic<uint64_t> received_bytes_ = 0;
   std::atomic<uint64_t> admitted_ = 0;
-  swarm::Log log_;
-  swarm::Worker worker_;
 };
 
 // A request for as much of a block as one may ask, from a random place, with every lie that might

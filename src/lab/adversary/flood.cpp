@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "adversary/attackers.h"
-#include "base/error.h"
 
 namespace tessera::adversary {
 namespace {
@@ -17,22 +16,9 @@ constexpr Duration kSendTime = 7us;
 constexpr Duration kDatagramTime = 1880ns;
 // A thread that has fallen further behind forgets the rest, and the flood is then short.
 constexpr Duration kLongestCatchUp = 200ms;
-// Sockets that send from another's port are bound here, where they take none of its datagrams.
-constexpr std::string_view kNobody = "127.255.255.254";
-
-Descriptor sending_socket(wire::Endpoint address, uint16_t port) {
-  Descriptor socket = swarm::udp_socket();
-  const int least = 1;  // replies are not read
-  checked(setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &least, sizeof least), "sizing a socket");
-  const int reuse = port != 0 ? 1 : 0;
-  checked(setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse),
-          "sharing a port");
-  address.port = port;
-  sockaddr_in6 name = swarm::socket_address(address);
-  checked(bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name),
-          "binding a flood's port");
-  return socket;
-}
+// A recording is replayed only after this. In virtual time the recorder may be up to one least
+// delay ahead of a sender, which must not show.
+constexpr Duration kReplayAfter = 10ms;
 
 // Keeps, for each target, a recent valid request of one admitted attacker.
 class Recorder final : Tactic {
@@ -40,19 +26,21 @@ class Recorder final : Tactic {
   struct Recording {
     wire::Endpoint source{};
     Bytes request;  // empty until the attacker is admitted
+    Instant made = kLongAgo;
   };
 
   explicit Recorder(const Scope& scope)
       : recordings_(scope.relays.size()), attackers_(scope, 0, 1, *this) {}
 
-  void copy_latest(size_t target, Recording& into) const {
+  void copy_latest(size_t target, Instant now, Recording& into) const {
     const std::scoped_lock lock(mutex_);
-    into = recordings_[target];
+    const auto& [latest, earlier] = recordings_[target];
+    into = now >= latest.made + kReplayAfter ? latest : earlier;
   }
   const Attackers& attackers() const { return attackers_; }
 
  private:
-  void visit(Contact& contact, Instant /*now*/) override {
+  void visit(Contact& contact, Instant now) override {
     if (!contact.tip) return;
     wire::DatagramBuffer buffer;
     Writer out(buffer);
@@ -61,12 +49,14 @@ class Recorder final : Tactic {
                                        contact.channel.counter));
     contact.channel.end(out);
     const std::scoped_lock lock(mutex_);
-    recordings_[contact.index] = {attackers_.address_of(contact),
-                                  {out.written().begin(), out.written().end()}};
+    auto& [latest, earlier] = recordings_[contact.index];
+    earlier = std::exchange(
+        latest,
+        {attackers_.address_of(contact), {out.written().begin(), out.written().end()}, now});
   }
 
   mutable std::mutex mutex_;
-  std::vector<Recording> recordings_;
+  std::vector<std::pair<Recording, Recording>> recordings_;
   Attackers attackers_;
 };
 
@@ -80,8 +70,12 @@ class Sender {
         recorder_(recorder),
         train_gap_(from_seconds(order.train / packets_per_s)),
         dice_(~scope.seed, number),
-        own_socket_(sending_socket({}, 0)),
-        worker_([this] { return step(); }, log_) {}
+        log_(*scope.venue),
+        worker_(scope.venue->make_worker(log_)),
+        spoofer_(worker_->make_spoofer()) {
+    worker_->start([this] { return step(); });
+  }
+  ~Sender() { worker_->stop(); }
 
   uint64_t sent() const {
     log_.check();
@@ -89,14 +83,14 @@ class Sender {
   }
 
  private:
-  bool step() {
-    const Instant now = monotonic_now();
+  Instant step() {
+    const Instant now = scope_.venue->now();
     due_ = std::max(due_, now - kLongestCatchUp);
     for (uint32_t datagrams = 0; datagrams < kDatagramsPerStep && due_ <= now;
          datagrams += order_.train, due_ += train_gap_) {
-      send_train(trains_++ % scope_.relays.size());
+      send_train(trains_++ % scope_.relays.size(), now);
     }
-    return due_ > now;
+    return due_ > now ? due_ : swarm::Worker::kAtOnce;
   }
 
   FloodKind next_kind() {
@@ -129,11 +123,11 @@ class Sender {
     }
   }
 
-  void send_train(size_t target) {
+  void send_train(size_t target, Instant now) {
     wire::Endpoint source = source_address(scope_, dice_.roll());
     source.port = 0;
     if (recorder_ != nullptr) {
-      recorder_->copy_latest(target, recording_);
+      recorder_->copy_latest(target, now, recording_);
       if (recording_.request.empty()) return;
       source = recording_.source;
     }
@@ -143,19 +137,11 @@ class Sender {
     const FloodKind kind = next_kind();
     for (size_t i = 0; i < order_.train; ++i) write_datagram(out, kind, target);
 
-    sockaddr_in6 to = swarm::socket_address(target_address(scope_, target));
-    iovec bytes{train_.data(), out.written().size()};
-    alignas(cmsghdr) std::array<uint8_t, 128> control{};
-    msghdr header{&to, sizeof to, &bytes, 1, control.data()};
-    swarm::set_source_and_stride(header, source, bytes.iov_len / order_.train);
-    if (sendmsg(socket_for(source.port), &header, 0) > 0) sent_ += order_.train;
-  }
-
-  int socket_for(uint16_t port) {
-    if (port == 0) return own_socket_.get();
-    Descriptor& socket = borrowed_ports_[port];
-    if (socket.get() < 0) socket = sending_socket(*wire::parse_endpoint(kNobody), port);
-    return socket.get();
+    const ByteView train = out.written();
+    if (spoofer_.send_train(source, target_address(scope_, target), train,
+                            train.size() / order_.train)) {
+      sent_ += order_.train;
+    }
   }
 
   static Bytes any_request() {
@@ -169,17 +155,16 @@ class Sender {
   const FloodOrder& order_;
   const Recorder* recorder_;
   Duration train_gap_;
-  Instant due_ = std::max(order_.start, monotonic_now());
+  Instant due_ = std::max(order_.start, scope_.venue->now());
   uint64_t trains_ = 0;
   model::SmallDice dice_;
   Bytes request_payload_ = any_request();
   Recorder::Recording recording_;
   std::array<uint8_t, wire::kMaxTrainBytes> train_{};
-  Descriptor own_socket_;
-  boost::unordered_flat_map<uint16_t, Descriptor> borrowed_ports_;
   std::atomic<uint64_t> sent_ = 0;
   swarm::Log log_;
-  swarm::Worker worker_;
+  std::unique_ptr<swarm::Worker> worker_;
+  swarm::Spoofer& spoofer_;
 };
 
 class Flood final : public Attack {
@@ -187,8 +172,8 @@ class Flood final : public Attack {
   Flood(Scope scope, FloodOrder order) : scope_(std::move(scope)), order_(std::move(order)) {
     if (order_.kind == FloodKind::replay) recorder_ = std::make_unique<Recorder>(scope_);
     const double each_s = to_seconds(kSendTime / order_.train + kDatagramTime);
-    const auto threads = std::min<unsigned>(std::ceil(order_.packets_per_s * each_s),
-                                            std::thread::hardware_concurrency());
+    const auto threads =
+        std::min<unsigned>(std::ceil(order_.packets_per_s * each_s), scope_.venue->cores());
     for (unsigned i = 0; i < threads; ++i) {
       senders_.emplace_back(scope_, order_, recorder_.get(), order_.packets_per_s / threads, i);
     }

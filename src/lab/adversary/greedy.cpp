@@ -54,14 +54,14 @@ class Greed final : public Tactic {
     return true;
   }
 
-  void on_served(Contact& contact, uint64_t token) override {
+  void on_served(Contact& contact, uint64_t token, Instant now) override {
     hungry_since_[contact.index / targets_] = kNever;
     Appetite& appetite = appetites_[contact.index];
     appetite.lacks -= std::min(appetite.lacks, wire::kMaxRequestBytes);
-    ask(contact, token % kOpenRequests, monotonic_now());
+    ask(contact, token % kOpenRequests, now);
   }
 
-  void on_sealed(Contact& contact, const wire::Sealed& sealed) override {
+  void on_sealed(Contact& contact, const wire::Sealed& sealed, Instant now) override {
     if (sealed.type() != wire::Type::request_status) return;
     const auto status = wire::parse<wire::RequestStatus>(sealed.payload);
     if (!status) return;
@@ -69,7 +69,7 @@ class Greed final : public Tactic {
     if (status->state != wire::RequestStatus::State::queued) {
       ask_again = kLongAgo;
     } else if (order_.modest) {
-      ask_again = monotonic_now() + status->wait_ms * 1ms + kRequestLife;
+      ask_again = now + status->wait_ms * 1ms + kRequestLife;
     }
   }
 

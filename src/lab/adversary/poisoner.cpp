@@ -59,7 +59,7 @@ class Poison final : public Poisoner, Tactic {
       const uint32_t member = next_member_++ % kAttackers;
       std::deque<BadBlock>& blocks = blocks_[member];
       if (blocks.size() == kOffersEach) blocks.pop_front();
-      blocks.push_back({info.header.hash(), std::move(offer), monotonic_now() + kOfferLife});
+      blocks.push_back({info.header.hash(), std::move(offer), attackers_.now() + kOfferLife});
       for (Contact& contact : attackers_.contacts_of(member)) {
         if (!contact.admitted) continue;
         contact.channel.send(wire::Offer{.info = info});
@@ -84,7 +84,7 @@ class Poison final : public Poisoner, Tactic {
     }
   }
 
-  void on_sealed(Contact& contact, const wire::Sealed& sealed) override {
+  void on_sealed(Contact& contact, const wire::Sealed& sealed, Instant /*now*/) override {
     using State = wire::OfferStatus::State;
     if (sealed.type() == wire::Type::offer_status) {
       const auto status = wire::parse<wire::OfferStatus>(sealed.payload);

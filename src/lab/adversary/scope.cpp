@@ -63,6 +63,7 @@ void check_enclosed(const Scope& scope, std::span<const wire::Endpoint> other_so
   if (scope.relays.empty() || scope.source_count == 0) {
     throw InputError("an attack needs a relay and a source address");
   }
+  if (scope.venue->is_virtual()) return;
   for (size_t target = 0; target < scope.relays.size(); ++target) {
     const wire::Endpoint address = target_address(scope, target);
     if (!is_loopback(address) && has_way_out(own_routes())) {

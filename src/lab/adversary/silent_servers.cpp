@@ -30,7 +30,7 @@ class SilentServers final : public Attack, Tactic {
     contact.channel.send(wire::Enlist{attackers_.address_of(contact), kClaimedMbit});
   }
 
-  void on_sealed(Contact& contact, const wire::Sealed& sealed) override {
+  void on_sealed(Contact& contact, const wire::Sealed& sealed, Instant now) override {
     if (sealed.type() != wire::Type::challenge) return;
     const auto challenge = wire::parse<wire::Challenge>(sealed.payload);
     if (!challenge) return;
@@ -38,7 +38,7 @@ class SilentServers final : public Attack, Tactic {
         wire::Enlist{attackers_.address_of(contact), kClaimedMbit, challenge->answer});
     ++listed_;
     // It needs no polls until it needs a pass again.
-    enlist_at_[contact.index] = monotonic_now() + kRenewal;
+    enlist_at_[contact.index] = now + kRenewal;
     contact.next_poll = enlist_at_[contact.index] - kRetry;
   }
 

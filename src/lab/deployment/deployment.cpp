@@ -101,13 +101,14 @@ Deployment create_deployment(const fs::path& dir, const DeploymentSpec& spec) {
   if (spec.relays.empty() || spec.relays.size() > wire::kMaxRelays) {
     throw InputError("there must be 1 to {} relays, not {}", wire::kMaxRelays, spec.relays.size());
   }
-  Deployment deployment{.dir = fs::absolute(dir)};
+  Deployment deployment{.dir = fs::absolute(dir), .new_secret = spec.new_secret};
   refuse_existing(deployment, spec);
   wire::Roster roster{.chain = spec.chain};
   for (const RelaySpec& relay : with_addresses(spec.relays)) {
     const size_t id = roster.relays.size();
     fs::create_directories(deployment.data_dir(id));
-    const wire::SecretKey key = create_key(deployment.relay_dir(id) / "relay.key");
+    const wire::SecretKey key =
+        create_key(deployment.relay_dir(id) / "relay.key", deployment.new_secret());
     write_file(deployment.relay_file(id), bytes_of_text(relay_text(id, relay)));
     roster.relays.push_back({static_cast<wire::RelayId>(id),
                              {key.public_key()},
@@ -115,12 +116,13 @@ Deployment create_deployment(const fs::path& dir, const DeploymentSpec& spec) {
                              relay.mesh_addresses});
   }
   for (size_t pool = 0; pool < spec.pools; ++pool) {
-    deployment.pool_keys.push_back(create_key(deployment.pool_key_file(pool)));
+    deployment.pool_keys.push_back(
+        create_key(deployment.pool_key_file(pool), deployment.new_secret()));
     roster.pools.push_back(
         {fmt::format("pool-{}", pool), {deployment.pool_keys.back().public_key()}});
   }
   if (spec.signed_roster) {
-    const wire::SecretKey signer = create_key(deployment.signer_file());
+    const wire::SecretKey signer = create_key(deployment.signer_file(), deployment.new_secret());
     roster.signers.keys = {signer.public_key()};
     sign_roster(roster, signer);
   }
@@ -134,7 +136,7 @@ void replace_keys(const Deployment& deployment, const std::vector<uint32_t>& rel
   for (const uint32_t relay : relays) {
     const fs::path file = deployment.relay_dir(relay) / "relay.key";
     fs::remove(file);
-    roster.relays.at(relay).keys = {create_key(file).public_key()};
+    roster.relays.at(relay).keys = {create_key(file, deployment.new_secret()).public_key()};
   }
   sign_roster(roster, load_key(deployment.signer_file()));
   save_roster(deployment.roster_file(), roster);

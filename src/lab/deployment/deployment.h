@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "wire/roster.h"
 
@@ -23,13 +24,15 @@ struct DeploymentSpec {
   ledger::ChainParams chain = ledger::ChainParams::tessera();
   std::vector<RelaySpec> relays;  // Their ids are their indexes.
   size_t pools = 1;
-  bool signed_roster = false;  // by signer.key
+  bool signed_roster = false;                                             // by signer.key
+  std::function<wire::Seed()> new_secret = wire::SecretKey::random_seed;  // for each key
 };
 
 struct Deployment {
   std::filesystem::path dir;
   wire::RosterPtr roster;
   std::vector<wire::SecretKey> pool_keys;
+  std::function<wire::Seed()> new_secret = wire::SecretKey::random_seed;
 
   std::filesystem::path roster_file() const { return dir / "roster.toml"; }
   std::filesystem::path signer_file() const { return dir / "signer.key"; }

@@ -1,7 +1,5 @@
 #include "lab_cli/attacks.h"
 
-#include <condition_variable>
-
 #include "base/error.h"
 #include "lab_cli/network.h"
 
@@ -24,16 +22,17 @@ constexpr Duration kListingCheck = 4s;
 }  // namespace
 
 std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario& scenario,
-                                                       wire::RosterPtr roster) {
+                                                       wire::RosterPtr roster,
+                                                       swarm::Venue& venue) {
   const uint32_t count = scenario.silent_servers;
   if (count == 0) return nullptr;
   auto servers = adversary::silent_servers(
       {std::move(roster), scenario::members(scenario::all_of(scenario.relays)),
-       silent_server_address(0), count, scenario.seed},
+       silent_server_address(0), count, scenario.seed, &venue},
       count);
   const uint64_t wanted = uint64_t{count} * scenario.relays;
   for (uint64_t before = UINT64_MAX; servers->tally().listed < wanted;
-       std::this_thread::sleep_for(kListingCheck)) {
+       venue.sleep_for(kListingCheck)) {
     const adversary::Tally tally = servers->tally();
     const uint64_t steps = tally.admitted + tally.listed;
     if (std::exchange(before, steps) != steps) continue;
@@ -61,16 +60,12 @@ Attacks::Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
 adversary::Scope Attacks::scope(const scenario::Event* event) const {
   const scenario::Scenario& scenario = plan_.scenario;
   const size_t number = event ? 1 + event - scenario.events.data() : 0;
-  return {roster_, scenario::members(event ? event->relays : scenario::all_of(scenario.relays)),
-          attack_address(number), kAddressesPerAttack, scenario.seed + number};
-}
-
-bool Attacks::wait_until(Duration at) const {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_until(lock, stopping_.get_token(), clock_.instant(at),
-                                           [] { return false; });
-  return !stopping_.stop_requested();
+  return {roster_,
+          scenario::members(event ? event->relays : scenario::all_of(scenario.relays)),
+          attack_address(number),
+          kAddressesPerAttack,
+          scenario.seed + number,
+          &clock_.venue()};
 }
 
 void Attacks::schedule(Timeline& timeline, Clients& clients) {
@@ -104,51 +99,57 @@ void Attacks::race_blocks(Running& attack, Timeline& timeline) {
   }
 }
 
-// On a thread of its own, since making or ending an attack may take longer than the timeline has.
+// As an errand, since making or ending an attack may take longer than the timeline has.
 void Attacks::launch(Running& attack, Clients& clients) {
-  const scenario::Event& event = *attack.event;
-  const auto* flood = event.as<scenario::Flood>();
+  const auto* flood = attack.event->as<scenario::Flood>();
   std::vector<wire::Endpoint> spoof;
   if (flood && flood->spoof_clients) spoof = clients.endpoints();
-  attack.thread = std::async(std::launch::async, [&, flood, spoof = std::move(spoof)] {
-    if (attack.poisoner) return send_flawed_blocks(attack);
-    using enum adversary::FloodKind;
-    constexpr std::array kKinds{hello, request, garbage, mixed, replay};
-    const auto* greedy = event.as<scenario::Greedy>();
-    const std::unique_ptr<adversary::Attack> running =
-        flood ? adversary::flood(scope(&event),
-                                 {kKinds[static_cast<size_t>(flood->kind)], flood->packets_per_s,
-                                  spoof, clock_.instant(event.when.begin), flood->train})
-              : adversary::greedy(scope(&event), {greedy->clients, blocks_.prefix(),
-                                                  clock_.instant(event.when.begin + greedy->quiet),
-                                                  greedy->join_gap, greedy->renew, greedy->modest});
-    wait_until(std::min(event.when.end, plan_.run.end));
-    return running->tally();
+  attack.errand = clock_.venue().start_errand([this, &attack, spoof = std::move(spoof)] {
+    return attack.poisoner ? send_flawed_block(attack) : start_or_end_load(attack, spoof);
   });
 }
 
-adversary::Tally Attacks::send_flawed_blocks(Running& attack) {
+Instant Attacks::start_or_end_load(Running& attack, const std::vector<wire::Endpoint>& spoof) {
+  if (attack.load) {
+    attack.tally = std::exchange(attack.load, nullptr)->tally();
+    return kNever;
+  }
+  const scenario::Event& event = *attack.event;
+  using enum adversary::FloodKind;
+  constexpr std::array kKinds{hello, request, garbage, mixed, replay};
+  const auto* flood = event.as<scenario::Flood>();
+  const auto* greedy = event.as<scenario::Greedy>();
+  attack.load =
+      flood ? adversary::flood(scope(&event),
+                               {kKinds[static_cast<size_t>(flood->kind)], flood->packets_per_s,
+                                spoof, clock_.instant(event.when.begin), flood->train})
+            : adversary::greedy(scope(&event), {greedy->clients, blocks_.prefix(),
+                                                clock_.instant(event.when.begin + greedy->quiet),
+                                                greedy->join_gap, greedy->renew, greedy->modest});
+  return clock_.instant(std::min(event.when.end, plan_.run.end));
+}
+
+Instant Attacks::send_flawed_block(Running& attack) {
   const Poison& poison = *attack.event->as<Poison>();
   const scenario::Span when = attack.event->when;
+  if (clock_.now() >= when.end) return kNever;
   const size_t affordable =
       std::min(plan_.largest_block(), static_cast<size_t>(kPoisonBytesPerS / poison.per_s));
   const size_t bytes = poison.bytes.value_or(std::max(affordable, kLeastPoisonBytes));
-  for (Duration at = when.begin; std::max(at, clock_.now()) < when.end && wait_until(at);
-       at += from_seconds(1 / poison.per_s)) {
-    const miner::Flaw flaw = poison.flaws[attack.blocks++ % poison.flaws.size()];
-    attack.poisoner->offer(blocks_.mine_poison(flaw, bytes, clock_.now() - kPoisonParentAge).bytes);
-  }
-  return attack.poisoner->tally();
+  const miner::Flaw flaw = poison.flaws[attack.blocks++ % poison.flaws.size()];
+  attack.poisoner->offer(blocks_.mine_poison(flaw, bytes, clock_.now() - kPoisonParentAge).bytes);
+  return clock_.instant(when.begin +
+                        static_cast<int64_t>(attack.blocks) * from_seconds(1 / poison.per_s));
 }
 
 uint64_t Attacks::stop(check::Measurements& measured) {
-  stopping_.request_stop();
   uint64_t flood_sent = 0;
   uint64_t poison_blocks = 0;
   check::Json tallies = check::Json::array();
   for (Running& attack : attacks_) {
-    const adversary::Tally tally =
-        attack.thread.valid() ? attack.thread.get() : attack.poisoner->tally();
+    if (attack.errand) attack.errand->finish();
+    const adversary::Attack* running = attack.load ? attack.load.get() : attack.poisoner.get();
+    const adversary::Tally tally = running != nullptr ? running->tally() : attack.tally;
     if (attack.event->as<scenario::Flood>()) flood_sent += tally.sent;
     poison_blocks += attack.blocks;
     tallies.push_back({{"do", attack.event->name},

@@ -1,9 +1,7 @@
 // The `flood`, `greedy` and `poison` events. They can be aimed only at the sandbox's own relays.
 #pragma once
 
-#include <future>
 #include <list>
-#include <stop_token>
 
 #include "adversary/adversary.h"
 #include "lab_cli/clients.h"
@@ -13,14 +11,13 @@ namespace tessera::lab {
 // Returns once the scenario's silent servers are listed by every relay; null if it has none. Throws
 // InputError if they are not, since the run would then not show what it claims to.
 std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario& scenario,
-                                                       wire::RosterPtr roster);
+                                                       wire::RosterPtr roster, swarm::Venue& venue);
 
 class Attacks {
  public:
   // Poisoners seek admission at once. The references must outlive it.
   Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
           wire::RosterPtr roster);
-  ~Attacks() { stopping_.request_stop(); }
 
   // Call it before the blocks are scheduled, so that a mutant starts ahead of the true block.
   void schedule(Timeline& timeline, Clients& clients);
@@ -31,22 +28,23 @@ class Attacks {
   struct Running {
     const scenario::Event* event = nullptr;
     std::unique_ptr<adversary::Poisoner> poisoner;
-    std::future<adversary::Tally> thread;
+    std::unique_ptr<adversary::Attack> load;  // a flood or a crowd, while it lasts
+    adversary::Tally tally;                   // of that, once it has ended
     uint64_t blocks = 0;
+    std::unique_ptr<swarm::Errand> errand;
   };
 
   adversary::Scope scope(const scenario::Event* event) const;
-  // Returns false if the run ended first.
-  bool wait_until(Duration at) const;
   void launch(Running& attack, Clients& clients);
   void race_blocks(Running& attack, Timeline& timeline);
-  adversary::Tally send_flawed_blocks(Running& attack);
+  // These two are steps of an errand.
+  Instant start_or_end_load(Running& attack, const std::vector<wire::Endpoint>& spoof);
+  Instant send_flawed_block(Running& attack);
 
   const scenario::Plan& plan_;
   Blocks& blocks_;
   const RunClock& clock_;
   wire::RosterPtr roster_;
-  std::stop_source stopping_;
   std::unique_ptr<adversary::Poisoner> forger_;  // For [[block]]s whose bodies do not match.
   std::list<Running> attacks_;
 };

@@ -1,7 +1,5 @@
 #include "lab_cli/clients.h"
 
-#include <thread>
-
 #include "lab_cli/relay_records.h"
 #include "model/type_names.h"
 
@@ -47,7 +45,7 @@ Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
       clients_(options.clients),
       chain_(options.roster->chain),
       rogues_(plan, blocks, clock, *options.roster),
-      swarm_(swarm_setup(plan, blocks, rogues_, options)),
+      swarm_(swarm_setup(plan, blocks, rogues_, options, clock.venue())),
       transactions_(plan, blocks, clients_, swarm_) {
   for (size_t index = 0; index < plan.blocks.size(); ++index)
     index_[blocks.planned(index).hash] = index;
@@ -74,13 +72,13 @@ size_t Clients::settle(Instant limit, const std::function<void()>& meanwhile) {
   do {
     waiting = swarm_.wait_for_admission(kCollectPeriod);
     meanwhile();
-  } while (waiting > 0 && monotonic_now() < limit);
+  } while (waiting > 0 && clock_.venue().now() < limit);
   if (blocks_.other_transactions().empty()) return waiting;
   swarm_.send_others_ahead();
-  const Instant patience = std::min(limit, monotonic_now() + kMempoolPatience);
+  const Instant patience = std::min(limit, clock_.venue().now() + kMempoolPatience);
   do {
-    std::this_thread::sleep_for(50ms);
-  } while (swarm_.unsent_transactions() > 0 && monotonic_now() < patience);
+    clock_.venue().sleep_for(50ms);
+  } while (swarm_.unsent_transactions() > 0 && clock_.venue().now() < patience);
   return waiting;
 }
 
@@ -187,7 +185,7 @@ void Clients::submit(size_t index, swarm::ClientId pool) {
   if (!mined.block) {
     // No honest client can hold a body that does not match its header. An attacker sends it.
     record({.kind = swarm::Record::Kind::submit,
-            .at = monotonic_now(),
+            .at = clock_.venue().now(),
             .client = pool,
             .block = mined.hash});
     return;
@@ -253,7 +251,7 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
   swarm_.stop();
   collect();
 
-  const WallTime start = wall_now() - clock_.now() / 1ms * 1ms;
+  const WallTime start = clock_.venue().wall() - clock_.now() / 1ms * 1ms;
   history.push_back({.kind = Kind::start, .time_ms = start.time_since_epoch().count()});
   history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst_own));
   // A relay announces the genesis block until it is given another.

@@ -1,6 +1,7 @@
 #include "lab_cli/compare.h"
 
 #include "base/error.h"
+#include "base/files.h"
 #include "lab_cli/output/console.h"
 
 namespace tessera::lab {

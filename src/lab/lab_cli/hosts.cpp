@@ -139,9 +139,11 @@ int run_pools(const scenario::Scenario& scenario, const HostOptions& options) {
 
 int collect_relay(const HostOptions& options) {
   const Duration start = from_seconds(options.start_s);
-  check::write_history(options.out,
-                       relay_records(settings::load_relay_config(options.relay_config),
-                                     {TraceOrigin::Clock::wall, start}, wall_clock() - start));
+  const settings::RelayConfig relay = settings::load_relay_config(options.relay_config);
+  check::History history;
+  read_trace(relay, {TraceOrigin::Clock::wall, start}, history);
+  inspect_disk(relay, wall_clock() - start, history);
+  check::write_history(options.out, history);
   return 0;
 }
 

@@ -3,6 +3,7 @@
 
 #include "base/command_line.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "config/toml.h"
 #include "lab_cli/compare.h"
 #include "lab_cli/hosts.h"
@@ -69,17 +70,20 @@ class CommandLine {
 
   void add_run_commands() {
     for (CLI::App* command :
-         {add_with_scenario("run", "Run a scenario on real processes, and judge it",
+         {add_with_scenario("run", "Run a scenario, and judge it",
                             [this](const auto& scenario) { return run_scenario(scenario, run_); }),
           add_with_scenario(
               "compare", "Run a hijack against naive, safe and advised placement",
               [this](const auto& scenario) { return compare_placements(scenario, run_); })}) {
       command->add_option("--out", run_.out, "The folder for the results")->required();
+      command->add_flag("--virtual", run_.virtual_time,
+                        "Play it in virtual time, which this machine's cores do not set");
       command->add_flag("--keep", run_.keep, "Keep the relays' and clients' files there too");
       command->add_option("--serving-threads", run_.relays.serving, "For each relay");
       command->add_option("--validation-threads", run_.relays.validation, "For each relay");
       command->add_flag("--xdp", run_.relays.xdp, "Put each relay's gate in its port's driver too");
-      command->add_option("--swarm-threads", run_.swarm_threads, "For the clients");
+      command->add_option("--swarm-threads", run_.swarm_threads,
+                          "For the clients; with --virtual, for everything");
     }
     CLI::App* mix =
         add_with_scenario("mix", "Write a scenario with random faults added",

@@ -18,7 +18,29 @@ double seconds_in(const Spans& spans) {
   return to_seconds(total);
 }
 
+// The packets that the scenario aims at the relay in that time.
+double ordered(const scenario::Plan& plan, uint32_t relay, const Spans& when) {
+  double packets = 0;
+  for (const scenario::Event& event : plan.scenario.events) {
+    const auto* flood = event.as<scenario::Flood>();
+    if (!flood || !scenario::has(event.relays, relay)) continue;
+    packets += flood->packets_per_s / std::popcount(event.relays) * seconds_in(when & event.when);
+  }
+  return packets;
+}
+
 }  // namespace
+
+void measure_flood(const scenario::Plan& plan, uint64_t sent, double most_share,
+                   check::Measurements& measured) {
+  double all_ordered = 0;
+  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
+    all_ordered += ordered(plan, relay, plan.run);
+  if (all_ordered == 0) return;
+  measured.flood_share = std::min(static_cast<double>(sent) / all_ordered, most_share);
+  measured.flood_packets_per_s = measured.flood_share * all_ordered /
+                                 seconds_in(plan.scenario.during<scenario::Flood>() & plan.run);
+}
 
 Meters::Meters(const scenario::Plan& plan, const Network& network, const RunClock& clock)
     : plan_(plan),
@@ -47,17 +69,6 @@ void Meters::sample_processes(bool first) {
   }
 }
 
-// The packets that the scenario aims at the relay in that time.
-double Meters::ordered(uint32_t relay, const Spans& when) const {
-  double packets = 0;
-  for (const scenario::Event& event : plan_.scenario.events) {
-    const auto* flood = event.as<scenario::Flood>();
-    if (!flood || !scenario::has(event.relays, relay)) continue;
-    packets += flood->packets_per_s / std::popcount(event.relays) * seconds_in(when & event.when);
-  }
-  return packets;
-}
-
 // With no socket to take it, the kernel counts a whole train as one, so such time is left out.
 void Meters::sample_flood() {
   for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay) {
@@ -68,7 +79,7 @@ void Meters::sample_flood() {
     const auto [then, earlier] = std::exchange(last_arrivals_[relay], {now, count});
     if (!(flooded & reach_.running(relay) & plan_.run).covers({then, now})) continue;
     flood_arrived_ += static_cast<double>(count - earlier);
-    flood_expected_ += ordered(relay, Span{then, now});
+    flood_expected_ += ordered(plan_, relay, Span{then, now});
   }
 }
 
@@ -89,16 +100,8 @@ void Meters::stop(uint64_t flood_sent, check::Measurements& measured) {
   measured.details["fast_path_growth_bytes"] = fast_growth;
   measured.details["resident_bytes"] = resident;
   measured.details["cpu_s"] = cpu_s;
-
-  double all_ordered = 0;
-  for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay)
-    all_ordered += ordered(relay, plan_.run);
-  if (all_ordered == 0) return;
-  measured.flood_share = static_cast<double>(flood_sent) / all_ordered;
-  if (flood_expected_ > 0)
-    measured.flood_share = std::min(measured.flood_share, flood_arrived_ / flood_expected_);
-  measured.flood_packets_per_s = measured.flood_share * all_ordered /
-                                 seconds_in(plan_.scenario.during<scenario::Flood>() & plan_.run);
+  measure_flood(plan_, flood_sent,
+                flood_expected_ > 0 ? flood_arrived_ / flood_expected_ : INFINITY, measured);
 }
 
 }  // namespace tessera::lab

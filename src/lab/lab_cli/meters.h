@@ -9,6 +9,11 @@
 
 namespace tessera::lab {
 
+// Sets the flood's share and rate from the generators' count. No more than `most_share` of what was
+// ordered is known to have arrived.
+void measure_flood(const scenario::Plan& plan, uint64_t sent, double most_share,
+                   check::Measurements& measured);
+
 class Meters {
  public:
   // Starts at the run's beginning. The references must outlive it.
@@ -31,7 +36,6 @@ class Meters {
   void watch();
   void sample_processes(bool first);
   void sample_flood();
-  double ordered(uint32_t relay, const scenario::Spans& when) const;
 
   const scenario::Plan& plan_;
   const Network& network_;

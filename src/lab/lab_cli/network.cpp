@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "model/impairments.h"
 
 namespace tessera::lab {
 namespace {
@@ -24,8 +25,6 @@ constexpr uint32_t kAttackRange = 3 * kRangeSize;
 constexpr double kBurstSeconds = 0.001;
 constexpr double kLeastBurstBytes = 8'000;
 constexpr int kPortQueueMs = 100;
-// A limit on packets lets a millisecond's worth through at once too, and at least a few trains.
-constexpr double kLeastBurstPackets = 256;
 
 // An address in 10.0.0.0/8.
 wire::Endpoint address(uint32_t host, uint16_t port = 0) {
@@ -83,8 +82,7 @@ table netdev relay{0} {{
 }}
 END
 )",
-                     relay, packets_per_s,
-                     std::max(packets_per_s * kBurstSeconds, kLeastBurstPackets));
+                     relay, packets_per_s, model::port_burst_packets(packets_per_s));
 }
 
 // 0 if /proc/net/dev has no such interface.

@@ -1,7 +1,6 @@
 #include "lab_cli/process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,6 +12,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "swarm/venue.h"
 
 namespace tessera::lab {
 namespace {
@@ -32,11 +32,7 @@ fs::path program(std::string_view name) {
   return fs::read_symlink("/proc/self/exe").replace_filename(name);
 }
 
-unsigned usable_cores() {
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "cannot count the cores");
-  return CPU_COUNT(&cores);
-}
+unsigned usable_cores() { return swarm::this_host().cores(); }
 
 // Huge pages, in heaps that are mapped whole and never shrink. To grow one, or to unmap a block's
 // copy, would stop the page faults of every thread.

@@ -7,7 +7,6 @@
 #include "store/chain.h"
 
 namespace tessera::lab {
-namespace {
 
 using Kind = check::Record::Kind;
 
@@ -34,11 +33,7 @@ void read_trace(const settings::RelayConfig& relay, TraceOrigin origin, check::H
   }
 }
 
-}  // namespace
-
-check::History relay_records(const settings::RelayConfig& relay, TraceOrigin origin, Duration end) {
-  check::History history;
-  read_trace(relay, origin, history);
+void inspect_disk(const settings::RelayConfig& relay, Duration end, check::History& history) {
   const std::unique_ptr<store::Disk> disk = store::open_directory(relay.data_dir);
   const store::Chain chain(*disk, relay.roster->chain);
   const size_t traced = std::ranges::count(history, Kind::held, &check::Record::kind);
@@ -48,7 +43,6 @@ check::History relay_records(const settings::RelayConfig& relay, TraceOrigin ori
     if (!chain.load(hash)) continue;
     history.push_back({.kind = Kind::stored, .who = relay.id, .at = end, .block = hash});
   }
-  return history;
 }
 
 }  // namespace tessera::lab

@@ -17,7 +17,9 @@ struct TraceOrigin {
   Duration at{};
 };
 
-// The relay must have stopped. Its disk's records get the time `end`.
-check::History relay_records(const settings::RelayConfig& relay, TraceOrigin origin, Duration end);
+// Both add to that relay's own history, in this order. The relay must have stopped.
+void read_trace(const settings::RelayConfig& relay, TraceOrigin origin, check::History& history);
+// The records get the time `end`.
+void inspect_disk(const settings::RelayConfig& relay, Duration end, check::History& history);
 
 }  // namespace tessera::lab

@@ -1,17 +1,15 @@
 #include "lab_cli/run.h"
 
 #include <numeric>
-#include <thread>
 
 #include "base/error.h"
 #include "lab_cli/attacks.h"
 #include "lab_cli/client_addresses.h"
-#include "lab_cli/mesh_links.h"
-#include "lab_cli/meters.h"
 #include "lab_cli/output/console.h"
 #include "lab_cli/output/results.h"
 #include "lab_cli/process.h"
 #include "lab_cli/sandbox.h"
+#include "lab_cli/stage.h"
 
 namespace tessera::lab {
 namespace {
@@ -21,6 +19,8 @@ namespace fs = std::filesystem;
 // Admission takes a second or two, and about 0.1 ms of a core for each pair of client and relay.
 constexpr Duration kAdmissionPatience = 15s;
 constexpr Duration kPatiencePerAdmission = 500us;
+// More do not help, since the swarm starts its clients one after another.
+constexpr unsigned kMostAdmittingCores = 32;
 // Relays favour tickets that are this old, and the scenario's clients are admitted long before.
 constexpr Duration kSeniority = 1500ms;
 constexpr Duration kWatchPeriod = 500ms;
@@ -34,11 +34,12 @@ void narrate(const scenario::Scenario& scenario, Timeline& timeline) {
   }
 }
 
-void admit(const scenario::Scenario& scenario, Clients& clients, Relays& relays) {
+void admit(const scenario::Scenario& scenario, Clients& clients, Relays& relays,
+           const swarm::Venue& venue) {
   const Duration patience = kAdmissionPatience + kPatiencePerAdmission * scenario.clients() *
-                                                     scenario.relays / usable_cores();
-  const size_t waiting =
-      clients.settle(monotonic_now() + patience, [&] { relays.check_running(); });
+                                                     scenario.relays /
+                                                     std::min(venue.cores(), kMostAdmittingCores);
+  const size_t waiting = clients.settle(venue.now() + patience, [&] { relays.check_running(); });
   if (waiting == 0) return;
   say(fmt::format(
       "After {} s, {} clients still lack a relay. They are owed every block all the same.",
@@ -49,43 +50,46 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
              const fs::path& scratch) {
   const Instant began = monotonic_now();
   check::Measurements measured;
+  measured.details["clock"] = options.virtual_time ? "virtual" : "real";
   const auto step = [&](const char* done) {
     measured.details["setup_ms"][done] = (monotonic_now() - began) / 1ms;
   };
   scenario::Plan plan = scenario::draw_plan(scenario);
-  say(fmt::format("{}, seed {}: {} relays, {} nodes, {} pools, {} blocks, {:.0f} s, on {} cores",
+  say(fmt::format("{}, seed {}: {} relays, {} nodes, {} pools, {} blocks, {:.0f} s{}, on {} cores",
                   scenario.name, scenario.seed, scenario.relays, grouped(scenario.nodes),
                   grouped(scenario.pools), plan.blocks.size(), to_seconds(plan.run.length()),
-                  usable_cores()));
+                  options.virtual_time ? " of virtual time" : "", usable_cores()));
   step("planned");
   const ClientAddresses addresses(plan);
-  RunClock clock;
-  const Network network(scenario);
-  MeshLinks mesh(plan, clock);
-  Relays relays(plan, network, scratch, options.out / "logs", options.relays,
-                addresses.prefix_to_as);
+  const std::unique_ptr<Stage> stage = (options.virtual_time ? virtual_stage : real_stage)(
+      {plan, options, scratch, addresses.prefix_to_as});
+  RunClock& clock = stage->clock();
+  swarm::Venue& venue = clock.venue();
+  Relays& relays = stage->relays();
   const deployment::Deployment& deployment = relays.deployment();
   step("deployed");
   Blocks blocks(plan, deployment.roster->chain);
   step("mined");
+  stage->learn_of(blocks);
   relays.start(blocks.prefix());
-  const auto silent_servers = list_silent_servers(scenario, deployment.roster);
+  const auto silent_servers = list_silent_servers(scenario, deployment.roster, venue);
 
   say("The blocks are mined and the relays are starting. Admitting the clients.");
   std::vector<uint32_t> everyone(scenario.clients());
   std::iota(everyone.begin(), everyone.end(), 0);
-  Clients clients(plan, blocks, clock,
-                  {everyone, deployment.roster, deployment.pool_keys, addresses.by_client,
-                   std::nullopt, scratch / "clients", options.swarm_threads});
+  Clients clients(
+      plan, blocks, clock,
+      {everyone, deployment.roster, deployment.pool_keys, addresses.by_client, std::nullopt,
+       scratch / "clients", options.virtual_time ? 0 : options.swarm_threads});
   step("started");
-  admit(scenario, clients, relays);
+  admit(scenario, clients, relays, venue);
   step("admitted");
   const Instant earliest_start =
-      monotonic_now() + (plan.anyone_serves() ? scenario::kNeighbourWait : 0s);
+      venue.now() + (plan.anyone_serves() ? scenario::kNeighbourWait : 0s);
   if (plan.anyone_serves()) say("The clients are finding their neighbours.");
   relays.wait_until_calm();
   step("calm");
-  std::this_thread::sleep_until(earliest_start - kSeniority);
+  venue.sleep_until(earliest_start - kSeniority);
   const scenario::Reach reach(plan);
   const scenario::Chains chains = clients.chains(reach);
   scenario::choose_stranded_miners(plan, reach, chains);
@@ -100,19 +104,19 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   relays.notice_crashes(plan.run.begin);
   timeline.repeat({plan.run.begin + kWatchPeriod / 2, plan.run.end}, kWatchPeriod,
                   [&] { relays.notice_crashes(clock.now()); });
-  clock.set_origin(monotonic_now() + std::max(kSeniority - plan.run.begin, -timeline.first()));
-  Meters meters(plan, network, clock);
+  clock.set_origin(venue.now() + std::max(kSeniority - plan.run.begin, -timeline.first()));
+  stage->start_meters(timeline);
   check::History history{timeline.run(clock, plan.run.end)};
 
   relays.notice_crashes(plan.run.end);
-  meters.stop(attacks.stop(measured), measured);
+  step("played");
+  stage->stop_meters(attacks.stop(measured), history, measured);
   clients.stop(history, measured);
-  history.push_back(mesh.stop());
   measured.details["host"] = {{"cores", usable_cores()},
                               {"serving_threads", relays.threads().serving},
                               {"validation_threads", relays.threads().validation}};
   measured.details["relay_metrics"] = relays.metrics();
-  std::ranges::move(relays.stop(clock), std::back_inserter(history));
+  std::ranges::move(relays.stop(), std::back_inserter(history));
   return publish_results(options.out, plan, std::move(history), measured);
 }
 
@@ -120,7 +124,8 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
 
 int run_scenario(const scenario::Scenario& scenario, const RunOptions& options) {
   prepare_results(options.out);
-  return run_in_sandbox(options.out, options.keep, [&](const fs::path& scratch) {
+  const Namespaces namespaces = options.virtual_time ? Namespaces::none : Namespaces::own;
+  return run_in_sandbox(options.out, options.keep, namespaces, [&](const fs::path& scratch) {
     return rehearse(scenario, options, scratch);
   });
 }

@@ -9,7 +9,8 @@ struct RunOptions {
   std::filesystem::path out;
   bool keep = false;  // The relays' and clients' files.
   RelayOptions relays;
-  unsigned swarm_threads = 0;
+  unsigned swarm_threads = 0;  // In virtual time: all that the run uses.
+  bool virtual_time = false;
 };
 
 // Returns the exit code. Call it before any thread is started.

@@ -40,6 +40,12 @@ void make_namespaces() {
   write_setting("/proc/self/gid_map", fmt::format("0 {} 1", group));
 }
 
+void mount_own_processes() {
+  checked(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "cannot unshare mounts");
+  checked(mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr),
+          "cannot mount /proc for the run's own processes");
+}
+
 // Runs `body` in a child, which gets `signal` if this process dies or is asked to end.
 int run_child(int signal, const std::function<int()>& body) {
   std::fflush(nullptr);
@@ -75,18 +81,16 @@ WorkFolder::~WorkFolder() {
   if (!keep_) fs::remove_all(path_, ignored);
 }
 
-int run_in_sandbox(const fs::path& parent, bool keep,
+int run_in_sandbox(const fs::path& parent, bool keep, Namespaces namespaces,
                    const std::function<int(const fs::path&)>& body) {
   hold_signals();
   const int code = run_child(SIGTERM, [&] {
     setpgid(0, 0);
-    make_namespaces();
+    if (namespaces == Namespaces::own) make_namespaces();
     const WorkFolder scratch(parent, keep);
     return run_child(SIGKILL, [&] {
       release_signals();
-      checked(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "cannot unshare mounts");
-      checked(mount("proc", "/proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, nullptr),
-              "cannot mount /proc for the run's own processes");
+      if (namespaces == Namespaces::own) mount_own_processes();
       return body(scratch.path());
     });
   });

@@ -23,10 +23,13 @@ class WorkFolder {
   bool keep_;
 };
 
+// A run that opens no socket and starts no process needs only the keeper, and so no privilege.
+enum class Namespaces : uint8_t { own, none };
+
 // Runs `body` there, and gives it a new folder inside `parent`, which is removed afterwards unless
 // `keep`. Returns its exit code, or 128 plus the signal that interrupted it. Call it before any
 // thread is started. Without CAP_SYS_ADMIN it needs user namespaces, and says so if there are none.
-int run_in_sandbox(const std::filesystem::path& parent, bool keep,
+int run_in_sandbox(const std::filesystem::path& parent, bool keep, Namespaces namespaces,
                    const std::function<int(const std::filesystem::path& scratch)>& body);
 
 }  // namespace tessera::lab

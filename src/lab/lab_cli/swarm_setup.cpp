@@ -18,7 +18,7 @@ bool replays(const scenario::Event& event) {
 }  // namespace
 
 swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const Rogues& rogues,
-                         const ClientOptions& options) {
+                         const ClientOptions& options, swarm::Venue& venue) {
   const scenario::Scenario& scenario = plan.scenario;
   swarm::Setup setup{.seed = scenario.seed + options.clients.front(),
                      .roster = options.roster,
@@ -29,11 +29,12 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
                      .other_transactions = blocks.other_transactions(),
                      .remember_traffic = std::ranges::any_of(scenario.events, replays),
                      .threads = options.threads,
-                     .processes = kSeparateProcesses,
+                     .processes = venue.is_virtual() ? 0 : kSeparateProcesses,
                      .process_namespaces = !options.host && (plan.anyone_serves() ||
                                                              !options.roster->signers.keys.empty()),
                      .client_program = program("tessera-client"),
-                     .directory = options.scratch};
+                     .directory = options.scratch,
+                     .venue = &venue};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
   uint32_t further_addresses = 0;
   size_t next_hidden = plan.clients.size();

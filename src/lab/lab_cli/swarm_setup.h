@@ -19,6 +19,6 @@ struct ClientOptions {
 
 // The plan and the rogues must outlive the swarm.
 swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const Rogues& rogues,
-                         const ClientOptions& options);
+                         const ClientOptions& options, swarm::Venue& venue);
 
 }  // namespace tessera::lab

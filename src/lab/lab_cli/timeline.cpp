@@ -1,7 +1,5 @@
 #include "lab_cli/timeline.h"
 
-#include <thread>
-
 namespace tessera::lab {
 
 check::Record lag_record(Duration at, std::string_view part, Duration lag) {
@@ -24,14 +22,14 @@ check::Record Timeline::run(const RunClock& clock, Duration end) {
   Duration worst_at{};
   for (const auto& [at, action] : actions_) {
     if (at > end) break;
-    std::this_thread::sleep_until(clock.instant(at));
+    clock.venue().sleep_until(clock.instant(at));
     if (const Duration lag = clock.now() - at; lag > worst_lag) {
       worst_lag = lag;
       worst_at = at;
     }
     action();
   }
-  std::this_thread::sleep_until(clock.instant(end));
+  clock.venue().sleep_until(clock.instant(end));
   return lag_record(worst_at, "timeline", worst_lag);
 }
 

@@ -7,20 +7,27 @@
 
 #include "check/history.h"
 #include "scenario/spans.h"
+#include "swarm/venue.h"
 
 namespace tessera::lab {
 
 // Tells the time since the first block. Any thread may use it.
 class RunClock {
  public:
+  // The venue must outlive it.
+  explicit RunClock(swarm::Venue& venue = swarm::this_host())
+      : venue_(venue), origin_(venue.now() + scenario::kForever / 2) {}
+
+  swarm::Venue& venue() const { return venue_; }
   // Until this is called, it is long before the first block.
   void set_origin(Instant first_block) { origin_ = first_block; }
   Instant instant(Duration at) const { return origin_.load() + at; }
   Duration at(Instant instant) const { return instant - origin_.load(); }
-  Duration now() const { return at(monotonic_now()); }
+  Duration now() const { return at(venue_.now()); }
 
  private:
-  std::atomic<Instant> origin_{monotonic_now() + scenario::kForever / 2};
+  swarm::Venue& venue_;
+  std::atomic<Instant> origin_;
 };
 
 check::Record lag_record(Duration at, std::string_view part, Duration lag);

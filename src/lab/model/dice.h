@@ -82,6 +82,7 @@ struct Twister : std::mt19937_64 {
   explicit Twister(uint64_t word) : std::mt19937_64(word) {}
   // Each purpose, and each index of it, has a stream of its own.
   template <class Purpose>
+  // NOLINTNEXTLINE(bugprone-random-generator-seed): it is seeded below.
   Twister(uint64_t word, Purpose purpose, uint32_t index = 0) {
     std::seed_seq words{static_cast<uint32_t>(word), static_cast<uint32_t>(word >> 32),
                         static_cast<uint32_t>(purpose), index};

@@ -52,6 +52,11 @@ class Policer {
   Instant last_ = kLongAgo;
 };
 
+// A relay's port lets a millisecond's worth through at once, and at least a few trains.
+inline double port_burst_packets(double packets_per_s) {
+  return std::max(packets_per_s / 1000, 256.0);
+}
+
 // The way between two machines, the same in both directions.
 struct Link {
   Duration delay = 10ms;

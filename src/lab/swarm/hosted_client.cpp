@@ -1,6 +1,7 @@
 #include "swarm/hosted_client.h"
 
 #include "base/error.h"
+#include "swarm/charging_assembler.h"
 #include "swarm/delivery_log.h"
 
 namespace tessera::swarm {
@@ -22,10 +23,11 @@ client::Options options_of(const SharedState& shared, ClientId id,
                            std::vector<wire::Endpoint> locals) {
   const ClientSpec& spec = shared.setup.clients[id];
   locals.resize(locals.size() - spec.hidden_addresses.size());
+  SmallDice secrets(scramble(shared.setup.seed), id);
   client::Options options{.roster = shared.setup.roster,
                           .locals = std::move(locals),
                           .pool_key = spec.pool_key,
-                          .randomness = wire::SecretKey::random_seed(),
+                          .randomness = shared.setup.venue->secret(secrets),
                           .headers = spec.knows_prefix ? shared.headers : nullptr,
                           .memory = spec.knows_prefix ? shared.memory() : client::Memory{}};
   if (spec.serves_mbit)
@@ -41,8 +43,8 @@ struct HiddenNode final : client::Listener {
         id(its_id),
         number(its_number),
         local(port),
-        assembler(shared.blocks, {0, SmallDice(~shared.setup.seed, id), id}, announcements,
-                  counters) {}
+        assembler(*shared.setup.venue, shared.blocks, {0, SmallDice(~shared.setup.seed, id), id},
+                  announcements, counters) {}
 
   void on_neighbours(const std::vector<wire::Endpoint>& known) override {
     shared.log_neighbours(id, known, number);
@@ -61,7 +63,7 @@ struct HiddenNode final : client::Listener {
   ClientId id;
   size_t number;
   wire::Endpoint local;
-  SharedAssembler assembler;
+  ChargingAssembler assembler;
   bool exposed = false;
 };
 
@@ -72,12 +74,13 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
       : shared_(shared),
         id_(id),
         serving_port_(shared.setup.clients[id].serves_mbit ? locals.size() - 1 : SIZE_MAX),
-        assembler_(shared.blocks, shared.share_of(id), announcements, counters),
+        assembler_(*shared.setup.venue, shared.blocks, shared.share_of(id), announcements,
+                   counters),
         middleman_(shared.setup.clients[id].middleman ? shared.setup.clients[id].middleman(link)
                                                       : nullptr),
         link_(middleman_ ? *middleman_ : link),
         client_(options_of(shared, id, locals), hide(locals, announcements, counters), *this,
-                assembler_, *this, monotonic_now()) {}
+                assembler_, *this, shared.setup.venue->now()) {}
 
   void receive(const wire::Path& path, ByteView datagram, Instant arrived) override {
     const auto passed = middleman_ ? middleman_->receive(path, datagram, arrived) : datagram;
@@ -90,7 +93,7 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
   }
   Instant advance(Instant now) override {
     const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;
-    return std::min(middleman_due, client_.advance(now, wall_now()));
+    return std::min(middleman_due, client_.advance(now, shared_.setup.venue->wall()));
   }
   client::JoinedClient* client() override { return &client_; }
   std::vector<model::Exchange> exchanges(Instant origin) const override {
@@ -119,7 +122,7 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
  private:
   using Kind = Record::Kind;
 
-  static Instant now() { return monotonic_now(); }
+  Instant now() const { return shared_.setup.venue->now(); }
   // What it does for others as a server is no part of its own wait.
   bool logs(const wire::Path& path) const {
     return deliveries_.lacks_a_block() && path.local != serving_port_;
@@ -187,7 +190,7 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
   ClientId id_;
   size_t serving_port_;
   DeliveryLog deliveries_;
-  SharedAssembler assembler_;
+  ChargingAssembler assembler_;
   std::unique_ptr<Middleman> middleman_;
   wire::Outbox& link_;
   std::vector<std::unique_ptr<HiddenNode>> hidden_;
@@ -199,7 +202,8 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
 SharedState::SharedState(Setup from)
     : setup(std::move(from)),
       headers(prefix_tree(setup)),
-      blocks(setup.seed, setup.other_transactions) {}
+      blocks(setup.seed, setup.other_transactions),
+      log(*setup.venue) {}
 
 MempoolShare SharedState::share_of(ClientId client) const {
   return {setup.clients[client].known_tx, SmallDice(~setup.seed, client), client};

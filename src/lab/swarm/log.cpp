@@ -4,11 +4,7 @@ namespace tessera::swarm {
 
 void Log::add(Record record) {
   const std::scoped_lock lock(mutex_);
-  record.at = monotonic_now();
-  if (record.kind == Record::Kind::announce &&
-      !announced_.emplace(record.relay, record.seq, record.time_ms, record.block).second) {
-    return;
-  }
+  record.at = venue_.now();
   records_.push_back(std::move(record));
 }
 
@@ -24,8 +20,20 @@ void Log::check() const {
 
 std::vector<Record> Log::take() {
   check();
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(records_, {});
+  std::unique_lock lock(mutex_);
+  std::vector<Record> records = std::exchange(records_, {});
+  lock.unlock();
+  // Each client's records come from one thread, in order. An announcement is no client's.
+  std::ranges::stable_sort(records, {}, [](const Record& record) {
+    const bool announces = record.kind == Record::Kind::announce;
+    return std::tuple(record.at, !announces, record.client, record.relay,
+                      announces ? record.seq : 0);
+  });
+  std::erase_if(records, [this](const Record& record) {
+    return record.kind == Record::Kind::announce &&
+           !announced_.emplace(record.relay, record.seq, record.time_ms, record.block).second;
+  });
+  return records;
 }
 
 }  // namespace tessera::swarm

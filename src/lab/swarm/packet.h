@@ -48,6 +48,7 @@ struct alignas(64) Packet {
   uint32_t stride = 0;
   uint32_t unread = 0;  // bytes that followed, and that Ports::skim() skipped
   uint16_t port = 0;    // to which a neighbour in the same swarm sent it
+  uint16_t sender = 0;  // in virtual time: the part that it comes from
   uint8_t size_class = 0;
 
   // Neither is for a folded train.
@@ -71,9 +72,10 @@ class alignas(64) PacketStack {
                                        std::memory_order_relaxed)) {
     }
   }
+  bool empty() const { return top_.load(std::memory_order_relaxed) == nullptr; }
   // A list, with the last one pushed first.
   Packet* take_all() {
-    if (top_.load(std::memory_order_relaxed) == nullptr) return nullptr;
+    if (empty()) return nullptr;
     return top_.exchange(nullptr, std::memory_order_acquire);
   }
 

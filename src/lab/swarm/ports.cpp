@@ -36,6 +36,23 @@ int bind_to(const Descriptor& socket, const wire::Endpoint& address) {
   return bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name);
 }
 
+// Sockets that send from another's port are bound here, where they take none of its datagrams.
+constexpr std::string_view kNobody = "127.255.255.254";
+
+Descriptor sending_socket(wire::Endpoint address, uint16_t port) {
+  Descriptor socket = udp_socket();
+  const int least = 1;  // replies are not read
+  checked(setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &least, sizeof least), "sizing a socket");
+  const int reuse = port != 0 ? 1 : 0;
+  checked(setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse),
+          "sharing a port");
+  address.port = port;
+  sockaddr_in6 name = socket_address(address);
+  checked(bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name),
+          "binding a flood's port");
+  return socket;
+}
+
 }  // namespace
 
 sockaddr_in6 socket_address(const wire::Endpoint& endpoint) {
@@ -70,11 +87,11 @@ void set_source_and_stride(msghdr& header, const wire::Endpoint& source, size_t 
   }
 }
 
-Ports::Key::Key(const void* bytes, uint32_t on_socket) : address{}, socket(on_socket) {
+SocketPorts::Key::Key(const void* bytes, uint32_t on_socket) : address{}, socket(on_socket) {
   std::memcpy(address.data(), bytes, sizeof address);
 }
 
-msghdr Ports::Addressing::header() {
+msghdr SocketPorts::Addressing::header() {
   return {.msg_name = &remote,
           .msg_namelen = sizeof remote,
           .msg_iov = &bytes,
@@ -83,7 +100,7 @@ msghdr Ports::Addressing::header() {
           .msg_controllen = control.size()};
 }
 
-Ports::Ports(PacketPool& pool, std::optional<wire::Endpoint> only)
+SocketPorts::SocketPorts(PacketPool& pool, std::optional<wire::Endpoint> only)
     : pool_(pool),
       only_(only),
       spread_(set_buffers(udp_socket()) ? kSpread : kUnprivilegedSpread),
@@ -91,7 +108,7 @@ Ports::Ports(PacketPool& pool, std::optional<wire::Endpoint> only)
   for (Packet*& slot : slots_) slot = pool_.take(PacketPool::kLargest);
 }
 
-Ports::Socket Ports::make_socket(uint32_t index) const {
+SocketPorts::Socket SocketPorts::make_socket(uint32_t index) const {
   Descriptor made = udp_socket();
   set_option(made, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   // Datagrams that may not be fragmented need no IP id from the table that all cores share.
@@ -113,7 +130,7 @@ Ports::Socket Ports::make_socket(uint32_t index) const {
   return {std::move(made), ntohs(name.sin6_port)};
 }
 
-Port Ports::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) {
+Port SocketPorts::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) {
   const auto first = static_cast<uint32_t>(next_socket_.size() % spread_);
   const uint32_t index = next_socket_.try_emplace(Key(address.address, 0), first).first->second++;
   if (!sockets_.contains(index)) sockets_.emplace(index, make_socket(index));
@@ -123,9 +140,11 @@ Port Ports::open(const wire::Endpoint& address, uint32_t owner, uint16_t local) 
   return port;
 }
 
-void Ports::close(const Port& port) { holders_.erase(Key(port.endpoint.address, port.socket)); }
+void SocketPorts::close(const Port& port) {
+  holders_.erase(Key(port.endpoint.address, port.socket));
+}
 
-bool Ports::drain(const std::function<void(Packet*)>& take) {
+bool SocketPorts::drain(const std::function<void(Packet*)>& take) {
   bool drained = true;
   const auto read = [&](uint32_t socket) {
     int batches = 0;
@@ -146,7 +165,7 @@ bool Ports::drain(const std::function<void(Packet*)>& take) {
 }
 
 // True if the batch was full.
-bool Ports::read_batch(uint32_t socket, const std::function<void(Packet*)>& take) {
+bool SocketPorts::read_batch(uint32_t socket, const std::function<void(Packet*)>& take) {
   std::array<Addressing, kReceiveBatch> addressing;
   std::array<mmsghdr, kReceiveBatch> messages;
   for (size_t i = 0; i < kReceiveBatch; ++i) {
@@ -167,7 +186,8 @@ bool Ports::read_batch(uint32_t socket, const std::function<void(Packet*)>& take
   return count == kReceiveBatch;
 }
 
-Packet* Ports::unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic) {
+Packet* SocketPorts::unpack(uint32_t socket, size_t slot, mmsghdr& message,
+                            Duration wall_to_monotonic) {
   msghdr& header = message.msg_hdr;
   in6_pktinfo destination{};
   timespec stamp{};
@@ -198,13 +218,13 @@ Packet* Ports::unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration w
 }
 
 // Only full datagrams of one type are joined into a train again, as their sender had them.
-bool Ports::extends(const Outgoing& train, ByteView datagram) const {
+bool SocketPorts::extends(const Outgoing& train, ByteView datagram) const {
   return train.stride >= kLeastStride && datagram.size() <= train.stride &&
          train.size % train.stride == 0 && train.size + datagram.size() <= wire::kMaxTrainBytes &&
          wire::type_of(datagram) == wire::type_of(ByteView(staged_).subspan(train.offset));
 }
 
-void Ports::send(const Port& from, const wire::Endpoint& to, ByteView datagram) {
+void SocketPorts::stage(const Port& from, const wire::Endpoint& to, ByteView datagram) {
   Outgoing* last = outgoing_.empty() ? nullptr : &outgoing_.back();
   if (last != nullptr && extends(*last, datagram) && last->to == to &&
       last->from.endpoint == from.endpoint) {
@@ -216,15 +236,16 @@ void Ports::send(const Port& from, const wire::Endpoint& to, ByteView datagram) 
   append(staged_, datagram);
 }
 
-void Ports::send_train(const Port& from, const wire::Endpoint& to, ByteView train, size_t stride) {
-  if (train.size() <= stride) return send(from, to, train);
+void SocketPorts::send_train(const Port& from, const wire::Endpoint& to, ByteView train,
+                             size_t stride) {
+  if (train.size() <= stride) return stage(from, to, train);
   flush();
   Addressing addressing;
   mmsghdr message{describe({from, to, 0, train.size(), stride}, train, addressing), 0};
   send_all(from.socket, {&message, 1});
 }
 
-msghdr Ports::describe(const Outgoing& outgoing, ByteView memory, Addressing& addressing) {
+msghdr SocketPorts::describe(const Outgoing& outgoing, ByteView memory, Addressing& addressing) {
   addressing.remote = socket_address(outgoing.to);
   addressing.bytes = {const_cast<uint8_t*>(&memory[outgoing.offset]), outgoing.size};
   msghdr header = addressing.header();
@@ -232,7 +253,7 @@ msghdr Ports::describe(const Outgoing& outgoing, ByteView memory, Addressing& ad
   return header;
 }
 
-void Ports::flush() {
+void SocketPorts::flush() {
   if (outgoing_.empty()) return;
   std::ranges::sort(outgoing_, {}, [](const Outgoing& outgoing) {
     return std::pair(outgoing.from.socket, outgoing.offset);
@@ -250,7 +271,7 @@ void Ports::flush() {
   staged_.clear();
 }
 
-void Ports::send_all(uint32_t socket, std::span<mmsghdr> messages) {
+void SocketPorts::send_all(uint32_t socket, std::span<mmsghdr> messages) {
   const int descriptor = sockets_.at(socket).descriptor.get();
   while (!messages.empty()) {
     const int sent = sendmmsg(descriptor, messages.data(), messages.size(), 0);
@@ -259,7 +280,14 @@ void Ports::send_all(uint32_t socket, std::span<mmsghdr> messages) {
   }
 }
 
-uint64_t Ports::drops() const {
+Packet* SocketPorts::take_handed() {
+  Packet* oldest = nullptr;
+  for (Packet* packet = handed_.take_all(); packet != nullptr;)
+    oldest = std::exchange(packet, std::exchange(packet->next, oldest));
+  return oldest;
+}
+
+uint64_t SocketPorts::drops() const {
   uint64_t total = unsent_;
   for (const auto& [index, socket] : sockets_) {
     std::array<uint32_t, SK_MEMINFO_VARS> info{};
@@ -269,6 +297,21 @@ uint64_t Ports::drops() const {
     total += info[SK_MEMINFO_DROPS];
   }
   return total;
+}
+
+bool SocketSpoofer::send_train(const wire::Endpoint& source, const wire::Endpoint& to,
+                               ByteView train, size_t stride) {
+  Descriptor& socket = by_port_[source.port];
+  if (socket.get() < 0) {
+    socket = sending_socket(source.port != 0 ? *wire::parse_endpoint(kNobody) : wire::Endpoint{},
+                            source.port);
+  }
+  sockaddr_in6 name = socket_address(to);
+  iovec bytes{const_cast<uint8_t*>(train.data()), train.size()};
+  alignas(cmsghdr) std::array<uint8_t, 128> control{};
+  msghdr header{&name, sizeof name, &bytes, 1, control.data()};
+  set_source_and_stride(header, source, stride);
+  return sendmsg(socket.get(), &header, 0) > 0;
 }
 
 }  // namespace tessera::swarm

@@ -14,40 +14,30 @@
 #include <map>
 
 #include "base/files.h"
-#include "swarm/packet.h"
+#include "swarm/venue.h"
 #include "wire/channel.h"
 
 namespace tessera::swarm {
 
-struct Port {
-  wire::Endpoint endpoint{};
-  uint32_t socket = 0;
-};
-
-class Ports {
+class SocketPorts final : public Ports {
  public:
-  // With `only`, every port is on that address, and no other address is listened on.
-  Ports(PacketPool& pool, std::optional<wire::Endpoint> only);
+  // As Worker::make_ports().
+  SocketPorts(PacketPool& pool, std::optional<wire::Endpoint> only);
 
-  // A port that this address has not had before. Its packets carry `owner` and `local`.
-  Port open(const wire::Endpoint& address, uint32_t owner, uint16_t local);
-  void close(const Port& port);
-
-  // From now on, only the start of each train is read: its first datagram at least.
-  void skim() { read_bytes_ = wire::kMaxDatagram; }
-
-  // Reads a few batches from each socket; `take` must give each packet back to the pool. False if
-  // more may be waiting.
-  bool drain(const std::function<void(Packet*)>& take);
-
-  // Copies the datagram; it leaves with the next flush() at the latest.
-  void send(const Port& from, const wire::Endpoint& to, ByteView datagram);
-  // Sends it at once and whole, after what waits, without a copy.
-  void send_train(const Port& from, const wire::Endpoint& to, ByteView train, size_t stride);
-  void flush();
-
-  // Trains that the kernel dropped because a socket was full, in either direction.
-  uint64_t drops() const;
+  Port open(const wire::Endpoint& address, uint32_t owner, uint16_t local) override;
+  void close(const Port& port) override;
+  void skim() override { read_bytes_ = wire::kMaxDatagram; }
+  // Reads a few batches from each socket.
+  bool drain(const std::function<void(Packet*)>& take) override;
+  // A train of several is sent at once and whole, after what waits, without a copy.
+  void send_train(const Port& from, const wire::Endpoint& to, ByteView train,
+                  size_t stride) override;
+  void flush() override;
+  void hand_over(Ports& to, Packet* packet) override {
+    static_cast<SocketPorts&>(to).handed_.push(packet);
+  }
+  Packet* take_handed() override;
+  uint64_t drops() const override;
 
  private:
   // Eight full trains are half of a core's L2 cache, so they are still there when they are used.
@@ -90,10 +80,12 @@ class Ports {
   Socket make_socket(uint32_t index) const;
   bool read_batch(uint32_t socket, const std::function<void(Packet*)>& take);
   Packet* unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic);
+  void stage(const Port& from, const wire::Endpoint& to, ByteView datagram);
   bool extends(const Outgoing& train, ByteView datagram) const;
   static msghdr describe(const Outgoing& outgoing, ByteView memory, Addressing& addressing);
   void send_all(uint32_t socket, std::span<mmsghdr> messages);
 
+  PacketStack handed_;
   PacketPool& pool_;
   std::optional<wire::Endpoint> only_;
   uint32_t spread_;
@@ -106,6 +98,16 @@ class Ports {
   Bytes staged_;
   size_t read_bytes_ = PacketPool::kLargest;
   uint64_t unsent_ = 0;
+};
+
+// The sources must be addresses that this host treats as its own.
+class SocketSpoofer final : public Spoofer {
+ public:
+  bool send_train(const wire::Endpoint& source, const wire::Endpoint& to, ByteView train,
+                  size_t stride) override;
+
+ private:
+  boost::unordered_flat_map<uint16_t, Descriptor> by_port_;
 };
 
 sockaddr_in6 socket_address(const wire::Endpoint& endpoint);

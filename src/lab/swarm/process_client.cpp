@@ -8,11 +8,11 @@
 #include <ext/stdio_filebuf.h>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/error.h"
 #include "config/roster_file.h"
 #include "runner/state.h"
-#include "swarm/worker.h"
 
 namespace tessera::swarm {
 namespace {

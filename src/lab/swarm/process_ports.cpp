@@ -62,7 +62,7 @@ class LoopbackPorts final : public ProcessPorts {
   };
 
   PacketPool& pool_;
-  Ports ports_;
+  SocketPorts ports_;
   std::vector<StandIn> stand_ins_;
   std::vector<wire::Endpoint> bound_;  // the process's ports, by local address
 };

@@ -7,7 +7,7 @@
 #include "client/client.h"
 #include "model/delivery_trace.h"
 #include "swarm/middleman.h"
-#include "swarm/packet.h"
+#include "swarm/venue.h"
 
 namespace tessera::swarm {
 
@@ -60,6 +60,8 @@ struct Setup {
   bool process_namespaces = false;
   std::filesystem::path client_program;
   std::filesystem::path directory;  // for their rosters, state and logs
+
+  Venue* venue = &this_host();  // A virtual one can have no processes.
 };
 
 enum class Direction : uint8_t { from_client, to_client };

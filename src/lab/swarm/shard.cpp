@@ -1,6 +1,7 @@
 #include "swarm/shard.h"
 
 #include "base/error.h"
+#include "model/costs.h"
 #include "model/pool_signs.h"
 #include "swarm/process_client.h"
 
@@ -43,6 +44,15 @@ void address(Packet& packet, uint32_t sender, const wire::Path& path, Instant at
   packet.owner = sender;
 }
 
+// Decoding is charged as the symbols come, as if each of them restored a piece.
+Duration cost_of(ByteView datagram) {
+  using enum wire::Part;
+  if (wire::type_of(datagram) != wire::Type::data) return model::cost::kClientDatagram;
+  const auto part = Reader(wire::unsealed_payload(datagram)).get<wire::Part>();
+  const bool repairs = part == body_repair || part == sketch_repair || part == recipe_repair;
+  return model::cost::kClientDatagram + (repairs ? model::cost::kClientRepairSymbol : 0ns);
+}
+
 Record announcement_record(const wire::Announcement& announcement) {
   return {.kind = Record::Kind::announce,
           .block = announcement.holdings.tip.header.hash(),
@@ -73,9 +83,11 @@ Shard::Station::Station(Shard& its_shard, ClientId its_id, const ClientSpec& its
 }
 
 void Shard::Station::send_train(const wire::Path& path, ByteView train, size_t stride) {
-  shard.lag_.leave_client(monotonic_now());
+  shard.venue_.charge(model::cost::kClientSend + model::cost::kClientSendByte.of(train.size()));
+  shard.sent_at_ = shard.real_ ? shard.now_ : shard.venue_.now();
+  if (shard.real_) shard.lag_.leave_client(monotonic_now());
   shard.send(*this, path, train, stride);
-  shard.lag_.enter_client(monotonic_now());
+  if (shard.real_) shard.lag_.enter_client(monotonic_now());
 }
 
 std::vector<wire::Endpoint> Shard::Station::locals() const {
@@ -84,10 +96,14 @@ std::vector<wire::Endpoint> Shard::Station::locals() const {
   return endpoints;
 }
 
-Shard::Shard(SharedState& shared, std::optional<wire::Endpoint> only)
+Shard::Shard(SharedState& shared, Worker& worker, std::optional<wire::Endpoint> only)
     : shared_(shared),
+      venue_(*shared.setup.venue),
+      real_(!venue_.is_virtual()),
+      least_delay_(venue_.least_delay()),
       peers_(*shared.setup.roster, shared.book),
-      ports_(pool_, only),
+      pool_(worker.pool()),
+      ports_(worker.make_ports(only)),
       announcements_(
           [&shared](const wire::Announcement& announcement) {
             shared.log.add(announcement_record(announcement));
@@ -104,7 +120,7 @@ uint32_t Shard::address_number(const Station& station, uint16_t local) {
 
 Port Shard::open_port(const Station& station, const wire::Endpoint& address, uint16_t local) {
   const Port port = ports_.open(address, station.index, local);
-  shared_.book.add(port.endpoint, {&inbox_, station.id, station.index, local});
+  shared_.book.add(port.endpoint, {&ports_, station.id, station.index, local});
   return port;
 }
 
@@ -130,6 +146,7 @@ void Shard::add(ClientId id, bool is_process) {
 }
 
 void Shard::reserve() {
+  if (!real_) return;
   size_t bytes = 0;
   for (const Station& station : stations_) {
     if (station.spec.link.rtt.empty() && !station.capped) continue;
@@ -140,17 +157,23 @@ void Shard::reserve() {
 
 // Every call that may make a client send goes through here.
 template <class Call>
-void Shard::in_client(Call call) {
-  lag_.enter_client(monotonic_now());
+void Shard::in_client(Station& station, Call call) {
+  if (real_) lag_.enter_client(monotonic_now());
+  venue_.charge(std::max(station.busy_until, now_) - now_);
   call();
-  lag_.leave_client(monotonic_now());
+  station.busy_until = now_ + venue_.take_charges();
+  if (real_) lag_.leave_client(monotonic_now());
+}
+
+void Shard::note_lag(Instant due) {
+  if (real_) lag_.add(due, now_);
 }
 
 // Reads from the sockets and moves on whatever is due. False if the sockets hold more.
 bool Shard::move_packets() {
   const bool drained = ports_.drain([this](Packet* packet) { arrive(packet); });
   read_inbox();
-  now_ = monotonic_now();
+  now_ = venue_.now();
   while (outbound_.next() <= now_) transmit(outbound_.pop());
   ports_.flush();
   while (inbound_.next() <= now_) {
@@ -167,7 +190,7 @@ bool Shard::move_packets() {
   return drained;
 }
 
-bool Shard::step() {
+Instant Shard::step() {
   // A backlog is delivered as it is read. Reading it all first would need fresh memory, and page
   // faults are slower than the relays.
   bool drained = move_packets();
@@ -185,7 +208,8 @@ bool Shard::step() {
     alarms_[index].ready = false;
   }
   ports_.flush();
-  return drained && ready_.empty();
+  if (!drained || !ready_.empty()) return Worker::kAtOnce;
+  return std::min({outbound_.next(), inbound_.next(), wakes_.next()});
 }
 
 void Shard::arrive(Packet* packet) {
@@ -203,16 +227,13 @@ void Shard::arrive(Packet* packet) {
     return inbound_.push(packet->at, packet);
   }
   // Nothing holds it up, so it is used while it is still in the processor's cache.
-  now_ = monotonic_now();
+  now_ = venue_.now();
   station.downlink.push(packet);
   deliver(station);
 }
 
 void Shard::read_inbox() {
-  Packet* oldest = nullptr;
-  for (Packet* packet = inbox_.take_all(); packet != nullptr;)
-    oldest = std::exchange(packet, std::exchange(packet->next, oldest));
-  while (oldest != nullptr) {
+  for (Packet* oldest = ports_.take_handed(); oldest != nullptr;) {
     Packet* packet = std::exchange(oldest, oldest->next);
     Station& station = stations_[packet->owner];
     if (!station.hosted || station.ports[packet->path.local].endpoint.port != packet->port) {
@@ -248,16 +269,14 @@ void Shard::send_to_relay(Station& station, const wire::Path& path, Peer relay, 
     shared_.log.add(
         {.kind = Record::Kind::exposed, .client = station.id, .reason = model::kShownWhenHidden});
   }
-  const Instant exit = station.uplink.carry(header_bytes(path.remote) + datagram.size(), now_);
+  const Instant exit = station.uplink.carry(header_bytes(path.remote) + datagram.size(), sent_at_);
   if (exit == kNever) return;
   Packet* packet = pool_.copy_of(datagram);
   address(*packet, station.index, path, exit);
   packet->peer = relay;
   if (station.cut == Cut::replay) return answer_with_replay(station, packet);
   packet = travel(station, packet, Direction::from_client);
-  if (packet == nullptr) return;
-  if (packet->at <= now_) return transmit(packet);
-  outbound_.push(packet->at, packet);
+  if (packet != nullptr) depart(packet);
 }
 
 void Shard::send_to_neighbour(Station& station, const wire::Path& path, ByteView train,
@@ -265,7 +284,7 @@ void Shard::send_to_neighbour(Station& station, const wire::Path& path, ByteView
   counters_.neighbour_datagrams += (train.size() + stride - 1) / stride;
   counters_.neighbour_bytes += train.size();
   station.uplink.carry_train(
-      train, stride, header_bytes(path.remote), now_,
+      train, stride, header_bytes(path.remote), sent_at_,
       [&](ByteView part, Instant exit) { leave_uplink(station, path, part, stride, exit); });
 }
 
@@ -284,13 +303,13 @@ void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView trai
     replace(packet, {});
     return;
   }
-  if (to == nullptr) return outbound_.push(exit, packet);
+  if (to == nullptr) return depart(packet);
   packet->path = {station.ports[path.local].endpoint, to->local};
   packet->port = path.remote.port;
   packet->owner = to->station;
   packet->peer = {station.id, Peer::Kind::client,
                   static_cast<uint8_t>(address_number(station, path.local))};
-  to->inbox->push(packet);
+  ports_.hand_over(*to->ports, packet);
 }
 
 void Shard::answer_with_replay(Station& station, Packet* packet) {
@@ -319,7 +338,7 @@ Packet* Shard::travel(Station& station, Packet* packet, Direction direction) {
   } else if (fates_) {
     fate = fates_(station.id, address_number(station, packet->path.local), peer, direction);
   }
-  packet->at += delay_of(station, peer);
+  packet->at += std::max(delay_of(station, peer), least_delay_);
   switch (fate) {
     case Fate::pass:
       if (shared_.setup.remember_traffic) station.interceptor.remember(*packet, direction);
@@ -354,8 +373,13 @@ Packet* Shard::replace(Packet* packet, ByteView with) {
   return other;
 }
 
+void Shard::depart(Packet* packet) {
+  if (ports_.send_later(stations_[packet->owner].ports[packet->path.local], packet)) return;
+  packet->at <= now_ ? transmit(packet) : outbound_.push(packet->at, packet);
+}
+
 void Shard::transmit(Packet* packet) {
-  lag_.add(packet->at, now_);
+  note_lag(packet->at);
   ports_.send_train(stations_[packet->owner].ports[packet->path.local], packet->path.remote,
                     packet->bytes(), packet->stride);
   pool_.give_back(packet);
@@ -369,9 +393,10 @@ void Shard::enter_downlink(Station& station, Packet* packet) {
 
 void Shard::deliver(Station& station) {
   if (station.downlink.next_exit() > now_) return;
-  lag_.add(next_delivery(station.downlink), now_);
-  in_client([&] {
+  note_lag(next_delivery(station.downlink));
+  in_client(station, [&] {
     station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
+      venue_.charge(cost_of(datagram));
       station.hosted->receive(path, datagram, exit);
     });
   });
@@ -381,21 +406,26 @@ void Shard::deliver(Station& station) {
 }
 
 void Shard::run(Station& station) {
-  now_ = monotonic_now();
+  now_ = venue_.now();
+  if (station.busy_until > now_) return set_alarm(station.index, station.busy_until);
   if (!station.hosted) {
     station.hosted =
         station.is_process
             ? make_process_client(shared_, station.id, std::move(station.process_ports), station)
             : make_library_client(shared_, station.id, station.locals(), station, announcements_,
                                   counters_);
-    station.timer = now_ = monotonic_now();
+    station.timer = now_ = venue_.now();
   }
   deliver(station);
   if (station.timer <= now_) {
-    lag_.add(station.timer, now_);
-    in_client([&] { station.timer = std::max(station.hosted->advance(now_), now_ + 1ns); });
+    note_lag(station.timer);
+    in_client(station, [&] {
+      venue_.charge(model::cost::kClientTurn);
+      station.timer = std::max(station.hosted->advance(now_), now_ + 1ns);
+    });
   }
-  set_alarm(station.index, std::min(station.timer, next_delivery(station.downlink)));
+  const Instant next = std::min(station.timer, next_delivery(station.downlink));
+  set_alarm(station.index, std::max(next, station.busy_until));
 }
 
 void Shard::set_alarm(uint32_t index, Instant at) {
@@ -428,8 +458,8 @@ void Shard::submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions
   station.started = true;
   run(station);
   shared_.log.add({.kind = Record::Kind::submit, .client = station.id, .block = block->hash()});
-  now_ = monotonic_now();
-  in_client([&] { station.client()->submit(std::move(block), std::move(options), now_); });
+  now_ = venue_.now();
+  in_client(station, [&] { station.client()->submit(std::move(block), std::move(options), now_); });
   advance_soon(station);
   run(station);
   ports_.flush();
@@ -448,8 +478,9 @@ void Shard::send_ahead(std::span<const LooseTx> transactions, const KnownBlock* 
     held.clear();
     shared_.share_of(station.id).for_block(of).add_share({at(from), at(to)}, held);
     if (held.empty()) continue;
-    now_ = monotonic_now();
-    in_client([&] { station.client()->own().send_ahead(held, now_, client::Audience::everyone); });
+    now_ = venue_.now();
+    in_client(station,
+              [&] { station.client()->own().send_ahead(held, now_, client::Audience::everyone); });
     advance_soon(station);
   }
 }

@@ -4,35 +4,37 @@
 // Towards a client, a train meets its fate, flies for the path's delay, and then queues for the
 // client's downlink. From a client, a datagram queues for the uplink, meets its fate, and flies.
 // Between two clients, a train queues for the sender's uplink, and the receiver's shard does the
-// rest. It gets there through that shard's inbox, at once and stamped with the time at which it
+// rest. It gets there through that shard's ports, at once and stamped with the time at which it
 // will leave the uplink. Only a neighbour outside the swarm is reached through the sockets.
+//
+// In virtual time each client has a processor of its own. What it sends and records is later by
+// what it has been charged, and it reads nothing more until then.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <deque>
-#include <queue>
 
 #include "swarm/hosted_client.h"
 #include "swarm/interceptor.h"
 #include "swarm/lag_meter.h"
 #include "swarm/last_mile.h"
-#include "swarm/ports.h"
 #include "swarm/process_ports.h"
+#include "swarm/timer_heap.h"
 
 namespace tessera::swarm {
 
 class Shard {
  public:
-  // With `only`, all clients have that address.
-  Shard(SharedState& shared, std::optional<wire::Endpoint> only);
+  // With `only`, all clients have that address. The worker must outlive it.
+  Shard(SharedState& shared, Worker& worker, std::optional<wire::Endpoint> only);
 
   // Clients are known here by the order in which they were added.
   void add(ClientId id, bool is_process);
   // Touches the memory that its links are likely to need.
   void reserve();
 
-  // Reads the sockets, then does some of what is due. False if more is due.
-  bool step();
+  // Reads the sockets, then does some of what is due. It is a Worker::Step.
+  Instant step();
 
   void start(uint32_t index, Instant at);
   void submit(uint32_t index, ledger::BlockPtr block, client::SubmitOptions options);
@@ -63,7 +65,8 @@ class Shard {
     // datagram needs is held here, next to each other, and not looked up in `spec`.
     Shard& shard;
     std::unique_ptr<HostedClient> hosted;
-    Instant timer = kNever;  // when its client wants advance()
+    Instant timer = kNever;         // when its client wants advance()
+    Instant busy_until = kLongAgo;  // with what it has been charged
     uint64_t reachable;
     ClientId id;
     uint32_t index;
@@ -88,36 +91,12 @@ class Shard {
     bool ready = false;  // it is in ready_
   };
 
-  // Earliest first; among equals, the first pushed.
-  template <class Item>
-  class TimerHeap {
-   public:
-    void push(Instant due, Item item) { heap_.push({due, pushed_++, item}); }
-    Instant next() const { return heap_.empty() ? kNever : heap_.top().due; }
-    Item pop() {
-      const Item item = heap_.top().item;
-      heap_.pop();
-      return item;
-    }
-
-   private:
-    struct Entry {
-      Instant due;
-      uint64_t order;
-      Item item;
-      bool operator<(const Entry& other) const {
-        return std::tie(due, order) > std::tie(other.due, other.order);
-      }
-    };
-    std::priority_queue<Entry> heap_;
-    uint64_t pushed_ = 0;
-  };
-
   static uint32_t address_number(const Station& station, uint16_t local);
   Port open_port(const Station& station, const wire::Endpoint& address, uint16_t local);
   bool move_packets();
   template <class Call>
-  void in_client(Call call);
+  void in_client(Station& station, Call call);
+  void note_lag(Instant due);
   void send(Station& station, const wire::Path& path, ByteView train, size_t stride);
   void arrive(Packet* packet);
   void read_inbox();
@@ -130,6 +109,7 @@ class Shard {
   Duration delay_of(const Station& station, Peer peer) const;
   Packet* travel(Station& station, Packet* packet, Direction direction);
   Packet* replace(Packet* packet, ByteView with);
+  void depart(Packet* packet);
   void transmit(Packet* packet);
   void enter_downlink(Station& station, Packet* packet);
   void deliver(Station& station);
@@ -140,12 +120,14 @@ class Shard {
   void advance_soon(Station& station);
 
   SharedState& shared_;
+  Venue& venue_;
+  bool real_;  // It has a lag, and no charges.
+  Duration least_delay_;
   Peers peers_;
   Counters counters_;
   LagMeter lag_;
-  PacketPool pool_;
-  PacketStack inbox_;
-  Ports ports_;
+  PacketPool& pool_;
+  Ports& ports_;
   SharedChecks announcements_;
   std::deque<Station> stations_;
   Fates fates_;
@@ -155,6 +137,7 @@ class Shard {
   std::vector<Alarm> alarms_;  // by station
   std::deque<uint32_t> ready_;
   Instant now_;
+  Instant sent_at_;  // of the train in hand
 };
 
 }  // namespace tessera::swarm

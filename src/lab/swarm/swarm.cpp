@@ -1,11 +1,10 @@
 #include "swarm/swarm.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 
 #include "base/error.h"
+#include "swarm/ports.h"
 #include "swarm/shard.h"
-#include "swarm/worker.h"
 
 namespace tessera::swarm {
 namespace {
@@ -21,10 +20,8 @@ constexpr Duration kAdmissionPoll = 50ms;
 
 unsigned most_threads(const Setup& setup) {
   if (setup.threads > 0) return setup.threads;
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "counting the cores");
   // In a herd through neighbours, the relays need a tenth of the cores.
-  return std::max(1, CPU_COUNT(&cores) * 7 / 8);
+  return std::max(1U, setup.venue->cores() * 7 / 8);
 }
 
 // The clients of each thread. Pools and processes are timed as groups of their own, so they get
@@ -83,7 +80,7 @@ std::optional<wire::Endpoint> only_address(const Setup& setup) {
     std::ranges::copy(client.hidden_addresses, std::back_inserter(addresses));
     for (const wire::Endpoint& address : addresses) {
       if (last == address) continue;
-      if (!is_local(address)) {
+      if (!setup.venue->is_virtual() && !is_local(address)) {
         throw InputError("the client address {} is not one of this host's", to_string(address));
       }
       several = last.has_value();
@@ -109,9 +106,11 @@ class Swarm::Impl {
 
   struct ShardThread {
     ShardThread(SharedState& shared, std::optional<wire::Endpoint> only)
-        : shard(shared, only), worker([this] { return shard.step(); }, shared.log) {}
+        : worker(shared.setup.venue->make_worker(shared.log)), shard(shared, *worker, only) {
+      worker->start([this] { return shard.step(); });
+    }
+    std::unique_ptr<Worker> worker;
     Shard shard;
-    Worker worker;
   };
 
   struct Position {
@@ -122,20 +121,20 @@ class Swarm::Impl {
   template <class Order>
   void post_to_all(const Order& order) {
     for (ShardThread& thread : threads)
-      thread.worker.post([order, &thread] { order(thread.shard); });
+      thread.worker->post([order, &thread] { order(thread.shard); });
   }
   template <class Order>
   void post_for_each(std::span<const ClientId> clients, const Order& order) {
     for (const ClientId client : clients) {
       const Position position = positions.at(client);
-      position.thread->worker.post(
+      position.thread->worker->post(
           [order, position] { order(position.thread->shard, position.index); });
     }
   }
   // One shard at a time, so `question` needs no lock.
   template <class Question>
   void ask_all(const Question& question) {
-    for (ShardThread& thread : threads) thread.worker.call([&] { question(thread.shard); });
+    for (ShardThread& thread : threads) thread.worker->call([&] { question(thread.shard); });
   }
 
   SharedState shared;
@@ -170,7 +169,7 @@ void Swarm::start() {
   for (const std::vector<ClientId>& clients : divide(setup, impl_->is_process)) {
     Impl::ShardThread& thread = impl_->threads.emplace_back(impl_->shared, only);
     for (uint32_t i = 0; i < clients.size(); ++i) impl_->positions[clients[i]] = {&thread, i};
-    thread.worker.post([this, &thread, clients] {
+    thread.worker->post([this, &thread, clients] {
       for (const ClientId id : clients) thread.shard.add(id, impl_->is_process[id]);
       thread.shard.reserve();
     });
@@ -178,7 +177,7 @@ void Swarm::start() {
   impl_->ask_all([](const Shard& /*ready*/) {});
   impl_->shared.log.check();
 
-  const Instant now = monotonic_now();
+  const Instant now = setup.venue->now();
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
     if (setup.clients[id].joins_later) continue;
     impl_->post_for_each(std::array{id}, [at = now + id * kStartGap](Shard& shard, uint32_t index) {
@@ -188,19 +187,24 @@ void Swarm::start() {
 }
 
 size_t Swarm::wait_for_admission(Duration timeout) {
-  const Instant deadline = monotonic_now() + timeout;
+  Venue& venue = *impl_->shared.setup.venue;
+  const Instant deadline = venue.now() + timeout;
   while (true) {
     size_t waiting = 0;
-    impl_->ask_all([&](const Shard& shard) { waiting += shard.unadmitted(); });
+    // Asking 70,000 clients takes longer than a poll's period, and one that waits is enough.
+    const bool late = venue.now() >= deadline;
+    impl_->ask_all(
+        [&](const Shard& shard) { waiting += late || waiting == 0 ? shard.unadmitted() : 0; });
     impl_->shared.log.check();
-    if (waiting == 0 || monotonic_now() >= deadline) return waiting;
-    std::this_thread::sleep_for(kAdmissionPoll);
+    if (waiting == 0 || late) return waiting;
+    venue.sleep_for(kAdmissionPoll);
   }
 }
 
 void Swarm::join(std::span<const ClientId> clients) {
-  impl_->post_for_each(clients,
-                       [](Shard& shard, uint32_t index) { shard.start(index, monotonic_now()); });
+  impl_->post_for_each(clients, [venue = impl_->shared.setup.venue](Shard& shard, uint32_t index) {
+    shard.start(index, venue->now());
+  });
 }
 
 void Swarm::send_ahead(const ledger::Hash& block, const PartOfBlock& part) {
@@ -243,7 +247,7 @@ std::vector<Record> Swarm::take_records() { return impl_->shared.log.take(); }
 Counters Swarm::counters() {
   Counters total;
   impl_->ask_all([&](const Shard& shard) { shard.add_counters(total); });
-  for (Impl::ShardThread& thread : impl_->threads) total.cpu += thread.worker.cpu();
+  for (Impl::ShardThread& thread : impl_->threads) total.cpu += thread.worker->cpu();
   return total;
 }
 
@@ -256,7 +260,7 @@ Lag Swarm::take_lag() {
 std::vector<model::Exchange> Swarm::exchanges(ClientId client, Instant origin) {
   const Impl::Position position = impl_->positions.at(client);
   std::vector<model::Exchange> all;
-  position.thread->worker.call([&] {
+  position.thread->worker->call([&] {
     if (const HostedClient* hosted = position.thread->shard.hosted(position.index))
       all = hosted->exchanges(origin);
   });
@@ -274,7 +278,7 @@ std::vector<wire::Endpoint> Swarm::endpoints() {
 
 void Swarm::stop() {
   for (Impl::ShardThread& thread : impl_->threads) {
-    thread.worker.stop();
+    thread.worker->stop();
     thread.shard.end_processes();
   }
 }

@@ -7,34 +7,13 @@
 #include <thread>
 
 #include "base/error.h"
+#include "daemon/readers.h"
 #include "net/udp.h"
 
 namespace tessera::daemon {
 namespace {
 
 using gate::Queue;
-
-struct QueueReader {
-  Queue queue;
-  const char* name;
-  int niceness;  // Low for those that take the scheduler's lock, and may be preempted with it.
-  // A pause after draining the queue, so that a steady trickle is read in batches: a wake-up costs
-  // more than a poll.
-  Duration nap;
-};
-constexpr std::array kReaders{
-    QueueReader{Queue::hellos, "hellos", 5, 1ms},
-    QueueReader{Queue::unproven, "unproven", 0, 1ms},
-    QueueReader{Queue::polls, "polls", 0, 1ms},
-    QueueReader{Queue::requests, "requests", 0, 400us},
-    QueueReader{Queue::juniors, "juniors", 2, 400us},
-    QueueReader{Queue::over_share, "over-share", 2, 1ms},
-};
-// A join is 50 us of arithmetic, so this reader has as many threads as serving has.
-constexpr QueueReader kJoinReader{Queue::joins, "joins", 5, 0us};
-
-// Data leaves through this queue's socket, and has its send buffer to itself.
-constexpr Queue kDataQueue = Queue::requests;
 
 class FastServer {
  public:
@@ -50,8 +29,7 @@ class FastServer {
     const std::vector<int> sockets = resources_.client_sockets(reader.queue);
     const Descriptor watcher = watch(sockets);
     net::Receiver receiver;
-    net::UdpOutbox outbox(
-        resources_.client_sockets(reader.queue == kDataQueue ? Queue::polls : reader.queue));
+    net::UdpOutbox outbox(resources_.client_sockets(reader.replies_through()));
     const bool pulses = reader.queue == Queue::polls;
     const int patience_ms = pulses ? static_cast<int>(supervisor::kFastPulse / 1ms) : -1;
     for (uint64_t failures = 0;;) {

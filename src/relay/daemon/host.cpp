@@ -13,11 +13,6 @@
 #include "settings/shared_file.h"
 
 namespace tessera::daemon {
-namespace {
-
-constexpr size_t kBlocksTracedAtStart = 300;
-
-}  // namespace
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
            int editions_file, Opening& opening)

@@ -12,6 +12,8 @@
 
 namespace tessera::daemon {
 
+inline constexpr size_t kBlocksTracedAtStart = 300;
+
 class Host final : public slowpath::Host {
  public:
   // Traces the newest blocks of `chain` as held: the last run may have died between a block's

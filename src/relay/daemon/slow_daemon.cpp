@@ -16,6 +16,7 @@
 #include "daemon/edition_search.h"
 #include "daemon/opening.h"
 #include "daemon/pages.h"
+#include "daemon/readers.h"
 #include "daemon/scrub.h"
 #include "daemon/signed_roster.h"
 #include "daemon/snapshots.h"
@@ -30,10 +31,6 @@ namespace {
 
 using monitor::Reply;
 
-// Batches of 64 datagrams that one socket gets in a turn: the mesh, then supervisor::kSlowQueues.
-
-constexpr size_t kMeshBatches = 8;
-constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2, 1};
 // How often a change of state is looked for, to log it.
 constexpr Duration kWatchPeriod = 100ms;
 // For the answer to a reload to leave, before the process ends to take up new addresses.

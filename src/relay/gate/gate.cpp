@@ -77,18 +77,18 @@ Gate::Gate(bool for_interfaces) : object_(open_object(), bpf_object__close) {
 
 Gate::~Gate() { munmap(state_, sizeof(State)); }
 
-void Gate::load_keys(const fastpath::Keyring& keyring) {
+void Controls::load_keys(const fastpath::Keyring& keyring) {
   state_->pass_key = keyring.pass_key();
   const uint32_t spare = 1 - state_->current_keys;
   keyring.copy_table(state_->keys[spare]);
   std::atomic_ref(state_->current_keys) = spare;
 }
 
-void Gate::set_senior_before(uint32_t admitted) {
+void Controls::set_senior_before(uint32_t admitted) {
   std::atomic_ref(state_->senior_before) = admitted;
 }
 
-void Gate::set_overdrawn(uint64_t ticket, Instant until) {
+void Controls::set_overdrawn(uint64_t ticket, Instant until) {
   state_->overdrawn_slot(ticket) = {ticket, static_cast<uint64_t>(until.time_since_epoch() / 1ns)};
 }
 
@@ -132,7 +132,7 @@ Descriptor Gate::guard_interface(const std::string& name) const {
   return Descriptor(link);
 }
 
-uint64_t Gate::count(fastpath::Verdict verdict) const {
+uint64_t Controls::count(fastpath::Verdict verdict) const {
   uint64_t sum = 0;
   for (State::Counts& cpu : state_->counts) {
     sum += std::atomic_ref(cpu.of[static_cast<size_t>(verdict)]).load(std::memory_order_relaxed);

@@ -23,18 +23,26 @@ class Unavailable : public InputError {
 // The sockets of one SO_REUSEPORT group, in the order of Queue, in which they were bound.
 using SocketGroup = std::span<const int, kQueues>;
 
-class Gate {
+// What is written to a gate's memory from outside, and read from it.
+class Controls {
+ public:
+  void load_keys(const fastpath::Keyring& keyring);
+  void set_senior_before(uint32_t admitted);
+  // Sends the ticket's datagrams to the lowest queues until then.
+  void set_overdrawn(uint64_t ticket, Instant until);
+  uint64_t count(fastpath::Verdict verdict) const;
+
+ protected:
+  State* state_ = nullptr;
+};
+
+class Gate : public Controls {
  public:
   // Throws Unavailable. Nothing sealed passes before the first load_keys().
   explicit Gate(bool for_interfaces = false);
   Gate(const Gate&) = delete;
   Gate& operator=(const Gate&) = delete;
   ~Gate();
-
-  void load_keys(const fastpath::Keyring& keyring);
-  void set_senior_before(uint32_t admitted);
-  // Sends the ticket's datagrams to the lowest queues until then.
-  void set_overdrawn(uint64_t ticket, Instant until);
 
   void guard_clients(SocketGroup group) const;
   void guard_mesh(int socket) const;
@@ -45,14 +53,11 @@ class Gate {
   // another program has it.
   Descriptor guard_interface(const std::string& name) const;
 
-  uint64_t count(fastpath::Verdict verdict) const;
-
  private:
   int program(const char* name) const;
   void attach(int socket, int option, const char* name) const;
 
   std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
-  State* state_ = nullptr;
 };
 
 // In place of a gate: sorts datagrams into queues by type alone, and drops none. It needs no

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
 #include <mutex>
 
 #include "ledger/hash.h"
@@ -15,18 +16,37 @@ class SignatureCache {
   // 25 blocks' worth, in at most 9 MB.
   static constexpr size_t kCapacity = 100'000;
 
+  SignatureCache() = default;
+  // For simulated relays that each count their own checks, and yet make each only once in all.
+  explicit SignatureCache(std::shared_ptr<SignatureCache> shared) : shared_(std::move(shared)) {}
+
   void add(const ledger::Hash& wtxid) {
+    if (shared_) shared_->add(wtxid);
     const std::lock_guard lock(mutex_);
     wtxids_.add(wtxid);
+    ++added_;
   }
   bool contains(const ledger::Hash& wtxid) const {
     const std::lock_guard lock(mutex_);
     return wtxids_.find(wtxid) != nullptr;
   }
+  // In place of a check: adds it, if the shared cache has it.
+  bool borrow(const ledger::Hash& wtxid) {
+    const bool known = shared_ && shared_->contains(wtxid);
+    if (known) add(wtxid);
+    return known;
+  }
+  // The transactions whose signatures have been checked so far, and found right.
+  uint64_t added() const {
+    const std::lock_guard lock(mutex_);
+    return added_;
+  }
 
  private:
+  std::shared_ptr<SignatureCache> shared_;
   mutable std::mutex mutex_;
   RecentSet<boost::unordered_flat_set<ledger::Hash, std::hash<ledger::Hash>>> wtxids_{kCapacity};
+  uint64_t added_ = 0;
 };
 
 }  // namespace tessera::store

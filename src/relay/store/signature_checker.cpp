@@ -20,6 +20,7 @@ std::optional<Violation> SignatureChecker::verify(Workers& workers, ByteView tx,
                                                   const std::atomic<bool>& stop) {
   if (stop) return std::nullopt;
   if (cache_->contains(wtxid)) return Violation::none;  // A block and a precheck may share it.
+  if (cache_->borrow(wtxid)) return Violation::none;
   const ledger::TxSignatures signatures(ledger::fields_of(tx));
   std::atomic<Violation> fault = Violation::none;
   std::atomic<size_t> passed = 0;

@@ -17,11 +17,6 @@ constexpr size_t kLeastCacheBytes = 56'000'000;
 // Sending a little under the port's rate keeps the queue here, where it has priorities.
 constexpr double kPortPart = 0.99;
 
-size_t cache_bytes(const settings::RelayConfig& config) {
-  return fastpath::Cache::memory_for(
-      std::max(kLeastCacheBytes, kCachedBlocks * config.roster->chain.max_block_bytes));
-}
-
 // Without MFD_CLOEXEC: the children inherit it.
 Descriptor memory_file(const char* name, size_t bytes) {
   Descriptor file(checked(memfd_create(name, 0), "making the relay's shared memory"));
@@ -32,6 +27,25 @@ Descriptor memory_file(const char* name, size_t bytes) {
 wire::Secret random_secret() { return Reader(wire::SecretKey::random_seed()).get<wire::Secret>(); }
 
 }  // namespace
+
+size_t cache_bytes(const settings::RelayConfig& config) {
+  return fastpath::Cache::memory_for(
+      std::max(kLeastCacheBytes, kCachedBlocks * config.roster->chain.max_block_bytes));
+}
+
+void set_uplink(SharedState& shared, double mbit) {
+  if (mbit > 0) shared.port.set_ceiling(transfer::mbit_to_bytes_per_s(mbit) * kPortPart);
+}
+
+void exchange(gate::Controls& gate, SharedState& shared, Instant now) {
+  gate.set_senior_before(shared.fast.gate_senior_before);
+  for (uint64_t ticket = 0; shared.fast.overdrawn.pop(ticket);)
+    gate.set_overdrawn(ticket, now + fastpath::kDeadline);
+  for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
+    const auto verdict = static_cast<fastpath::Verdict>(i);
+    shared.gate.add(verdict, gate.count(verdict) - shared.gate[verdict]);
+  }
+}
 
 Resources::Memory::Memory(const char* name, size_t bytes)
     : file(memory_file(name, bytes)), mapping(file.get(), Mapping::Access::write) {}
@@ -45,9 +59,7 @@ Resources::Resources(const settings::RelayConfig& config)
       config_(memory_file("tessera-config", 0)),
       editions_(memory_file("tessera-editions", 0)) {
   std::construct_at(&shared());
-  if (ports_.uplink_mbit > 0) {
-    shared().port.set_ceiling(transfer::mbit_to_bytes_per_s(ports_.uplink_mbit) * kPortPart);
-  }
+  set_uplink(shared(), ports_.uplink_mbit);
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);
   adopt(config, false);
@@ -123,15 +135,7 @@ void Resources::publish_sockets() {
 }
 
 void Resources::exchange_with_gate() {
-  if (!gate_) return;
-  gate_->set_senior_before(shared().fast.gate_senior_before);
-  const Instant until = monotonic_now() + fastpath::kDeadline;
-  for (uint64_t ticket = 0; shared().fast.overdrawn.pop(ticket);)
-    gate_->set_overdrawn(ticket, until);
-  for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
-    const auto verdict = static_cast<fastpath::Verdict>(i);
-    shared().gate.add(verdict, gate_->count(verdict) - shared().gate[verdict]);
-  }
+  if (gate_) exchange(*gate_, shared(), monotonic_now());
 }
 
 }  // namespace tessera::supervisor

@@ -8,6 +8,15 @@
 
 namespace tessera::supervisor {
 
+// How often the supervisor looks after its children and the gate.
+inline constexpr Duration kTendingPeriod = 100ms;
+
+size_t cache_bytes(const settings::RelayConfig& config);
+// 0: uncapped.
+void set_uplink(SharedState& shared, double mbit);
+// Tells the gate who is senior, and the shared state what the gate has counted.
+void exchange(gate::Controls& gate, SharedState& shared, Instant now);
+
 class Resources {
  public:
   // Needs privileges for the gate. Throws InputError if an address is taken, or if the gate cannot
@@ -20,7 +29,6 @@ class Resources {
   bool listens_as(const settings::RelayConfig& config) const {
     return listed_ == std::pair(config.listen, config.mesh_listen);
   }
-  // Tells the gate who is senior, and the shared state what the gate has counted.
   void exchange_with_gate();
 
   const settings::Ports& ports() const { return ports_; }

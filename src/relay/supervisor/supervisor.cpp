@@ -17,7 +17,7 @@
 namespace tessera::supervisor {
 namespace {
 
-constexpr timespec kTick{.tv_sec = 0, .tv_nsec = Duration(100ms).count()};
+constexpr timespec kTick{.tv_sec = 0, .tv_nsec = kTendingPeriod.count()};
 
 // For good: with no_new_privs, not even root regains a capability by running a program.
 void drop_privileges() {

@@ -58,7 +58,7 @@ TEST(Flood, NeverExceedsItsRate) {
 TEST(Flood, SpoofsAClientWhoStillGetsTheReplies) {
   StandIn relay;
   swarm::PacketPool pool;
-  swarm::Ports ports(pool, std::nullopt);
+  swarm::SocketPorts ports(pool, std::nullopt);
   const wire::Endpoint client = ports.open(*wire::parse_endpoint("127.1.2.3"), 5, 0).endpoint;
   const auto attack = flood(scope_of(relay), {FloodKind::hello, 1000, {client}});
   const auto hello = relay.take(1).at(0);

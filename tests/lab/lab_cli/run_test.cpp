@@ -1,41 +1,24 @@
 // Small runs of the real programs. They need root or user namespaces.
 
 #include <fstream>
-#include <set>
 
 #include "e2e/process.h"
 #include "lab_cli/process.h"
+#include "lab_cli/results.h"
 
 namespace tessera::e2e {
 namespace {
 
-namespace fs = std::filesystem;
 using testing::HasSubstr;
 using testing::Not;
 
 constexpr std::string_view kSmall =
     "relays = 2\nnodes = 3\npools = 1\nblock = [{at_s = 0, bytes = 20000}]\n";
 
-class Lab : public testing::Test {
+class Lab : public lab::ResultsTest {
  protected:
   Command command(std::string_view scenario) const {
     return {"tessera-lab", "run", folder_.write("test.toml", scenario), "--out", folder_ / "out"};
-  }
-  Json summary() const { return Json::parse(read_text(folder_ / "out/summary.json")); }
-  // The lines of the history that have these fields.
-  std::vector<Json> records(const Json& fields) const {
-    std::vector<Json> found;
-    std::istringstream lines(read_text(folder_ / "out/history.jsonl"));
-    for (std::string line; std::getline(lines, line);) {
-      const Json record = Json::parse(line);
-      Json same = record;
-      same.update(fields);
-      if (same == record) found.push_back(record);
-    }
-    return found;
-  }
-  double first_s(const Json& fields) const {
-    return records(fields).at(0)["t_us"].get<double>() / 1e6;
   }
   bool names_folder(pid_t process) const {
     std::string line;
@@ -47,14 +30,6 @@ class Lab : public testing::Test {
       return names_folder(process.pid);
     });
   }
-  std::set<std::string> files() const {
-    std::set<std::string> names;
-    for (const auto& entry : fs::directory_iterator(folder_ / "out"))
-      names.insert(entry.path().filename());
-    return names;
-  }
-
-  Scratch folder_;
 };
 
 TEST_F(Lab, DeliversOverTheScenariosLinksAndReportsIt) {

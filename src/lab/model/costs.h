@@ -1,0 +1,70 @@
+// The processor time that a run in virtual time charges. They are the same on every host, so that a
+// seed gives the same figures everywhere.
+#pragma once
+
+#include "base/time.h"
+
+namespace tessera::model::cost {
+
+struct PerByte {
+  int64_t picoseconds = 0;
+  constexpr Duration of(size_t bytes) const {
+    return Duration(picoseconds * static_cast<int64_t>(bytes) / 1000);
+  }
+};
+
+// Any thread, from the event that it sleeps on until it runs.
+inline constexpr Duration kWakeUp = 50us;
+
+// A relay's kernel: the IP layer for a packet, and the gate for each datagram in it.
+inline constexpr Duration kKernelPacket = 1500ns;
+inline constexpr Duration kGateDatagram = 500ns;
+inline constexpr PerByte kGateByte{500};
+
+// Any thread of a relay: a call to read a socket, a datagram that it gives, a send, and its bytes.
+inline constexpr Duration kRelayRead = 1500ns;
+inline constexpr Duration kRelayReceive = 700ns;
+inline constexpr Duration kRelaySend = 3us;
+inline constexpr PerByte kRelaySendByte{250};
+
+// The fast path, without reading and sending: a join, any other datagram, a turn at serving.
+inline constexpr Duration kFastJoin = 45us;
+inline constexpr Duration kFastDatagram = 1us;
+inline constexpr Duration kFastServe = 1us;
+
+// The slow path's loop, likewise: a call of advance(), and a datagram with its bytes.
+inline constexpr Duration kSlowTurn = 5us;
+inline constexpr Duration kSlowDatagram = 3us;
+inline constexpr PerByte kSlowReceivedByte{1500};
+// Rebuilding, checking and describing a block that it is given; caching one that it holds.
+inline constexpr PerByte kSlowGivenByte{2500};
+inline constexpr PerByte kSlowHeldByte{700};
+
+// Its workers: any job, a transaction's signatures on one thread, and a block's other rules.
+inline constexpr Duration kJob = 20us;
+inline constexpr Duration kSignatures = 80us;
+inline constexpr PerByte kStoredByte{2500};
+inline constexpr PerByte kLoadedByte{4000};
+inline constexpr Duration kSync = 1ms;
+
+// From a relay's launch until its sockets are open, and from a child's launch until it runs.
+inline constexpr Duration kRelayStart = 300ms;
+inline constexpr Duration kChildStart = 20ms;
+
+// A client: a call of advance(), a datagram that it reads, a send, and its bytes.
+inline constexpr Duration kClientTurn = 10us;
+inline constexpr Duration kClientDatagram = 500ns;
+inline constexpr Duration kClientSend = 4us;
+inline constexpr PerByte kClientSendByte{250};
+inline constexpr Duration kClientSignature = 45us;
+// Restoring a piece from a repair symbol.
+inline constexpr Duration kClientRepairSymbol = 10us;
+// By the bytes of the body: transfer::Assembler's steps. finish() hashes only what was not known.
+inline constexpr PerByte kClientFill{1000};
+inline constexpr PerByte kClientFollow{500};
+inline constexpr PerByte kClientDigest{600};
+inline constexpr PerByte kClientFinishKnown{800};
+inline constexpr PerByte kClientFinishNew{2500};
+inline constexpr PerByte kClientPrepare{1000};
+
+}  // namespace tessera::model::cost

@@ -1,0 +1,70 @@
+// Charges a client in virtual time for the work that the swarm does only once for all: what a real
+// client would have spent on it, whether or not a cache had the answer.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "model/costs.h"
+#include "swarm/shared_assembler.h"
+
+namespace tessera::swarm {
+
+class ChargingAssembler final : public SharedAssembler {
+ public:
+  ChargingAssembler(Venue& venue, const KnownBlocks& blocks, const MempoolShare& mempool,
+                    SharedChecks& checks, Counters& counters)
+      : SharedAssembler(blocks, mempool, checks, counters), venue_(venue) {}
+
+  transfer::RangeSet fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
+                          transfer::PartBuffer& body) override {
+    venue_.charge(model::cost::kClientFill.of(info.body_bytes));
+    transfer::RangeSet missing = SharedAssembler::fill(info, sketch, body);
+    filled_.push_back({info.header, info.body_bytes - missing.bytes()});
+    return missing;
+  }
+  std::optional<transfer::RangeSet> follow(const wire::BlockInfo& info, ByteView recipe,
+                                           transfer::PartBuffer& body) override {
+    venue_.charge(model::cost::kClientFollow.of(info.body_bytes));
+    return SharedAssembler::follow(info, recipe, body);
+  }
+  bool segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
+                       size_t index) override {
+    venue_.charge(
+        model::cost::kClientDigest.of(transfer::segment_range(info.body_bytes, index).size()));
+    return SharedAssembler::segment_matches(info, body, index);
+  }
+  ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::PartBuffer& body) override {
+    const auto found = std::ranges::find(filled_, info.header, &Filled::header);
+    const size_t filled =
+        found != filled_.end() ? std::min<size_t>(found->bytes, info.body_bytes) : 0;
+    venue_.charge(model::cost::kClientFinishKnown.of(filled) +
+                  model::cost::kClientFinishNew.of(info.body_bytes - filled));
+    return SharedAssembler::finish(info, body);
+  }
+  transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block) override {
+    venue_.charge(model::cost::kClientPrepare.of(block->bytes().size()));
+    return SharedAssembler::prepare(block);
+  }
+  std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,
+                                                        const wire::Roster& roster) override {
+    venue_.charge(model::cost::kClientSignature);
+    return SharedAssembler::verify_announcement(signed_announcement, roster);
+  }
+  std::optional<wire::Attestation> verify_attestation(ByteView signed_attestation,
+                                                      const wire::Roster& roster) override {
+    venue_.charge(model::cost::kClientSignature);
+    return SharedAssembler::verify_attestation(signed_attestation, roster);
+  }
+
+ private:
+  // What a sketch took from the mempool is not hashed again.
+  struct Filled {
+    ledger::Header header;
+    size_t bytes = 0;
+  };
+
+  Venue& venue_;
+  boost::circular_buffer_space_optimized<Filled> filled_{8};  // the latest blocks and pages
+};
+
+}  // namespace tessera::swarm

@@ -1,0 +1,1 @@
+tessera_library(virtual_time tessera_check tessera_daemon tessera_swarm)

@@ -1,0 +1,58 @@
+#include "virtual_time/relay/fast_process.h"
+
+#include "virtual_time/simulation.h"
+
+namespace tessera::virtual_time {
+
+FastProcess::FastProcess(Supervisor& supervisor, Instant start)
+    : threads(supervisor.hardware.part, supervisor.hardware.busy, start),
+      supervisor_(supervisor),
+      path_({supervisor.keyring, supervisor.cache, supervisor.shared.port, supervisor.shared.fast,
+             supervisor.order},
+            start, Simulation::wall_at(start)),
+      data_(supervisor.outbox(daemon::kDataQueue, RelayPort::WhenFull::wait)) {
+  for (const daemon::QueueReader& reader : daemon::kReaders) add_reader(reader);
+  for (unsigned i = 0; i < supervisor.config.serving_threads; ++i) {
+    add_reader(daemon::kJoinReader);
+    servers_.push_back(&threads.add("fast serve", std::bind_front(&FastProcess::serve, this)));
+  }
+}
+
+FastProcess::~FastProcess() {
+  for (ReceiveQueue* queue : queues_) queue->readers.clear();
+}
+
+void FastProcess::add_reader(const daemon::QueueReader& reader) {
+  Thread& thread = threads.add(
+      fmt::format("fast {}", reader.name),
+      [this, &reader, outbox = supervisor_.outbox(reader.replies_through())](
+          Thread& self, Instant now) mutable { return read(reader, outbox, self, now); });
+  queues_.emplace_back(&supervisor_.queue(reader.queue))->readers.push_back(&thread);
+}
+
+Instant FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbox, Thread& self,
+                          Instant now) {
+  Part& machine = supervisor_.hardware.part;
+  ReceiveQueue& queue = supervisor_.queue(reader.queue);
+  const size_t count = queue.read([&](const wire::Path& path, ByteView datagram, Instant) {
+    const bool joins = wire::type_of(datagram) == wire::Type::join;
+    machine.charge(joins ? model::cost::kFastJoin : model::cost::kFastDatagram);
+    path_.receive(path, datagram, now, outbox);
+  });
+  if (count == 0) return kNever;
+  if (path_.waiting() > 0) {
+    for (Thread* server : servers_) server->wake(machine.now());
+  }
+  if (count < ReceiveQueue::kBatch) self.nap(reader.nap);
+  return queue.empty() ? kNever : now;
+}
+
+Instant FastProcess::serve(Thread& self, Instant now) {
+  supervisor_.hardware.part.charge(model::cost::kFastServe);
+  // The kernel wakes a sender when there is room, which is at least a train's time later.
+  const Instant next = data_.buffer().full() ? now + 1ms : path_.serve(now, data_, buffer_);
+  if (next != kNever && next > now) self.nap(next - now + model::cost::kWakeUp);
+  return next;
+}
+
+}  // namespace tessera::virtual_time

@@ -1,0 +1,68 @@
+// A machine that runs a relay in virtual time: its port, its kernel, and the relay's three
+// processes, which read the same files as real ones do.
+//
+// Every thread has a core of its own, and so have the kernel's queues. Both children die with the
+// supervisor. The sockets stay open, and fill, while only a child is down or paused.
+#pragma once
+
+#include "scenario/mesh_inlet.h"
+#include "scenario/relay_condition.h"
+#include "virtual_time/relay/fast_process.h"
+#include "virtual_time/relay/slow_process.h"
+
+namespace tessera::virtual_time {
+
+class RelayMachine final : public Part {
+ public:
+  struct Setup {
+    const scenario::Plan& plan;
+    uint32_t id = 0;
+    wire::RosterPtr roster;  // for the addresses
+    std::filesystem::path config_file;
+    std::function<Duration(Instant)> since_first_block;
+    // These two are as in Hardware.
+    std::function<size_t(const ledger::Hash&)> block_bytes;
+    std::shared_ptr<store::SignatureCache> all_relays_signatures;
+  };
+
+  // No process runs yet. The plan must outlive it.
+  RelayMachine(Engine& engine, Setup setup);
+
+  // All of these are for the thread that drives the engine.
+  // Kills what the condition has dead. The data directory is then free, if that is the slow path.
+  void strike(const scenario::RelayCondition& condition);
+  // Starts what it has alive, and pauses or resumes each process.
+  void restore(const scenario::RelayCondition& condition);
+  // As SIGHUP to the supervisor.
+  void reload();
+
+  // Its page /metrics, if it can answer.
+  std::string metrics() const;
+  const BusyTimes& busy() const { return hardware_.busy; }
+  // Datagrams that its kernel had no time or no room for.
+  uint64_t kernel_drops() const;
+  // Its milestones and crashes, timed from the engine's zero.
+  check::History take_history() { return std::exchange(hardware_.history, {}); }
+
+ private:
+  void receive(Packet* packet) override;
+  Instant run(Instant end) override;
+  void arrive(Packet* packet);
+  std::optional<Instant> pass_kernel(const Packet& packet);
+  void take_turn(Threads& threads);
+  void end_all();
+
+  Setup setup_;
+  scenario::MeshInlet mesh_;
+  swarm::ByEndpoint<uint32_t> peers_;
+  swarm::TimerHeap<Packet*> arrivals_;
+  Instant kernel_free_at_ = kLongAgo;
+  uint64_t kernel_drops_ = 0;
+  Hardware hardware_;
+  Duration& kernel_busy_ = hardware_.busy["kernel"];
+  std::unique_ptr<Supervisor> supervisor_;
+  std::unique_ptr<FastProcess> fast_;
+  std::unique_ptr<SlowProcess> slow_;
+};
+
+}  // namespace tessera::virtual_time

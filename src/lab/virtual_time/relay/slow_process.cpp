@@ -1,0 +1,139 @@
+#include "virtual_time/relay/slow_process.h"
+
+#include "daemon/readers.h"
+#include "daemon/signed_roster.h"
+#include "daemon/status.h"
+#include "virtual_time/simulation.h"
+
+namespace tessera::virtual_time {
+namespace {
+
+using supervisor::kSlowQueues;
+
+constexpr Duration kOpeningTurn = 10ms;
+
+}  // namespace
+
+SlowProcess::SlowProcess(Supervisor& supervisor, Instant start)
+    : threads(supervisor.hardware.part, supervisor.hardware.busy, start),
+      supervisor_(supervisor),
+      machine_(supervisor.hardware.part),
+      loop_(threads.add("slow loop", [this](Thread&, Instant now) { return take_turn(now); })),
+      clients_(supervisor.outbox(kSlowQueues.front())),
+      mesh_(supervisor.mesh_outbox()),
+      host_(supervisor, threads, loop_) {
+  threads.add("slow opening", [this](Thread&, Instant now) { return open(now); });
+  for (const gate::Queue queue : kSlowQueues) supervisor.queue(queue).readers = {&loop_};
+  supervisor.mesh_queue().readers = {&loop_};
+  supervisor.slow_loop = &loop_;
+}
+
+SlowProcess::~SlowProcess() {
+  for (const gate::Queue queue : kSlowQueues) supervisor_.queue(queue).readers.clear();
+  supervisor_.mesh_queue().readers.clear();
+  supervisor_.slow_loop = nullptr;
+}
+
+slowpath::Identity SlowProcess::identity() const {
+  const settings::RelayConfig& config = supervisor_.config;
+  return {config.roster, config.id, config.keys, {}, daemon::about(*config.roster)};
+}
+
+Instant SlowProcess::open(Instant /*now*/) {
+  chain_ = &host_.open_chain();
+  opened_at_ = machine_.now();
+  loop_.wake(opened_at_);
+  return kNever;
+}
+
+Instant SlowProcess::listen_while_opening(Instant now) {
+  witnesses_->advance(now);
+  bool more = false;
+  for (const gate::Queue queue : kSlowQueues) {
+    supervisor_.queue(queue).read(
+        std::bind_front(&slowpath::EarlyWitnesses::receive, &*witnesses_));
+    more |= !supervisor_.queue(queue).empty();
+  }
+  return more ? now : std::min(now + kOpeningTurn, opened_at_);
+}
+
+// Reading and advancing are turns of their own, so that advance() is told the time after reading.
+Instant SlowProcess::take_turn(Instant now) {
+  host_.begin_turn(now);
+  if (!witnesses_) witnesses_.emplace(identity(), supervisor_.cache, supervisor_.keyring, now);
+  if (now < opened_at_) return listen_while_opening(now);
+  if (!has_read_ && has_input(now)) {
+    read(now);
+    has_read_ = true;
+    return now;
+  }
+  has_read_ = false;
+  const Instant next = advance(now);
+  return has_input(now) ? now : std::min(next, host_.next_mail());
+}
+
+bool SlowProcess::has_input(Instant now) {
+  return !supervisor_.mesh_queue().empty() || host_.next_mail() <= now ||
+         std::ranges::any_of(kSlowQueues,
+                             [&](gate::Queue queue) { return !supervisor_.queue(queue).empty(); });
+}
+
+void SlowProcess::read(Instant now) {
+  const auto drain = [&](ReceiveQueue& queue, size_t batches, auto receive) {
+    const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+      machine_.charge(model::cost::kSlowDatagram +
+                      model::cost::kSlowReceivedByte.of(datagram.size()));
+      std::invoke(receive, *logic_, path, datagram, arrived);
+    };
+    while (batches-- > 0 && !queue.empty()) queue.read(take);
+  };
+  drain(supervisor_.mesh_queue(), daemon::kMeshBatches, &slowpath::SlowPath::receive_from_peer);
+  for (size_t i = 0; i < kSlowQueues.size(); ++i) {
+    drain(supervisor_.queue(kSlowQueues[i]), daemon::kClientBatches[i],
+          &slowpath::SlowPath::receive_from_client);
+  }
+  host_.deliver_mail(now);
+}
+
+Instant SlowProcess::advance(Instant now) {
+  if (std::exchange(reloads_taken_, supervisor_.reloads) != supervisor_.reloads) {
+    const settings::RelayConfig& config = supervisor_.config;
+    daemon::keep_roster(config);
+    clock_skew_ = config.lab.clock_skew;
+    if (logic_) {
+      logic_->reload(identity(), now);
+    } else {
+      witnesses_->advance(now);
+      logic_.emplace(slowpath::Setup{.identity = identity(),
+                                     .chain = *chain_,
+                                     .cache = supervisor_.cache,
+                                     .keyring = supervisor_.keyring,
+                                     .fast = supervisor_.shared.fast,
+                                     .order = supervisor_.order,
+                                     .port = supervisor_.shared.port,
+                                     .clients = clients_,
+                                     .mesh = mesh_,
+                                     .host = host_,
+                                     .seed = supervisor_.hardware.dice.roll(),
+                                     .witnessed = witnesses_->witnessed(),
+                                     .certificate = host_.stored_certificate()},
+                     now);
+    }
+    logic_->set_as_map(
+        std::make_shared<directory::AsMap>(directory::AsMap::read(config.prefix_to_as)));
+  }
+  machine_.charge(model::cost::kSlowTurn);
+  return logic_->advance(now, Simulation::wall_at(now + clock_skew_));
+}
+
+std::string SlowProcess::metrics(Instant now) const {
+  if (!logic_) return {};
+  const settings::RelayConfig& config = supervisor_.config;
+  const daemon::Status status =
+      daemon::make_status(config, logic_->report(now), supervisor_.shared, chain_,
+                          clients_.buffer().failures + mesh_.buffer().failures, host_.stage_times(),
+                          daemon::disk_of(config.data_dir));
+  return daemon::page("/metrics", status, host_.stage_times()).body;
+}
+
+}  // namespace tessera::virtual_time

@@ -1,0 +1,78 @@
+// What `tessera-relay` owns on a virtual machine, and its children share: the settings in force,
+// the memory, the gate and the sockets. It all ends with the supervisor.
+#pragma once
+
+#include "check/history.h"
+#include "store/signature_cache.h"
+#include "supervisor/resources.h"
+#include "virtual_time/relay/native_gate.h"
+#include "virtual_time/relay/sockets.h"
+
+namespace tessera::virtual_time {
+
+// What outlasts every process of a machine.
+struct Hardware {
+  Part& part;
+  RelayPort port;
+  swarm::SmallDice dice;
+  BusyTimes busy;
+  Bytes floor_copy;  // on another disk
+  // Of a block of the run; 0 for any other.
+  std::function<size_t(const ledger::Hash&)> block_bytes;
+  std::shared_ptr<store::SignatureCache> all_relays_signatures;
+  // The times count from the engine's zero.
+  check::History history;
+};
+
+class Supervisor {
+ public:
+  // The queues of clients, as gate::Queue counts them, and then the mesh's.
+  static constexpr uint32_t kMesh = gate::kQueues;
+  static constexpr size_t kSockets = kMesh + 1;
+
+  // Its sockets are open from `start` on.
+  Supervisor(Hardware& hardware, const std::filesystem::path& config_file, Instant start);
+
+  // From the network. The kernel has done with it at `ready`.
+  void receive_from_client(const wire::Endpoint& to, Packet& packet, Instant ready);
+  void receive_from_peer(const wire::Endpoint& from, ByteView datagram, Instant ready);
+
+  // As SIGHUP, and as SIGUSR1 with the editions that a peer has given.
+  void reload();
+  void propose(const wire::Roster& roster);
+
+  ReceiveQueue& queue(gate::Queue which) { return queues_[static_cast<size_t>(which)]; }
+  ReceiveQueue& mesh_queue() { return queues_[kMesh]; }
+  RelayPort::Outbox outbox(gate::Queue socket,
+                           RelayPort::WhenFull when_full = RelayPort::WhenFull::drop) {
+    return {hardware.port, listed_.addresses, static_cast<uint32_t>(socket), when_full};
+  }
+  RelayPort::Outbox mesh_outbox() { return {hardware.port, listed_.mesh_addresses, kMesh}; }
+
+  Hardware& hardware;
+  const Instant start;
+  Threads threads;
+  settings::RelayConfig config;
+  uint64_t reloads = 0;
+  supervisor::SharedState shared;
+  fastpath::Keyring keyring;
+  Bytes cache_memory;
+  fastpath::Cache cache{cache_memory};
+  fastpath::Order order{shared.fast, shared.accounts, cache, keyring.pass_key()};
+  uint64_t socket_drops = 0;
+  // Of the slow path, which is told of each reload.
+  Thread* slow_loop = nullptr;
+
+ private:
+  Instant take_turn(Instant now);
+  void adopt(settings::RelayConfig next);
+
+  wire::RosterRelay listed_;
+  NativeGate gate_;
+  std::deque<ReceiveQueue> queues_;
+  Thread& thread_;
+  bool reload_asked_ = false;
+  Bytes editions_;
+};
+
+}  // namespace tessera::virtual_time

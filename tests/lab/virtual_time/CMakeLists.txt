@@ -1,0 +1,1 @@
+tessera_tests(virtual_time tessera_lab_cli)
