@@ -23,6 +23,9 @@ constexpr Duration kPatiencePerAdmission = 500us;
 constexpr unsigned kMostAdmittingCores = 32;
 // Relays favour tickets that are this old, and the scenario's clients are admitted long before.
 constexpr Duration kSeniority = 1500ms;
+// Clients need about this long for the pages of the mempools' backlog. In real time that passes
+// while the relays, on their shared cores, calm down.
+constexpr Duration kVirtualBacklogWait = 5s;
 constexpr Duration kWatchPeriod = 500ms;
 
 void narrate(const scenario::Scenario& scenario, Timeline& timeline) {
@@ -85,7 +88,8 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   admit(scenario, clients, relays, venue);
   step("admitted");
   const Instant earliest_start =
-      venue.now() + (plan.anyone_serves() ? scenario::kNeighbourWait : 0s);
+      venue.now() + std::max(plan.anyone_serves() ? scenario::kNeighbourWait : 0s,
+                             venue.is_virtual() ? kVirtualBacklogWait : 0s);
   if (plan.anyone_serves()) say("The clients are finding their neighbours.");
   relays.wait_until_calm();
   step("calm");

@@ -22,13 +22,13 @@ inline constexpr Duration kGateDatagram = 500ns;
 inline constexpr PerByte kGateByte{500};
 
 // Any thread of a relay: a call to read a socket, a datagram that it gives, a send, and its bytes.
-inline constexpr Duration kRelayRead = 1500ns;
-inline constexpr Duration kRelayReceive = 700ns;
-inline constexpr Duration kRelaySend = 3us;
+inline constexpr Duration kRelayRead = 600ns;
+inline constexpr Duration kRelayReceive = 750ns;
+inline constexpr Duration kRelaySend = 3900ns;
 inline constexpr PerByte kRelaySendByte{250};
 
 // The fast path, without reading and sending: a join, any other datagram, a turn at serving.
-inline constexpr Duration kFastJoin = 45us;
+inline constexpr Duration kFastJoin = 35us;
 inline constexpr Duration kFastDatagram = 1us;
 inline constexpr Duration kFastServe = 1us;
 
@@ -37,14 +37,14 @@ inline constexpr Duration kSlowTurn = 5us;
 inline constexpr Duration kSlowDatagram = 3us;
 inline constexpr PerByte kSlowReceivedByte{1500};
 // Rebuilding, checking and describing a block that it is given; caching one that it holds.
-inline constexpr PerByte kSlowGivenByte{2500};
+inline constexpr PerByte kSlowGivenByte{2300};
 inline constexpr PerByte kSlowHeldByte{700};
 
 // Its workers: any job, a transaction's signatures on one thread, and a block's other rules.
 inline constexpr Duration kJob = 20us;
-inline constexpr Duration kSignatures = 80us;
-inline constexpr PerByte kStoredByte{2500};
-inline constexpr PerByte kLoadedByte{4000};
+inline constexpr Duration kSignatures = 92us;
+inline constexpr PerByte kStoredByte{3800};
+inline constexpr PerByte kLoadedByte{3100};
 inline constexpr Duration kSync = 1ms;
 
 // From a relay's launch until its sockets are open, and from a child's launch until it runs.
@@ -53,18 +53,18 @@ inline constexpr Duration kChildStart = 20ms;
 
 // A client: a call of advance(), a datagram that it reads, a send, and its bytes.
 inline constexpr Duration kClientTurn = 10us;
-inline constexpr Duration kClientDatagram = 500ns;
-inline constexpr Duration kClientSend = 4us;
+inline constexpr Duration kClientDatagram = 750ns;
+inline constexpr Duration kClientSend = 3900ns;
 inline constexpr PerByte kClientSendByte{250};
-inline constexpr Duration kClientSignature = 45us;
+inline constexpr Duration kClientSignature = 56us;
 // Restoring a piece from a repair symbol.
-inline constexpr Duration kClientRepairSymbol = 10us;
+inline constexpr Duration kClientRepairSymbol = 12us;
 // By the bytes of the body: transfer::Assembler's steps. finish() hashes only what was not known.
-inline constexpr PerByte kClientFill{1000};
-inline constexpr PerByte kClientFollow{500};
-inline constexpr PerByte kClientDigest{600};
-inline constexpr PerByte kClientFinishKnown{800};
-inline constexpr PerByte kClientFinishNew{2500};
-inline constexpr PerByte kClientPrepare{1000};
+inline constexpr PerByte kClientFill{460};
+inline constexpr PerByte kClientFollow{50};
+inline constexpr PerByte kClientDigest{630};
+inline constexpr PerByte kClientFinishKnown{1170};
+inline constexpr PerByte kClientFinishNew{2970};
+inline constexpr PerByte kClientPrepare{700};
 
 }  // namespace tessera::model::cost
