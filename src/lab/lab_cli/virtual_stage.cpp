@@ -20,9 +20,10 @@ using virtual_time::RelayMachine;
 constexpr Duration kShortestLink = swarm::kTick / 2;
 // Attackers are the least delay away from the relays, and must stay nearer than anyone on a map.
 constexpr Duration kLongestLeastDelay = 1ms;
-// What the real lab gives each of eight relays on 32 cores.
+// What the real lab gives each of eight relays on 32 cores, and one that replays after a restart.
 constexpr unsigned kServingThreads = 2;
 constexpr unsigned kValidationThreads = 4;
+constexpr unsigned kReplayThreads = 32;
 
 Duration least_delay(const scenario::Plan& plan) {
   Duration rtt = 2 * kLongestLeastDelay;
@@ -54,11 +55,13 @@ class VirtualRelays final : public Relays {
       const auto found = block_bytes_.find(block);
       return found != block_bytes_.end() ? found->second : 0;
     };
+    const unsigned asked = setup.options.relays.validation;
     const auto signatures = std::make_shared<store::SignatureCache>();
     for (uint32_t id = 0; id < setup.plan.scenario.relays; ++id) {
-      relays_.push_back({&engine.add<RelayMachine>(RelayMachine::Setup{
-          setup.plan, id, deployment().roster, deployment().relay_file(id),
-          [&clock](Instant time) { return clock.at(time); }, bytes_of, signatures})});
+      relays_.push_back({&engine.add<RelayMachine>(
+          RelayMachine::Setup{setup.plan, id, deployment().roster, deployment().relay_file(id),
+                              [&clock](Instant time) { return clock.at(time); }, bytes_of,
+                              signatures, asked > 0 ? asked : kReplayThreads})});
     }
   }
   // Their files are about to go.

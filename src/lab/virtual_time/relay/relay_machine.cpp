@@ -24,7 +24,8 @@ RelayMachine::RelayMachine(Engine& engine, Setup setup)
                    setup_.plan.scenario.relay_port_packets_per_s[setup_.id], Supervisor::kSockets},
           .dice = swarm::SmallDice(~model::scramble(setup_.plan.scenario.seed), setup_.id),
           .block_bytes = setup_.block_bytes,
-          .all_relays_signatures = setup_.all_relays_signatures} {
+          .all_relays_signatures = setup_.all_relays_signatures,
+          .replay_threads = setup_.replay_threads} {
   for (const wire::RosterRelay& relay : setup_.roster->relays)
     peers_[relay.mesh_addresses.front()] = relay.id;
   const wire::RosterRelay& own = *setup_.roster->find(setup_.id);

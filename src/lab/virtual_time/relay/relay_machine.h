@@ -20,9 +20,10 @@ class RelayMachine final : public Part {
     wire::RosterPtr roster;  // for the addresses
     std::filesystem::path config_file;
     std::function<Duration(Instant)> since_first_block;
-    // These two are as in Hardware.
+    // These three are as in Hardware.
     std::function<size_t(const ledger::Hash&)> block_bytes;
     std::shared_ptr<store::SignatureCache> all_relays_signatures;
+    unsigned replay_threads = 1;
   };
 
   // No process runs yet. The plan must outlive it.

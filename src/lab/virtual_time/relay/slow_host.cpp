@@ -68,7 +68,8 @@ void SlowHost::charge_for_store(bool waits_for_signatures) {
   const auto checked = static_cast<int64_t>(
       signatures_->added() - std::exchange(signatures_charged_, signatures_->added()));
   if (checked > 0 || waits_for_signatures) {
-    const int64_t threads = supervisor_.config.validation_threads;
+    const int64_t threads =
+        has_announced_ ? supervisor_.config.validation_threads : hardware_.replay_threads;
     signatures_done_ = std::max(signatures_done_, machine.now()) +
                        (checked + threads - 1) / threads * cost::kSignatures;
     machine.charge(signatures_done_ - machine.now());
@@ -99,6 +100,7 @@ void SlowHost::on_held(const ledger::Entry& entry) {
 }
 
 void SlowHost::on_announced(const wire::Announcement& announcement) {
+  has_announced_ = true;
   record({.kind = Kind::sign,
           .block = announcement.holdings.tip.header.hash(),
           .work = announcement.holdings.work,

@@ -68,6 +68,7 @@ class SlowHost final : public slowpath::Host {
   Thread& loop_;
   MeteredDisk disk_;
   std::shared_ptr<store::SignatureCache> signatures_;
+  bool has_announced_ = false;
   uint64_t signatures_charged_ = 0;
   Instant signatures_done_ = kLongAgo;  // All workers share the validation threads.
   std::optional<store::Chain> chain_;

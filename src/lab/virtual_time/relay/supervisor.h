@@ -20,6 +20,8 @@ struct Hardware {
   // Of a block of the run; 0 for any other.
   std::function<size_t(const ledger::Hash&)> block_bytes;
   std::shared_ptr<store::SignatureCache> all_relays_signatures;
+  // For signatures, while a slow path has announced nothing yet. Then its settings count.
+  unsigned replay_threads = 1;
   // The times count from the engine's zero.
   check::History history;
 };
