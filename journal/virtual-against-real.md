@@ -56,7 +56,19 @@ Three cells of the hijack miss the aim. Its mean steps say why:
 A stranded miner's way up takes from 10 to 400 ms, by the neighbours that it happens to know, and there are
 only eight blocks. Two real runs of seed 3 differ as much as the modes do: 175 and 229. The means over the
 three seeds are 213 / 208 and 229 / 220. Each mode also chose its own stranded miners, so `hijack.toml` now
-names them. That version has not yet been run on idle cores.
+names them.
+
+With the table's costs and the named miners (commit 1967a1a2, 32 cores, one run of each seed), real / virtual, in ms:
+
+| Scenario | Seed | Median client | Pool delay |
+|---|---|---|---|
+| `typical` | 1, 2, 3 | 155 / 145, 154 / 146, 153 / 148 | 81 / 74, 82 / 77, 92 / 90 |
+| `herd` | 1, 2, 3 | 721 / 704, 713 / 726, 751 / 727 | 300 / 281, 287 / 275, 338 / 302 |
+| `hijack` | 1, 2, 3 | 245 / 234, 176 / 148, 154 / 136 | 246 / 246, 176 / 172, **218 / 150** |
+
+Seventeen of the 18 cells are within 20%, and virtual time is mostly a few percent quicker. The one that misses, by 31%, is from a turn in which the host
+withheld 202 s from the machine's cores. Its mean steps agree within 8 ms, and its cause was not found. `load/overloaded-port.toml` breaks P2 alike in both
+modes: time-to-all 39.7 / 39.6 s, reach 62 / 68%, pool delay 248 / 219 ms. That virtual run was of 00898821, with the first guesses of the costs.
 
 The steps also showed a fault of the model. In `typical`, seed 3, the mean data step was 36 ms against 5. All
 of it was in the first block, which came while clients were still fetching the backlog's pages.

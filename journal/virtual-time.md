@@ -51,6 +51,8 @@ seconds. For `whole-network` that would be K = 10 or more over 80 s.
 
 [The comparison with real time](virtual-against-real.md) has its own entry.
 
+Each of the seven mutations that the real lab catches (P1 to P6, and P8) is caught in virtual time too, and their scenarios pass unchanged.
+
 ## What went wrong
 
 | Guess | What showed | Now |
