@@ -31,7 +31,7 @@ blocks at 200 ms, which are granted 20.9 s:
 | The same with 1% loss | 48.4 s | 13.4 s |
 
 The two changes were not run apart; the first two rows each isolate one ceiling. The simulator charges a run as one job,
-so the [real figures](../docs/performance.md#long-chains) matter more.
+so the [real figures](figures-0.4.0.md#long-chains) matter more.
 
 **One sync for a run.** Two designs were weighed.
 

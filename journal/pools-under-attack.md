@@ -1,7 +1,7 @@
 # One-way paths and hidden addresses, at full size and on separate machines
 
 **Problem.** Both had passed in the simulator and the planner. Neither had run with 14,350 clients, or behind a real node. These runs were made by a
-model that wrote neither. [Performance](../docs/performance.md#attacks-and-mining-power) has the figures.
+model that wrote neither. [Performance](figures-0.4.0.md#attacks-and-mining-power) has the figures.
 
 ## Reach against a tuned attacker
 

@@ -431,7 +431,7 @@ machine, which is the likely cause but not a proven one. The manual had estimate
 ## With standing requests
 
 A model that had not written the engine ran builds from 81820db to 9dc3d96, on eight relays and 15 swarm hosts of four cores.
-[Performance](../docs/performance.md#on-separate-machines) has the figures after the mends.
+[Performance](figures-0.4.0.md#on-separate-machines) has the figures after the mends.
 
 | Case | Reach, % | Time-to-all, s | Broken |
 |---|---|---|---|
