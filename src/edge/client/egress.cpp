@@ -126,7 +126,7 @@ void Egress::set_time(Instant now) {
 void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
   if (const ByteView own = own_datagram(train, stride); is_question(own)) {
     const size_t count = transfer::datagrams_in(train, stride);
-    const Type type = *wire::type_of(own);
+    const Type type = wire::type_of(own).value();
     const bool straight_poll = type == Type::poll && wire::type_of(train) == Type::poll;
     const bool yields = straight_poll || left_by(type) > kLeftByPolls;
     const double most = budget_.depth - (left_by(type) + (yields ? budget_.for_carriers : 0));
