@@ -18,7 +18,8 @@ the privilege to make namespaces every case was skipped and the run passed.
 The cases were measured first, with `perf stat`, 20 at a time beside other work at a load of 110. All passed. They took 6,182 s in all and 2,208 s of processor time,
 so a case uses a third of a core. Those above 0.7 keep three cores, as do three that wait on their own heavy phases.
 
-A run in which nearly nothing was cached took 24 min 46 s, on a machine that other work kept at a load of 40 to 110.
+A run in which nearly nothing was cached took 24 min 46 s, on a machine that other work kept at a load of 40 to 110. On an idle machine, a run in which
+153 of 688 sources had to be checked again took 14 min 17 s: 420 s for the tests, 165 s with AddressSanitizer and 211 s with ThreadSanitizer.
 
 ## What went wrong
 
@@ -38,4 +39,4 @@ checkout had. Depend mode hashes what the compiler really read. It also hashes e
 
 ## What is left
 
-ctest starts a wide test only when that many cores are free at once, so the lab's tests run last and leave cores idle for about a minute in each of the three suites.
+ctest starts a wide test only when that many cores are free at once, so the lab's tests run last in each of the three suites, and leave cores idle.
