@@ -236,7 +236,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |
 | [deadline-31](deadline-31-withdrawals-take-the-last-tokens.md) | Under heavy loss, withdrawals take the tokens that requests need |  |
 | [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
-| [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new | yes |
+| [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new |  |
 | [deadline-34](deadline-34-search-starves-headers.md) | A search among silent neighbours took the tokens for a live relay's headers | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |

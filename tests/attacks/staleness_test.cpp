@@ -1,7 +1,6 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
 #include "attacks/story.h"
 #include "client/freshness.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -123,7 +122,24 @@ TEST_F(Staleness, ASlowMeshMakesNoBlockLookNew) {
   world.run_for(2500ms);
   slow_mesh.lift();
   world.run_for(3600ms);
-  known_bug("deadline-33", [this] { EXPECT_EQ(node.status(), Status::stale); });
+  EXPECT_EQ(node.status(), Status::stale);
+}
+
+// The age of a relay's tip says nothing of the block below it.
+TEST_F(Staleness, ANewTipMakesItsParentLookNoNewer) {
+  world.network.link(node.host(), 2).delay = 100ms;
+  world.run_for(10500ms);
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto slow_mesh = apply({block_bodies(only(2) | only(pool.host()), ~only(2)),
+                          {only(2), victim(), Harm::none, [](Packet& packet) {
+                             return wire::type_of(packet.bytes) != wire::Type::notice;
+                           }}});
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  world.run_for(2300ms);
+  slow_mesh.lift();
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  world.run_for(3800ms);
+  EXPECT_EQ(node.status(), Status::stale);
 }
 
 // The way to the node is open only in the moments after every slow path has stopped. The checker

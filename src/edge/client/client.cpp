@@ -337,7 +337,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
 void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& push, Instant now) {
   if (!options_.follow) return;
   const wire::Announcement& announcement = *contacts_[index].announcement();
-  freshness_.on_announced(index, announcement.holdings.tip.header, announcement.holdings.work, now);
+  freshness_.on_told(index, announcement, now, now);
   neighbours_.on_announcement(contacts_[index]);
   tracker_.on_holdings(announcement.relay, announcement.holdings, push, now);
   contacts_due_ = kLongAgo;
@@ -345,8 +345,9 @@ void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& pus
 
 // A poll often overtakes the push, while the relay is still pushing to others.
 void Client::Impl::on_polled_news(size_t index, Instant now) {
-  const wire::Holdings& holdings = contacts_[index].announcement()->holdings;
-  if (options_.follow) freshness_.on_told(index, holdings.tip.header, holdings.work, now);
+  const Instant signed_after = contacts_[index].proof().answered() - wire::kRefreshDue;
+  if (options_.follow)
+    freshness_.on_told(index, *contacts_[index].announcement(), signed_after, now);
   on_announced(index, {}, now);
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     if (job.urgent && job.download->started() == now)

@@ -3,6 +3,7 @@
 #include "client/timers.h"
 #include "transfer/tracking/proven_work.h"
 #include "wire/nonce_tree.h"
+#include "wire/tip_age.h"
 
 namespace tessera::client {
 namespace {
@@ -27,6 +28,12 @@ void Freshness::Until::extend(const Until& other) {
 
 void Freshness::Until::limit(const Until& other) {
   *this = {std::min(any, other.any), std::min(well, other.well)};
+}
+
+ledger::Work Freshness::Tip::work_below() const { return work - ledger::work_of(header.bits); }
+
+Instant Freshness::Tip::due_with(const ledger::Work& held) const {
+  return untold_due < due && held < work_below() ? untold_due : due;
 }
 
 void Freshness::Relay::prove(const ledger::Work& work, const Until& until) {
@@ -54,7 +61,13 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   if (const auto next = std::ranges::lower_bound(tips, work, {}, &Tip::work); next != tips.end()) {
     // It was overtaken on its way, and may be the only one whose header connects.
     if (held_ < work && work < next->work && tips.size() < kMostTips)
-      tips.insert(next, {tip, work, next->heard, next->born_after, {}, next->due, next->polled});
+      tips.insert(next, {tip,
+                         work,
+                         next->heard,
+                         next->born_after,
+                         {},
+                         std::min(next->due, next->untold_due),
+                         next->dated});
     return;
   }
   const Instant asked = relays_[relay].answered.any - kProofLife;
@@ -65,16 +78,19 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   tips.back().work = work;
 }
 
-void Freshness::on_told(size_t relay, const ledger::Header& tip, const ledger::Work& work,
+void Freshness::on_told(size_t relay, const wire::Announcement& announcement, Instant signed_after,
                         Instant now) {
-  if (twin_) twin_->on_told(relay, tip, work, now);
+  if (twin_) twin_->on_told(relay, announcement, signed_after, now);
+  const wire::Holdings& holdings = announcement.holdings;
   Relay& its = relays_[relay];
   const size_t known = its.tips.size();
-  on_announced(relay, tip, work, now);
-  if (its.tips.size() == known || its.tips.back().work != work) return;
-  const Instant due = its.last_word() + kLongestUnheard;
-  if (now + kTimeToAgree > due) its.tips.back().due = due;
-  its.tips.back().polled = true;
+  on_announced(relay, holdings.tip.header, holdings.work, now);
+  Tip& tip = its.tips.back();
+  if (its.tips.size() == known || tip.work != holdings.work) return;
+  tip.dated = true;
+  tip.due = std::max(its.last_word(), signed_after - wire::tip_age(announcement)) + kLongestUnheard;
+  if (known == 0 || its.tips[known - 1].work < tip.work_below())
+    tip.untold_due = its.last_word() + kLongestUnheard;
 }
 
 void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
@@ -172,8 +188,8 @@ Instant Freshness::silence_counts_at(const Tip& lacking, Instant now) const {
     for (const Tip& tip : relay.tips) {
       if (tip.work <= held_) continue;
       has_told |= tip.work <= lacking.work;
-      if (tip.work <= lacking.work && tip.polled) first = std::min(first, tip.due);
-      due = std::min(due, tip.due);
+      if (tip.work <= lacking.work && tip.dated) first = std::min(first, tip.due_with(held_));
+      due = std::min(due, tip.due_with(held_));
     }
     if (has_told || !direct) continue;
     if (lacking.heard - (kLongestPollGap - kLongestUnheard) < due) first = std::min(first, due);

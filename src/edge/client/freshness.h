@@ -11,17 +11,16 @@
 //      that know nothing of it may be the liars. From a relay that had not answered lately it may
 //      be seconds old already. So the answers of relays that do not soon announce it too count
 //      only for kWordLife from that relay's last.
-//   3. A relay whose polls are lost may have had such a block since its last answer, whoever tells
-//      of it. So no word counts for more than 6 s from then, unless that relay has sent a notice
-//      of that very block, or had been silent for 12 s, or no relay answers directly any more. The
-//      same holds of a relay that was asked too late for rule 2 to end freshness in time.
+//   3. No word counts for more than 6 s from when any relay first announced such a block. An
+//      announcement says that of its tip. A block that a relay has not told of may have come just
+//      after its last answer, if it has told of a later one or its polls are lost. Lost polls do
+//      not count once it has been silent for 12 s, or no relay answers directly any more.
 //   4. A client that has started or is stale stays so until it has every such header's block.
 //   5. A polled relay must also go on answering: see Proof.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
 // freshness earlier than it must, by the time between two polls. It keeps 16 tips of each relay.
 // A silent relay's block of which no other has told cannot count: that relay may as well be dead.
-// A seldom polled relay's block passes for new if the others get it seconds late: deadline-33.
 #pragma once
 
 #include <memory>
@@ -41,8 +40,9 @@ class Freshness {
   // It is validly signed, and came by any way. Pass each tip here before any proof of it; a client
   // that passes none lacks nothing.
   void on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
-  // The same, in answer to a poll. Unlike a notice, that may come long after the block.
-  void on_told(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
+  // The same, from the relay itself.
+  void on_told(size_t relay, const wire::Announcement& announcement, Instant signed_after,
+               Instant now);
   // How the polls of that relay stand, by whatever ways they went. It may be repeated. If no answer
   // has come by `answer_due`, a regular poll and its repeat have been lost.
   void on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due);
@@ -88,10 +88,14 @@ class Freshness {
     ledger::Header header;
     ledger::Work work;  // as claimed
     Instant heard;
-    Instant born_after;    // as far as polls tell; kNever if they do not
-    Until proven{};        // by proofs that the relay had no more
-    Instant due = kNever;  // if word of it may have been lost
-    bool polled = false;   // Its word was no notice, which would show it to be new.
+    Instant born_after;           // as far as polls tell; kNever if they do not
+    Until proven{};               // by proofs that the relay had no more
+    Instant due = kNever;         // by rule 3
+    bool dated = false;           // by its announcement
+    Instant untold_due = kNever;  // of blocks between the relay's last tip and this one
+
+    ledger::Work work_below() const;
+    Instant due_with(const ledger::Work& held) const;
   };
   struct Relay {
     std::vector<Tip> tips;  // by work: the best that the client holds, and those that it lacks

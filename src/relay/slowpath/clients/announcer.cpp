@@ -1,9 +1,13 @@
 #include "slowpath/clients/announcer.h"
 
+#include "wire/tip_age.h"
+
 namespace tessera::slowpath {
 namespace {
 
 constexpr Duration kSideWaveGap = 200ms;
+// A client leaves 200 ms of P8's limit unused.
+constexpr Duration kClockSlack = 100ms;
 // More subscribers than the whole reference network has nodes.
 constexpr size_t kCrowd = 1 << 14;
 
@@ -40,10 +44,16 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
                           .crowded = subscribers_.nodes() > kCrowd || context_.port.strained(now),
                           .holdings = holdings};
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
-  const bool changed = new_blocks || current_->holdings.side_count != holdings.side_count ||
-                       current_->heard != next.heard || current_->crowded != next.crowded ||
-                       reissue_;
-  next.edition = changed ? context_.random() | 1 : current_->edition;
+  const bool new_tip = !current_ || current_->holdings.work != holdings.work;
+  // It may have announced the same tip before it fell silent.
+  if (new_tip) tip_since_ = current_ ? now : now - 1h;
+  const auto tip_age = std::chrono::ceil<std::chrono::milliseconds>(now - tip_since_);
+  next.edition = current_ ? current_->edition : 0;
+  const bool clock_stepped = abs(wire::tip_age(next) - tip_age) > kClockSlack;
+  const bool changed =
+      new_blocks || clock_stepped || current_->holdings.side_count != holdings.side_count ||
+      current_->heard != next.heard || current_->crowded != next.crowded || reissue_;
+  if (changed) next.edition = wire::dated_edition(context_.random(), context_.wall - tip_age);
   if (changed) context_.host.on_announced(next);
 
   const ledger::Hash tip = holdings.tip.header.hash();
@@ -54,7 +64,6 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   mesh_.on_announced(bytes, next.edition);
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
   untold_ |= new_blocks;
-  const bool new_tip = !current_ || current_->holdings.work != holdings.work;
   const bool new_rival = rival_ && std::ranges::count(holdings.sides, rival_->prepared->hash()) > 0;
   if (untold_ && (new_tip || new_rival || now >= told_at_ + kSideWaveGap)) {
     if (arrival_ && arrival_->prepared->hash() != tip) arrival_.reset();

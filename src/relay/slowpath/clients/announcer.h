@@ -52,6 +52,7 @@ class Announcer {
   std::optional<Arrival> rival_;
   bool has_rival_ = false;
   Instant refresh_at_ = kLongAgo;
+  Instant tip_since_ = kLongAgo;
   Instant told_at_ = kLongAgo;
   bool untold_ = false;
   bool reissue_ = false;
