@@ -99,7 +99,7 @@ std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
                                      std::span<const wire::Range> ranges) {
   if (const auto found = held_.find(hash); found != held_.end()) {
     const Held& held = found->second;
-    if (part > wire::Part::sketch) return std::nullopt;
+    if (part > wire::Part::body_repair) return std::nullopt;
     const ByteView whole = part == wire::Part::body ? held.block->bytes() : find(hash)->bytes(part);
     return transfer::ranges_fit(ranges, whole.size()) ? std::optional(whole) : std::nullopt;
   }

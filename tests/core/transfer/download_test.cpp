@@ -16,6 +16,24 @@ TEST(Assembly, KeepsAndBlamesAsItsModelDoes) {
     EXPECT_GT(met[name], 50U) << name;
 }
 
+// A server passes on what is checked, and a piece may lie across the end of a segment.
+TEST(Assembly, FalseRepairDataLeavesCheckedBytesAlone) {
+  const PreparedBlock& prepared = *sample_prepared();
+  const ByteView truth = prepared.bytes(wire::Part::body);
+  const uint32_t edge = segment_range(prepared.info().body_bytes, 0).end;
+  ASSERT_NE(edge % wire::kPieceBytes, 0U);
+  Assembler assembler;
+  Assembly assembly(prepared.info(), assembler, true);
+  assembly.write(0, false, wire::Part::body, 0, truth.first(edge));
+  assembly.write(0, false, wire::Part::body, edge + 1, truth.subspan(edge + 1));
+  ASSERT_FALSE(assembly.advance());
+  const Bytes junk(wire::kPieceBytes, 0xee);
+  for (uint32_t group = 0; group < RepairCode(truth.size()).groups(); ++group)
+    assembly.write(1, true, wire::Part::body_repair, group * wire::kPieceBytes, junk);
+  EXPECT_TRUE(assembly.advance());
+  EXPECT_TRUE(std::ranges::equal(assembly.body().first(edge), truth.first(edge)));
+}
+
 TEST(Download, KeepsItsInvariantsAndEndsWithTheBlock) {
   Tally met = play_seeds<DownloadModel>(400, 3000);
   for (const char* name :
@@ -364,6 +382,31 @@ TEST_F(Downloading, ALostDatagramOfAWholeBodyCostsNoRoundTrip) {
   lost_datagram = 3;
   EXPECT_TRUE(run_for(700ms));
   EXPECT_EQ(repair_requests, 1U);
+}
+
+TEST_F(Downloading, ALostDatagramOfTheTransactionsThatANeighbourSendsCostsNoRoundTrip) {
+  know_all_but_each(20);
+  const Supplier& neighbour = add_owner(Manner::honest, 200ms, 0);
+  lost_datagram = prepared.info().sketch_bytes / wire::kPieceBytes + 3;
+  start();
+  download->add_claim(neighbour.source, {}, now);
+  EXPECT_TRUE(run_for(450ms));
+  EXPECT_EQ(repair_requests, 1U);
+}
+
+TEST_F(Downloading, AShortReplyThatANeighbourHasPromisedAndLostIsSoonAskedForAgain) {
+  know_all_but_each(SIZE_MAX);
+  const Supplier& first = add_owner(Manner::honest, 20ms, 0);
+  Supplier& guide = add_owner(Manner::honest, 40ms, 1);
+  guide.source->guide = true;
+  guide.queue = 20ms;
+  lost_datagram = prepared.info().sketch_bytes / wire::kPieceBytes + 1;
+  start();
+  download->add_claim(first.source, {}, now);
+  run_for(1ms);
+  first.source->usable = false;
+  EXPECT_TRUE(run_for(300ms));
+  EXPECT_EQ(counters.timeouts, 1U);
 }
 
 TEST_F(Downloading, WhatIsLostIsAskedOfTheSameSupplierAndReportedOnce) {

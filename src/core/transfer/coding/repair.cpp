@@ -137,7 +137,10 @@ void RepairCode::restore_group(const std::vector<uint32_t>& lost,
   multiply(inverse, inputs, outputs);
   for (size_t i = 0; i < lost.size(); ++i) {
     const Range range = piece_range(lost[i]);
-    part.write(range.begin, ByteView(restored[i]).first(range.size()));
+    // The rest of the piece may have been checked, and the symbols have not.
+    missing.for_each_within(range, [&](Range gap) {
+      part.write(gap.begin, ByteView(restored[i]).subspan(gap.begin - range.begin, gap.size()));
+    });
     missing.remove(range);
   }
 }

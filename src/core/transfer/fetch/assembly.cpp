@@ -60,8 +60,10 @@ uint32_t Assembly::write(Writer writer, bool stranger, Part part, uint32_t offse
   if (fresh == 0) return 0;
   if (writer >= writers_.size()) writers_.resize(writer + 1);
   const Range range{offset, offset + static_cast<uint32_t>(bytes.size())};
-  writers_[writer].wrote |=
-      part == Part::body ? segments_of(info_.body_bytes, range) : kAllSegments;
+  writers_[writer].wrote |= part == Part::body          ? segments_of(info_.body_bytes, range)
+                            : part == Part::body_repair ? Segments{}
+                                                        : kAllSegments;
+  writers_[writer].repairs |= part == Part::body_repair;
   writers_[writer].stranger = stranger;
   changed_ = true;
   return fresh;
@@ -135,7 +137,12 @@ Assembly::Failure Assembly::fail(Segments bad) {
 
 std::optional<Assembly::Failure> Assembly::advance() {
   if (!std::exchange(changed_, false) || block_) return std::nullopt;
-  revision_ += body_.restore() ? 1 : 0;  // A push may bring the whole body.
+  // What is restored is made of all that has been written. A push may bring the whole body.
+  if (const Segments lacking = segments_of(info_.body_bytes, body_.missing()); body_.restore()) {
+    for (Contribution& each : writers_)
+      each.wrote |= each.repairs || (each.wrote & ~checked_) != 0 ? lacking : 0;
+    ++revision_;
+  }
   if (recipe_ && !body_.complete()) {
     recipe_->restore();
     if (recipe_->complete()) {

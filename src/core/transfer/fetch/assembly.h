@@ -63,6 +63,7 @@ class Assembly {
   struct Contribution {
     Segments wrote = 0;  // of the body as it now stands
     bool stranger = false;
+    bool repairs = false;  // It has sent repair data of the body.
   };
 
   PartialPart* partial_of(wire::Part part);

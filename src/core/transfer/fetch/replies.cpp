@@ -174,7 +174,9 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
   on_answer(flight, wait, arrived);
   flight.promised = arrived + wait;
   const Source& source = *feeds_[flight.feed].source;
-  const Duration least = is_held(flight) ? hold_time() : at_worst(source, wait);
+  // A hold and a queue are acknowledged alike, and a short reply can be lost whole.
+  const bool held = is_held(flight) && flight.datagrams > kCheapDatagrams;
+  const Duration least = held ? hold_time() : at_worst(source, wait);
   const Instant due = flight.retry.due(least, std::clamp(least, kLongestBackoff, kLongestPromise)) +
                       (arrived - flight.sent);
   flight.deadline = std::min(due + allowance(source), flight.limit);

@@ -297,21 +297,24 @@ uint32_t Download::most_in_flight(const Source& source) const {
   return (wait ? std::min(requests, kMostQueuedRequests) : requests) * wire::kMaxRequestBytes;
 }
 
-// What is lost in the last round trip would cost another. The first spare of a whole body is repair
-// data. Any other is the same again. Behind a queue, only the mending of a small loss has one.
+// What is lost in the last round trip would cost another. The first spare of a body is repair data,
+// if that is less than what is lacking. Any other is the same again. Behind a queue, only the
+// mending of a small loss has one.
 void Download::send_spare(const Flight& flight, wire::Request request, Instant now) {
   const Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
   const bool queued = source.wait > kShortQueue;
   const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
-  if (!unasked_.empty() || source.neighbour || source.channel.to_client || feed.archive ||
-      unanswered() || (queued && !mends) || source.channel.outbox->takes_request_at() > now)
+  if (!unasked_.empty() || source.channel.to_client || feed.archive || unanswered() ||
+      (queued && !mends) || source.channel.outbox->takes_request_at() > now)
     return;
-  const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
-  if (needs_whole_body() && !striped_ && !queued && repair > 0 &&
-      !std::exchange(repair_asked_, true)) {
+  const uint32_t symbols = RepairCode(info_.body_bytes).requestable_symbols();
+  // All who lack a few transactions share a relay's port, and this would double their bytes.
+  const bool worth_it = source.neighbour ? !is_held(flight) : needs_whole_body();
+  if (flight.part == wire::Part::body && worth_it && !queued && symbols > 0 &&
+      symbols * wire::kPieceBytes < missing().bytes() && !std::exchange(repair_asked_, true)) {
     request.part = wire::Part::body_repair;
-    request.ranges = {{0, repair}};
+    request.ranges = {{0, symbols * wire::kPieceBytes}};
   } else if (!lost_some_ || flight.datagrams > wire::kTrainPieces ||
              source.link->time_for(flight.bytes) > kLongestSpare) {
     return;
