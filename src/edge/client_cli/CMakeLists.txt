@@ -1,2 +1,2 @@
-tessera_library(client_cli tessera_bridge nlohmann_json::nlohmann_json)
-tessera_program(tessera-client client_main.cpp tessera_client_cli CLI11::CLI11)
+tessera_library(client_cli tessera_bridge nlohmann_json::nlohmann_json CLI11::CLI11)
+tessera_program(tessera-client client_main.cpp tessera_client_cli)

@@ -1,0 +1,15 @@
+// Addresses as flags give them. A bad one throws an InputError that names the flag.
+#pragma once
+
+#include "wire/endpoint.h"
+
+namespace tessera::client_cli {
+
+wire::Endpoint udp_port(std::string_view flag, const std::string& text);
+// The port may be left out.
+wire::Endpoint local_address(std::string_view flag, const std::string& text);
+// A port alone is on loopback.
+std::string with_host(const std::string& text);
+wire::Endpoint tcp_address(std::string_view flag, const std::string& text);
+
+}  // namespace tessera::client_cli

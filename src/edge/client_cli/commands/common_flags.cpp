@@ -1,0 +1,123 @@
+#include "client_cli/commands/common_flags.h"
+
+#include "base/error.h"
+#include "client_cli/commands/addresses.h"
+#include "config/key_file.h"
+#include "config/roster_file.h"
+#include "wire/networks.h"
+
+namespace tessera::client_cli {
+namespace {
+
+constexpr double kLeastServeMbit = 0.25;
+constexpr double kMostServeMbit = 1'000'000;
+
+}  // namespace
+
+void CommonFlags::add_to(CLI::App& command) {
+  command.add_option("--roster", roster_, "The roster file")->required()->type_name("FILE");
+  command.add_option("--key", key_, "A pool's key file")->type_name("FILE");
+  command.add_option("--state", state_, "Keep headers, tip and tickets here across restarts")
+      ->type_name("DIR");
+  command.add_option("--bind", bind_, "A local address to use; may be repeated (default: any)")
+      ->type_name("ADDR")
+      ->allow_extra_args(false);
+  command.add_option("--neighbour", neighbours_, "A serving client to use; may be repeated")
+      ->type_name("ADDR:PORT")
+      ->allow_extra_args(false);
+  command.add_flag("--relays-only", relays_only_,
+                   "Send to nobody but the roster's relays and each --neighbour");
+}
+
+void CommonFlags::add_following_to(CLI::App& command) {
+  command.add_flag("--no-forecasts", no_forecasts_, "Fetch no transaction before its block exists");
+  command
+      .add_option("--hidden-bind", hidden_bind_,
+                  "An address on a second line, at which a pool is a plain node; may be repeated")
+      ->type_name("ADDR")
+      ->allow_extra_args(false);
+  command.add_option("--serve", serve_, "Also serve other clients on this UDP port")
+      ->type_name("ADDR:PORT")
+      ->excludes("--key", "--relays-only", "--hidden-bind");
+  command.add_option("--serve-mbit", serve_mbit_, "The most to send them, in Mbit/s")
+      ->type_name("N")
+      ->capture_default_str()
+      ->needs("--serve");
+  command
+      .add_option("--serve-gb-per-day", serve_gb_per_day_,
+                  "The most to send them in a day; half is kept for those with no relay")
+      ->type_name("N")
+      ->capture_default_str()
+      ->needs("--serve");
+  command
+      .add_option("--serve-outside-port", serve_outside_port_,
+                  "The port that the relays should list, where a NAT translates it")
+      ->type_name("N")
+      ->check(CLI::Range(1, 65535))
+      ->needs("--serve");
+}
+
+runner::Options CommonFlags::load() const {
+  runner::Options options{.roster = config::load_roster(roster_), .state = state_};
+  options.read_roster = [*this] { return load().roster; };  // It is judged as at a start.
+  if (!key_.empty()) options.pool_key = load_pool_key(*options.roster);
+  for (const std::string& text : bind_) options.bind.push_back(local_address("--bind", text));
+  for (const std::string& text : hidden_bind_)
+    options.hidden_bind.push_back(local_address("--hidden-bind", text));
+  for (const std::string& text : neighbours_) {
+    options.neighbours.push_back(udp_port("--neighbour", text));
+    if (scope_of(options.neighbours.back()) == wire::Scope::none) {
+      throw InputError("--neighbour must name one host, not {:?}", text);
+    }
+  }
+  options.relays_only = relays_only_;
+  options.forecasts = !no_forecasts_;
+  if (serve_) options.serve = udp_port("--serve", *serve_);
+  if (!(serve_mbit_ >= kLeastServeMbit && serve_mbit_ <= kMostServeMbit)) {
+    throw InputError("--serve-mbit must be from {} to {}, not {}", kLeastServeMbit, kMostServeMbit,
+                     serve_mbit_);
+  }
+  if (!(serve_gb_per_day_ > 0))
+    throw InputError("--serve-gb-per-day must be above 0, not {}", serve_gb_per_day_);
+  options.serve_mbit = serve_mbit_;
+  options.serve_gb_per_day = serve_gb_per_day_;
+  options.serve_outside_port = serve_outside_port_;
+  return options;
+}
+
+wire::SecretKey CommonFlags::load_pool_key(const wire::Roster& roster) const {
+  const wire::SecretKey key = config::load_key(key_);
+  for (const wire::RosterPool& pool : roster.pools) {
+    if (std::ranges::count(pool.keys.all(), key.public_key()) > 0) return key;
+  }
+  throw InputError("{} holds the key {}, which belongs to no pool in {}", key_,
+                   config::to_text(key.public_key()), roster_);
+}
+
+void add_notify_flags(CLI::App& flags, notify::Options& options) {
+  const auto hook = [&](const std::string& name, std::string& command, const std::string& help) {
+    flags.add_option(name, command, help)->type_name("CMD");
+  };
+  hook("--on-tip", options.on_tip,
+       "Run for each tip, with TESSERA_HASH, _HEIGHT, _WORK, _PARENT and _HEADER set");
+  hook("--on-newest-tip", options.on_newest_tip, "Like --on-tip, but skips to the newest tip");
+  hook("--on-header", options.on_header, "Like --on-newest-tip, but before the body has come");
+  hook("--on-stale", options.on_stale,
+       "Run when the client turns stale or isolated, with TESSERA_STATE set");
+  hook("--on-route", options.on_route,
+       "Run when the best way to the relays changes, with TESSERA_VIA set");
+  hook("--on-trouble", options.on_trouble,
+       "Run when an address, the key, the node or the --serve port stops working, or works again");
+  // Bitcoin Core's form, tcp://ADDRESS:PORT, is taken too.
+  const auto set_zmq = [&options](const std::string& text) {
+    options.zmq = text.find("://") != std::string::npos
+                      ? text
+                      : "tcp://" + to_string(tcp_address("--zmq", text));
+  };
+  flags
+      .add_option_function<std::string>("--zmq", set_zmq,
+                                        "Publish hashblock and rawblock here, by ZeroMQ")
+      ->type_name("ADDR");
+}
+
+}  // namespace tessera::client_cli

@@ -1,0 +1,57 @@
+// The flags of `tessera-client follow`.
+#include "client_cli/commands/command.h"
+#include "client_cli/follow.h"
+
+namespace tessera::client_cli {
+namespace {
+
+// A day of 30 s blocks.
+constexpr uint32_t kDefaultHistory = 2880;
+
+class FollowCommand : public ClientCommand {
+ public:
+  explicit FollowCommand(CLI::App& app)
+      : ClientCommand(app, "follow", "Follow the chain, and print events as JSON lines") {
+    common_.add_following_to(flags_);
+    flags_.add_flag("--neighbour-events", follow_.neighbour_events,
+                    "Also print the neighbours that it knows, when they change");
+    flags_.add_option("--blocks", blocks_, "Write each block to DIR/HASH.raw")->type_name("DIR");
+    flags_
+        .add_option("--history", history_,
+                    "On a first start, also fetch N blocks below the tip (default: 2880 with "
+                    "--blocks, else 0)")
+        ->type_name("N");
+    flags_.add_flag("--announcements", follow_.announcements, "Also print each announcement");
+    flags_.add_flag("--block-events", follow_.block_events,
+                    "Also print each block, side blocks included");
+    flags_
+        .add_option("--mempool", follow_.mempool, "Known transactions, in hexadecimal, one a line")
+        ->type_name("FILE");
+    flags_.add_flag("--headers", follow_.headers,
+                    "Also print each new tip's header, before its body has come");
+    add_notify_flags(flags_, follow_.notify);
+  }
+
+  bool reloads() const override { return true; }
+
+  int run() override {
+    runner::Options options = common_.load();
+    options.blocks = blocks_;
+    options.history = history_.value_or(blocks_.empty() ? 0 : kDefaultHistory);
+    follow(std::move(options), follow_);
+    return 0;
+  }
+
+ private:
+  std::string blocks_;
+  std::optional<uint32_t> history_;
+  FollowOptions follow_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> follow_command(CLI::App& program) {
+  return std::make_unique<FollowCommand>(program);
+}
+
+}  // namespace tessera::client_cli
