@@ -90,7 +90,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-35](bridge-35-denied-call-stops-relay.md) | A node that denied `getdeploymentinfo` stopped its relay at a pruned block |  |
 | [bridge-36](bridge-36-new-bridge-fetches-from-lagging-tip.md) | A new bridge that first hears a relay far behind fetches every block since | yes |
 | [bridge-37](bridge-37-restarted-bridge-refills-nothing.md) | A restarted bridge did not refill relays that were all behind it |  |
-| [bridge-38](bridge-38-refill-waits-for-old-submissions.md) | A refill of a deep fork can stand still for over 40 s | yes |
+| [bridge-38](bridge-38-refill-waits-for-old-submissions.md) | A refill of a deep fork stood still for over 40 s |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |

@@ -4,8 +4,10 @@ forks over 512 deep (K17, C1; bridge-1).
 
 Three relays. Relay 0, the bridge and its bcoin have one branch, of DEPTH + 20 blocks. Relay 0
 goes down, and relays 1 and 2 come back and get another of DEPTH (900), while the bridge is
-paused. The pool mines on. --control restarts the bridge instead.
+paused. The pool mines on. --control restarts the bridge instead. With HURRY, the bridge's first
+submissions, which only relay 0 has confirmed, are still under way then (bridge-38).
 """
+# Variant: HURRY=1
 import os
 import re
 import signal
@@ -43,6 +45,8 @@ stop(relays[2], signal.SIGTERM)
 give(9000, main[:seen])
 for i in range(2, seen, 100):
     save(main[i : min(i + 100, seen)], timeout=1)
+while "HURRY" in os.environ and (height := relay_height(0)) < seen:
+    save(main[height : min(height + 100, seen)], timeout=1)
 assert until(lambda: time.sleep(0.5) or f"at height {seen}\n" in output("bridge"), 100), tail(
     "bridge"
 )

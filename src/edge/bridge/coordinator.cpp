@@ -127,7 +127,8 @@ class Coordinator::Node : public RelayPort {
         coordinator.drive(id, [&](Peer& each) { each.on_refilled(result); });
       });
     };
-    coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_);
+    // It may still be under way as news, for relays that have gone, and with too short a branch.
+    coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_, true);
   }
 
   void withdraw(const ledger::Hash& block) override { coordinator_.runner_.withdraw(block); }

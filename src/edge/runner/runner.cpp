@@ -191,8 +191,10 @@ class Runner::Impl : public Reporter {
 
   bool start_submissions() {
     bool started = false;
-    while (auto next = submissions_.next()) {
-      client_.submit(std::move(next->block), std::move(next->options), monotonic_now());
+    while (auto next = submissions_.next(monotonic_now())) {
+      next->takes_over
+          ? client_.withdraw(next->block->hash())
+          : client_.submit(std::move(next->block), std::move(next->options), monotonic_now());
       started = true;
     }
     return started;
@@ -325,7 +327,7 @@ class Runner::Impl : public Reporter {
 
   void on_submitted(const client::SubmitResult& result) override {
     Reporter::on_submitted(result);
-    for (auto& done : submissions_.ended(result.block)) {
+    for (auto& done : submissions_.ended(result, monotonic_now())) {
       if (done) soon([done = std::move(done), result = result] { done(result); });
     }
   }
@@ -380,15 +382,19 @@ Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
 
 void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options,
-                    uint64_t lane) {
-  SubmitQueue::Submission submission{std::move(block), std::move(options), std::move(done)};
+                    uint64_t lane, bool takes_over) {
+  SubmitQueue::Submission submission{std::move(block), std::move(options), std::move(done),
+                                     takes_over};
   impl_->post([impl = impl_.get(), lane, submission = std::move(submission)] {
     impl->submissions().push(lane, submission);
   });
 }
 
 void Runner::withdraw(const ledger::Hash& block) {
-  impl_->post([impl = impl_.get(), block] { impl->client().withdraw(block); });
+  impl_->post([impl = impl_.get(), block] {
+    impl->submissions().withdraw(block);
+    impl->client().withdraw(block);
+  });
 }
 
 void Runner::add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source) {

@@ -138,9 +138,10 @@ class Runner {
 
   // Blocks of one lane start in order, each once a relay has the one before, or right behind it if
   // that is its parent; lanes do not wait for each other. The timeout counts from the block's turn.
-  // `done` is called where the listener is.
+  // `done` is called where the listener is. A block that is under way already goes on with its
+  // earlier options, unless this call `takes_over`.
   void submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options = {},
-              uint64_t lane = 0);
+              uint64_t lane = 0, bool takes_over = false);
   // Ends the submission of a block that is under way, as timed out.
   void withdraw(const ledger::Hash& block);
   // Known transactions need not be fetched with their block. When the mempool is full, the `source`

@@ -1,6 +1,12 @@
 #include "runner/submit_queue.h"
 
 namespace tessera::runner {
+namespace {
+
+// In less time a new start could hardly get two receipts, and would only blur the reason.
+constexpr Duration kWorthARestart = 1s;
+
+}  // namespace
 
 void SubmitQueue::push(uint64_t lane, Submission submission) {
   lanes_[lane].waiting.push_back(std::move(submission));
@@ -12,7 +18,14 @@ bool SubmitQueue::is_open(const Lane& lane) const {
   return last == under_way_.end() || last->second.delivered;
 }
 
-std::optional<SubmitQueue::Submission> SubmitQueue::next() {
+std::optional<SubmitQueue::Submission> SubmitQueue::next(Instant now) {
+  if (!to_restart_.empty()) {
+    const Submitter& newest = under_way_.at(to_restart_.front()).submitters.back();
+    to_restart_.pop_front();
+    Submission again{newest.terms.block, newest.terms.options};
+    again.options.timeout = newest.until - now;
+    return again;
+  }
   for (auto& [id, lane] : lanes_) {
     while (!lane.waiting.empty() &&
            (is_open(lane) || lane.waiting.front().block->header().parent == lane.last_started)) {
@@ -20,8 +33,9 @@ std::optional<SubmitQueue::Submission> SubmitQueue::next() {
       lane.waiting.pop_front();
       lane.last_started = submission.block->hash();
       const auto [under_way, is_new] = under_way_.try_emplace(submission.block->hash());
-      under_way->second.handlers.push_back(std::exchange(submission.done, nullptr));
-      if (is_new) return submission;
+      under_way->second.submitters.push_back({submission, now + submission.options.timeout});
+      if (is_new || submission.takes_over)
+        return Submission{submission.block, submission.options, nullptr, !is_new};
     }
   }
   std::erase_if(lanes_, [&](const auto& lane) { return is_open(lane.second); });
@@ -34,9 +48,31 @@ void SubmitQueue::delivered(const ledger::Hash& block) {
   }
 }
 
-std::vector<Runner::SubmitHandler> SubmitQueue::ended(const ledger::Hash& block) {
-  auto node = under_way_.extract(block);
-  return node ? std::move(node.mapped().handlers) : std::vector<Runner::SubmitHandler>{};
+void SubmitQueue::withdraw(const ledger::Hash& block) {
+  if (const auto found = under_way_.find(block); found != under_way_.end()) {
+    for (Submitter& each : found->second.submitters) each.until = kLongAgo;
+  }
+}
+
+std::vector<Runner::SubmitHandler> SubmitQueue::ended(const client::SubmitResult& result,
+                                                      Instant now) {
+  std::vector<Runner::SubmitHandler> handlers;
+  const auto found = under_way_.find(result.block);
+  if (found == under_way_.end()) return handlers;
+  const bool timed_out = result.state == client::SubmitResult::State::timed_out;
+  for (Submitter& each : std::exchange(found->second.submitters, {})) {
+    if (timed_out && each.until - now >= kWorthARestart) {
+      found->second.submitters.push_back(std::move(each));
+    } else {
+      handlers.push_back(std::move(each.terms.done));
+    }
+  }
+  if (found->second.submitters.empty()) {
+    under_way_.erase(found);
+  } else {
+    to_restart_.push_back(result.block);
+  }
+  return handlers;
 }
 
 }  // namespace tessera::runner
