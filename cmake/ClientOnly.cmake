@@ -1,0 +1,26 @@
+# The build of tessera-client alone. It is mostly made once, with an empty cache, so the headers
+# that nearly every source reads are compiled only once. journal/client-build.md has the times.
+
+list(INSERT CMAKE_CXX_COMPILER_LAUNCHER 1 CCACHE_SLOPPINESS=pch_defines,time_macros)
+foreach(folder base config ledger monitor net rpc transfer wire)
+  add_subdirectory(src/core/${folder})
+endforeach()
+tessera_add_subdirectories(src/edge)
+
+function(tessera_share_headers first)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" HEADERS)
+  list(TRANSFORM arg_HEADERS REPLACE ".+" "<\\0>")
+  target_precompile_headers(tessera_${first} PRIVATE ${arg_HEADERS})
+  foreach(other IN LISTS arg_UNPARSED_ARGUMENTS)
+    target_precompile_headers(tessera_${other} REUSE_FROM tessera_${first})
+  endforeach()
+endfunction()
+
+set(common algorithm chrono cmath deque filesystem functional list map memory mutex optional ranges
+  set span unordered_map variant boost/circular_buffer.hpp boost/container/small_vector.hpp
+  boost/container/static_vector.hpp boost/unordered/unordered_flat_map.hpp fmt/format.h)
+tessera_share_headers(base client config ledger neighbours net notify runner tcp transfer wire
+  HEADERS ${common})
+tessera_share_headers(bridge HEADERS ${common} boost/asio/awaitable.hpp
+  boost/asio/io_context.hpp boost/asio/ip/tcp.hpp boost/asio/steady_timer.hpp)
+tessera_share_headers(client_cli HEADERS ${common} nlohmann/json.hpp)
