@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "config/addresses.h"
 #include "config/key_file.h"
+#include "config/roster_servers.h"
 #include "config/roster_signing.h"
 
 namespace tessera::config {
@@ -144,9 +145,10 @@ wire::Roster parse_roster(std::string_view text, const std::filesystem::path& fi
     top.at("version").fail(fmt::format("is {}, and this program reads only rosters of version {}",
                                        version, kRosterVersion));
   }
-  top.allow_only(
-      {"version", "chain", "relay", "pool", "snapshot", "serial", "quorum", "signers", "edition"});
+  top.allow_only({"version", "chain", "relay", "pool", "snapshot", "serial", "quorum", "signers",
+                  "edition", "server"});
   top.at("version");
+  read_servers(top);
 
   wire::Roster roster{.chain = read_chain(top.at("chain"))};
   read_signing(top, roster);
@@ -169,9 +171,7 @@ wire::Roster parse_roster(std::string_view text, const std::filesystem::path& fi
 }
 
 wire::RosterPtr load_roster(const std::filesystem::path& file) {
-  auto roster = std::make_shared<const wire::Roster>(parse_roster(read_text(file), file));
-  if (roster->relays.empty()) throw InputError("{} lists no [[relay]]", file.string());
-  return roster;
+  return load_roster_file(file).roster;
 }
 
 std::string to_text(const wire::RosterRelay& relay) {

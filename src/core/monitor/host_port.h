@@ -1,19 +1,10 @@
 // A TCP server, by name or by address.
 #pragma once
 
-#include <cstdint>
-#include <optional>
-#include <string>
+#include "wire/host_port.h"
 
 namespace tessera::monitor {
 
-struct HostPort {
-  std::string host;
-  uint16_t port = 0;
-
-  // Reads "node.example:8333", "192.0.2.1:8333" or "[2001:db8::1]:8333".
-  static std::optional<HostPort> parse(const std::string& text);
-  std::string text() const;
-};
+using HostPort = wire::HostPort;
 
 }  // namespace tessera::monitor

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
+#include "bridge/client_metrics.h"
 #include "bridge/coordinator.h"
 #include "bridge/pool_server.h"
 
@@ -82,15 +83,8 @@ class Bridge::Impl {
   }
 
   monitor::Response page(std::string_view target) const {
-    if (target == "/ready") {
-      const std::optional<client::Diagnosis> found = coordinator_.diagnosis();
-      if (found && found->status == client::Status::fresh) return {200, "fresh\n"};
-      return {503, "not fresh\n" + (found ? to_string(*found) : "starting") + "\n"};
-    }
-    if (target != "/metrics") return {404, "There are /metrics and /ready.\n"};
-    monitor::Metrics metrics;
-    coordinator_.write_metrics(metrics);
-    return metrics.response();
+    return client_page(target, coordinator_.diagnosis(),
+                       [&](monitor::Metrics& metrics) { coordinator_.write_metrics(metrics); });
   }
 
   asio::io_context io_;

@@ -201,7 +201,7 @@ void Client::Impl::require_a_way(const wire::Roster& roster) const {
     return std::ranges::find_first_of(own, relay.addresses, {}, wire::is_ipv4, wire::is_ipv4) !=
            own.end();
   };
-  if (std::ranges::any_of(roster.relays, reachable)) return;
+  if (own.empty() || std::ranges::any_of(roster.relays, reachable)) return;
   if (!options_.neighbours.empty() || !options_.memory.neighbours.empty()) return;
   throw InputError(
       "no relay in the roster has an address of the family that the client is bound to");
@@ -522,7 +522,12 @@ Instant Client::Impl::advance_uplink(Instant now) {
 void Client::Impl::review_route(Instant now) {
   const std::optional<uint32_t> hops = neighbours_.hops(now);
   const bool one_way = hops && neighbours_.one_way();
-  const Ways ways{.relay = hops == 0, .neighbours = hops > 0 && !one_way, .one_way = one_way};
+  const neighbours::Neighbour* guide = neighbours_.all().chain().guide();
+  const bool tcp = hops > 0 && guide != nullptr && is_stand_in(guide->address());
+  const Ways ways{.relay = hops == 0,
+                  .neighbours = hops > 0 && !one_way && !tcp,
+                  .one_way = one_way,
+                  .tcp = tcp};
   if (route_watch_.update(ways, freshness_.status(), now)) {
     context_.listener.on_route(*route_watch_.route());
   }
@@ -601,6 +606,16 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
   impl_->set_roster(std::move(choice.roster), now);
   impl_->roster_watch_.restart();
   return std::move(choice.warnings);
+}
+
+void Client::add_neighbour(const wire::Endpoint& address, Instant now) {
+  impl_->neighbours_.add(address, now);
+  impl_->update_budget(now);
+}
+
+std::optional<wire::Endpoint> Client::guide() const {
+  const neighbours::Neighbour* guide = impl_->neighbours_.all().chain().guide();
+  return guide != nullptr ? std::optional(guide->address()) : std::nullopt;
 }
 
 void Client::fetch(const ledger::Hash& block) { impl_->request(block); }

@@ -87,6 +87,10 @@ class Listener {
   // The blocks of these heights, both included, were due to be delivered, and no relay in reach has
   // them. Nothing waits for them. If a relay has them within a week, they are delivered then.
   virtual void on_gap(ledger::Height /*first*/, ledger::Height /*last*/) {}
+  // From `start` up to `top`, each block of the best chain has been delivered or is in `gaps`. It
+  // may be repeated, and after a restart it may be behind.
+  virtual void on_settled(const ledger::Entry& /*top*/, ledger::Height /*start*/,
+                          const transfer::RangeSet& /*gaps*/) {}
   // A new client has heard its first tip, or has come to owe blocks from below that. A host that
   // keeps Memory must have memory(), which it may call from here, on disk before any later tip.
   virtual void on_first_debt() {}
@@ -151,7 +155,8 @@ struct Serving {
 
 struct Options {
   wire::RosterPtr roster;
-  // The bound addresses, which wire::Path::local indexes. Only their families matter here.
+  // The bound addresses, which wire::Path::local indexes. Only their families matter here. With
+  // none, it has only the stand-ins that add_neighbour() gives it.
   std::vector<wire::Endpoint> locals;
   std::optional<wire::SecretKey> pool_key;
   wire::Seed randomness{};  // secret, and new at every start
@@ -278,6 +283,10 @@ class Client {
   // the client could not start with it, or it has another chain.
   std::vector<std::string> set_roster(const wire::RosterPtr& roster, Instant now);
 
+  // Uses this serving port too, if fewer than 16 are named. A stand-in (wire/by_stream.h) takes the
+  // place of its tunnel's last.
+  void add_neighbour(const wire::Endpoint& address, Instant now);
+
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.
   void fetch(const ledger::Hash& block);
@@ -306,6 +315,8 @@ class Client {
   // `stale`. It changes nothing that the client sends. Call it after each advance().
   std::optional<Diagnosis> proven_with(const ledger::Work& complete, Instant now);
   std::optional<Route> route() const;
+  // The neighbour that is its way to the relays, if none is in reach.
+  std::optional<wire::Endpoint> guide() const;
   std::vector<RelayView> relays(Instant now) const;
   // Of the best tip of those that it hears, directly or through neighbours. Else of its own.
   ledger::Work relays_work() const;

@@ -106,6 +106,7 @@ size_t NeighbourSide::index_of(wire::RelayId relay) const {
 }
 
 bool NeighbourSide::may_arrive_by(const wire::Path& path) const {
+  if (path.source == wire::kByStream) return true;
   // A socket that is bound to a wildcard also takes what is sent to the other addresses.
   const auto is_addressed = [&](const wire::Endpoint& local) {
     return !is_wildcard(local) && host_of(local) == path.source;
@@ -275,8 +276,10 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
                            parts_.submitter.stalled(now - kChainsTime);
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
   if (!one_way() && !(relays_fail && chain_fails)) return carriers;
-  for (const auto& member : neighbours_.neighbourhood().members())
-    carriers.push_back(member->source->channel.path);
+  for (const auto& member : neighbours_.neighbourhood().members()) {
+    // A relay answers at the address that the carrier saw, which must be UDP's.
+    if (!is_stand_in(member->address())) carriers.push_back(member->source->channel.path);
+  }
   return carriers;
 }
 

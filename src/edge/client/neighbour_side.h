@@ -44,6 +44,9 @@ class NeighbourSide final : neighbours::Host {
   bool from_relay(wire::RelayId relay, const transfer::Source& source, const wire::Sealed& sealed,
                   Instant arrived);
 
+  void add(const wire::Endpoint& address, Instant now) {
+    neighbours_.neighbourhood().add(address, {}, now);
+  }
   void on_announcement(const Contact& contact);
   void on_receipt(ByteView signed_receipt, Instant arrived);
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);

@@ -10,14 +10,15 @@ Route best_of(const Ways& ways) {
   if (ways.relay) return Route::relay;
   if (ways.neighbours) return Route::neighbours;
   if (ways.one_way) return Route::one_way;
+  if (ways.tcp) return Route::tcp;
   return ways.hidden ? Route::hidden : Route::none;
 }
 
 }  // namespace
 
 std::string_view to_string(Route route) {
-  constexpr std::array<std::string_view, kRoutes> kNames{"relay", "neighbours", "one_way", "hidden",
-                                                         "none"};
+  constexpr std::array<std::string_view, kRoutes> kNames{"relay", "neighbours", "one_way",
+                                                         "tcp",   "hidden",     "none"};
   return kNames.at(static_cast<size_t>(route));
 }
 
@@ -26,6 +27,7 @@ std::string_view explain(Route route) {
       "a relay answers",
       "no relay is in reach, so blocks come and go through other clients",
       "the relays are heard but not reached, so blocks leave through other clients",
+      "no relay is in reach, so blocks come and go by TCP, through a serving client",
       "only a hidden address works",
       "no way leads to a relay that hears half of the roster",
   };

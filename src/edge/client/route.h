@@ -15,7 +15,7 @@
 namespace tessera::client {
 
 // The best first.
-enum class Route : uint8_t { relay, neighbours, one_way, hidden, none };
+enum class Route : uint8_t { relay, neighbours, one_way, tcp, hidden, none };
 inline constexpr size_t kRoutes = static_cast<size_t>(Route::none) + 1;
 // The enumerator's name.
 std::string_view to_string(Route route);
@@ -28,6 +28,7 @@ struct Ways {
   bool neighbours = false;
   bool one_way = false;
   bool hidden = false;
+  bool tcp = false;
 };
 
 class RouteWatch {

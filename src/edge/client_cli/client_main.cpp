@@ -28,10 +28,8 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", TESSERA_VERSION);
   app.require_subcommand(1);
   const std::array commands{
-      follow_command(app),
-      submit_command(app),
-      bridge_command(app),
-      status_command(app),
+      keygen_command(app), follow_command(app), submit_command(app),
+      bridge_command(app), status_command(app),
   };
   if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   Command& command = **std::ranges::find_if(commands, &Command::is_chosen);

@@ -3,7 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "bridge/client_metrics.h"
 #include "client_cli/block_file.h"
+#include "client_cli/ordered/ordered_stream.h"
 #include "client_cli/output.h"
 #include "client_cli/signals.h"
 #include "client_cli/status.h"
@@ -17,14 +19,40 @@ constexpr Duration kReaderPatience = 250ms;
 
 class Printer : public client::Listener {
  public:
-  Printer(const FollowOptions& options, std::filesystem::path blocks)
-      : options_(options), notifier_(options.notify, std::move(blocks)) {}
+  Printer(const FollowOptions& options, const runner::Options& client)
+      : options_(options), notifier_(options.notify, client.blocks) {
+    if (!options.ordered) return;
+    ordered_.emplace(client.state, options.from,
+                     [this](const std::string& line) { output_->print(line); });
+  }
 
+  std::optional<ledger::Height> needs_from() const {
+    return ordered_ ? ordered_->next() : std::nullopt;
+  }
   // It must exist while the runner runs.
-  void print_to(Output& output) { output_ = &output; }
-  bool has_printed_all() const { return output_->is_written(kReaderPatience); }
+  void print_to(Output& output) {
+    output_ = &output;
+    if (ordered_) ordered_->resume();
+  }
+  void on_written(std::string_view line) {
+    if (ordered_) ordered_->on_written(line);
+  }
+  bool print_all() {
+    flush_ordered();
+    return output_->is_written(kReaderPatience);
+  }
+
+  void on_settled(const ledger::Entry& top, ledger::Height start,
+                  const transfer::RangeSet& gaps) override {
+    if (ordered_) ordered_->on_settled(top, start, gaps, top.work >= most_work_);
+  }
+
+  void on_root(const ledger::Entry& /*root*/, const ledger::Entry& /*tip*/) override {
+    flush_ordered();
+  }
 
   void on_tip_announced(const ledger::Entry& entry) override {
+    most_work_ = std::max(most_work_, entry.work);
     notifier_.on_tip_announced(entry);
     if (!options_.headers) return;
     print({{"event", "header"},
@@ -43,6 +71,7 @@ class Printer : public client::Listener {
 
   void on_tip(const ledger::Entry& entry) override {
     tip_ = entry.hash;
+    most_work_ = std::max(most_work_, entry.work);
     print({{"event", "tip"},
            {"hash", entry.hash.hex()},
            {"height", entry.height},
@@ -51,13 +80,14 @@ class Printer : public client::Listener {
   }
 
   void on_gap(ledger::Height first, ledger::Height last) override {
-    print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
+    if (!ordered_) print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
     log_line("no relay has the blocks of heights {} to {}; they are skipped", first, last);
   }
 
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    if (diagnosis.status == client::Status::fresh) flush_ordered();
     nlohmann::ordered_json line{{"event", "status"}};
     line.update(to_json(diagnosis));
     print(line);
@@ -109,12 +139,23 @@ class Printer : public client::Listener {
     return tip_ ? nlohmann::ordered_json(tip_->hex()) : nullptr;
   }
   void print(const nlohmann::ordered_json& line) { output_->print(line.dump()); }
+  void flush_ordered() {
+    if (ordered_) ordered_->flush();
+  }
 
   const FollowOptions& options_;
   notify::Notifier notifier_;
   Output* output_ = nullptr;
   std::optional<ledger::Hash> tip_;
+  ledger::Work most_work_;  // that has been held or announced
+  std::optional<OrderedStream> ordered_;
 };
+
+monitor::Response page(std::string_view target, const runner::Snapshot& client) {
+  return bridge::client_page(target, client.diagnosis, [&](monitor::Metrics& metrics) {
+    bridge::write_client_metrics(client, client.height, metrics);
+  });
+}
 
 }  // namespace
 
@@ -125,14 +166,26 @@ void follow(runner::Options options, const FollowOptions& follow) {
     options.mempool_bytes = SIZE_MAX;  // Nothing is added later.
   }
   options.kept_heights = client::kWeekOfHeights;
-  Printer printer(follow, options.blocks);
-  options.listener_is_done = [&] { return printer.has_printed_all(); };
+  Printer printer(follow, options);
+  options.from = printer.needs_from();
+  options.listener_is_done = [&] { return printer.print_all(); };
   options.on_trouble = std::bind_front(&Printer::on_trouble, &printer);
   const std::filesystem::path state = options.state;
   runner::Runner runner(std::move(options), printer);
   const StatusSocket status(state,
                             [&](const auto& give) { give(status_report(runner.snapshot())); });
-  Output output([&] { runner.stop(); });
+  std::optional<monitor::Server> pages;
+  if (follow.metrics) {
+    pages.emplace(*follow.metrics,
+                  [&](const monitor::Request& request, const monitor::Reply& reply) {
+                    reply(page(request.target, runner.snapshot()));
+                  });
+    wire::Endpoint address = *follow.metrics;
+    address.port = pages->port();
+    log_line("serving metrics on {}", to_string(address));
+  }
+  Output output([&] { runner.stop(); }, STDOUT_FILENO,
+                std::bind_front(&Printer::on_written, &printer));
   printer.print_to(output);
   runner.add_transactions(std::move(transactions));
   const Signals signals(runner);

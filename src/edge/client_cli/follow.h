@@ -13,6 +13,9 @@ struct FollowOptions {
   bool neighbour_events = false;
   std::filesystem::path mempool;
   notify::Options notify;
+  bool ordered = false;
+  std::optional<ledger::Height> from;
+  std::optional<wire::Endpoint> metrics;
 };
 
 // Returns after SIGINT or SIGTERM.

@@ -13,12 +13,12 @@ namespace tessera::client_cli {
 namespace {
 
 // A line at a time, since a pipe never cuts one write of a line's length. Returns errno, or 0.
-int write_lines(int descriptor, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written = write(descriptor, text.data(), text.find('\n') + 1);
+int write_line(int descriptor, std::string_view line) {
+  while (!line.empty()) {
+    const ssize_t written = write(descriptor, line.data(), line.size());
     if (written < 0 && errno != EAGAIN) return errno;
     if (pollfd room{descriptor, POLLOUT}; written < 0) poll(&room, 1, -1);
-    text.remove_prefix(std::max<ssize_t>(written, 0));
+    line.remove_prefix(std::max<ssize_t>(written, 0));
   }
   return 0;
 }
@@ -27,12 +27,24 @@ int write_lines(int descriptor, std::string_view text) {
 
 struct Output::Shared {
   std::function<void()> on_failure;
+  std::function<void(std::string_view)> on_written;
   std::mutex mutex;
   std::condition_variable changed;
   std::string waiting;
   Instant busy_since = kNever;  // kNever while all is written
   int error = 0;
   bool closed = false;
+
+  int write_lines(int descriptor, std::string_view text) {
+    while (!text.empty()) {
+      const size_t length = text.find('\n');
+      if (const int result = write_line(descriptor, text.substr(0, length + 1))) return result;
+      if (const std::scoped_lock lock(mutex); on_written && !closed)
+        on_written(text.substr(0, length));
+      text.remove_prefix(length + 1);
+    }
+    return 0;
+  }
 
   void work(int descriptor) {
     sigset_t all;  // With SIGPIPE blocked, a closed pipe is an error like any other.
@@ -55,9 +67,11 @@ struct Output::Shared {
   }
 };
 
-Output::Output(std::function<void()> on_failure, int descriptor)
+Output::Output(std::function<void()> on_failure, int descriptor,
+               std::function<void(std::string_view)> on_written)
     : shared_(std::make_shared<Shared>()) {
   shared_->on_failure = std::move(on_failure);
+  shared_->on_written = std::move(on_written);
   // Detached, since it may be stuck in a write when the program ends.
   std::thread([shared = shared_, descriptor] { shared->work(descriptor); }).detach();
 }

@@ -18,7 +18,9 @@ class Output {
   static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
 
   // `on_failure` is called from the writing thread if a write fails. Later lines are dropped.
-  explicit Output(std::function<void()> on_failure = {}, int descriptor = STDOUT_FILENO);
+  // So is `on_written`, after each line.
+  explicit Output(std::function<void()> on_failure = {}, int descriptor = STDOUT_FILENO,
+                  std::function<void(std::string_view line)> on_written = {});
   // Abandons what is not written.
   ~Output();
 

@@ -53,25 +53,26 @@ StatusSocket::~StatusSocket() {
   if (server_) remove(path_, ignored);
 }
 
-std::optional<std::vector<wire::Endpoint>> running_clients_neighbours(
-    const std::filesystem::path& state) {
-  Json known;
+std::optional<Detours> running_clients_detours(const std::filesystem::path& state) {
+  Json report;
   try {
     const monitor::Response answer = monitor::ask(state / kSocketName, {.target = "/status"});
-    known = Json::parse(answer.body).at("neighbours");
+    report = Json::parse(answer.body);
   } catch (const std::runtime_error&) {
     return std::nullopt;
   }
-  std::vector<Json> ranked(known.begin(), known.end());
+  std::vector<Json> ranked = report.at("neighbours");
   std::ranges::stable_sort(ranked, std::greater{}, [](const Json& each) {
     return std::pair(each.at("guide") == true, each.at("answers") == true);
   });
-  std::vector<wire::Endpoint> addresses;
+  Detours detours{.by_proxy = report.contains("proxy")};
   for (const Json& each : ranked) {
-    const auto address = wire::parse_endpoint(each.at("address").get<std::string>());
-    if (address && each.at("lied") == false) addresses.push_back(*address);
+    if (each.at("lied") == true) continue;
+    const std::string text = each.at("address");
+    if (const auto address = wire::parse_endpoint(text)) detours.neighbours.push_back(*address);
+    if (const auto server = wire::HostPort::parse_url(text)) detours.servers.push_back(*server);
   }
-  return addresses;
+  return detours;
 }
 
 int show_running_client(const std::filesystem::path& state, bool json) {

@@ -24,10 +24,14 @@ class StatusSocket {
   std::optional<monitor::Server> server_;
 };
 
-// The neighbours of the client that runs in this directory, the most useful first. Nothing if none
-// answers there.
-std::optional<std::vector<wire::Endpoint>> running_clients_neighbours(
-    const std::filesystem::path& state);
+// How a client reaches the relays if they do not answer. The most useful come first.
+struct Detours {
+  std::vector<wire::Endpoint> neighbours;
+  std::vector<wire::HostPort> servers;
+  bool by_proxy = false;
+};
+// Those of the client that runs in this directory. Nothing if none answers there.
+std::optional<Detours> running_clients_detours(const std::filesystem::path& state);
 
 // Both print, and return the exit code.
 int show_running_client(const std::filesystem::path& state, bool json);

@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "wire/by_stream.h"
+
 namespace tessera::client_cli {
 namespace {
 
@@ -58,6 +60,17 @@ Json to_json(const client::NeighbourView& neighbour) {
           {"watched", neighbour.watched},
           {"guide", neighbour.guide},
           {"lied", neighbour.lied}};
+}
+
+Json to_json(const tcp::TunnelView& tunnel, std::span<const client::NeighbourView> neighbours) {
+  const auto known = std::ranges::find_if(
+      neighbours, [&](const auto& each) { return each.address == tunnel.stand_in; });
+  Json json = to_json(known != neighbours.end() ? *known : client::NeighbourView{});
+  json["address"] = tunnel.server.url();
+  json["named"] = !tunnel.listed;
+  json["connected"] = tunnel.stand_in.has_value();
+  if (!tunnel.failure.empty()) json["failure"] = tunnel.failure;
+  return json;
 }
 
 Json to_json(const bridge::Arrivals::Block& block) {
@@ -131,13 +144,15 @@ void add_relay(Page& page, const Json& relay) {
 void add_neighbour(Page& page, const Json& neighbour) {
   const auto is = [&](const char* flag) { return neighbour.at(flag) == true; };
   page.section("neighbour", neighbour.at("address"));
-  page.field("known from", is("named")  ? "--neighbour"
+  page.field("known from", is("named")                       ? "--neighbour"
+                           : neighbour.contains("connected") ? "the roster file"
                            : is("near") ? "a relay's list, in this client's network"
                                         : "a relay's list");
   page.field("use", is("lied")      ? "none: it has sent wrong bytes"
                     : is("guide")   ? "the way to a relay"
                     : is("watched") ? "tells of new blocks"
                                     : "in reserve");
+  page.field("failure", neighbour.value("failure", Json()));
   page.field("answers", neighbour.at("answers"));
   page.field("round trip", neighbour.at("rtt_ms"), " ms");
 }
@@ -221,7 +236,14 @@ Json status_report(const runner::Snapshot& snapshot) {
   }
   report["relays"] = report["neighbours"] = Json::array();
   for (const auto& relay : snapshot.relays) report["relays"].push_back(to_json(relay));
-  for (const auto& each : snapshot.neighbours) report["neighbours"].push_back(to_json(each));
+  for (const auto& each : snapshot.neighbours) {
+    if (!is_stand_in(each.address)) report["neighbours"].push_back(to_json(each));
+  }
+  for (const auto& each : snapshot.tunnels)
+    report["neighbours"].push_back(to_json(each, snapshot.neighbours));
+  if (snapshot.tcp_clients) report["serving"]["tcp_clients"] = *snapshot.tcp_clients;
+  if (snapshot.proxy) report["proxy"] = snapshot.proxy->text();
+  if (!snapshot.hint.empty()) report["hint"] = snapshot.hint;
   return report;
 }
 
@@ -252,7 +274,9 @@ std::string as_text(const Json& report) {
   Page page;
   page.section("client", report.at("state"));
   page.trouble(report);
+  page.field("hint", report.value("hint", Json()));
   page.field("route", report.at("route"));
+  page.field("proxy", report.value("proxy", Json()));
   for (const Json& each : report.at("troubles")) page.field("trouble", each.at("detail"));
   page.field("nodes", report.value("nodes", Json()));
   page.field("tip", report.at("tip").at("hash"));

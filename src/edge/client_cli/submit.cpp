@@ -106,29 +106,36 @@ bool is_for_another_user(const std::filesystem::path& state) {
 }
 
 // Nothing if the directory is free for this process.
-std::optional<std::vector<wire::Endpoint>> owners_neighbours(const std::filesystem::path& state) {
-  if (auto running = running_clients_neighbours(state)) return running;
+std::optional<Detours> owners_detours(const std::filesystem::path& state) {
+  if (auto running = running_clients_detours(state)) return running;
   if (!is_for_another_user(state)) return std::nullopt;
-  std::vector<wire::Endpoint> stored;
+  Detours stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
-    stored.push_back(neighbour.address);
+    stored.neighbours.push_back(neighbour.address);
   return stored;
 }
 
 // A client that starts without state during a hijack finds no neighbours. The state stays the
 // other client's.
 void share_with_owner(runner::Options& options) {
-  auto theirs = owners_neighbours(options.state);
+  auto theirs = owners_detours(options.state);
   if (!theirs) return;
+  if (theirs->by_proxy && !options.tcp.proxy)
+    throw InputError("the client in {} uses a proxy; give `submit` the same --proxy",
+                     options.state.string());
   options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
-  if (options.relays_only || !options.neighbours.empty()) return;
-  std::erase_if(*theirs, [&](const wire::Endpoint& address) {
+  if (options.relays_only || !options.neighbours.empty() || !options.tcp.named.empty()) return;
+  options.tcp.named = std::move(theirs->servers);
+  options.tcp.named.resize(std::min(options.tcp.named.size(), neighbours::kMostNamed));
+  if (options.tcp.proxy) return;
+  options.neighbours = std::move(theirs->neighbours);
+  std::erase_if(options.neighbours, [&](const wire::Endpoint& address) {
     return !options.bind.empty() &&
            std::ranges::count(options.bind, is_ipv4(address), wire::is_ipv4) == 0;
   });
-  theirs->resize(std::min(theirs->size(), neighbours::kMostNamed));
-  options.neighbours = std::move(*theirs);
+  options.neighbours.resize(
+      std::min(options.neighbours.size(), neighbours::kMostNamed - options.tcp.named.size()));
 }
 
 class Batch : public client::Listener {

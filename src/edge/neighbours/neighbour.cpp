@@ -22,7 +22,7 @@ Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, c
                       .path = path,
                       .session = {.credential = {.id = setup.entropy.word() << 8 | place}}},
           .link = setup.downlink,
-          .path = transfer::PathEstimator(kAssumedRtt, kLeeway),
+          .path = transfer::PathEstimator(kAssumedRtt, leeway_of(path, kLeeway)),
           .neighbour = true})),
       origin(its_origin),
       stripe(transfer::stripe_segments(transfer::stripe_of(path.remote))),

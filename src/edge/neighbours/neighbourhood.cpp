@@ -19,6 +19,10 @@ constexpr Duration kHandicapBesideRelays = 150ms;
 }  // namespace
 
 std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Origin origin) const {
+  // A tunnel's new connection takes the place of its last.
+  for (size_t place = 0; place < members_.size() && is_stand_in(address); ++place) {
+    if (host_of(members_[place]->address()) == host_of(address)) return place;
+  }
   std::array<size_t, wire::kMaxRelays> listed_by{};
   std::array<size_t, transfer::kStripes> owners{};
   size_t of_kind = 0;

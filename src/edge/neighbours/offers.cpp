@@ -173,7 +173,8 @@ void Offers::fetch(Place& place, const wire::Channel& channel, const wire::Offer
   transfer::Source& source = *place.source;
   source.channel.session = channel.session;
   if (!source.path.measured())
-    source.path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, 1ms, 1s));
+    source.path = transfer::PathEstimator(std::clamp<Duration>(offer.rtt_ms * 1ms, 1ms, 1s),
+                                          leeway_of(channel.path));
   const uint64_t token = offer.data_follows ? transfer::push_token(channel.session, place.hash) : 0;
   fetcher_.fetch_from_offerer(offer.info, place.hash, place.source, {token}, now);
 }

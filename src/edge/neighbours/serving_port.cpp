@@ -1,6 +1,7 @@
 #include "neighbours/serving_port.h"
 
 #include "transfer/coding/packer.h"
+#include "wire/by_stream.h"
 
 namespace tessera::neighbours {
 namespace {
@@ -86,8 +87,11 @@ bool ServingPort::admit_carrying(bool is_new, size_t bytes) {
   return true;
 }
 
-wire::Secret ServingPort::secret_for(const wire::Endpoint& address, uint64_t tick) const {
+wire::Secret ServingPort::secret_for(const wire::Path& path, uint64_t tick) const {
+  const wire::Endpoint& address = path.remote;
   wire::SipHash hash(secret_);
+  // Whoever uses a proxy must not be able to have UDP sent to it.
+  if (path.source == wire::kByStream) hash.add(0);
   hash.add(address_word(address, 0)).add(address_word(address, 1)).add(tick << 16 | address.port);
   wire::SipHash second = hash;
   return {hash.finish(25, 0), second.finish(25, 1)};
@@ -104,9 +108,8 @@ bool ServingPort::on_greet(const wire::Path& path, const wire::Greet& greet, boo
     const uint64_t tick = tick_at(now);
     const auto kbit = static_cast<uint32_t>(cap_.rate() / transfer::mbit_to_bytes_per_s(0.001));
     wire::DatagramBuffer buffer;
-    const ByteView reply =
-        wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path.remote, tick),
-                                           static_cast<uint16_t>(tick), kbit});
+    const ByteView reply = wire::frame(buffer, wire::Greeting{greet.nonce, secret_for(path, tick),
+                                                              static_cast<uint16_t>(tick), kbit});
     assert(wire::unsealed_payload(reply).size() <= sizeof(greet.nonce) + greet.padding.size());
     // A copy counts against the ration all the same, which bounds the work that copies cause.
     if (greets_.repeats(mark_of(greet, path, now), path))
@@ -120,7 +123,7 @@ std::optional<wire::Channel> ServingPort::open(const wire::Path& path, const wir
                                                Instant now) {
   const auto age = static_cast<uint16_t>(tick_at(now) - sealed.envelope.epoch);
   if (age > 2) return std::nullopt;
-  const wire::Secret secret = secret_for(path.remote, tick_at(now) - age);
+  const wire::Secret secret = secret_for(path, tick_at(now) - age);
   if (!sealed.authentic(secret)) return std::nullopt;
   if (recent_.repeats(sealed)) return std::nullopt;
   if (sealed.type() == wire::Type::watch) proofs_.charge(wire::network_of(path.remote), 1, now);

@@ -97,7 +97,7 @@ class ServingPort final : public wire::Outbox {
   // What reading one costs the client, as bytes of a reply.
   static constexpr size_t kBytesOfAQuestion = 200;
 
-  wire::Secret secret_for(const wire::Endpoint& address, uint64_t tick) const;
+  wire::Secret secret_for(const wire::Path& path, uint64_t tick) const;
   double rate_of(Ration kind) const;
   void emit(DailyBudget::Use use, const wire::Path& path, ByteView train, size_t stride);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transfer/tracking/tracker.h"
+#include "wire/by_stream.h"
 #include "wire/checkpoint.h"
 #include "wire/entropy.h"
 #include "wire/neighbour_messages.h"
@@ -86,6 +87,7 @@ struct Setup {
   uint16_t pools_local = 0;
 
   std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
+    if (is_stand_in(remote)) return 0;
     for (size_t local = 0; local < locals.size(); ++local) {
       if (pool && local != pools_local) continue;
       if (is_ipv4(locals[local]) == is_ipv4(remote)) return static_cast<uint16_t>(local);

@@ -170,6 +170,11 @@ void Reporter::on_gap(ledger::Height first, ledger::Height last) {
   later([this, first, last] { listener_.on_gap(first, last); });
 }
 
+void Reporter::on_settled(const ledger::Entry& top, ledger::Height start,
+                          const transfer::RangeSet& gaps) {
+  later([this, &top, start, gaps] { listener_.on_settled(top, start, gaps); });
+}
+
 void Reporter::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   later([this, &root, &tip] { listener_.on_root(root, tip); });
 }

@@ -47,6 +47,8 @@ class Reporter : public client::Listener {
   void on_roster(const wire::RosterPtr& roster) override;
   void on_unavailable(const ledger::Entry& entry) override;
   void on_gap(ledger::Height first, ledger::Height last) override;
+  void on_settled(const ledger::Entry& top, ledger::Height start,
+                  const transfer::RangeSet& gaps) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
   void on_resumed(const ledger::Work& work) override;

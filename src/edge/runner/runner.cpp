@@ -30,6 +30,15 @@ const ledger::Entry* last_tip_of(const State* state) {
   return tip->work >= state->memory().record.values().floor ? tip : nullptr;
 }
 
+client::Deliveries owing_from(ledger::Height height, const client::Deliveries& record,
+                              const State* state) {
+  client::Deliveries::Values values = record.values();
+  values.blocks.erase(values.blocks.lower_bound({height, {}}), values.blocks.end());
+  client::Deliveries owing(std::move(values));
+  owing.owe_from(state != nullptr ? record.last_settled(*state->headers()) : nullptr, height);
+  return owing;
+}
+
 }  // namespace
 
 class Runner::Impl : public Reporter {
@@ -38,7 +47,7 @@ class Runner::Impl : public Reporter {
       : Reporter(state.get(), options, listener, delivery, [this] { stop(); }),
         options_(std::move(options)),
         state_(std::move(state)),
-        sockets_(addresses_to_bind(options_), options_.serve),
+        sockets_(options_),
         mempool_(options_.mempool_bytes),
         client_(client_options(), open_hidden(), sockets_, assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {
@@ -47,6 +56,7 @@ class Runner::Impl : public Reporter {
 
   void run() {
     try {
+      if (options_.from && state_ && !state_->memory().record.has_begun()) on_first_debt();
       report_remembered_tip();
       while (!stopping_) step();
     } catch (...) {
@@ -118,6 +128,7 @@ class Runner::Impl : public Reporter {
     client::Memory memory = state_ ? state_->memory() : client::Memory{.relays = options_.tickets};
     if (!options_.catch_up) memory.record = client::Deliveries({.floor = resumed_work_});
     if (refetches_tip_) memory.record.owe_again(*last_tip_);
+    if (options_.from) memory.record = owing_from(*options_.from, memory.record, state_.get());
     if (!options_.catch_up || refetches_tip_) memory.tip.reset();
     std::vector<wire::Endpoint> locals = sockets_.locals();
     locals.resize(locals.size() - options_.hidden_bind.size());
@@ -158,6 +169,7 @@ class Runner::Impl : public Reporter {
       const wire::RosterPtr roster = options_.read_roster();
       const auto warnings = client_.own().set_roster(roster, monotonic_now());
       client_.share_roster(roster, monotonic_now());
+      if (options_.tcp.read_listed) sockets_.tcp().set_listed(options_.tcp.read_listed());
       log_line("the roster was read again");
       for (const std::string& warning : warnings) log_line("warning: {}", warning);
     } catch (const std::exception& error) {
@@ -174,6 +186,7 @@ class Runner::Impl : public Reporter {
       deadline = client_.advance(monotonic_now(), wall_now());
     } while (start_submissions());
     sockets_.flush();
+    deadline = std::min(deadline, sockets_.tcp().advance(std::as_const(client_).own()));
     if (monotonic_now() >= housekeeping_due_) keep_house();
     has_news_ ? take_snapshot() : renew_diagnosis();  // Before the listener hears of it.
     flush(monotonic_now());
@@ -244,6 +257,8 @@ class Runner::Impl : public Reporter {
     snapshot_.work = tip_.work;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
+    sockets_.tcp().describe(snapshot_);
+    if (std::exchange(hint_, snapshot_.hint).empty() && !hint_.empty()) log_line("hint: {}", hint_);
     for (const Trouble& trouble :
          troubles_.update({snapshot_.route, paths, snapshot_.serving, found}, now)) {
       if (options_.on_trouble) soon([this, trouble] { options_.on_trouble(trouble); });
@@ -293,6 +308,12 @@ class Runner::Impl : public Reporter {
   void on_announcement(const wire::Announcement& announcement) override {
     has_news_ = true;
     Reporter::on_announcement(announcement);
+  }
+
+  void on_neighbours(const std::vector<wire::Endpoint>& known) override {
+    std::vector<wire::Endpoint> ports = known;
+    std::erase_if(ports, wire::is_stand_in);
+    Reporter::on_neighbours(ports);
   }
 
   void on_roster(const wire::RosterPtr& roster) override {
@@ -358,6 +379,7 @@ class Runner::Impl : public Reporter {
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;
+  std::string_view hint_;
   Instant housekeeping_due_ = kLongAgo;
   bool has_news_ = false;  // for the snapshot
 
@@ -369,6 +391,7 @@ class Runner::Impl : public Reporter {
 };
 
 Runner::Runner(Options options, client::Listener& listener, Delivery delivery) {
+  options = with_tcp_rules(std::move(options));
   auto state = open_state(options);
   impl_ = std::make_unique<Impl>(std::move(options), std::move(state), listener, delivery);
 }

@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "runner/troubles.h"
+#include "tcp/options.h"
 #include "transfer/mempool.h"
 
 namespace tessera::runner {
@@ -71,6 +72,9 @@ struct Options {
   // Further local addresses, each on a line of its own, at which the client is a plain node that
   // nobody can link to the others: see client::JoinedClient. No address may then be a wildcard.
   std::vector<wire::Endpoint> hidden_bind;
+  tcp::Options tcp;
+  // Every block of the best chain from this height up is delivered, whatever earlier runs have had.
+  std::optional<ledger::Height> from;
 };
 
 // Every datagram of every socket, with its IP and UDP headers.
@@ -106,6 +110,11 @@ struct Snapshot {
   };
   std::vector<Hidden> hidden;
   ledger::Work work;  // of the tip
+  std::vector<tcp::TunnelView> tunnels;
+  std::optional<wire::HostPort> proxy;
+  std::optional<size_t> tcp_clients;  // if it serves by TCP
+  // What to do if nothing answers at all. Otherwise empty.
+  std::string_view hint;
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().

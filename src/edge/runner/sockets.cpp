@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "runner/hidden_addresses.h"
 
 namespace tessera::runner {
 namespace {
@@ -67,6 +68,12 @@ std::vector<Descriptor> with_serving(std::vector<Descriptor> sockets,
   return sockets;
 }
 
+std::vector<Descriptor> open_udp(const Options& options) {
+  if (options.tcp.proxy) return {};
+  const std::vector<wire::Endpoint> addresses = addresses_to_bind(options);
+  return with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), options.serve);
+}
+
 std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
   std::vector<int> numbers(sockets.size());
   std::ranges::transform(sockets, numbers.begin(), &Descriptor::get);
@@ -75,12 +82,12 @@ std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
 
 }  // namespace
 
-Sockets::Sockets(const std::vector<wire::Endpoint>& addresses,
-                 const std::optional<wire::Endpoint>& serving)
-    : sockets_(with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), serving)),
-      serves_(serving.has_value()),
+Sockets::Sockets(const Options& options)
+    : sockets_(open_udp(options)),
+      serves_(options.serve.has_value()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
-      outbox_(numbers_of(sockets_)) {
+      outbox_(numbers_of(sockets_)),
+      tcp_(options, locals()) {
   for (const Descriptor& socket : sockets_) polled_.push_back({socket.get(), POLLIN});
   polled_.push_back({waker_.get(), POLLIN});
 }
@@ -93,19 +100,21 @@ std::vector<wire::Endpoint> Sockets::locals() const {
 
 void Sockets::send_train(const wire::Path& path, ByteView train, size_t stride) {
   traffic_.sent_bytes += train.size() + (train.size() + stride - 1) / stride * header_bytes(path);
-  outbox_.send_train(path, train, stride);
+  if (!tcp_.send_train(path, train, stride)) outbox_.send_train(path, train, stride);
 }
 
 void Sockets::wait(Instant deadline) {
   const Instant now = monotonic_now();
   const Duration left = std::max(deadline, now) - now;
   const timespec timeout{left / 1s, (left % 1s).count()};
+  polled_.resize(sockets_.size() + 1);
+  tcp_.watch(polled_);
   if (ppoll(polled_.data(), polled_.size(), &timeout, nullptr) < 0 && errno != EINTR &&
       errno != ENOMEM) {
     throw_errno("cannot wait for datagrams");
   }
   eventfd_t wakes = 0;
-  if (polled_.back().revents != 0) eventfd_read(waker_.get(), &wakes);
+  if (polled_[sockets_.size()].revents != 0) eventfd_read(waker_.get(), &wakes);
 }
 
 void Sockets::wake() const noexcept { eventfd_write(waker_.get(), 1); }
@@ -115,6 +124,8 @@ void Sockets::drain_into(client::JoinedClient& client) {
     traffic_.received_bytes += datagram.size() + header_bytes(path);
     client.receive(path, datagram, arrived);
   };
+  for (const wire::Endpoint& stand_in : tcp_.receive(polled_, pass_on))
+    client.own().add_neighbour(stand_in, monotonic_now());
   for (size_t local = 0; local < sockets_.size(); ++local) {
     const int socket = sockets_[local].get();
     if (serves_ && local + 1 == sockets_.size()) {

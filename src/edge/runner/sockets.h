@@ -1,11 +1,11 @@
-// A client's UDP sockets, and the one place where its thread sleeps.
+// A client's sockets, and the one place where its thread sleeps.
 #pragma once
 
 #include <poll.h>
 
 #include "client/hidden/joined_client.h"
 #include "net/udp.h"
-#include "runner/runner.h"
+#include "runner/tcp_side.h"
 
 namespace tessera::runner {
 
@@ -13,14 +13,14 @@ class Sockets final : public wire::Outbox {
  public:
   // Without addresses: a wildcard of each family that the host has, for any later roster. Otherwise
   // the host must have one of them, and the log names those that it lacks as yet. The serving port
-  // comes last.
-  explicit Sockets(const std::vector<wire::Endpoint>& addresses,
-                   const std::optional<wire::Endpoint>& serving = std::nullopt);
+  // or the hidden addresses come last. Behind a proxy there are none.
+  explicit Sockets(const Options& options);
 
   std::vector<wire::Endpoint> locals() const;
   const Traffic& traffic() const { return traffic_; }
+  TcpSide& tcp() { return tcp_; }
 
-  // Single datagrams wait for flush().
+  // Single datagrams wait for flush(), and all that go by TCP for TcpSide::advance().
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   void flush() { outbox_.flush(); }
 
@@ -38,6 +38,7 @@ class Sockets final : public wire::Outbox {
   std::vector<pollfd> polled_;
   net::Receiver receiver_{net::Receiver::Unit::trains};
   net::UdpOutbox outbox_;
+  TcpSide tcp_;
   Traffic traffic_;
 };
 

@@ -19,7 +19,7 @@ constexpr double kLeastDelivery = 1.0 / 256;
 
 Duration PathEstimator::margin() const {
   return std::min(smoothed_ - least_ + std::max(4 * variance_, kLeastMargin + leeway_),
-                  kMostMargin);
+                  std::max(kMostMargin, leeway_));
 }
 
 Duration PathEstimator::backoff() const {

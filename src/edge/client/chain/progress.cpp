@@ -45,7 +45,7 @@ void Progress::read_tree() {
   const Entry* tip = find(tip_hash_);
   best_ = tip_ = tip != nullptr ? tip : tree_.root();
   first_ = find(first_hash_);
-  aim_ = current_ = nullptr;
+  aim_ = current_ = settled_ = nullptr;
   lost_sides_.clear();
 }
 
@@ -244,8 +244,11 @@ void Progress::settle() {
   }
   if (tip_->work >= best_->work) jump_at_ = kNever;
 
-  if (const Entry* complete = HeaderTree::ancestor(best_, unsettled - 1))
+  if (const Entry* complete = HeaderTree::ancestor(best_, unsettled - 1)) {
     complete_work_ = std::max(complete_work_, complete->work);
+    if (std::exchange(settled_, complete) != complete)
+      listener_.on_settled(*complete, record_.values().start.value(), record_.values().gaps);
+  }
   if (is_new_ && history_ > 0 && first_ != nullptr && first_->parent != nullptr) {
     current_ = HeaderTree::fork_point(current_ != nullptr ? current_ : first_->parent, best_);
     while (current_ != best_) {

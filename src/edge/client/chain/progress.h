@@ -88,6 +88,7 @@ class Progress {
   const ledger::Entry* aim_ = nullptr;      // the best tip heard of, if it has the floor's work
   const ledger::Entry* first_ = nullptr;    // the first tip heard of in this run
   const ledger::Entry* current_ = nullptr;  // Up to here only history is lacking.
+  const ledger::Entry* settled_ = nullptr;  // as the listener last heard
 };
 
 }  // namespace tessera::client

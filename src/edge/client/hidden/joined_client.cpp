@@ -171,7 +171,7 @@ const Client& JoinedClient::hidden(size_t index) const { return *members_[index 
 
 void JoinedClient::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   now_ = std::max(now_, arrived);
-  if (path.local < public_locals_) return own().receive(path, datagram, arrived);
+  if (!chain_ || path.local < public_locals_) return own().receive(path, datagram, arrived);
   Member& member = *members_[path.local - public_locals_ + 1];
   if (member.started(arrived)) member.wake().receive({path.remote, 0}, datagram, arrived);
 }

@@ -1,10 +1,11 @@
 #include "client_cli/commands/addresses.h"
 
 #include "base/error.h"
+#include "wire/networks.h"
 
 namespace tessera::client_cli {
 
-wire::Endpoint udp_port(std::string_view flag, const std::string& text) {
+wire::Endpoint address_and_port(std::string_view flag, const std::string& text) {
   const auto address = wire::parse_endpoint(text);
   if (address && address->port != 0) return *address;
   throw InputError(
@@ -29,6 +30,15 @@ wire::Endpoint tcp_address(std::string_view flag, const std::string& text) {
                      text);
   }
   return *address;
+}
+
+void require_own_network(std::string_view flag, const wire::HostPort& host) {
+  const auto address = wire::parse_endpoint(host.text());
+  if (address && scope_of(*address) == wire::Scope::local) return;
+  throw InputError(
+      "{} does not go through the proxy, so it must be a loopback or private address such as "
+      "127.0.0.1, not {:?}",
+      flag, host.host);
 }
 
 }  // namespace tessera::client_cli

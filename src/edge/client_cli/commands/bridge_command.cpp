@@ -72,6 +72,10 @@ class BridgeCommand : public ClientCommand {
       }
       bridge_.magic = Reader(bytes).get<bridge::Magic>();
     }
+    if (common_.has_proxy()) {
+      for (const auto& node : bridge_.connect) require_own_network("--connect", node);
+      if (bridge_.node_rpc) require_own_network("--node-rpc", bridge_.node_rpc->server);
+    }
     monitor::start_logging("bridge");
     bridge::Bridge bridge(common_.load(), bridge_);
     const StatusSocket status(common_.state(), [&](const auto& give) {

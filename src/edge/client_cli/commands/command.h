@@ -33,6 +33,7 @@ class ClientCommand : public Command {
   CommonFlags common_;
 };
 
+std::unique_ptr<Command> keygen_command(CLI::App& program);
 std::unique_ptr<Command> follow_command(CLI::App& program);
 std::unique_ptr<Command> submit_command(CLI::App& program);
 std::unique_ptr<Command> bridge_command(CLI::App& program);

@@ -2,8 +2,10 @@
 
 #include "base/error.h"
 #include "client_cli/commands/addresses.h"
+#include "client_cli/commands/config_file.h"
 #include "config/key_file.h"
-#include "config/roster_file.h"
+#include "config/roster_servers.h"
+#include "runner/tcp_side.h"
 #include "wire/networks.h"
 
 namespace tessera::client_cli {
@@ -12,9 +14,12 @@ namespace {
 constexpr double kLeastServeMbit = 0.25;
 constexpr double kMostServeMbit = 1'000'000;
 
+bool is_url(const std::string& text) { return text.find("://") != std::string::npos; }
+
 }  // namespace
 
 void CommonFlags::add_to(CLI::App& command) {
+  add_config_flag(command);
   command.add_option("--roster", roster_, "The roster file")->required()->type_name("FILE");
   command.add_option("--key", key_, "A pool's key file")->type_name("FILE");
   command.add_option("--state", state_, "Keep headers, tip and tickets here across restarts")
@@ -23,8 +28,13 @@ void CommonFlags::add_to(CLI::App& command) {
       ->type_name("ADDR")
       ->allow_extra_args(false);
   command.add_option("--neighbour", neighbours_, "A serving client to use; may be repeated")
-      ->type_name("ADDR:PORT")
+      ->type_name("ADDR:PORT|tcp://HOST:PORT")
       ->allow_extra_args(false);
+  command
+      .add_option("--proxy", proxy_,
+                  "Reach serving clients through this proxy, and send nothing by any other way")
+      ->type_name("socks5://HOST:PORT")
+      ->excludes("--bind");
   command.add_flag("--relays-only", relays_only_,
                    "Send to nobody but the roster's relays and each --neighbour");
 }
@@ -39,6 +49,9 @@ void CommonFlags::add_following_to(CLI::App& command) {
   command.add_option("--serve", serve_, "Also serve other clients on this UDP port")
       ->type_name("ADDR:PORT")
       ->excludes("--key", "--relays-only", "--hidden-bind");
+  command.add_option("--serve-tcp", serve_tcp_, "Also take clients by TCP here")
+      ->type_name("ADDR:PORT")
+      ->needs("--serve");
   command.add_option("--serve-mbit", serve_mbit_, "The most to send them, in Mbit/s")
       ->type_name("N")
       ->capture_default_str()
@@ -57,22 +70,51 @@ void CommonFlags::add_following_to(CLI::App& command) {
       ->needs("--serve");
 }
 
+tcp::Options CommonFlags::load_tcp(std::vector<wire::HostPort> listed) const {
+  tcp::Options options{.listed = std::move(listed)};
+  for (const std::string& text : neighbours_) {
+    if (!is_url(text)) continue;
+    const auto server = wire::HostPort::parse_url(text);
+    if (!server)
+      throw InputError("--neighbour must be ADDR:PORT or tcp://HOST:PORT, not {:?}", text);
+    options.named.push_back(*server);
+  }
+  if (proxy_) {
+    options.proxy = tcp::Proxy::parse(*proxy_);
+    // The text may hold a password.
+    if (!options.proxy)
+      throw InputError("--proxy must be socks5://HOST:PORT or socks5://USER:PASSWORD@HOST:PORT");
+  }
+  if (serve_tcp_) options.serve = address_and_port("--serve-tcp", *serve_tcp_);
+  return options;
+}
+
 runner::Options CommonFlags::load() const {
-  runner::Options options{.roster = config::load_roster(roster_), .state = state_};
-  options.read_roster = [*this] { return load().roster; };  // It is judged as at a start.
+  config::RosterFile file = config::load_roster_file(roster_);
+  runner::Options options{
+      .roster = file.roster, .state = state_, .tcp = load_tcp(std::move(file.servers))};
+  // It is judged as at a start.
+  const auto listed = std::make_shared<std::vector<wire::HostPort>>();
+  options.read_roster = [*this, listed] {
+    runner::Options again = runner::with_tcp_rules(load());
+    *listed = std::move(again.tcp.listed);
+    return again.roster;
+  };
+  options.tcp.read_listed = [listed] { return *listed; };
   if (!key_.empty()) options.pool_key = load_pool_key(*options.roster);
   for (const std::string& text : bind_) options.bind.push_back(local_address("--bind", text));
   for (const std::string& text : hidden_bind_)
     options.hidden_bind.push_back(local_address("--hidden-bind", text));
   for (const std::string& text : neighbours_) {
-    options.neighbours.push_back(udp_port("--neighbour", text));
+    if (is_url(text)) continue;
+    options.neighbours.push_back(address_and_port("--neighbour", text));
     if (scope_of(options.neighbours.back()) == wire::Scope::none) {
       throw InputError("--neighbour must name one host, not {:?}", text);
     }
   }
   options.relays_only = relays_only_;
   options.forecasts = !no_forecasts_;
-  if (serve_) options.serve = udp_port("--serve", *serve_);
+  if (serve_) options.serve = address_and_port("--serve", *serve_);
   if (!(serve_mbit_ >= kLeastServeMbit && serve_mbit_ <= kMostServeMbit)) {
     throw InputError("--serve-mbit must be from {} to {}, not {}", kLeastServeMbit, kMostServeMbit,
                      serve_mbit_);

@@ -15,11 +15,13 @@ class CommonFlags {
   void add_following_to(CLI::App& command);
 
   const std::string& state() const { return state_; }
+  bool has_proxy() const { return proxy_.has_value(); }
   bool has_roster() const { return !roster_.empty(); }
 
   runner::Options load() const;
 
  private:
+  tcp::Options load_tcp(std::vector<wire::HostPort> listed) const;
   wire::SecretKey load_pool_key(const wire::Roster& roster) const;
 
   std::string roster_;
@@ -30,7 +32,9 @@ class CommonFlags {
   std::vector<std::string> neighbours_;
   bool relays_only_ = false;
   bool no_forecasts_ = false;
+  std::optional<std::string> proxy_;
   std::optional<std::string> serve_;
+  std::optional<std::string> serve_tcp_;
   double serve_mbit_ = client::Serving{}.mbit;
   double serve_gb_per_day_ = client::Serving{}.gb_per_day;
   std::optional<uint16_t> serve_outside_port_;

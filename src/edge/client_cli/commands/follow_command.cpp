@@ -1,4 +1,5 @@
 // The flags of `tessera-client follow`.
+#include "client_cli/commands/addresses.h"
 #include "client_cli/commands/command.h"
 #include "client_cli/follow.h"
 
@@ -29,6 +30,16 @@ class FollowCommand : public ClientCommand {
         ->type_name("FILE");
     flags_.add_flag("--headers", follow_.headers,
                     "Also print each new tip's header, before its body has come");
+    flags_.add_flag("--ordered", follow_.ordered,
+                    "Also print `connect` and `disconnect` for each block, in the chain's order");
+    flags_
+        .add_option("--from", follow_.from,
+                    "Begin at this height, unless the stream in --state began there")
+        ->type_name("N")
+        ->check(CLI::Range(0, INT32_MAX).description(""))
+        ->needs("--ordered")
+        ->excludes("--history");
+    flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
     add_notify_flags(flags_, follow_.notify);
   }
 
@@ -38,6 +49,7 @@ class FollowCommand : public ClientCommand {
     runner::Options options = common_.load();
     options.blocks = blocks_;
     options.history = history_.value_or(blocks_.empty() ? 0 : kDefaultHistory);
+    if (metrics_) follow_.metrics = tcp_address("--metrics", *metrics_);
     follow(std::move(options), follow_);
     return 0;
   }
@@ -45,6 +57,7 @@ class FollowCommand : public ClientCommand {
  private:
   std::string blocks_;
   std::optional<uint32_t> history_;
+  std::optional<std::string> metrics_;
   FollowOptions follow_;
 };
 

@@ -1,0 +1,45 @@
+// The chain that a reader of `follow --ordered` has been told, and the steps that lead from it to
+// another. No I/O.
+//
+// 1. A block is connected on top of its parent, or of a gap, or first of all.
+// 2. Only the top block is ever disconnected, and only once another is there to take its height. So
+//    word of an ancestor, as after a restart, undoes nothing.
+// 3. Nothing below `from` is told, whatever becomes of it.
+//
+// It remembers kDepth blocks. A reorganisation that undoes them all is an error.
+#pragma once
+
+#include <deque>
+
+#include "ledger/header_tree.h"
+#include "transfer/coding/range_set.h"
+
+namespace tessera::client_cli {
+
+struct ConnectedChain {
+  // More than the 3,584 blocks of a side branch that a relay holds before it must have won.
+  static constexpr size_t kDepth = 4096;
+
+  struct Link {
+    ledger::Hash hash;
+    ledger::Hash parent;
+    ledger::Height height = 0;
+  };
+  struct Step {
+    enum class Kind : uint8_t { connect, disconnect, gap };
+    Kind kind = Kind::connect;
+    Link block;                // Of a gap, only the last height.
+    ledger::Height first = 0;  // of a gap
+  };
+
+  ledger::Height next() const { return links.empty() ? from : links.back().height + 1; }
+  // The blocks up to `top` are at hand, but for those in `gaps`. Throws InputError, and changes
+  // nothing, if it cannot tell where the two chains part.
+  std::vector<Step> follow(const ledger::Entry& top, const transfer::RangeSet& gaps);
+
+  ledger::Height from = 1;
+  ledger::Height forgotten = 0;  // the highest that is connected, and no longer in `links`
+  std::deque<Link> links;        // the lowest first
+};
+
+}  // namespace tessera::client_cli

@@ -1,0 +1,130 @@
+#include "runner/tcp_side.h"
+
+#include "base/error.h"
+#include "neighbours/neighbourhood.h"
+
+namespace tessera::runner {
+namespace {
+
+using Way = tcp::Fallback::Way;
+
+// A runner wakes once a second in any case.
+constexpr Duration kReviewPeriod = 900ms;
+
+// As by UDP, a pool shows the servers that it has not named only its very first address.
+std::vector<wire::Endpoint> sources_of(const Options& options,
+                                       std::span<const wire::Endpoint> locals) {
+  locals = locals.first(locals.size() - options.hidden_bind.size());
+  const bool any_family = !options.tcp.named.empty() && options.neighbours.empty() &&
+                          std::ranges::all_of(locals, wire::is_wildcard);
+  if (options.pool_key && !any_family) locals = locals.first(std::min<size_t>(locals.size(), 1));
+  return {locals.begin(), locals.end()};
+}
+
+}  // namespace
+
+Options with_tcp_rules(Options options) {
+  const tcp::Options& tcp = options.tcp;
+  if (tcp.serve && !options.serve) throw InputError("only a client that serves can serve by TCP");
+  const size_t named = tcp.named.size() + options.neighbours.size();
+  if (!tcp.named.empty() && named > neighbours::kMostNamed)
+    throw InputError("{} neighbours are named, and {} is the most", named, neighbours::kMostNamed);
+  options.relays_only |= options.pool_key && !tcp.named.empty();
+  if (!tcp.proxy) return options;
+  if (options.serve || !options.bind.empty() || !options.hidden_bind.empty())
+    throw InputError("behind a proxy a client has no address of its own to bind or to serve at");
+  if (!options.neighbours.empty()) {
+    throw InputError(
+        "no UDP passes the proxy; if the neighbour has a TCP port, name it as tcp://{}",
+        to_string(options.neighbours.front()));
+  }
+  if (tcp.named.empty() && (tcp.listed.empty() || options.relays_only)) {
+    throw InputError(
+        "relays cannot be reached through a proxy; name a serving client with --neighbour "
+        "tcp://HOST:PORT, or in the roster file as a [[server]]");
+  }
+  return options;
+}
+
+TcpSide::TcpSide(const Options& options, std::span<const wire::Endpoint> locals)
+    : follows_(options.follow),
+      uses_listed_(!options.relays_only && (!options.pool_key || options.neighbours.empty())),
+      has_named_(!options.tcp.named.empty()),
+      tunnels_(options.tcp, sources_of(options, locals), monotonic_now()) {
+  set_listed(options.tcp.listed);
+  if (options.tcp.proxy) proxy_ = options.tcp.proxy->address;
+  if (options.tcp.serve) port_.emplace(*options.tcp.serve, locals.size() - 1);
+}
+
+void TcpSide::set_listed(std::span<const wire::HostPort> listed) {
+  if (!uses_listed_) return;
+  has_listed_ = !listed.empty();
+  tunnels_.set_listed(listed);
+}
+
+void TcpSide::describe(Snapshot& snapshot) const {
+  snapshot.tunnels = tunnels_.views();
+  snapshot.proxy = proxy_;
+  if (port_) snapshot.tcp_clients = port_->connections();
+  std::erase_if(snapshot.neighbours, [&](const client::NeighbourView& each) {
+    return is_stand_in(each.address) &&
+           std::ranges::count(snapshot.tunnels, std::optional(each.address),
+                              &tcp::TunnelView::stand_in) == 0;
+  });
+  const auto is_silent = [](const client::RelayView& relay) {
+    return relay.trouble == client::Reason::no_answer;
+  };
+  // Behind a proxy, the tunnels' failures say it all.
+  if (proxy_ || snapshot.status != client::Status::stale || snapshot.hops ||
+      !std::ranges::all_of(snapshot.relays, is_silent)) {
+    return;
+  }
+  snapshot.hint =
+      has_named_ || has_listed_
+          ? "no relay answers, so UDP may be blocked, and no TCP server leads to a relay "
+            "yet; let UDP out to the roster's addresses and back, or name another "
+            "server with --neighbour tcp://HOST:PORT"
+          : "no relay answers, so UDP may be blocked; let it out to the roster's "
+            "addresses and back, or name a serving client's TCP port with --neighbour "
+            "tcp://HOST:PORT";
+}
+
+void TcpSide::watch(tcp::Polled& polled) {
+  tunnels_.watch(polled);
+  if (port_) port_->watch(polled);
+}
+
+std::vector<wire::Endpoint> TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take) {
+  const Instant now = monotonic_now();
+  if (port_) port_->receive(polled, now, take);
+  std::vector<wire::Endpoint> connected = tunnels_.receive(polled, now, take);
+  if (now >= review_at_) {
+    review_at_ = now + kReviewPeriod;
+    tunnels_.review(now);
+    if (port_) port_->review(now);
+  }
+  return connected;
+}
+
+bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  if (path.local == 0 && is_stand_in(path.remote)) {
+    tunnels_.send_train(path.remote, train, stride);
+    return true;
+  }
+  if (!port_ || path.source != wire::kByStream) return false;
+  port_->send_train(path.remote, train, stride);
+  return true;
+}
+
+Instant TcpSide::advance(const client::Client& client) {
+  const Instant now = monotonic_now();
+  if (port_) port_->flush(now);
+  tunnels_.flush(now);
+  const std::optional<uint32_t> hops = client.hops(now);
+  const std::optional<wire::Endpoint> guide = client.guide();
+  const bool by_listed = hops > 0 && guide && tunnels_.is_listed(*guide);
+  const bool served = follows_ ? client.status() == client::Status::fresh : hops.has_value();
+  return tunnels_.advance(!hops ? Way::none : by_listed ? Way::listed : Way::other, served, now);
+}
+
+}  // namespace tessera::runner

@@ -1,0 +1,42 @@
+// Joins TCP to a client: its tunnels, and the port at which it serves.
+#pragma once
+
+#include "runner/runner.h"
+#include "tcp/port.h"
+#include "tcp/tunnels.h"
+
+namespace tessera::runner {
+
+// Throws InputError if the options on TCP contradict the others. A pool that names a server speaks
+// to no other client, so the result may keep to the relays.
+Options with_tcp_rules(Options options);
+
+class TcpSide {
+ public:
+  // `locals` are those of all UDP sockets.
+  TcpSide(const Options& options, std::span<const wire::Endpoint> locals);
+
+  void set_listed(std::span<const wire::HostPort> listed);
+  // Adds what it knows, and leaves out the neighbours whose connections have ended.
+  void describe(Snapshot& snapshot) const;
+
+  void watch(tcp::Polled& polled);
+  // Returns the stand-ins of new connections.
+  std::vector<wire::Endpoint> receive(const tcp::Polled& polled, const tcp::Take& take);
+  // False if the path is UDP's.
+  bool send_train(const wire::Path& path, ByteView train, size_t stride);
+  // Writes what waits, and dials. Returns when it must be called again.
+  Instant advance(const client::Client& client);
+
+ private:
+  bool follows_;
+  bool uses_listed_;
+  bool has_named_;
+  bool has_listed_ = false;
+  std::optional<wire::HostPort> proxy_;
+  tcp::Tunnels tunnels_;
+  std::optional<tcp::Port> port_;
+  Instant review_at_ = kLongAgo;
+};
+
+}  // namespace tessera::runner

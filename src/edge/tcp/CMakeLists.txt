@@ -1,0 +1,1 @@
+tessera_library(tcp tessera_neighbours tessera_net)

@@ -1,0 +1,116 @@
+#include "tcp/stream.h"
+
+#include <cmath>
+#include <utility>
+
+#include "wire/channel.h"
+
+namespace tessera::tcp {
+namespace {
+
+using Length = uint16_t;
+
+constexpr Duration kWindowTime = 1s;
+// What has been framed can no longer be overtaken.
+constexpr size_t kChunkBytes = 16 << 10;
+// Less is confirmed along with other frames, or at the next review.
+constexpr size_t kConfirmAtOnce = Stream::kLeastWindow / 8;
+
+bool is_bulk(ByteView datagram) {
+  using enum wire::Type;
+  const wire::Type type = wire::type_of(datagram).value_or(data);
+  const bool unsealed = type < poll;
+  return unsealed ? type != greet && type != greeting
+                  : type == upload || type == carried_upload || type == headers;
+}
+
+}  // namespace
+
+Stream::Stream(Instant now)
+    : output_(kOpening.begin(), kOpening.end()), progress_(now), confirmed_at_(now), heard_(now) {}
+
+void Stream::send_train(ByteView train, size_t stride) {
+  assert(stride > 0 && std::min(stride, train.size()) <= wire::kMaxDatagram);
+  const bool bulk = is_bulk(train);
+  Queue& queue = bulk ? bulk_ : others_;
+  if (queue.bytes + train.size() > (bulk ? kMostBulkBytes : kMostOtherBytes)) return;
+  queue.bytes += train.size();
+  for (size_t at = 0; at < train.size(); at += stride) {
+    const ByteView datagram = train.subspan(at, std::min(stride, train.size() - at));
+    queue.datagrams.emplace_back(datagram.begin(), datagram.end());
+  }
+}
+
+double Stream::lately_confirmed(Instant now) const {
+  return confirmed_ * std::exp(-to_seconds(now - confirmed_at_) / to_seconds(kWindowTime));
+}
+
+void Stream::frame_next(Queue& queue, Instant now) {
+  const Bytes& datagram = queue.datagrams.front();
+  append_plain(output_, static_cast<Length>(datagram.size()));
+  append(output_, datagram);
+  if (unconfirmed_ == 0 && open_) progress_ = now;
+  unconfirmed_ += datagram.size();
+  queue.bytes -= datagram.size();
+  queue.datagrams.pop_front();
+}
+
+ByteView Stream::output(Instant now) {
+  assert(written_ <= output_.size());
+  if (written_ < output_.size()) return ByteView(output_).subspan(written_);
+  output_.clear();
+  written_ = 0;
+  while (others_.bytes > 0) frame_next(others_, now);
+  const auto most = static_cast<size_t>(bulk_.bytes > 0 ? window(now) : 0);
+  while (bulk_.bytes > 0 && unconfirmed_ < most && output_.size() < kChunkBytes)
+    frame_next(bulk_, now);
+  if (to_confirm_ >= (reviewed_ || !output_.empty() ? 1 : kConfirmAtOnce)) {
+    append_plain(output_, Length{0});
+    append_plain(output_, static_cast<uint32_t>(std::exchange(to_confirm_, 0)));
+    reviewed_ = false;
+  }
+  return output_;
+}
+
+bool Stream::on_confirmed(uint32_t bytes, Instant now) {
+  if (bytes == 0 || bytes > unconfirmed_) return false;
+  unconfirmed_ -= bytes;
+  confirmed_ = lately_confirmed(now) + bytes;
+  progress_ = confirmed_at_ = now;
+  return true;
+}
+
+bool Stream::receive(ByteView bytes, Instant now, const Take& take) {
+  append(input_, bytes);
+  ByteView rest = input_;
+  if (!open_) {
+    const size_t size = std::min(rest.size(), kOpening.size());
+    if (!std::ranges::equal(rest.first(size), bytes_of_text(kOpening).first(size))) return false;
+    if (size < kOpening.size()) return true;
+    open_ = true;
+    rest = rest.subspan(size);
+  }
+  for (Reader in(rest);; rest = in.rest()) {
+    const auto length = in.get<Length>();
+    if (length > wire::kMaxDatagram) return false;
+    const ByteView content = in.take(length > 0 ? length : sizeof(uint32_t));
+    if (!in.ok()) break;
+    heard_ = now;
+    to_confirm_ += length;
+    if (length > 0) {
+      take(content);
+    } else if (!on_confirmed(Reader(content).get<uint32_t>(), now)) {
+      return false;
+    }
+  }
+  input_.erase(input_.begin(), input_.end() - std::ssize(rest));
+  return true;
+}
+
+bool Stream::review(Instant now) {
+  reviewed_ = to_confirm_ > 0;
+  const bool waits = unconfirmed_ > 0 || !open_;
+  return now < heard_ + kLongestSilence && !(waits && now >= progress_ + kPatience);
+}
+
+}  // namespace tessera::tcp

@@ -1,0 +1,146 @@
+#include "tcp/tunnels.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace tessera::tcp {
+namespace {
+
+constexpr Duration kFirstRest = 100ms;
+// A server that is back is used again before a block is overdue.
+constexpr Duration kLongestRest = 3s;
+// At once, from one connection.
+constexpr size_t kMostReads = 32;
+
+}  // namespace
+
+Tunnels::Tunnels(const Options& options, std::vector<wire::Endpoint> from, Instant now)
+    : proxy_(options.proxy),
+      from_(std::move(from)),
+      tunnels_(Fallback::kServers),
+      fallback_(std::random_device()(), options.proxy && options.named.empty(), now) {
+  for (const wire::HostPort& server : options.named) {
+    if (std::ranges::count(tunnels_, std::optional(server), &Tunnel::server) == 0)
+      tunnels_.emplace_back().server = server;
+  }
+  for (uint8_t index = 0; Tunnel & tunnel : tunnels_) tunnel.stand_in = wire::stand_in(index++, 0);
+}
+
+bool Tunnels::is_listed(const wire::Endpoint& stand_in) const {
+  return std::ranges::find(tunnels_, stand_in, &Tunnel::stand_in) <
+         tunnels_.begin() + Fallback::kServers;
+}
+
+std::vector<TunnelView> Tunnels::views() const {
+  std::vector<TunnelView> views;
+  for (const Tunnel& each : tunnels_) {
+    if (!each.server) continue;
+    views.push_back({*each.server, is_listed(each.stand_in),
+                     each.connection ? std::optional(each.stand_in) : std::nullopt, each.failure});
+  }
+  return views;
+}
+
+// The log has each cause once, also if a whole list fails by it.
+void Tunnels::Tunnel::fail(std::string cause, Instant now) {
+  if (server && cause != logged) log_line("cannot use {}: {}", server->url(), cause);
+  logged = cause;
+  failure = std::move(cause);
+  const bool has_lasted = record.connected <= now - Stream::kPatience;
+  rest = has_lasted ? kFirstRest : std::clamp(2 * rest, kFirstRest, kLongestRest);
+  dial_at = now + rest;
+  connection.reset();
+  record = {.failed = true};
+}
+
+void Tunnels::Tunnel::turn_to(const std::optional<wire::HostPort>& next) {
+  record.failed = false;
+  if (server == next) return;
+  server = next;
+  dial.reset();
+  connection.reset();
+  record = {};
+  failure.clear();
+}
+
+void Tunnels::watch(Polled& polled) {
+  for (Tunnel& tunnel : tunnels_) {
+    if (tunnel.dial) tunnel.dial->watch(polled);
+    if (tunnel.connection) tunnel.connection->watch(polled);
+  }
+}
+
+std::vector<wire::Endpoint> Tunnels::receive(const Polled& polled, Instant now, const Take& take) {
+  std::vector<wire::Endpoint> connected;
+  for (Tunnel& tunnel : tunnels_) {
+    if (auto outcome = tunnel.dial ? tunnel.dial->take_outcome() : std::nullopt) {
+      tunnel.dial.reset();
+      if (!outcome->failure.empty()) {
+        tunnel.fail(outcome->failure, now);
+        continue;
+      }
+      ++tunnel.stand_in.port;
+      tunnel.connection.emplace(std::move(outcome->socket),
+                                wire::Path{tunnel.stand_in, 0, wire::kByStream}, now);
+      tunnel.record = {.connected = now};
+      connected.push_back(tunnel.stand_in);
+    }
+    if (!tunnel.connection || !tunnel.server) continue;
+    Connection& connection = *tunnel.connection;
+    const bool was_open = connection.stream().is_open();
+    for (size_t reads = 0; reads < kMostReads; ++reads) {
+      const size_t bytes = connection.receive(polled, now, take);
+      tunnel.record.bytes += bytes;
+      if (bytes < Connection::kReadBytes) break;
+    }
+    if (!connection.failure().empty()) {
+      tunnel.fail(connection.failure(), now);
+    } else if (!was_open && connection.stream().is_open()) {
+      log_line("connected to {}", tunnel.server->url());
+      tunnel.failure = tunnel.logged = "";
+    }
+  }
+  return connected;
+}
+
+void Tunnels::send_train(const wire::Endpoint& stand_in, ByteView train, size_t stride) {
+  for (Tunnel& tunnel : tunnels_) {
+    if (tunnel.stand_in != stand_in || !tunnel.connection) continue;
+    tunnel.connection->stream().send_train(train, stride);
+    tunnel.record.bytes += train.size();
+  }
+}
+
+void Tunnels::flush(Instant now) {
+  for (Tunnel& tunnel : tunnels_) {
+    if (!tunnel.connection) continue;
+    tunnel.connection->flush(now);
+    if (!tunnel.connection->failure().empty()) tunnel.fail(tunnel.connection->failure(), now);
+  }
+}
+
+void Tunnels::review(Instant now) {
+  for (Tunnel& tunnel : tunnels_) {
+    if (tunnel.connection) tunnel.connection->review(now);
+  }
+}
+
+Instant Tunnels::advance(Fallback::Way way, bool fresh, Instant now) {
+  std::array<Fallback::Record, Fallback::kServers> records;
+  for (size_t place = 0; place < records.size(); ++place) records[place] = tunnels_[place].record;
+  Instant next = fallback_.update(way, fresh, records, now);
+  for (size_t place = 0; place < records.size(); ++place)
+    tunnels_[place].turn_to(fallback_.choice()[place]);
+  for (Tunnel& tunnel : tunnels_) {
+    if (!tunnel.server || tunnel.dial || tunnel.connection) continue;
+    if (now >= tunnel.dial_at) {
+      tunnel.dial.emplace(*tunnel.server, proxy_, from_);
+    } else {
+      next = std::min(next, tunnel.dial_at);
+    }
+  }
+  return next;
+}
+
+}  // namespace tessera::tcp

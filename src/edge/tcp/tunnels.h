@@ -1,0 +1,54 @@
+// A client's connections to serving clients' TCP ports.
+//
+// A *tunnel* keeps a connection to one server: a named one for good, or whichever listed one the
+// Fallback chooses. After a failure it waits, twice as long each time, until a connection has
+// lasted. Each connection is a new neighbour to the client, in the place of that tunnel's last.
+#pragma once
+
+#include "tcp/dial.h"
+#include "tcp/fallback.h"
+
+namespace tessera::tcp {
+
+class Tunnels {
+ public:
+  // `from` is as for a Dial. It knows no listed server until set_listed().
+  Tunnels(const Options& options, std::vector<wire::Endpoint> from, Instant now);
+
+  void set_listed(std::span<const wire::HostPort> listed) { fallback_.set_listed(listed); }
+  bool is_listed(const wire::Endpoint& stand_in) const;
+  std::vector<TunnelView> views() const;
+
+  void watch(Polled& polled);
+  // Returns the stand-ins of connections that are new.
+  std::vector<wire::Endpoint> receive(const Polled& polled, Instant now, const Take& take);
+  void send_train(const wire::Endpoint& stand_in, ByteView train, size_t stride);
+  void flush(Instant now);
+  // Call it about once a second.
+  void review(Instant now);
+  // Chooses and dials. Returns when it must be called again.
+  Instant advance(Fallback::Way way, bool fresh, Instant now);
+
+ private:
+  struct Tunnel {
+    std::optional<wire::HostPort> server;
+    wire::Endpoint stand_in{};
+    std::optional<Dial> dial;
+    std::optional<Connection> connection;
+    Fallback::Record record;
+    std::string failure;
+    std::string logged;
+    Duration rest{};  // after the last failure
+    Instant dial_at = kLongAgo;
+
+    void fail(std::string cause, Instant now);
+    void turn_to(const std::optional<wire::HostPort>& next);
+  };
+
+  std::optional<Proxy> proxy_;
+  std::vector<wire::Endpoint> from_;
+  std::deque<Tunnel> tunnels_;  // The first Fallback::kServers are for listed servers.
+  Fallback fallback_;
+};
+
+}  // namespace tessera::tcp

@@ -1,0 +1,1 @@
+tessera_tests(tcp tessera_tcp)
