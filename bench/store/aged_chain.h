@@ -2,11 +2,11 @@
 // full blocks whose inputs are drawn from all over the coin set.
 #pragma once
 
+#include "base/workers.h"
 #include "miner/assembly.h"
 #include "miner/long_chain.h"
 #include "miner/wallet.h"
 #include "store/chain.h"
-#include "store/workers.h"
 
 namespace tessera {
 
@@ -29,7 +29,7 @@ class AgedChain {
 
   uint64_t coins_;
   uint64_t seed_;
-  store::Workers workers_;
+  Workers workers_;
   uint64_t drawn_ = 0;
   uint64_t made_ = 0;
 };

@@ -1,8 +1,8 @@
 #include "ledger/block.h"
 
 #include <cstring>
-#include <future>
 
+#include "base/workers.h"
 #include "ledger/merkle.h"
 
 namespace tessera::ledger {
@@ -11,8 +11,8 @@ namespace {
 // One input and no outputs.
 constexpr size_t kSmallestTransaction = 51;
 
-// From here on, hashing takes several times longer than starting a thread.
-constexpr size_t kBytesWorthAThread = 200'000;
+// Transactions are hashed side by side in batches of this many. A typical one takes 50 us.
+constexpr size_t kHashedTogether = 64;
 
 bool same_bytes(ByteView a, ByteView b) {
   return a.size() == b.size() && std::memcmp(a.data(), b.data(), a.size()) == 0;
@@ -109,23 +109,20 @@ BodyFault Block::read(std::span<const TxPtr> likely, uint32_t witness_time) {
     }
   }
 
-  // The two trees are independent, and take about as long as each other. If no thread is to be
-  // had, this one does both.
-  const TxFields first = fields_of(encodings[0].whole);
-  std::future<MerkleRoot> hashing =
-      std::async(unknown_bytes >= kBytesWorthAThread ? std::launch::async | std::launch::deferred
-                                                     : std::launch::deferred,
-                 [&] {
-                   for (const size_t index : unknown) txids[index] = encodings[index].txid();
-                   return merkle_root(txids);
-                 });
-  for (const size_t index : unknown) transactions_[index].wtxid = sha256d(encodings[index].whole);
-  const BodyFault witness_fault = check_witnesses(first, witness_time);
-  const MerkleRoot merkle = hashing.get();
+  spread((unknown.size() + kHashedTogether - 1) / kHashedTogether, 2 * unknown_bytes,
+         [&](size_t batch) {
+           const size_t end = std::min(unknown.size(), (batch + 1) * kHashedTogether);
+           for (size_t i = batch * kHashedTogether; i < end; ++i) {
+             const size_t index = unknown[i];
+             txids[index] = encodings[index].txid();
+             transactions_[index].wtxid = sha256d(encodings[index].whole);
+           }
+         });
   for (size_t index = 0; index < count; ++index) transactions_[index].txid = txids[index];
 
-  const BodyFault tree_fault = check_tree(merkle, header_, first, encodings);
-  return tree_fault != BodyFault::none ? tree_fault : witness_fault;
+  const TxFields first = fields_of(encodings[0].whole);
+  const BodyFault tree_fault = check_tree(merkle_root(std::move(txids)), header_, first, encodings);
+  return tree_fault != BodyFault::none ? tree_fault : check_witnesses(first, witness_time);
 }
 
 BodyFault Block::check_witnesses(const TxFields& first, uint32_t witness_time) {

@@ -3,9 +3,9 @@
 #include <unordered_map>
 
 #include "base/error.h"
+#include "base/workers.h"
 #include "ledger/rules.h"
 #include "miner/flaws.h"
-#include "store/workers.h"
 
 namespace tessera::miner {
 namespace {
@@ -212,7 +212,7 @@ class Miner::Impl {
   ledger::ChainParams params_;
   Options options_;
   size_t level_;
-  store::Workers workers_;
+  Workers workers_;
   std::unordered_map<Hash, Node> nodes_;
   std::optional<Wallet> spare_;
 };

@@ -18,9 +18,9 @@
 #include <set>
 #include <utility>
 
+#include "base/workers.h"
 #include "store/chain.h"
 #include "store/log_file.h"
-#include "store/workers.h"
 
 namespace tessera::store {
 

@@ -11,9 +11,9 @@
 
 #include <functional>
 
+#include "base/workers.h"
 #include "ledger/coin.h"
 #include "store/disk.h"
-#include "store/workers.h"
 
 namespace rocksdb {
 class DB;

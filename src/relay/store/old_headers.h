@@ -4,9 +4,9 @@
 // headers up to the new base. They are followed backwards for as long as they link up.
 #pragma once
 
+#include "base/workers.h"
 #include "store/chain.h"
 #include "store/records.h"
-#include "store/workers.h"
 
 namespace tessera::store {
 

@@ -3,10 +3,10 @@
 
 #include <atomic>
 
+#include "base/workers.h"
 #include "ledger/rules.h"
 #include "store/coin_state.h"
 #include "store/signature_cache.h"
-#include "store/workers.h"
 
 namespace tessera::store {
 

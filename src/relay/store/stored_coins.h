@@ -3,11 +3,11 @@
 
 #include <stop_token>
 
+#include "base/workers.h"
 #include "store/coin_db.h"
 #include "store/coin_layer.h"
 #include "store/images.h"
 #include "store/recent_set.h"
-#include "store/workers.h"
 
 namespace tessera::store {
 

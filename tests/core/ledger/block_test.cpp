@@ -129,6 +129,28 @@ TEST(Merkle, MatchesBitcoin) {
             "f3e94742aca4b5ef85488dc37c06c3282295ffec960994b2c0d5ac2a25a95766");
 }
 
+TEST(Merkle, LargeTreesMatchThoseMadeLevelByLevel) {
+  for (const size_t count : {255, 256, 257, 258, 511, 512, 513, 768, 1025, 4097}) {
+    std::vector<Hash> leaves;
+    for (size_t i = 0; i < count; ++i) leaves.push_back(sha256(bytes_of(i)));
+    std::vector<Hash> level = leaves;
+    while (level.size() > 1) {
+      if (level.size() % 2 != 0) level.push_back(level.back());
+      for (size_t i = 0; i < level.size(); i += 2)
+        level[i / 2] = merkle_parent(level[i], level[i + 1]);
+      level.resize(level.size() / 2);
+    }
+    EXPECT_EQ(merkle_root(leaves).root, level[0]) << count;
+    EXPECT_FALSE(merkle_root(leaves).ambiguous) << count;
+
+    if (std::has_single_bit(count)) continue;
+    const size_t odd_subtree = size_t{1} << std::countr_zero(count);
+    for (size_t i = count - odd_subtree; i < count; ++i) leaves.push_back(leaves[i]);
+    EXPECT_EQ(merkle_root(leaves).root, level[0]) << count;
+    EXPECT_TRUE(merkle_root(leaves).ambiguous) << count;
+  }
+}
+
 TEST(Transaction, HasOnlyOneEncoding) {
   const std::string input = std::string(72, '0') + "00ffffffff";
   const auto parses = [](const std::string& middle) {

@@ -1,5 +1,6 @@
 #include "transfer/coding/prepared_block.h"
 
+#include "base/workers.h"
 #include "transfer/coding/repair.h"
 #include "transfer/coding/sketch.h"
 
@@ -9,7 +10,8 @@ wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes) {
   wire::BlockInfo info{.header = Reader(body).get<ledger::Header>(),
                        .body_bytes = static_cast<uint32_t>(body.size()),
                        .sketch_bytes = static_cast<uint32_t>(sketch_bytes)};
-  for (size_t i = 0; i < wire::kSegments; ++i) info.digests[i] = segment_digest(body, i);
+  spread(wire::kSegments, body.size(),
+         [&](size_t i) { info.digests[i] = segment_digest(body, i); });
   return info;
 }
 

@@ -1,10 +1,10 @@
-#include "store/workers.h"
+#include "base/workers.h"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-namespace tessera::store {
+namespace tessera {
 namespace {
 
 TEST(Workers, NestedAndConcurrentLoopsTakeEachStepOnce) {
@@ -34,4 +34,4 @@ TEST(Workers, BothRunEvenIfOneThrows) {
 }
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera

@@ -1,4 +1,4 @@
-#include "store/workers.h"
+#include "base/workers.h"
 
 #include <unistd.h>
 
@@ -6,13 +6,19 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <csignal>
 #include <latch>
 
-namespace tessera::store {
+namespace tessera {
 namespace {
 
 // Waking a thread costs about as much as checking a few signatures.
 constexpr size_t kStepsPerThread = 8;
+
+// From here on, hashing takes several times longer than waking a thread.
+constexpr size_t kBytesWorthSpreading = 100'000;
+// The largest block then takes each of them a millisecond.
+constexpr unsigned kMostSharedThreads = 8;
 
 // A helper may start after the loop has ended. It then finds no step left, and never uses `body`.
 struct Loop {
@@ -36,6 +42,11 @@ struct Loop {
 
 Workers::Workers(unsigned threads, int niceness) {
   if (threads > 1) queue_ = std::make_unique<boost::asio::io_context>();
+  // A thread inherits the mask. These may start before the program has taken its signals.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
   for (unsigned helper = 1; helper < threads; ++helper) {
     helpers_.emplace_back([this, niceness] {
       [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
@@ -43,6 +54,7 @@ Workers::Workers(unsigned threads, int niceness) {
       queue_->run();
     });
   }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 Workers::~Workers() {
@@ -80,4 +92,15 @@ void Workers::both(const std::function<void()>& first, const std::function<void(
   in_parallel(2, [&](size_t index) { index == 0 ? first() : second(); });
 }
 
-}  // namespace tessera::store
+void spread(size_t count, size_t bytes, const std::function<void(size_t)>& body) {
+  if (bytes < kBytesWorthSpreading) {
+    for (size_t index = 0; index < count; ++index) body(index);
+    return;
+  }
+  // It is never destroyed, since other threads may use it while the program exits.
+  static Workers& shared =
+      *new Workers(std::min(std::thread::hardware_concurrency(), kMostSharedThreads));
+  shared.in_parallel(count, body);
+}
+
+}  // namespace tessera

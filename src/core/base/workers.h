@@ -10,7 +10,7 @@ namespace boost::asio {
 class io_context;
 }
 
-namespace tessera::store {
+namespace tessera {
 
 class Workers {
  public:
@@ -33,4 +33,8 @@ class Workers {
   std::vector<std::jthread> helpers_;
 };
 
-}  // namespace tessera::store
+// As Workers::in_parallel(), on a few threads that the whole process shares, for steps that hash or
+// code `bytes` in all. If those are few, the caller does it alone.
+void spread(size_t count, size_t bytes, const std::function<void(size_t)>& body);
+
+}  // namespace tessera
