@@ -249,4 +249,15 @@ def move_relays_to(*addresses):
         sh(f"ip addr add {address}/32 dev lo")
 
 
+def show_logs(*failure):
+    """A broken set-up says what the programs said last."""
+    sys.__excepthook__(*failure)
+    for log in sorted(DIR.glob("*.log")):
+        for line in log.read_text(errors="replace").splitlines()[-6:]:
+            print(f"{log.stem}: {line[:300]}", file=sys.stderr)
+
+
+sys.excepthook = show_logs
 sh("ip link set lo up")
+# A killed faketime leaves files there, which stop a later one that gets its process id.
+sh("mount -t tmpfs tmpfs /dev/shm")
