@@ -21,15 +21,18 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       data_dir_(config.data_dir),
       editions_file_(editions_file),
       floor_(config.copy_of("floor", config.roster->chain), config.roster->chain,
-             "the floor's copy in floor_dir", opening),
-      memos_{{{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced",
-               opening},
-              {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches",
-               opening}}},
+             "the floor's copy in floor_dir"),
+      candidate_(config.copy_of("floor", config.roster->chain) += "-block", config.roster->chain,
+                 "the newest block's copy in floor_dir",
+                 sizeof(ledger::Work) + config.roster->chain.max_block_bytes),
+      memos_{{{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"},
+              {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches"}}},
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
-      witness_("witness", store::kBackgroundNiceness, mailbox) {
+      witness_("witness", store::kBackgroundNiceness, mailbox),
+      candidate_writer_("candidate", 0, mailbox) {
+  KeptRecord::read_all({&floor_, &candidate_, &memos_.front(), &memos_.back()}, opening);
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -46,6 +49,18 @@ void Host::run(Worker worker, std::function<void()> work, Callback done) {
 void Host::stop_workers() {
   for (daemon::Worker& worker : workers_) worker.stop();
   witness_.stop();
+  candidate_writer_.stop();
+}
+
+void Host::copy_floor(const Bytes& record, const std::function<void()>& done) {
+  run(Worker::validation, [this, record] { floor_.write(record); }, [done](Instant) { done(); });
+}
+
+void Host::keep_candidate(const std::function<Bytes()>& record,
+                          const std::function<void(bool)>& done) {
+  const auto durable = std::make_shared<bool>();
+  candidate_writer_.run([this, record, durable] { *durable = candidate_.write(record()); },
+                        [done, durable](Instant) { done(*durable); });
 }
 
 void Host::keep(Memo memo, const Bytes& record, const Callback& done) {

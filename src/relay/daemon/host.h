@@ -36,7 +36,10 @@ class Host final : public slowpath::Host {
   void propose(const wire::RosterPtr& roster);
   void on_certified(const Bytes& certificate) override;
   ByteView floor_copy() const override { return floor_.found(); }
-  void copy_floor(ByteView record) override { floor_.write(record); }
+  void copy_floor(const Bytes& record, const std::function<void()>& done) override;
+  ByteView candidate() const override { return candidate_.found(); }
+  void keep_candidate(const std::function<Bytes()>& record,
+                      const std::function<void(bool)>& done) override;
   ByteView kept(Memo memo) const override { return memos_.at(static_cast<size_t>(memo)).found(); }
   void keep(Memo memo, const Bytes& record, const Callback& done) override;
   // Empty if there is none, or it cannot be read: the peers then give another.
@@ -57,9 +60,11 @@ class Host final : public slowpath::Host {
   BlockLines block_lines_;
   StageTimes stage_times_;
   KeptRecord floor_;
+  KeptRecord candidate_;
   std::array<KeptRecord, 2> memos_;
   std::array<daemon::Worker, 3> workers_;
   daemon::Worker witness_;
+  daemon::Worker candidate_writer_;
 };
 
 }  // namespace tessera::daemon

@@ -71,9 +71,10 @@ class HostCheck {
   void data_dir() const { folder("data_dir", nearest_existing(config_.data_dir)); }
 
   void floor_dir() {
-    const fs::path copy = config_.copy_of("floor", config_.roster->chain);
-    if (access(copy.c_str(), R_OK) != 0 && errno == EACCES) {
-      refuse("floor_dir", copy.string(), std::strerror(errno));
+    for (const char* suffix : {"", "-block"}) {
+      const fs::path copy = config_.copy_of("floor", config_.roster->chain) += suffix;
+      if (access(copy.c_str(), R_OK) != 0 && errno == EACCES)
+        refuse("floor_dir", copy.string(), std::strerror(errno));
     }
     if (access(nearest_existing(config_.floor_dir).c_str(), W_OK | X_OK) == 0) return;
     remarks.push_back(fmt::format(

@@ -21,9 +21,9 @@ bool told_to_end() {
 
 }  // namespace
 
-void Opening::set(std::string& text, std::string_view to) {
+bool Opening::set(std::string& text, std::string_view to) {
   const std::lock_guard lock(mutex_);
-  text = to;
+  return std::exchange(text, to) != to;
 }
 
 auto Opening::until_done(const auto& action) {
@@ -34,8 +34,7 @@ auto Opening::until_done(const auto& action) {
       throw InputError("{}", error.what());
     } catch (const store::DiskError& error) {
       if (told_to_end()) throw;
-      if (error_ != error.what()) spdlog::warn("{}; trying again", error.what());
-      set(error_, error.what());
+      if (set(error_, error.what())) spdlog::warn("{}; trying again", error.what());
     }
     std::this_thread::sleep_for(backoff);
   }
@@ -47,8 +46,10 @@ store::Chain Opening::open(const ledger::ChainParams& params, store::Options opt
 }
 
 void Opening::read(std::string_view what, const std::function<void()>& action) {
-  set(step_, fmt::format("reading {}", what));
-  until_done(action);
+  until_done([&] {
+    set(step_, fmt::format("reading {}", what));
+    action();
+  });
 }
 
 std::string Opening::doing() const {

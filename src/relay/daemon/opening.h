@@ -17,14 +17,15 @@ class Opening {
   // This must outlive the result. Throws InputError for a file that the relay may not use, and
   // DiskError if SIGINT or SIGTERM is pending after a try that failed.
   store::Chain open(const ledger::ChainParams& params, store::Options options);
-  // The same for a file beside the store.
+  // Any thread. The same for a file beside the store.
   void read(std::string_view what, const std::function<void()>& action);
   // Any thread. For the log and the status page.
   std::string doing() const;
 
  private:
   auto until_done(const auto& action);
-  void set(std::string& text, std::string_view to);
+  // Returns whether that changed it.
+  bool set(std::string& text, std::string_view to);
 
   store::Disk& disk_;
   mutable std::mutex mutex_;

@@ -180,6 +180,9 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
       tip_moved_(now) {
   announcer_.advance(now);  // Withdraws whatever the last run left in the cache.
   archive_.warm_cache();
+  if (const ledger::BlockPtr block = floor_.candidate().in_doubt_above(inventory_.tip().work))
+    quarantine_.add({std::make_shared<transfer::PreparedBlock>(block)},
+                    {SenderKind::peer, "its last run"}, now);
 }
 
 void SlowPath::Impl::refetch_damaged() {

@@ -55,9 +55,15 @@ class Host {
   virtual void on_announced(const wire::Announcement& /*announcement*/) {}
 
   // The floor's record is also kept on another disk, and given back at the next start. It is copied
-  // on the validation worker, which waits for that.
+  // by a job of the validation worker. A host without such a disk is done at once.
   virtual ByteView floor_copy() const { return {}; }
-  virtual void copy_floor(ByteView /*record*/) {}
+  virtual void copy_floor(const Bytes& /*record*/, const std::function<void()>& done) { done(); }
+  // Likewise a block, on a worker of its own: see mesh/candidate.h.
+  virtual ByteView candidate() const { return {}; }
+  virtual void keep_candidate(const std::function<Bytes()>& /*record*/,
+                              const std::function<void(bool durable)>& done) {
+    done(false);
+  }
   // Likewise the peers' announcements and the rejected branches, but nothing waits. `done` is
   // called as run()'s is.
   enum class Memo : uint8_t { testimony, rejected };

@@ -206,7 +206,6 @@ class Chain::Impl {
   SignatureChecker signatures;
   Busy accepting;
   std::mutex writing;
-  std::function<void(ByteView)> copy_state = [](ByteView) {};
   Opened opened;
   std::mutex snapshot_mutex;
   std::unique_ptr<Images::SnapshotDraft> received;
@@ -417,7 +416,6 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
     Outcome outcome;
     impl_->write([&] {
       outcome = impl_->accept(block, note, state, interrupt, vouched);
-      if (outcome.block && state) impl_->copy_state(*state);
       if (outcome.block) impl_->housekeeper.after_block();
     });
     return outcome;
@@ -469,11 +467,6 @@ void Chain::limit_base(ledger::Height highest) { impl_->housekeeper.limit_base(h
 
 void Chain::write_state(ByteView state) {
   impl_->write([&] { impl_->log.write_state(state); });
-  impl_->copy_state(state);
-}
-
-void Chain::copy_state_to(std::function<void(ByteView)> copy) {
-  impl_->copy_state = std::move(copy);
 }
 
 Snapshot Chain::write_snapshot(const ledger::Hash& block) { return impl_->write_snapshot(block); }

@@ -203,8 +203,6 @@ class Chain {
   StoredState read_state() const;
   // Durable on return. Throws DiskError and then keeps the old record.
   void write_state(ByteView state);
-  // `copy` is given each later state record once that is durable, before its writer returns.
-  void copy_state_to(std::function<void(ByteView)> copy);
 
   // Any thread. Writes the snapshot at a held block, replacing the last one written. Throws
   // InputError if the block is not held or there is no coin set, and DiskError.

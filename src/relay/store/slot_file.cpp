@@ -1,18 +1,18 @@
 #include "store/slot_file.h"
 
 namespace tessera::store {
-namespace {
 
-constexpr uint64_t kSlotBytes = 1 << 17;
-
-}  // namespace
+// The two share no page.
+uint64_t SlotFile::slot_bytes() const {
+  return std::bit_ceil(sizeof(Frame) + sizeof writes_ + most_bytes_);
+}
 
 // A slot has the number of its write, and then the record.
 Bytes SlotFile::read() {
   // A slot that only the cache has must not count: the next write would go over the one sound slot.
   records_.disk().drop_cached(name_);
   Bytes newest;
-  for (const uint64_t offset : {uint64_t{0}, kSlotBytes}) {
+  for (const uint64_t offset : {uint64_t{0}, slot_bytes()}) {
     const Bytes slot = records_.read(name_, offset, RecordKind::status).value_or(Bytes{});
     Reader reader(slot);
     const auto number = reader.get<uint64_t>();
@@ -24,7 +24,7 @@ Bytes SlotFile::read() {
 }
 
 void SlotFile::write(ByteView record) {
-  assert(record.size() <= kMostBytes);
+  assert(record.size() <= most_bytes_);
   const auto numbered = [&](uint64_t number) {
     Bytes slot;
     append_plain(slot, number);
@@ -34,7 +34,7 @@ void SlotFile::write(ByteView record) {
   try {
     if (!std::exchange(tidied_, true))
       Draft::remove_left(records_.disk(), std::array{std::string_view(name_)});
-    records_.write(name_, writes_ % 2 * kSlotBytes, {RecordKind::status, numbered(writes_)});
+    records_.write(name_, writes_ % 2 * slot_bytes(), {RecordKind::status, numbered(writes_)});
     records_.disk().sync(name_);
   } catch (const DiskError&) {
     // A part of a page that cannot be read cannot be written either. A new file has other sectors.

@@ -21,8 +21,10 @@ SlowHost::SlowHost(Supervisor& supervisor, Threads& threads, Thread& loop)
       loop_(loop),
       disk_(supervisor.config.data_dir),
       signatures_(std::make_shared<store::SignatureCache>(hardware_.all_relays_signatures)),
-      floor_found_(hardware_.floor_copy) {
-  constexpr std::array kNames{"slow validation", "slow archive", "slow precheck", "slow witness"};
+      floor_found_(hardware_.floor_copy),
+      candidate_found_(hardware_.candidate) {
+  constexpr std::array kNames{"slow validation", "slow archive", "slow precheck", "slow candidate",
+                              "slow witness"};
   for (size_t i = 0; i < lanes_.size(); ++i) {
     lanes_[i].thread = &threads.add(
         kNames.at(i), [this, i](Thread&, Instant now) { return work(lanes_[i], now); });
@@ -108,9 +110,21 @@ void SlowHost::on_announced(const wire::Announcement& announcement) {
          turn_);
 }
 
-void SlowHost::copy_floor(ByteView record) {
-  hardware_.part.charge(cost::kSync);
-  hardware_.floor_copy.assign(record.begin(), record.end());
+void SlowHost::copy_floor(const Bytes& record, const std::function<void()>& done) {
+  const auto write = [this, record] {
+    hardware_.part.charge(cost::kSync);
+    hardware_.floor_copy = record;
+  };
+  run(Worker::validation, write, [done](Instant) { done(); });
+}
+
+void SlowHost::keep_candidate(const std::function<Bytes()>& record,
+                              const std::function<void(bool)>& done) {
+  const auto write = [this, record] {
+    hardware_.candidate = record();
+    hardware_.part.charge(cost::kStoredByte.of(hardware_.candidate.size()) + cost::kSync);
+  };
+  add(lanes_.end()[-2], write, [done](Instant) { done(true); });
 }
 
 ByteView SlowHost::kept(Memo memo) const {

@@ -38,7 +38,10 @@ class SlowHost final : public slowpath::Host {
   void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
   ByteView floor_copy() const override { return floor_found_; }
-  void copy_floor(ByteView record) override;
+  void copy_floor(const Bytes& record, const std::function<void()>& done) override;
+  ByteView candidate() const override { return candidate_found_; }
+  void keep_candidate(const std::function<Bytes()>& record,
+                      const std::function<void(bool)>& done) override;
   ByteView kept(Memo memo) const override;
   void keep(Memo memo, const Bytes& record, const Done& done) override;
   void on_certified(const Bytes& certificate) override { write_whole(kCertificate, certificate); }
@@ -73,10 +76,11 @@ class SlowHost final : public slowpath::Host {
   Instant signatures_done_ = kLongAgo;  // All workers share the validation threads.
   std::optional<store::Chain> chain_;
   Bytes floor_found_;
+  Bytes candidate_found_;
   mutable std::map<Memo, Bytes> memos_found_;
   daemon::StageTimes stage_times_;
   Instant turn_;
-  std::array<Lane, 4> lanes_;  // by Worker, and then the one for memos
+  std::array<Lane, 5> lanes_;  // by Worker, and then those for the candidate and for memos
   std::multimap<Instant, Done> mail_;
 };
 

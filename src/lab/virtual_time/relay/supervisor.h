@@ -17,6 +17,7 @@ struct Hardware {
   swarm::SmallDice dice;
   BusyTimes busy;
   Bytes floor_copy;  // on another disk
+  Bytes candidate;   // likewise
   // Of a block of the run; 0 for any other.
   std::function<size_t(const ledger::Hash&)> block_bytes;
   std::shared_ptr<store::SignatureCache> all_relays_signatures;

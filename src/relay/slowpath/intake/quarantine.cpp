@@ -316,6 +316,8 @@ void Quarantine::validate(Item& item, Instant started) {
   std::optional<Bytes> record;
   if (blocks.size() == 1 && owner_.announces() && entry.work > floor_.work())
     record = floor_.record_with(entry.work);
+  if (record && extends_tip(entry) && item.retry_at == kLongAgo)
+    floor_.candidate().propose(blocks[0].block, entry.work);
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
   const bool vouched =
       item.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
@@ -356,6 +358,7 @@ void Quarantine::on_outcomes(const std::vector<store::Outcome>& outcomes, Instan
 
 void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant now) {
   const Entry& entry = *item.entry;
+  floor_.candidate().on_outcome(entry.hash, outcome.kind);
   if (outcome.interrupted) return;
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;

@@ -19,7 +19,7 @@ Floor::Record Floor::Record::read(ByteView bytes) {
   return record;
 }
 
-Floor::Floor(Context& context) : context_(context) {
+Floor::Floor(Context& context) : context_(context), candidate_(context) {
   const store::StoredState state = context.chain.read_state();
   stored_ = Record::read(state.bytes);
   wanted_ = stored_;
@@ -31,12 +31,12 @@ Floor::Floor(Context& context) : context_(context) {
   if (copy.own > wanted_.own) wanted_.trusted = 0;
   wanted_.raise(copy.own);
   seq_ = std::max(stored_.seq, copy.seq) + kSeqMargin;
-  context.chain.copy_state_to(std::bind_front(&Host::copy_floor, &context.host));
 }
 
 bool Floor::covers(const ledger::Work& work) const {
   return trusted() && stored_.trusted != 0 && work <= stored_.own &&
-         seq_ < stored_.seq + kSeqMargin;
+         work <= std::max(copied_.own, candidate_.covered()) &&
+         seq_ < std::min(stored_.seq, copied_.seq) + kSeqMargin;
 }
 
 bool Floor::witness(const wire::Announcement& announcement, const wire::PublicKey& signer) {
@@ -57,16 +57,22 @@ Bytes Floor::record_with(const ledger::Work& work) const {
   return record;
 }
 
-void Floor::on_stored(ByteView record) {
+void Floor::on_stored(const Bytes& record) {
   stored_ = Record::read(record);
   raise(stored_.own);
+  ++copying_;
+  context_.host.copy_floor(record, [this, copy = stored_] {
+    --copying_;
+    copied_ = copy;
+  });
 }
 
 Instant Floor::advance(Instant now) {
   if (wanted_.work > wanted_.own &&
       std::ranges::count(context_.identity.keys, wanted_.signer, &wire::SecretKey::public_key) == 0)
     wanted_.work = wanted_.own;
-  if (writing_) return kNever;
+  candidate_.advance(copied_.own);
+  if (writing()) return kNever;
   // With an empty disk and no witness, the clock is all that keeps seq growing. It is not read
   // during a write, which it would outrun on a slow disk.
   if (stored_.trusted == 0 || seq_ >= stored_.seq + kSeqMargin) {

@@ -10,7 +10,7 @@
 // however long that took.
 #pragma once
 
-#include "slowpath/context.h"
+#include "slowpath/mesh/candidate.h"
 
 namespace tessera::slowpath {
 
@@ -38,11 +38,12 @@ class Floor {
 
   // A record that the store may write together with a block, and what to call once it has.
   Bytes record_with(const ledger::Work& work) const;
-  void on_stored(ByteView record);
+  void on_stored(const Bytes& record);
+  Candidate& candidate() { return candidate_; }
 
   // Writes what has changed.
   Instant advance(Instant now);
-  bool writing() const { return writing_; }
+  bool writing() const { return writing_ || copying_ > 0; }
   const std::string& trouble() const { return trouble_; }
 
  private:
@@ -63,8 +64,11 @@ class Floor {
   Context& context_;
   Record wanted_;
   Record stored_;
+  Record copied_;
+  Candidate candidate_;
   uint64_t seq_ = 0;
   bool writing_ = false;
+  int copying_ = 0;
   Instant retry_at_ = kLongAgo;
   std::string trouble_;
 };

@@ -127,6 +127,11 @@ std::string Resync::obstacle(Instant now) const {
     return fmt::format("it is at height {}, with less work than it has announced before",
                        tip.height);
   }
+  if (const ledger::BlockPtr block = floor_.candidate().in_doubt_above(tip.work)) {
+    return fmt::format(
+        "it is at height {}, and must first judge block {}, which it may have announced",
+        tip.height, block->hash().hex());
+  }
   for (const auto& [id, answer] : answers_) {
     // It may have lost that tip since it answered.
     const auto peer = mesh_.peers().find(id);
