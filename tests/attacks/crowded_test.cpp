@@ -52,7 +52,7 @@ TEST_F(CrowdedRelay, IsEnoughWhenTheSubscribedOnesLie) {
   }
 }
 
-// While the node is stale for want of one block, it asks relay 2 only every 5 s. That relay gets a
+// While the node is stale for want of one block, it asks relay 2 only every 4 s. That relay gets a
 // second block right after an answer, and the node gets the first before it asks again.
 TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
   const Hosts victim = only(node.host());

@@ -327,8 +327,8 @@ TEST_F(Restart, EveryPollStatesTheWorkThatItsClientHasHeard) {
   const Block& block = publish(mine());
   world.run_for(4s);  // A node polls some relays only every third second.
   const auto watch = apply({{world.client_hosts(), relays(), Harm::none, [&](Packet& packet) {
-                               if (const auto poll = sealed_message<wire::Poll>(packet)) {
-                                 EXPECT_EQ(poll->heard_work, block.work);
+                               if (const auto poll = sealed_message<wire::Upkeep>(packet)) {
+                                 EXPECT_EQ(poll->poll.heard_work, block.work);
                                }
                                return true;
                              }}});

@@ -54,13 +54,16 @@ void RosterFetch::ask(HolderId holder, wire::Channel& channel) {
   if (lacks_pools_) ask_for(Part::pools, holder, channel);
 }
 
+std::optional<wire::AskNextRoster> RosterFetch::first_question(HolderId relay) {
+  if (needs_pools_ || !is_relay(relay) || !transfers_[{relay, Part::edition}].empty())
+    return std::nullopt;
+  return wire::AskNextRoster{newest_->serial(), newest_id_};
+}
+
 void RosterFetch::ask_for(Part part, HolderId holder, wire::Channel& channel) {
+  if (const auto first = first_question(holder)) return channel.send(*first);
   const auto offset = static_cast<uint32_t>(transfers_[{holder, part}].size());
-  if (!needs_pools_ && is_relay(holder) && offset == 0) {
-    channel.send(wire::AskNextRoster{newest_->serial(), newest_id_});
-  } else {
-    channel.send(wire::AskRoster{serial_of(part), part, offset});
-  }
+  channel.send(wire::AskRoster{serial_of(part), part, offset});
 }
 
 bool RosterFetch::on_piece(HolderId holder, wire::Channel& channel, const RosterPiece& piece) {

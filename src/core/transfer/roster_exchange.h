@@ -22,6 +22,8 @@ class RosterFetch {
 
   // Asks for the next edition. It costs one small datagram unless there is one.
   void ask(HolderId holder, wire::Channel& channel);
+  // What a client's ask() would send to this relay, unless a part of the edition has come from it.
+  std::optional<wire::AskNextRoster> first_question(HolderId relay);
   // True if the holder has no more to give, and take() has something.
   bool on_piece(HolderId holder, wire::Channel& channel, const wire::RosterPiece& piece);
   // The newest roster that is whole, once. Otherwise null.

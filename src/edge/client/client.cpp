@@ -462,8 +462,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
                                  .last_chance = last_chance,
                                  .near = subscriptions_.nearest(),
                                  .needs_all = options_.pool_key || !submitter_.idle() ||
-                                              freshness_.doubts_a_tip(progress_.tip().work),
-                                 .behind = freshness_.behind()};
+                                              freshness_.doubts_a_tip(progress_.tip().work)};
   // The near relay's news decides how the others are polled, so it goes first. They take turns.
   boost::container::small_vector<Contact*, 16> rota;
   for (Contact& contact : contacts_) rota.push_back(&contact);

@@ -20,11 +20,11 @@ bool RosterWatch::receive(transfer::HolderId from, wire::Channel& channel,
   });
 }
 
-void RosterWatch::review(uint64_t turn, const std::deque<Contact>& contacts,
+void RosterWatch::review(uint64_t turn, std::deque<Contact>& contacts,
                          const neighbours::Neighbours& neighbours, Instant now) {
   if (context_.options.roster->signers.keys.empty()) return;
-  wire::List<const Contact*, wire::kMaxRelays> relays;
-  for (const Contact& contact : contacts) {
+  wire::List<Contact*, wire::kMaxRelays> relays;
+  for (Contact& contact : contacts) {
     if (contact.best_source(now) != nullptr) relays.push_back(&contact);
   }
   // With no relay in reach, each link of a chain of neighbours adds its own wait.
@@ -33,8 +33,10 @@ void RosterWatch::review(uint64_t turn, const std::deque<Contact>& contacts,
   ripe_ = true;
   round_ = round_ == 0 ? context_.entropy.word() >> 1 : round_ + 1;
   if (!relays.empty()) {
-    const Contact& relay = *relays[round_ % relays.size()];
-    fetch_.ask(relay.id(), relay.best_source(now)->channel);
+    Contact& relay = *relays[round_ % relays.size()];
+    const auto first = fetch_.first_question(relay.id());
+    first ? relay.send_upkeep(*first, now)
+          : fetch_.ask(relay.id(), relay.best_source(now)->channel);
   }
 
   const uint64_t every = relays.size() < kEnoughRelays ? 1 : kNeighbourRounds;

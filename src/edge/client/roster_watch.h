@@ -21,7 +21,7 @@ class RosterWatch {
   void restart() { fetch_ = {context_.options.roster, false}; }
   // False for any other message.
   bool receive(transfer::HolderId from, wire::Channel& channel, const wire::Sealed& sealed);
-  void review(uint64_t turn, const std::deque<Contact>& contacts,
+  void review(uint64_t turn, std::deque<Contact>& contacts,
               const neighbours::Neighbours& neighbours, Instant now);
   // Gives a newer roster, or null.
   wire::RosterPtr take() { return std::exchange(ripe_, false) ? fetch_.take() : nullptr; }

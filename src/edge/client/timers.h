@@ -39,7 +39,8 @@
 // Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 21 belong to libraries
 // below this one, which keep their constants.
 //
-// Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some:
+// Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some.
+// Renewals and questions about the roster then ride on the next poll of their relay.
 //
 //     Duty                                            Module         In one review of
 //     ----------------------------------------------  -------------  ------------------------------
@@ -92,9 +93,6 @@ inline constexpr int kCoveredPeriods = 3;
 // With ten times the clients, polls cost a relay more than blocks do. This leaves a block the last
 // of P2's 5 s.
 inline constexpr int kCrowdedPeriods = 4;
-// While a client is stale for want of a block, the ports need their packets for blocks. This still
-// leaves no answer older than P8's 6 s when it catches up.
-inline constexpr int kBacklogPeriods = 5;
 // A spare path's pass lasts 8.6 s or more.
 inline constexpr int kSparePeriods = 7;
 // A submitter has 2 s from the return of its path, in which a poll or two may be lost.

@@ -46,14 +46,15 @@ std::optional<wire::Channel> Forger::channel_back(const Packet& packet, wire::Ou
                        .counter = sealed->envelope.counter};
 }
 
-bool Forger::reseal(Packet& packet, wire::Type type, ByteView payload) {
+bool Forger::reseal(Packet& packet, wire::Type type, ByteView payload,
+                    std::optional<uint32_t> counter) {
   const auto sealed = wire::Sealed::split(packet.bytes);
   const auto secret = sealed ? secret_of(packet, *sealed) : std::nullopt;
   if (!secret) return false;
   wire::Channel channel{.session = {sealed->credential(), *secret},
                         .to_client = sealed->to_client(),
                         .pass = sealed->envelope.pass,
-                        .counter = sealed->envelope.counter};
+                        .counter = counter.value_or(sealed->envelope.counter)};
   wire::DatagramBuffer buffer;
   Writer out(buffer);
   channel.begin(out, type);

@@ -34,7 +34,8 @@ class Forger {
 
   // Replaces the type and the payload. False if the packet is not sealed under a ticket or a
   // roster key.
-  bool reseal(Packet& packet, wire::Type type, ByteView payload);
+  bool reseal(Packet& packet, wire::Type type, ByteView payload,
+              std::optional<uint32_t> counter = {});
   // The way back to the client that sent this to a relay.
   std::optional<wire::Channel> channel_back(const Packet& packet, wire::Outbox& outbox);
 

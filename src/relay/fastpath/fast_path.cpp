@@ -102,8 +102,10 @@ class FastPath::Impl {
     visit.outbox.send(visit.path, datagram);
   }
   template <class Message>
-  void send(const Visit& visit, const wire::Session& session, const Message& message) {
+  void send(const Visit& visit, const wire::Session& session, const Message& message,
+            std::optional<uint32_t> counter = {}) {
     wire::Channel channel = channel_to(session, visit);
+    channel.counter = counter.value_or(channel.counter);
     channel.pass = wire::to_wire_ms(scheduler_.expected_wait(session.credential));
     wire::DatagramBuffer buffer;
     send(visit, channel.seal(buffer, message));
@@ -132,7 +134,7 @@ class FastPath::Impl {
       return Verdict::repeated;
     if (sender->kind == Sender::Kind::node)
       seniority_.witness(sender->session.credential, visit.now);
-    return type == Type::poll ? on_poll(sealed->payload, *sender, visit)
+    return type == Type::poll ? on_poll(*sealed, *sender, delivery.voucher.has_value(), visit)
                               : on_request(*sealed, *sender, visit);
   }
 
@@ -169,12 +171,15 @@ class FastPath::Impl {
                        keyring_.pass_for(visit.path.remote, ticket.id, visit.now)});
   }
 
-  Verdict on_poll(ByteView payload, const Sender& sender, const Visit& visit) {
+  Verdict on_poll(const wire::Sealed& sealed, const Sender& sender, bool carried,
+                  const Visit& visit) {
     using Reply = wire::PollReply;
-    const auto poll = wire::parse<wire::Poll>(payload);
-    if (!poll) return Verdict::malformed;
+    const auto upkeep = wire::parse<wire::Upkeep>(sealed.payload);
+    if (!upkeep) return Verdict::malformed;
+    const auto& [poll, riders] = *upkeep;
+    if (!riders.empty() && (carried || !wire::parse_riders(riders))) return Verdict::malformed;
     const wire::Credential& credential = sender.session.credential;
-    Reply reply{poll->nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
+    Reply reply{poll.nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
     if (!sender.proven) {
       if (!may_answer(credential, sizeof reply.nonce, visit.now)) return Verdict::over_budget;
       send(visit, sender.session, reply);
@@ -184,10 +189,10 @@ class FastPath::Impl {
 
     const Bulletin bulletin = cache_.bulletin();
     reply.overdue = bulletin.behind || visit.now - bulletin.refreshed > wire::kRefreshDue;
-    if (!bulletin.advertising(visit.now) || poll->heard_work > bulletin.silence.floor) {
+    if (!bulletin.advertising(visit.now) || poll.heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
-    } else if (poll->edition == bulletin.edition) {
+    } else if (poll.edition == bulletin.edition) {
       reply.state = Reply::State::unchanged;
       if (bulletin.behind) reply.rest = bytes_of(*bulletin.behind);
     } else {
@@ -197,7 +202,13 @@ class FastPath::Impl {
     if (!may_answer(credential, sizeof reply.nonce + reply.rest.size(), visit.now)) {
       return Verdict::over_budget;
     }
-    send(visit, sender.session, reply);
+    UpkeepQueue& queue = state_.upkeep[state_.cohorts.of(credential.admitted) == 0 ? 0 : 1];
+    if (!riders.empty()) {
+      const std::scoped_lock lock(upkeep_mutex_);
+      queue.push(visit.path, sealed.whole);
+    }
+    send(visit, sender.session, reply,
+         queue.has_room() ? std::optional(wire::inviting_counter(poll.nonce)) : std::nullopt);
     state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
@@ -285,6 +296,7 @@ class FastPath::Impl {
   // 4 MB: a pass lasts 13 s at most, in which a herd of 14,000 makes half a million requests.
   wire::RecentSeals recent_{1 << 20, keyring_.pass_key()};
   Seniority seniority_;
+  std::mutex upkeep_mutex_;
   // Guards the scheduler. Nothing is sent while it is held.
   std::mutex mutex_;
   Scheduler scheduler_;

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "fastpath/upkeep_queue.h"
 #include "fastpath/verdict.h"
 #include "ledger/hash.h"
 #include "wire/usage.h"
@@ -110,6 +111,8 @@ struct State {
   boost::lockfree::spsc_queue<Usage, boost::lockfree::capacity<8192>> untold;
   // For the gate: tickets whose requests for blocks are background work.
   boost::lockfree::spsc_queue<uint64_t, boost::lockfree::capacity<8192>> overdrawn;
+  // Of pools and seniors, and of everyone else.
+  std::array<UpkeepQueue, 2> upkeep;
 };
 
 }  // namespace tessera::fastpath

@@ -29,6 +29,8 @@ using wire::Type;
 
 // For what the scrub finds, and for damaged blocks that no peer could give before.
 constexpr Duration kDamageCheckPeriod = 2s;
+// Polls with riders that each queue gets in a turn, which takes a quarter of a millisecond.
+constexpr size_t kUpkeepBatch = 256;
 
 // A copy of such a question must not be answered again.
 bool draws_many(Type type) {
@@ -45,7 +47,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Impl(Setup setup, Instant now);
 
   // Both return the reason for which the datagram was dropped, if it was.
-  std::string_view from_client(const wire::Delivery& delivery, Instant now);
+  // A `rider` of the datagram is taken in place of its message.
+  std::string_view from_client(const wire::Delivery& delivery, Instant now,
+                               const wire::Rider* rider = nullptr);
   // Without a path, it came by a detour.
   std::string_view from_peer(ByteView datagram, const wire::Path* path, Instant now);
   Instant advance(Instant now, WallTime wall);
@@ -81,6 +85,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   bool is_costly_repeat(const wire::Sealed& sealed, const wire::Path& path);
   bool from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    wire::Channel& channel, Instant now);
+  Instant take_upkeep(Instant now);
   void refetch_damaged();
   std::string floor_obstacle() const;
 
@@ -245,13 +250,18 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       });
 }
 
-std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Instant now) {
+std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Instant now,
+                                             const wire::Rider* rider) {
   const wire::Path& path = delivery.path;
-  const std::optional<wire::Sealed> sealed = wire::Sealed::split(delivery.datagram);
+  std::optional<wire::Sealed> sealed = wire::Sealed::split(delivery.datagram);
   if (!sealed) return "malformed";
   const std::optional<fastpath::Sender> sender =
       context_.keyring.open_delivered(*sealed, delivery, now);
   if (!sender || sender->kind == SenderKind::peer) return "forged";
+  if (rider != nullptr) {
+    sealed->envelope.type = static_cast<uint8_t>(rider->type);
+    sealed->payload = rider->message;
+  }
   const bool pool = sender->kind == SenderKind::pool;
   if (!sender->proven && !wire::may_be_blind(sealed->type(), pool)) return "unproven";
   if (is_costly_repeat(*sealed, path)) return "repeated";
@@ -306,6 +316,20 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
           [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
   return taken ? "" : "unexpected";
+}
+
+// Nothing wakes the slow path for riders. They can wait for a heartbeat.
+Instant SlowPath::Impl::take_upkeep(Instant now) {
+  Instant next = kNever;
+  for (fastpath::UpkeepQueue& queue : context_.fast.upkeep) {
+    size_t left = kUpkeepBatch;
+    for (fastpath::UpkeepQueue::Item poll; left > 0 && queue.pop(poll); --left) {
+      for (const wire::Rider& rider : wire::riders_of(poll.datagram()))
+        count_drop(from_client({poll.path, poll.datagram()}, now, &rider));
+    }
+    if (left == 0) next = now;
+  }
+  return next;
 }
 
 std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* path, Instant now) {
@@ -407,6 +431,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
   receipts_.advance(now);
+  next = std::min(next, take_upkeep(now));
   listing_.advance(now);
   next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
   if (!context_.port.strained(now) && !subscribers_.pushing() && !quarantine_.validating()) {

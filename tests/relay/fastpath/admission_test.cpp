@@ -221,5 +221,47 @@ TEST(Budget, CookiesTakeOnlyASmallPartOfThePort) {
   EXPECT_THAT(cookies * 58, testing::AllOf(testing::Gt(300'000), testing::Lt(500'000)));
 }
 
+TEST_F(Admission, OnlyAProvenPollsRidersArePassedOnAndOnlyWithinTheRules) {
+  Caller client = admit(kHome);
+  const auto with = [&](const Bytes& riders) {
+    return judge(kHome, client.seal(wire::Upkeep{{}, riders}));
+  };
+  constexpr auto kSubscribe = static_cast<uint8_t>(wire::Type::subscribe);
+  EXPECT_EQ(with({kSubscribe}), Verdict::malformed);
+  EXPECT_EQ(with({kSubscribe, 2, 0}), Verdict::malformed);
+  EXPECT_EQ(with({kSubscribe, 0, kSubscribe, 0}), Verdict::malformed);
+  EXPECT_EQ(with({static_cast<uint8_t>(wire::Type::get_headers), 0}), Verdict::malformed);
+  Bytes longest{kSubscribe, wire::kMostRiderBytes - 1};
+  longest.resize(wire::kMostRiderBytes + 1);
+  EXPECT_EQ(with(longest), Verdict::malformed);
+  --longest[1];
+  longest.pop_back();
+  EXPECT_EQ(with(longest), Verdict::accepted);
+  ++client.pass;
+  EXPECT_EQ(with(longest), Verdict::accepted);
+
+  UpkeepQueue::Item item;
+  ASSERT_TRUE(state.upkeep[0].pop(item));
+  EXPECT_EQ(wire::riders_of(item.datagram()).at(0).message.size(), longest[1]);
+  EXPECT_FALSE(state.upkeep[0].pop(item));
+}
+
+TEST_F(Admission, RidersAreNotInvitedWhileTheSlowPathLagsBehindThem) {
+  Caller client = admit(kHome);
+  wire::WaitingRiders riders;
+  riders.add(wire::Subscribe{});
+  const auto invited = [&] {
+    answers = tell(kHome, client.seal(wire::Upkeep{{.nonce = 7}, riders.bytes()}));
+    return wire::Sealed::split(answers.at(0).bytes).value().envelope.counter ==
+           wire::inviting_counter(7);
+  };
+  size_t polls = 1;
+  while (polls < UpkeepQueue::kCapacity && invited()) ++polls;
+  EXPECT_EQ(polls, UpkeepQueue::kCapacity / 2);
+  for (UpkeepQueue::Item item; state.upkeep[0].pop(item);) --polls;
+  EXPECT_EQ(polls, 0U);
+  EXPECT_TRUE(invited());
+}
+
 }  // namespace
 }  // namespace tessera::fastpath

@@ -78,8 +78,8 @@ void Contact::add_path(bool spare, const Memory::Relay& memory, Instant now) {
                       .one_way = spare ? nullptr : &both->second});
 }
 
-const Contact::Polling& Contact::polling_of(const transfer::Source& path) const {
-  return polling_[std::ranges::find(sources_, &path, &transfer::SourcePtr::get) - sources_.begin()];
+size_t Contact::index_of(const transfer::Source& path) const {
+  return std::ranges::find(sources_, &path, &transfer::SourcePtr::get) - sources_.begin();
 }
 
 std::optional<wire::Path> Contact::carrier_of(const transfer::Source& path) const {
@@ -293,6 +293,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   source.path.on_answer(arrived - *sent);
   source.note_wait(sealed.envelope.pass * 1ms, arrived);
   polling.replied = *sent;
+  polling.invited = sealed.envelope.counter == wire::inviting_counter(reply.nonce);
   if (reply.state == State::unproven || polling.unanswered >= kPollsOfACut) mended_ = arrived;
   if (std::exchange(polling.unanswered, 0) > 0) polling.poll_at = polling.phase;
   due_ = kLongAgo;
@@ -395,6 +396,17 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   return true;
 }
 
+// A spare is polled too seldom.
+bool Contact::takes_upkeep(Instant now) const {
+  const transfer::Source* source = best_source(now);
+  return source != nullptr && polling_of(*source).invited && !polling_of(*source).spare &&
+         !carrier_of(*source);
+}
+
+void Contact::cancel_upkeep(wire::Type type) {
+  for (Polling& polling : polling_) polling.riders.remove(type);
+}
+
 void Contact::subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now) {
   const bool pushes = terms_ && (terms_->sketch || terms_->body_datagrams > 0);
   const bool changed = terms ? !terms_ || changes_role(*terms_, *terms) : pushes;
@@ -409,9 +421,11 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, bool renews
   }
   wire::Subscribe message = terms.value_or(wire::Subscribe{.backup = true});
   message.heard_work = heard_work_;
+  if (!anew) return send_upkeep(message, now);
+  cancel_upkeep(message.kType);
   // Nothing confirms it, so a new one goes twice.
   source->channel.send(message);
-  if (anew && terms) source->channel.send(message);
+  if (terms) source->channel.send(message);
   subscribed_on_ = source;
 }
 
@@ -429,9 +443,8 @@ Instant Contact::next_poll(size_t path) const {
     return polling.poll_at;
   // It may hold a block that no other has, and another such gap would outlast P8's 6 s.
   if (polling.unanswered > 0 && polling.unanswered <= kQuickRepeats) return polling.phase;
-  const int if_crowded = behind_ ? kBacklogPeriods : kCrowdedPeriods;
   return polling.phase +
-         ((announcement_->crowded ? if_crowded : kCoveredPeriods) - 1) * kPollPeriod;
+         ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
 void Contact::send_poll(size_t path, size_t address, Instant stamped) {
@@ -441,7 +454,11 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const wire::Poll message =
       poll_with(context_.stamps.make(stamped, static_cast<uint8_t>(address * kMostPaths + path)));
   wire::DatagramBuffer buffer;
-  context_.outbox.send(remote, channel.seal(buffer, message));
+  wire::WaitingRiders& riders = polling_[path].riders;
+  const bool ride = polling_[path].invited && unanswered == 0;
+  context_.outbox.send(
+      remote, channel.seal(buffer, wire::Upkeep{message, ride ? riders.bytes() : ByteView()}));
+  ride ? riders.clear() : riders.send_apart(channel);
   for (const wire::Session& session :
        identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
     wire::Channel{&context_.outbox, remote, session, false, 0, channel.counter}.send(message);
@@ -498,7 +515,6 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
-  if (std::exchange(behind_, company.behind) != behind_) due_ = kLongAgo;
   if (now >= due_) update_steady();
   const bool covered = near != nullptr && covered_by(*near);
   if (covered_ && !covered && near != nullptr && !near->steady_) {

@@ -21,6 +21,7 @@
 #include "transfer/assembler.h"
 #include "transfer/fetch/source.h"
 #include "wire/stamps.h"
+#include "wire/upkeep.h"
 
 namespace tessera::client {
 
@@ -80,6 +81,20 @@ class Contact {
   // Data that no download took. Returns whether it suggests that a notice was lost.
   bool on_stray_data(const wire::Path& path, uint64_t token, Instant arrived);
 
+  // Whether upkeep can ride on the polls of the best path.
+  bool takes_upkeep(Instant now) const;
+  // Sends it by that path, if there is one: with the next poll, or else at once.
+  template <class Message>
+  void send_upkeep(const Message& message, Instant now) {
+    transfer::Source* source = best_source(now);
+    cancel_upkeep(Message::kType);
+    if (source != nullptr &&
+        !(takes_upkeep(now) && polling_[index_of(*source)].riders.add(message)))
+      source->channel.send(message);
+  }
+  // What waits for a poll must not undo a later message that has left without one.
+  void cancel_upkeep(wire::Type type);
+
   // Nothing ends the subscription. Unless it `renews`, only a change is sent.
   void subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now);
   bool subscribed() const { return terms_.has_value(); }
@@ -90,7 +105,6 @@ class Contact {
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
-    bool behind = false;            // The client is stale for want of a block.
   };
   // Any relay but the near one is polled again only as the budget allows, or at its regular time:
   // the near one may lie, and a relay that has lost its disk needs this client's witness.
@@ -144,12 +158,15 @@ class Contact {
     bool spare = false;
     uint8_t swept = 0;          // While it is carried, its straight polls go round the addresses.
     OneWay* one_way = nullptr;  // It lasts as long as the path's source. Null for a spare.
+    bool invited = false;       // The last reply said that the relay takes riders.
+    wire::WaitingRiders riders;
 
     bool has_new_pass() const { return unproven > 0 && unanswered == 0; }
   };
 
   void add_path(bool spare, const Memory::Relay& memory, Instant now);
-  const Polling& polling_of(const transfer::Source& path) const;
+  size_t index_of(const transfer::Source& path) const;
+  const Polling& polling_of(const transfer::Source& path) const { return polling_[index_of(path)]; }
   bool answers(size_t path, Instant now) const;
   void update_steady();
   bool covered_by(const Contact& near) const;
@@ -186,7 +203,6 @@ class Contact {
   bool serves_directly_ = false;
   bool submitting_ = false;
   bool last_chance_ = false;
-  bool behind_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;
