@@ -53,7 +53,7 @@ TEST_F(CrowdedRelay, IsEnoughWhenTheSubscribedOnesLie) {
 }
 
 // While the node is stale for want of one block, it asks relay 2 only every 4 s. That relay gets a
-// second block right after an answer, and the node gets the first before it asks again.
+// second block right after an answer, and the node gets the first about when it asks again.
 TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
   const Hosts victim = only(node.host());
   Time asked{};
@@ -62,7 +62,7 @@ TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
                                  asked = world.now();
                                return true;
                              }}});
-  for (int round = 0; round < 8; ++round) {
+  for (int round = 0; round < 15; ++round) {
     const Block& first = mine();
     auto backlog = apply({block_bodies(relays(), victim)});
     pool.submit(first);
@@ -71,14 +71,20 @@ TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
     ASSERT_TRUE(world.run_until([&, before = asked] { return asked > before; }, 6s));
     world.run_for(110ms);
     const Time due = world.now() + 6s;
-    pool.submit(mine(), {.first = {2}});
-    world.run_for(3600ms + round * 150ms);
+    const Block& second = mine();
+    auto withheld = apply({{victim, relays(), Harm::none, [&](Packet& packet) {
+                              const auto request = sealed_message<wire::Request>(packet);
+                              return !request || request->block != second.hash;
+                            }}});
+    pool.submit(second, {.first = {2}});
+    world.run_for(2600ms + round * 150ms);
     backlog.lift();
     world.run_until([&] { return node.holds(first); }, due - world.now());
     auto starved = apply({block_bodies(relays(), victim)});
     world.run_for(due - world.now());
     EXPECT_EQ(node.status(), Status::stale) << round;
     starved.lift();
+    withheld.lift();
     lies.lift();
     world.run_for(5s);
     publish(mine());

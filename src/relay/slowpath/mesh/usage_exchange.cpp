@@ -5,6 +5,9 @@ namespace {
 
 // Short beside the mesh's delay. An idle relay looks only when something else wakes it.
 constexpr Duration kPeriod = 20ms;
+// A slow port tells its peers once in so many bytes, which is all that a crowd can gain by the
+// wait. Otherwise nearly empty reports would take a hundredth of 40 Mbit/s.
+constexpr size_t kBytesPerReport = 2 * wire::kMaxRequestBytes;
 
 }  // namespace
 
@@ -36,7 +39,8 @@ Instant UsageExchange::advance(Instant now) {
       if (peer.heard()) peer.channel().send(usage);
     }
   }
-  return send_at_ = now + kPeriod;
+  return send_at_ = now + std::clamp(context_.port.time_for(kBytesPerReport), kPeriod,
+                                     fastpath::Order::kMeshDelay * 2 / 3);
 }
 
 }  // namespace tessera::slowpath
