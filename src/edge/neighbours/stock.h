@@ -11,8 +11,8 @@ namespace tessera::neighbours {
 
 class Stock {
  public:
-  // Enough for the deepest fork that is taken unasked, if its blocks are small.
-  static constexpr size_t kMostBlocks = 128;
+  // Enough for both branches of the deepest fork that is taken unasked, if their blocks are small.
+  static constexpr size_t kMostBlocks = 256;
   static constexpr size_t kMostBytes = size_t{64} << 20;
   static constexpr size_t kMostOrderedBlocks = kMostBlocks / 2;
   static constexpr size_t kMostOrderedBytes = kMostBytes / 2;

@@ -257,7 +257,7 @@ void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
     EXPECT_LT(result.goodput, 0.5);
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);
-    EXPECT_GT(result.broken(broken), 0U);
+    EXPECT_GT(result.broken(port == slow ? "P2" : broken), 0U);
     EXPECT_EQ(result.recovery, std::nullopt);
     EXPECT_GT(total(result.ports.dropped_out), 0U);
     EXPECT_EQ(total(result.ports.dropped_in) > 0, port != slow);
@@ -268,7 +268,8 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
   expect_overload_in_every_figure(10, "P2");
 }
 
-// The mesh's heartbeats nearly fill these, and P2 is not owed for a block that no relay gets.
+// The mesh's heartbeats nearly fill those that count packets, and P2 is not owed for a block that
+// no relay gets.
 TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4, "P1"); }
 
 TEST(SmallCrowd, NobodyWhoHasWordOfABlockStaysFreshWhileItsHoldersPortDrops) {

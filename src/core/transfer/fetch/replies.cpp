@@ -79,7 +79,7 @@ void Download::take_chunks(Feed& feed, Part part, Reader chunks, Instant arrived
   if (fresh == 0) return;
   answered_ = true;
   // The start of a falsely long body can be had, and must not excuse all that was denied.
-  futile_requests_ = contradicted_ ? std::max(futile_requests_, 1U) - 1 : 0;
+  futile_requests_ = contradicted_ ? futile_requests_ / 2 : 0;
   counters_.answers += (bytes_received_ % kBytesPerAnswer + fresh) / kBytesPerAnswer;
   bytes_received_ += fresh;
   if (source.neighbour) counters_.neighbour_bytes += fresh;
