@@ -228,6 +228,12 @@ std::vector<neighbours::RelayPath> NeighbourSide::relay_paths(Instant /*now*/) c
   return paths;
 }
 
+void NeighbourSide::ask_at_leisure(const neighbours::RelayPath& path, uint64_t nonce, Instant now) {
+  Contact& contact = *std::ranges::find(parts_.contacts, path.relay, &Contact::id);
+  if (contact.best_source(now) != path.source) return Host::ask_at_leisure(path, nonce, now);
+  contact.send_upkeep(wire::AskNeighbours{nonce}, now);
+}
+
 // A relay that is not heard may still be reached, so with no better way it is sent to anyway.
 std::optional<neighbours::Hop> NeighbourSide::hop_toward(wire::RelayId relay, bool ipv4,
                                                          Instant now) const {

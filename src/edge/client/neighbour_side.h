@@ -18,7 +18,7 @@ class NeighbourSide final : neighbours::Host {
   // All of them must outlive it.
   struct Parts {
     Context& context;
-    const std::deque<Contact>& contacts;
+    std::deque<Contact>& contacts;
     const ledger::HeaderTree& tree;
     const Progress& progress;
     Freshness& freshness;
@@ -77,6 +77,7 @@ class NeighbourSide final : neighbours::Host {
   };
 
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
+  void ask_at_leisure(const neighbours::RelayPath& path, uint64_t nonce, Instant now) override;
   std::optional<neighbours::Hop> hop_toward(wire::RelayId relay, bool ipv4,
                                             Instant now) const override;
   std::vector<wire::Path> neighbour_paths() const override;

@@ -51,7 +51,11 @@ void Finder::review(uint64_t turn, Instant now) {
     paths.front().source->channel.send(wire::AskNeighbours{nonce_});
   }
   if (const size_t others = paths.size() - 1; others > 0) {
-    paths[1 + round_++ % others].source->channel.send(wire::AskNeighbours{nonce_});
+    const RelayPath& other = paths[1 + round_++ % others];
+    // The first server is to be known within 10 s.
+    if (turn <= kReviewsPerRound || none_listed)
+      return other.source->channel.send(wire::AskNeighbours{nonce_});
+    setup_.host.ask_at_leisure(other, nonce_, now);
   }
 }
 

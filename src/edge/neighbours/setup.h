@@ -36,6 +36,10 @@ class Host {
 
   // The paths on which a relay answers and advertises, the best first.
   virtual std::vector<RelayPath> relay_paths(Instant now) const = 0;
+  // The question may wait for that path's next poll.
+  virtual void ask_at_leisure(const RelayPath& path, uint64_t nonce, Instant /*now*/) {
+    path.source->channel.send(wire::AskNeighbours{nonce});
+  }
   // Toward that relay's addresses of this family. Nothing if the roster has none.
   virtual std::optional<Hop> hop_toward(wire::RelayId relay, bool ipv4, Instant now) const = 0;
   // The neighbours that answer.
