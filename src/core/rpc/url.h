@@ -1,6 +1,8 @@
 // Where a full node takes JSON-RPC calls.
 #pragma once
 
+#include <filesystem>
+
 #include "monitor/host_port.h"
 
 namespace tessera::rpc {
@@ -8,6 +10,11 @@ namespace tessera::rpc {
 struct Url {
   monitor::HostPort server;
   std::string target;
+};
+
+struct NodeAccess {
+  Url url;
+  std::filesystem::path credentials;  // Empty: none.
 };
 
 // Throws InputError, which starts with `what`, if the text is not http://HOST:PORT[/PATH].

@@ -1,12 +1,9 @@
 #include "bridge/ahead_sender.h"
 
-#include <spdlog/spdlog.h>
-
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 
 #include "bridge/protocol.h"
-#include "rpc/json_rpc.h"
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
@@ -24,7 +21,7 @@ void AheadSender::send(std::vector<ledger::TxPtr> transactions, bool announced) 
   if (!announced) return sink_(std::move(transactions), client::Audience::relays);
   std::ranges::move(transactions, std::back_inserter(announced_));
   if (counted_ == kNever) return;
-  if (node_ == nullptr || monotonic_now() - counted_ < kCountLife) return flush();
+  if (nodes_.empty() || monotonic_now() - counted_ < kCountLife) return flush();
   counted_ = kNever;
   co_spawn(executor_, count_peers(), boost::asio::detached);
 }
@@ -37,15 +34,10 @@ boost::asio::awaitable<void> AheadSender::count_peers() {
     const auto name = agent->get<std::string_view>();
     return !name.empty() && name != kAgent;
   };
-  monitor::Request request{.repeatable = true};
-  request.body = R"({"id":1,"method":"getpeerinfo","params":[]})";
-  has_peers_ = false;
-  try {
-    const monitor::Response response = co_await node_->call(std::move(request), kCountTime);
-    const nlohmann::json peers = rpc::parse_answer(response.body).value_or(rpc::Answer{}).result;
-    has_peers_ = peers.is_array() && std::ranges::any_of(peers, is_other);
-  } catch (const rpc::NoAnswer& error) {
-    spdlog::debug("the node's peers were not counted: {}", error.what());
+  for (NodeRpc* node : nodes_) {
+    const rpc::Answer peers = co_await node->look_up("getpeerinfo", "", kCountTime);
+    has_peers_ = peers.result.is_array() && std::ranges::any_of(peers.result, is_other);
+    if (!has_peers_) break;
   }
   counted_ = monotonic_now();
   flush();

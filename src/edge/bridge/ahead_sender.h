@@ -1,8 +1,8 @@
 // Sends a pool's transactions ahead to the relays, and decides which of them count as public.
 //
 // A node announces to the bridge what it announces to every peer, so that is public, unless
-// bridges are its only peers. Only the node's RPC can say so: while it lists no other peer, or does
-// not answer, or is not known, all is private. Everything happens on the executor's thread.
+// bridges are its only peers. Only the node's RPC can say so: while any node lists no other peer or
+// does not answer, or none is known, all is private. Everything happens on the executor's thread.
 #pragma once
 
 #include "bridge/node_rpc.h"
@@ -14,9 +14,8 @@ class AheadSender {
  public:
   using Sink = std::function<void(std::vector<ledger::TxPtr>, client::Audience)>;
 
-  // `node` may be null.
-  AheadSender(boost::asio::any_io_executor executor, NodeRpc* node, Sink sink)
-      : executor_(std::move(executor)), node_(node), sink_(std::move(sink)) {}
+  AheadSender(boost::asio::any_io_executor executor, std::vector<NodeRpc*> nodes, Sink sink)
+      : executor_(std::move(executor)), nodes_(std::move(nodes)), sink_(std::move(sink)) {}
 
   void send(std::vector<ledger::TxPtr> transactions, bool announced);
   uint64_t sent() const { return sent_; }
@@ -26,7 +25,7 @@ class AheadSender {
   void flush();
 
   const boost::asio::any_io_executor executor_;
-  NodeRpc* const node_;
+  const std::vector<NodeRpc*> nodes_;
   const Sink sink_;
   std::vector<ledger::TxPtr> announced_;  // They wait while the node is asked.
   bool has_peers_ = false;

@@ -49,7 +49,7 @@ void Arrivals::on_call(const ledger::Hash& block) {
 }
 
 void Arrivals::on_needless_call(const ledger::Hash& block) {
-  if (Record* record = find(block); record != nullptr && record->calls == 1) record->calls = 0;
+  if (Record* record = find(block); record != nullptr && record->calls > 0) --record->calls;
 }
 
 void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {
@@ -67,6 +67,7 @@ void Arrivals::advance(Instant now) {
     if (!record.bridge_first && (node_first || record.taken || record.shown <= now - kSettling)) {
       record.bridge_first = !node_first && record.taken;
       ++(*record.bridge_first ? totals_.bridge_first : totals_.other_peer_first);
+      on_first_(record);
     }
     if (record.lead || record.announced > now - kSettling) continue;
     if ((record.taken_by_rpc || record.calls > 0) && !node_first) continue;

@@ -48,7 +48,11 @@ class Arrivals {
     Duration lead_sum{};
   };
 
-  explicit Arrivals(std::function<void(Duration)> on_lead) : on_lead_(std::move(on_lead)) {}
+  // `on_first` is called when a block's `bridge_first` is set.
+  explicit Arrivals(
+      std::function<void(Duration)> on_lead,
+      std::function<void(const Block&)> on_first = [](const Block&) {})
+      : on_lead_(std::move(on_lead)), on_first_(std::move(on_first)) {}
 
   // A relay has validated it, and it is whole here. `way` counts unless it came otherwise before.
   void on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall);
@@ -81,6 +85,7 @@ class Arrivals {
   Record& find_or_add(const ledger::Hash& block, Way way, WallTime wall);
 
   std::function<void(Duration)> on_lead_;
+  std::function<void(const Block&)> on_first_;
   std::deque<Record> records_;  // the newest first
   Totals totals_;
 };

@@ -23,10 +23,10 @@ std::string with_port(wire::Endpoint address, uint16_t port) {
 
 class Bridge::Impl {
  public:
-  Impl(runner::Options client, const Options& options)
-      : coordinator_(io_, std::move(client), options),
-        acceptor_(io_, options.listen,
-                  [this](Socket socket) { coordinator_.adopt(std::move(socket), nullptr); }) {
+  Impl(const runner::Options& client, const Options& options)
+      : coordinator_(io_, client, options), acceptor_(io_, options.listen, [this](Socket socket) {
+          coordinator_.adopt(std::move(socket), nullptr);
+        }) {
     if (options.rpc) {
       rpc_.emplace(io_, coordinator_, *options.rpc, options.rpc_credentials);
       spdlog::info("taking submitblock on {}", with_port(*options.rpc, rpc_->port()));
@@ -103,7 +103,7 @@ Bridge::Bridge(runner::Options client, const Options& options) {
     if (cause.empty()) return spdlog::info("the state is being saved again");
     spdlog::error("{}; the bridge goes on, and tries again every second", cause);
   };
-  impl_ = std::make_unique<Impl>(std::move(client), options);
+  impl_ = std::make_unique<Impl>(client, options);
 }
 Bridge::~Bridge() = default;
 void Bridge::run() { impl_->run(); }

@@ -19,16 +19,24 @@ struct Options {
   wire::Endpoint listen = *wire::parse_endpoint(kDefaultListen);
   // Nodes to connect to, again and again.
   std::vector<monitor::HostPort> connect;
+  // An ordinary node, whose announcements are timed beside the relays'.
+  std::optional<monitor::HostPort> compare_peer;
   // Default: Bitcoin's on regtest, and otherwise that of each node's first message.
   std::optional<Magic> magic;
   std::optional<wire::Endpoint> rpc;
   std::filesystem::path rpc_credentials;
-  std::optional<rpc::Url> node_rpc;
-  std::filesystem::path node_rpc_credentials;
+  std::vector<rpc::NodeAccess> node_rpc;  // in the order of preference
   std::optional<wire::Endpoint> metrics;
   notify::Options notify;
   // With a pool's key: also send ahead what a node has not announced.
   bool send_all_transactions = false;
+  // With a pool's key: send ahead, as private, what is new in each template that passes through.
+  bool send_templates = true;
+  // Gives pool software an empty template on a new tip until the node has its own. That gains the
+  // node's whole time to validate, 6% of a pool's work with bcoin. It is off because the pool then
+  // mines on one relay's word for up to 5 s, and a block found meanwhile earns no fees. Turn it on
+  // for software that long-polls or takes ZeroMQ: see journal/instant-templates.md.
+  bool instant_templates = false;
 };
 
 // What the bridge has done since its start.

@@ -17,8 +17,6 @@ using State = client::SubmitResult::State;
 constexpr Duration kTick = 250ms;
 // After the start, for the relays to say what they hold.
 constexpr Duration kRelaysTime = 2500ms;
-// Nodes announce a transaction within seconds of each other; this is over ten minutes' worth.
-constexpr size_t kClaimsPerGeneration = 100'000;
 // A node that works answers the comparison of chains in every period.
 constexpr Duration kQuiet = 2 * BlockCollector::kComparePeriod;
 // Transactions go to the client in batches: one datagram lists 128 of them.
@@ -27,10 +25,10 @@ constexpr Duration kBatchTime = 20ms;
 std::optional<Magic> magic_for(const ledger::ChainParams& chain, const Options& options) {
   if (options.magic) return options.magic;
   if (chain.genesis == ledger::ChainParams::regtest().genesis) return kRegtestMagic;
-  if (options.connect.empty()) return std::nullopt;
+  if (options.connect.empty() && !options.compare_peer) return std::nullopt;
   throw InputError(
-      "--connect needs --magic on the chain \"{}\": the four bytes that start the node's messages",
-      chain.name);
+      "{} needs --magic on the chain \"{}\": the four bytes that start the node's messages",
+      options.connect.empty() ? "--compare-peer" : "--connect", chain.name);
 }
 
 prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name,
@@ -49,6 +47,12 @@ runner::Options telling(std::function<void(const runner::Trouble&)> on_trouble,
 // Older blocks are only passing through, for a node that catches up.
 bool is_recent(const ledger::Entry& entry, const ChainView& chain) {
   return entry.height + wire::kForkWindow >= chain.tip().height || entry.work > chain.tip().work;
+}
+
+std::vector<NodeRpc*> rpcs_of(RpcNodes& nodes) {
+  std::vector<NodeRpc*> rpcs;
+  for (RpcNodes::Node& node : nodes) rpcs.push_back(&node.rpc);
+  return rpcs;
 }
 
 std::string name_of(const Socket& socket) {
@@ -85,7 +89,7 @@ class Coordinator::Node : public RelayPort {
   void fetch(const ledger::Hash& block) override { coordinator_.fetch(block); }
   void reach_back() override { coordinator_.reach_back(); }
   bool claim_transaction(const ledger::Hash& txid) override {
-    return coordinator_.claim_transaction(txid);
+    return coordinator_.claimed_.add(txid);
   }
   void warn(std::string_view problem) override { spdlog::warn("{} {}", name, problem); }
   void record_delay(Duration delay) override {
@@ -134,8 +138,10 @@ class Coordinator::Node : public RelayPort {
   void withdraw(const ledger::Hash& block) override { coordinator_.runner_.withdraw(block); }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
-    if (coordinator_.is_pool_ && (announced || coordinator_.send_all_transactions_))
-      ahead_[announced].push_back(transaction);
+    if (announced || coordinator_.send_all_transactions_) {
+      coordinator_.seen_.add(transaction->wtxid());
+      if (coordinator_.is_pool_) ahead_[announced].push_back(transaction);
+    }
     received_.push_back(std::move(transaction));
     if (received_.size() > 1) return;
     batch_timer_.expires_after(kBatchTime);
@@ -175,22 +181,19 @@ class Coordinator::Node : public RelayPort {
   std::map<bool, std::vector<ledger::TxPtr>> ahead_;  // by whether they were announced
 };
 
-Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Options& options)
+Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
+                         const Options& options)
     : io_(io),
       ticker_(io),
       roster_(client.roster),
       magic_(magic_for(roster_->chain, options)),
       is_pool_(client.pool_key.has_value()),
       send_all_transactions_(options.send_all_transactions),
+      sends_templates_(is_pool_ && options.send_templates),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
       notifier_(options.notify, {}),
-      runner_(telling(std::bind_front(&Coordinator::on_trouble, this), std::move(client)), *this,
+      runner_(telling(std::bind_front(&Coordinator::on_trouble, this), client), *this,
               runner::Runner::Delivery::at_once),
-      node_rpc_(options.node_rpc
-                    ? std::make_unique<NodeRpc>(*options.node_rpc, options.node_rpc_credentials)
-                    : nullptr),
-      ahead_(io.get_executor(), node_rpc_.get(),
-             std::bind_front(&runner::Runner::send_ahead, &runner_)),
       dialled_(options.connect),
       chain_(runner_.root()),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
@@ -200,11 +203,29 @@ Coordinator::Coordinator(asio::io_context& io, runner::Options client, const Opt
       lead_(add_histogram(registry_, "tessera_bridge_lead_seconds",
                           "From the relays' copy of a block to a node announcing another peer's",
                           true)),
-      arrivals_([this](Duration lead) { lead_.Observe(to_seconds(lead)); }) {
-  if (node_rpc_) {
-    node_feed_.emplace(io.get_executor(), *node_rpc_, arrivals_,
-                       NodeFeed::Handlers{std::bind_front(&ChainView::ancestor, &chain_),
-                                          std::bind_front(&Coordinator::fetch_for_feed, this)});
+      arrivals_(
+          [this](Duration lead) { lead_.Observe(to_seconds(lead)); },
+          [this](const Arrivals::Block& block) {
+            gains_.add(
+                {.block = block.hash, .time = wall_now(), .bridge_first = block.bridge_first});
+          }),
+      rpc_nodes_(io.get_executor(), options.node_rpc, options.instant_templates, chain_, arrivals_,
+                 {std::bind_front(&ChainView::ancestor, &chain_),
+                  std::bind_front(&Coordinator::fetch_for_feed, this)},
+                 {[this] { router_.review(); },
+                  [this](const ledger::Hash& block) { router_.on_refused(block); }}),
+      router_(io.get_executor(), rpc_nodes_, Handover(chain_, params(), options.instant_templates),
+              {[this] { return runner_.snapshot().status == client::Status::fresh; },
+               std::bind_front(&Coordinator::on_loan_ended, this),
+               std::bind_front(&Coordinator::on_template, this)}),
+      ahead_(io.get_executor(), rpcs_of(rpc_nodes_),
+             std::bind_front(&runner::Runner::send_ahead, &runner_)),
+      gains_(client.state) {
+  if (options.compare_peer && magic_) {
+    compare_peer_.emplace(io, *options.compare_peer, *magic_, nonce_,
+                          [this](const ledger::Hash& block, Duration lead) {
+                            gains_.add({.block = block, .time = wall_now(), .peer_lead = lead});
+                          });
   }
   tick();
 }
@@ -280,6 +301,8 @@ void Coordinator::tick() {
   update_in_step();
   drive_all({});
   arrivals_.advance(monotonic_now());
+  router_.review();
+  if (compare_peer_) compare_peer_->advance(monotonic_now());
   if (auto troubles = node_troubles(); troubles != node_troubles_) {
     runner_.set_troubles(node_troubles_ = std::move(troubles));
   }
@@ -288,6 +311,7 @@ void Coordinator::tick() {
 }
 
 void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
+  note_new_tip(entry);  // It may have come by another way than an announcement.
   asio::post(io_, [this, block, &entry, now = monotonic_now(), way = way_of_last_block()] {
     const bool is_new = chain_.add_block(block, entry);
     const bool is_side = is_new && entry.work <= chain_.tip().work;
@@ -297,8 +321,10 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
       peer.on_block(block);
       if (is_side) peer.on_side_block(entry);
     });
-    if (node_feed_ && (is_new || is_recent(entry, chain_) || node_feed_->expects(entry.hash)))
-      node_feed_->on_block(block, entry);
+    for (RpcNodes::Node& node : rpc_nodes_) {
+      if (is_new || is_recent(entry, chain_) || node.feed.expects(entry.hash))
+        node.feed.on_block(block, entry);
+    }
   });
   notifier_.on_block(block, entry);
 }
@@ -325,7 +351,7 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
     chain_.set_tip(entry);
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
-    if (node_feed_) node_feed_->on_tip(entry);
+    for (RpcNodes::Node& node : rpc_nodes_) node.feed.on_tip(entry);
     spdlog::info("tip {} at height {}", entry.hash.hex(), entry.height);
     own_blocks_.review(chain_);
   });
@@ -373,6 +399,7 @@ void Coordinator::on_status(client::Status status) {
   notifier_.on_status(status);
   asio::post(io_, [this, status] {
     status_ = status;
+    router_.review();
     update_in_step();
     drive_all({});
   });
@@ -412,10 +439,12 @@ std::vector<runner::Trouble> Coordinator::node_troubles() const {
   }
   if (dialled_.empty() && had_node_ && count_nodes(&Peer::is_node) == 0)
     add("no node", "is connected");
-  if (node_rpc_ && !node_rpc_->failure().empty()) {
-    add("the node at " + node_rpc_->name(), "does not answer: " + node_rpc_->failure());
-  } else if (node_feed_ && !node_feed_->failure().empty()) {
-    add("the node at " + node_rpc_->name(), node_feed_->failure());
+  for (const RpcNodes::Node& node : rpc_nodes_) {
+    if (!node.rpc.failure().empty()) {
+      add("the node at " + node.rpc.name(), "does not answer: " + node.rpc.failure());
+    } else if (!node.feed.failure().empty()) {
+      add("the node at " + node.rpc.name(), node.feed.failure());
+    }
   }
   return troubles;
 }
@@ -531,12 +560,6 @@ void Coordinator::update_services(const runner::Snapshot& client) {
   // A node must be served although no relay answers.
   if (!lowest && !services_.truth() && monotonic_now() - started_ >= kRelaysTime) lowest = 1;
   if (lowest) services_.set_held(*lowest, tip);
-}
-
-bool Coordinator::claim_transaction(const ledger::Hash& txid) {
-  auto& [newer, older] = claimed_;
-  if (newer.size() == kClaimsPerGeneration) older = std::exchange(newer, {});
-  return !older.contains(txid) && newer.insert(txid).second;
 }
 
 size_t Coordinator::count_nodes(bool (Peer::*is)() const) const {

@@ -5,12 +5,12 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
-#include <unordered_set>
-
 #include "bridge/ahead_sender.h"
 #include "bridge/bridge.h"
+#include "bridge/call_router.h"
+#include "bridge/compare_peer.h"
 #include "bridge/connections.h"
-#include "bridge/node_feed.h"
+#include "bridge/gain_log.h"
 #include "bridge/peer.h"
 #include "bridge/quota.h"
 #include "monitor/metrics.h"
@@ -22,15 +22,14 @@ class Coordinator : private client::Listener {
   // More than any site runs. It bounds memory.
   static constexpr size_t kMaxNodes = 64;
 
-  Coordinator(boost::asio::io_context& io, runner::Options client, const Options& options);
+  Coordinator(boost::asio::io_context& io, const runner::Options& client, const Options& options);
   ~Coordinator() override;
 
   runner::Runner& runner() { return runner_; }
   const ledger::ChainParams& params() const { return roster_->chain; }
   const ChainView& chain() const { return chain_; }
-  // Both null without --node-rpc.
-  NodeRpc* node_rpc() { return node_rpc_.get(); }
-  NodeFeed* node_feed() { return node_feed_ ? &*node_feed_ : nullptr; }
+  RpcNodes& rpc_nodes() { return rpc_nodes_; }
+  CallRouter& router() { return router_; }
   std::string status_text() const { return diagnosis_ ? to_string(*diagnosis_) : "starting"; }
   // As it stands now. What the client's thread last posted may be from before a pause.
   std::optional<client::Diagnosis> diagnosis() const { return runner_.snapshot().diagnosis; }
@@ -49,7 +48,7 @@ class Coordinator : private client::Listener {
   class Node;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
-  void on_tip_announced(const ledger::Entry& entry) override { notifier_.on_tip_announced(entry); }
+  void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
@@ -66,6 +65,10 @@ class Coordinator : private client::Listener {
   void submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
                  const Done& done, client::SubmitOptions options = {});
   Way way_of_last_block();
+  void note_new_tip(const ledger::Entry& entry);
+  void on_new_tip(const NewTip& tip, Instant heard);
+  void on_template(const NodeTemplate& passed);
+  void on_loan_ended(const Handover::EndedLoan& loan);
   std::vector<runner::Trouble> node_troubles() const;
   void write_block_metrics(monitor::Metrics& metrics) const;
   void fetch(const ledger::Hash& block);
@@ -75,7 +78,6 @@ class Coordinator : private client::Listener {
   void update_services(const runner::Snapshot& client);
   void update_relay_tips(const std::vector<client::RelayView>& relays);
   bool make_room_for_node();
-  bool claim_transaction(const ledger::Hash& txid);
   size_t count_nodes(bool (Peer::*is)() const) const;
   void update_in_step();
   void tick();
@@ -90,12 +92,10 @@ class Coordinator : private client::Listener {
   const std::optional<Magic> magic_;
   const bool is_pool_;
   const bool send_all_transactions_;
+  const bool sends_templates_;
   const uint64_t nonce_;
   notify::Notifier notifier_;  // Used on the client's thread.
   runner::Runner runner_;
-  const std::unique_ptr<NodeRpc> node_rpc_;
-  std::optional<NodeFeed> node_feed_;
-  AheadSender ahead_;
   const std::vector<monitor::HostPort> dialled_;
 
   const Instant started_ = monotonic_now();
@@ -116,8 +116,8 @@ class Coordinator : private client::Listener {
   // Twice one node's, so that one alone cannot keep the others out.
   Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
   Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
-  // Two generations, so that forgetting the older bounds the memory.
-  std::array<std::unordered_set<ledger::Hash>, 2> claimed_;
+  RecentHashes claimed_;  // txids
+  RecentHashes seen_;     // wtxids that need not be taken from a template
 
   prometheus::Registry registry_;
   prometheus::Histogram& node_delay_;
@@ -129,6 +129,14 @@ class Coordinator : private client::Listener {
   uint64_t hidden_blocks_ = 0;
   std::map<client::SubmitResult::State, uint64_t> results_;
   uint64_t transactions_ = 0;
+  std::array<uint64_t, 2> loans_{};  // by whether they were confirmed
+
+  ledger::Work noted_work_;  // Used on the client's thread.
+  RpcNodes rpc_nodes_;
+  CallRouter router_;
+  AheadSender ahead_;
+  GainLog gains_;
+  std::optional<ComparePeer> compare_peer_;
 };
 
 }  // namespace tessera::bridge

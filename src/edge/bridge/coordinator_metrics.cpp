@@ -27,6 +27,11 @@ void Coordinator::write_block_metrics(monitor::Metrics& metrics) const {
     metrics.counter("tessera_bridge_node_blocks_total", "New blocks, by where a node had each from",
                     count, {{"from", from}});
   }
+  for (const auto& [end, count] : {std::pair{"called_off", loans_[0]}, {"confirmed", loans_[1]}}) {
+    metrics.counter("tessera_bridge_instant_templates_total",
+                    "Tips on which the pool had work before its node had them", count,
+                    {{"end", end}});
+  }
   for (const Way way : {Way::pool, Way::node}) {
     for (const Outcome outcome : {Outcome::won, Outcome::lost}) {
       metrics.gauge(

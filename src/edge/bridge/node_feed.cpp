@@ -48,6 +48,7 @@ asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::s
   NodeVerdict verdict = co_await node_.submit(block, more_params, kSubmitTime);
   verdict = co_await doubt(verdict, block, false);
   out_of_turn_.erase(block->hash());
+  handlers_.judged(block, verdict);
   if (verdict.has_block()) {
     note_taken(block->hash(), verdict);
   } else {
@@ -209,6 +210,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   NodeVerdict verdict = co_await node_.submit(waiting.block, waiting.more_params, kTurnTime);
   // The node may have had the parent from another peer, and the bridge may not have it to give.
   verdict = co_await doubt(verdict, waiting.block, waiting.backoff == kLongestBackoff);
+  handlers_.judged(waiting.block, verdict);
   if (verdict.has_block()) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, true);

@@ -43,6 +43,8 @@ class NodeFeed {
     std::function<std::optional<ledger::Hash>(const ledger::Hash&, uint32_t depth)> ancestor;
     // Returns whether it is to come through on_block().
     std::function<bool(const ledger::Hash&)> fetch;
+    // Each answer to `submitblock`.
+    std::function<void(const ledger::BlockPtr&, const NodeVerdict&)> judged;
   };
   NodeFeed(const boost::asio::any_io_executor& executor, NodeRpc& node, Arrivals& arrivals,
            Handlers handlers)

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/credentials.h"
-#include "rpc/json_rpc.h"
 
 namespace tessera::bridge {
 namespace {
@@ -12,8 +11,6 @@ namespace asio = boost::asio;
 
 constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kTooLarge = 413;
-// Bitcoin Core's code while it starts.
-constexpr int64_t kWarmingUp = -28;
 // Bitcoin Core's codes for a block that cannot be decoded, or does not verify.
 constexpr std::array<int64_t, 3> kAboutTheBlock{-22, -25, -26};
 // Bitcoin Core's code, and bcoin's.
@@ -41,6 +38,8 @@ bool is_bare(const nlohmann::json& header) {
   return header.value("nTx", nlohmann::json()) == 0 &&
          header.value("confirmations", nlohmann::json()) == -1;
 }
+
+std::string quoted(const ledger::Hash& block) { return fmt::format("{:?}", block.hex()); }
 
 }  // namespace
 
@@ -120,19 +119,39 @@ asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string
   co_return verdict;
 }
 
-asio::awaitable<std::optional<bool>> NodeRpc::has_block(ledger::Hash block, Duration timeout) {
+asio::awaitable<rpc::Answer> NodeRpc::look_up(const char* method, std::string params,
+                                              Duration timeout) {
   monitor::Request request{.repeatable = true};
-  request.body =
-      fmt::format(R"({{"id":1,"method":"getblockheader","params":["{}"]}})", block.hex());
+  request.body = fmt::format(R"({{"id":1,"method":"{}","params":[{}]}})", method, params);
+  rpc::Answer answer;
   try {
     const monitor::Response response = co_await call(std::move(request), timeout);
-    const rpc::Answer answer = rpc::parse_answer(response.body).value_or(rpc::Answer{});
-    if (answer.result.contains("height")) co_return !is_bare(answer.result);
-    if (answer.error && std::ranges::count(kNotFound, answer.error->code) > 0) co_return false;
-    co_return std::nullopt;
-  } catch (const rpc::NoAnswer&) {
-    co_return std::nullopt;
+    answer = rpc::parse_answer(response.body).value_or(rpc::Answer{});
+  } catch (const rpc::NoAnswer& error) {
+    spdlog::debug("the node at {} did not answer {}: {}", name(), method, error.what());
   }
+  co_return answer;
+}
+
+asio::awaitable<std::optional<bool>> NodeRpc::has_block(ledger::Hash block, Duration timeout) {
+  const rpc::Answer answer = co_await look_up("getblockheader", quoted(block), timeout);
+  if (answer.result.contains("height")) co_return !is_bare(answer.result);
+  if (answer.error && std::ranges::count(kNotFound, answer.error->code) > 0) co_return false;
+  co_return std::nullopt;
+}
+
+asio::awaitable<std::optional<ledger::Hash>> NodeRpc::best_block(Duration timeout) {
+  const rpc::Answer answer = co_await look_up("getbestblockhash", "", timeout);
+  if (!answer.result.is_string()) co_return std::nullopt;
+  co_return ledger::Hash::from_hex(answer.result.get<std::string_view>());
+}
+
+asio::awaitable<std::optional<ledger::Height>> NodeRpc::height_of(ledger::Hash block,
+                                                                  Duration timeout) {
+  const rpc::Answer answer = co_await look_up("getblockheader", quoted(block), timeout);
+  const auto height = answer.result.find("height");
+  if (height == answer.result.end() || !height->is_number_unsigned()) co_return std::nullopt;
+  co_return height->get<ledger::Height>();
 }
 // NOLINTEND(clang-analyzer-core.CallAndMessage)
 

@@ -6,19 +6,23 @@
 
 #include "ledger/block.h"
 #include "monitor/dial.h"
-#include "rpc/url.h"
+#include "rpc/json_rpc.h"
 
 namespace tessera::bridge {
 
+// Bitcoin Core's error code while it starts.
+inline constexpr int64_t kWarmingUp = -28;
+
 // What a node made of `submitblock`.
 struct NodeVerdict {
+  // The best first.
   enum class Kind : uint8_t {
-    no_answer,  // It may not have seen the block.
     accepted,
-    known,    // It had the block, or keeps it on a side branch. Neither proves the block valid.
-    orphan,   // It lacks the parent.
-    refused,  // for good
-    failed,   // With an error that says nothing of the block.
+    known,      // It had the block, or keeps it on a side branch. Neither proves the block valid.
+    orphan,     // It lacks the parent.
+    refused,    // for good
+    failed,     // With an error that says nothing of the block.
+    no_answer,  // It may not have seen the block.
   };
   Kind kind = Kind::no_answer;
   std::string text;  // In the node's words, if it gave a result.
@@ -26,6 +30,9 @@ struct NodeVerdict {
   static NodeVerdict of(const monitor::Response& response);
   bool is_final() const { return kind != Kind::no_answer && kind != Kind::orphan; }
   bool had_block() const { return kind == Kind::known && !text.starts_with("inconclusive"); }
+  bool is_about_witnesses() const {
+    return kind == Kind::refused && text.find("witness") != std::string::npos;
+  }
   bool has_block() const { return kind == Kind::accepted || kind == Kind::known; }
 };
 
@@ -45,6 +52,14 @@ class NodeRpc {
   // Whether the node says that it has had the block, and not as an orphan or a bare header. Nothing
   // if it does not say.
   boost::asio::awaitable<std::optional<bool>> has_block(ledger::Hash block, Duration timeout);
+  // Both nothing if it does not say.
+  boost::asio::awaitable<std::optional<ledger::Hash>> best_block(Duration timeout);
+  boost::asio::awaitable<std::optional<ledger::Height>> height_of(ledger::Hash block,
+                                                                  Duration timeout);
+  // For a call that is safe to repeat. `params` is the text of its list. The answer is empty if
+  // none comes.
+  boost::asio::awaitable<rpc::Answer> look_up(const char* method, std::string params,
+                                              Duration timeout);
 
   std::string name() const { return url_.server.text(); }
   // Why the last call() got no answer. Empty if it got one.

@@ -142,6 +142,17 @@ struct Written {
   std::vector<std::string> keys;
 };
 
+// A node may ignore a caller's capabilities, so a template that suits one suits all.
+void read_template_terms(PoolCall& call, const json& params) {
+  if (params.size() > 1) return;
+  json terms = params.empty() ? json() : params.front();
+  if (terms.is_null()) terms = json::object();
+  if (!terms.is_object() || terms.value("mode", json("template")) != "template") return;
+  if (const json& id = member(terms, "longpollid"); id.is_string()) call.long_poll = id;
+  for (const char* key : {"capabilities", "longpollid", "mode"}) terms.erase(key);
+  call.template_terms = text_of(terms);
+}
+
 // `text` is the call as it is written.
 PoolCall read_call(const json& fields, std::string_view text, std::string_view lifted,
                    const ledger::ChainParams& chain) {
@@ -162,6 +173,9 @@ PoolCall read_call(const json& fields, std::string_view text, std::string_view l
     call.refusal = call.error(RpcError::not_a_call, "A call must be an object with a method");
   } else {
     call.for_node = written.with_only(call.method);
+    const json& params = member(fields, "params");
+    call.asks_for_tip = call.method == "getbestblockhash" && params.empty();
+    if (call.method == "getblocktemplate") read_template_terms(call, params);
     if (call.method == "submitblock") {
       call.refusal = call.error(RpcError::usage, "submitblock takes the block as hexadecimal text");
     }

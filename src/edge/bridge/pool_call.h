@@ -43,6 +43,10 @@ struct PoolCall {
   // Any other call, as it is written, but with one method, so the node cannot read another.
   std::string for_node;
   std::optional<monitor::Response> refusal;
+  bool asks_for_tip = false;
+  // Set if it asks for a template: all that the template depends on.
+  std::optional<std::string> template_terms;
+  std::string long_poll;  // its id
 
   monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(const nlohmann::json& value) const;

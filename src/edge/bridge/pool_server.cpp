@@ -15,6 +15,7 @@ namespace {
 
 namespace asio = boost::asio;
 using monitor::Response;
+using Kind = NodeVerdict::Kind;
 
 // They tell only what the node tells its peers, and at most choose between tips of equal work.
 bool is_for_mining(std::string_view method) {
@@ -40,8 +41,17 @@ monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::E
 
 }  // namespace
 
+// A block on its way to one node.
+struct PoolServer::Gift {
+  explicit Gift(RpcNodes::Node& to) : node(to) {}
+
+  RpcNodes::Node& node;
+  std::optional<NodeVerdict> verdict;
+  asio::cancellation_signal give_up;
+};
+
 // One request, until it is answered and the node has had its calls.
-struct PoolServer::Exchange {
+struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
   Exchange(std::string_view body, const ledger::ChainParams& chain, asio::io_context& io)
       : request(body, chain), bytes(body.size()), overdue(io), news(io) {}
 
@@ -66,6 +76,10 @@ struct PoolServer::Exchange {
       answer();
     }
   }
+  auto await_news(Duration longest) {
+    news.expires_after(longest);
+    return news.async_wait(asio::as_tuple(asio::use_awaitable));
+  }
 
   const PoolRequest request;
   const size_t bytes;
@@ -73,17 +87,18 @@ struct PoolServer::Exchange {
   monitor::Request head;  // The body is empty.
   monitor::Reply reply;
   asio::steady_timer overdue;
-  asio::steady_timer news;  // Cancelled when the relays have judged a block.
+  asio::steady_timer news;  // Cancelled when the relays or a node have judged a block.
   asio::cancellation_signal give_up;
   std::vector<Response> answers;
   std::map<size_t, BlockStanding> blocks;  // by call
+  std::deque<Gift> gifts;
 };
 
 PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
                        const wire::Endpoint& address, const std::filesystem::path& credentials)
     : io_(io),
       coordinator_(coordinator),
-      node_(coordinator.node_rpc()),
+      nodes_(coordinator.rpc_nodes()),
       chain_(coordinator.params()),
       has_password_(!credentials.empty()),
       server_(address, std::bind_front(&PoolServer::receive, this),
@@ -101,10 +116,10 @@ void PoolServer::start(const ExchangePtr& exchange) {
   for (const PoolCall& call : exchange->request.calls) {
     if (call.block) submit(call, exchange->blocks[exchange->answers.size()]);
     exchange->answers.push_back(call.refusal.value_or(
-        node_ != nullptr ? call.error(RpcError::internal, "The bridge has too many calls under way")
-                         : call.error(RpcError::no_such_method,
-                                      "Method not found: without --node-rpc, the bridge takes only "
-                                      "submitblock")));
+        !nodes_.empty() ? call.error(RpcError::internal, "The bridge has too many calls under way")
+                        : call.error(RpcError::no_such_method,
+                                     "Method not found: without --node-rpc, the bridge takes only "
+                                     "submitblock")));
   }
   if (exchange->has_block()) {
     exchange->overdue.expires_after(kPatience);
@@ -126,12 +141,16 @@ void PoolServer::make_room(std::list<ExchangePtr>& waiting, size_t bytes) {
     const ExchangePtr oldest = std::move(waiting.front());
     waiting.pop_front();
     bytes -= oldest->bytes;
+    for (Gift& gift : oldest->gifts) {
+      if (!gift.verdict) gift.give_up.emit(asio::cancellation_type::terminal);
+    }
     oldest->give_up.emit(asio::cancellation_type::terminal);
   }
 }
 
 void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
   const ledger::Hash& hash = call.block->hash();
+  coordinator_.router().on_own_block(call.block->header());
   standing.is_duplicate =
       coordinator_.chain().find(hash) != nullptr || std::ranges::count(succeeded_, hash) > 0;
   const Instant until = monotonic_now() + kOfferTime;
@@ -185,52 +204,82 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
   for (size_t i = 0; i < exchange.request.calls.size(); ++i) {
     const PoolCall& call = exchange.request.calls[i];
     if (call.block) co_await settle_block(exchange, i);
-    if (call.for_node.empty() || node_ == nullptr) continue;
+    if (call.for_node.empty() || nodes_.empty()) continue;
     Response& answer = exchange.answers[i];
     if (answer_bytes > rpc::kMostAnswerBytes) {
       answer = call.error(RpcError::internal, "The answers to this batch are too large");
       continue;
     }
-    try {
-      answer = co_await pass_on(exchange, call);
-      answer_bytes += answer.body.size();
-    } catch (const rpc::NoAnswer& error) {
-      answer = call.refusal.value_or(
-          call.error(RpcError::internal, fmt::format("The node did not answer: {}", error.what())));
+    const CallRouter::Ask ask = [&](NodeRpc& node) { return pass_on(exchange, call, node); };
+    answer = co_await coordinator_.router().answer(call, ask);
+    answer_bytes += answer.body.size();
+  }
+  // It counts as waiting until the slowest node has its blocks.
+  exchange.answer();
+  while (std::ranges::any_of(exchange.gifts, [](const Gift& gift) { return !gift.verdict; }))
+    co_await exchange.await_news(NodeFeed::kSubmitTime);
+}
+
+asio::awaitable<void> PoolServer::give_block(Exchange& exchange, const PoolCall& call, Gift& gift) {
+  NodeFeed& feed = gift.node.feed;
+  // The node knows whether a nonce is due, and most add it themselves.
+  ledger::BlockPtr own = call.block;
+  ledger::BlockPtr with_nonce = call.other_form;
+  if (with_nonce && with_nonce->lacks_witnesses()) own.swap(with_nonce);
+  NodeVerdict verdict = co_await feed.submit_now(own, call.more_params);
+  if (with_nonce && verdict.is_about_witnesses())
+    verdict = co_await feed.submit_now(with_nonce, call.more_params);
+  if (verdict.kind == Kind::orphan) co_await feed.await_taken(own->hash(), exchange.due);
+  gift.verdict = std::move(verdict);
+  exchange.news.cancel();
+}
+
+// Returns the best verdict, once a node has accepted the block or all that are up have answered.
+asio::awaitable<NodeVerdict> PoolServer::give_to_nodes(Exchange& exchange, const PoolCall& call) {
+  const size_t first = exchange.gifts.size();
+  for (RpcNodes::Node& node : nodes_) {
+    Gift& gift = exchange.gifts.emplace_back(node);
+    const auto end = [kept = exchange.shared_from_this()](const std::exception_ptr& /*given_up*/) {
+    };
+    co_spawn(io_, give_block(exchange, call, gift),
+             asio::bind_cancellation_slot(gift.give_up.slot(), end));
+  }
+  for (;;) {
+    NodeVerdict best;
+    bool awaits_any = false;
+    bool awaits_one_that_is_up = false;
+    for (size_t i = first; i < exchange.gifts.size(); ++i) {
+      const Gift& gift = exchange.gifts[i];
+      if (gift.verdict && gift.verdict->kind < best.kind) best = *gift.verdict;
+      awaits_any |= !gift.verdict;
+      awaits_one_that_is_up |= !gift.verdict && !gift.node.is_down();
     }
+    if (best.kind == Kind::accepted || !(best.is_final() ? awaits_one_that_is_up : awaits_any))
+      co_return best;
+    co_await exchange.await_news(RpcNodes::kWatchPeriod);
   }
 }
 
 asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) {
-  using Kind = NodeVerdict::Kind;
   const PoolCall& asked = exchange.request.calls[call];
   const ledger::Hash& hash = asked.block->hash();
   BlockStanding& standing = exchange.blocks.at(call);
-  NodeFeed* feed = coordinator_.node_feed();
-  if (feed != nullptr) {
-    // The node knows whether a nonce is due, and most add it themselves.
-    ledger::BlockPtr own = asked.block;
-    ledger::BlockPtr with_nonce = asked.other_form;
-    if (with_nonce && with_nonce->lacks_witnesses()) own.swap(with_nonce);
-    standing.node = co_await feed->submit_now(own, asked.more_params);
-    if (with_nonce && standing.node.kind == Kind::refused &&
-        standing.node.text.find("witness") != std::string::npos) {
-      standing.node = co_await feed->submit_now(with_nonce, asked.more_params);
-    }
-  }
-  if (standing.node.kind == Kind::orphan) co_await feed->await_taken(hash, exchange.due);
-  const auto accepted = [&] { return feed != nullptr && feed->has_accepted(hash); };
-  while (!accepted() && !standing.relays && monotonic_now() < exchange.due) {
-    exchange.news.expires_after(exchange.due - monotonic_now());
-    co_await exchange.news.async_wait(asio::as_tuple(asio::use_awaitable));
-  }
+  standing.node = co_await give_to_nodes(exchange, asked);
+  const auto accepted = [&] {
+    return std::ranges::any_of(nodes_, [&](auto& node) { return node.feed.has_accepted(hash); });
+  };
+  while (!accepted() && !standing.relays && monotonic_now() < exchange.due)
+    co_await exchange.await_news(exchange.due - monotonic_now());
   standing.is_validated = coordinator_.chain().find(hash) != nullptr;
   if (!accepted()) co_return;
   standing.node.kind = Kind::accepted;
   succeeded_.push_back(hash);
 }
 
-asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call) {
+// NOLINTEND(clang-analyzer-core.CallAndMessage)
+
+asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call,
+                                              NodeRpc& node) const {
   monitor::Request request = exchange.head;
   request.body = call.for_node;
   request.repeatable = rpc::is_repeatable(call.method);
@@ -238,18 +287,8 @@ asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const Po
   const bool as_bridge = has_password_ || is_for_mining(call.method);
   // A path names a wallet.
   if (request.target == "/" || (as_bridge && !has_password_)) request.target.clear();
-  auto asked = as_bridge ? node_->call(std::move(request), timeout)
-                         : node_->pass_on(std::move(request), timeout);
-  Response response = co_await std::move(asked);
-  const size_t first = response.body.find_first_not_of(" \t\r\n");
-  if (first != std::string::npos && response.body[first] == '{') co_return response;
-  // A node answers a JSON-RPC 2.0 notification with nothing.
-  if (response.status == 204) co_return call.result(nullptr);
-  Response failure = call.error(
-      RpcError::internal, fmt::format("The node answered with HTTP status {}", response.status));
-  if (response.status == 401) failure.status = response.status;
-  co_return failure;
+  return as_bridge ? node.call(std::move(request), timeout)
+                   : node.pass_on(std::move(request), timeout);
 }
-// NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 }  // namespace tessera::bridge

@@ -1,7 +1,7 @@
 // The server to which pool software talks as if to its node.
 //
-// A block goes to the relays and to the node at the same time, so neither waits for the other. It
-// has succeeded if the node accepts it or two relays save it. All other calls go to the node, a
+// A block goes to the relays and to every node at the same time, so none waits for another. It
+// has succeeded if a node accepts it or two relays save it. All other calls go to CallRouter, a
 // batch's in their order, so one that follows a block finds it there. Whoever gives no password
 // cannot use the bridge's credentials for more than mining needs.
 //
@@ -38,6 +38,7 @@ class PoolServer {
 
  private:
   struct Exchange;
+  struct Gift;
   using ExchangePtr = std::shared_ptr<Exchange>;
   // A block on its way to the relays.
   struct Offer {
@@ -57,11 +58,15 @@ class PoolServer {
   bool on_submitted(client::SubmitResult result);
   boost::asio::awaitable<void> serve(Exchange& exchange);
   boost::asio::awaitable<void> settle_block(Exchange& exchange, size_t call);
-  boost::asio::awaitable<monitor::Response> pass_on(const Exchange& exchange, const PoolCall& call);
+  static boost::asio::awaitable<void> give_block(Exchange& exchange, const PoolCall& call,
+                                                 Gift& gift);
+  boost::asio::awaitable<NodeVerdict> give_to_nodes(Exchange& exchange, const PoolCall& call);
+  boost::asio::awaitable<monitor::Response> pass_on(const Exchange& exchange, const PoolCall& call,
+                                                    NodeRpc& node) const;
 
   boost::asio::io_context& io_;
   Coordinator& coordinator_;
-  NodeRpc* const node_;  // May be null.
+  RpcNodes& nodes_;
   const ledger::ChainParams chain_;
   const bool has_password_;
   // The oldest first.

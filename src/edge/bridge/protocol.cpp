@@ -53,7 +53,7 @@ Bytes encode(const Version& version, WallTime now) {
   append_plain(out, version.nonce);
   ledger::append_sized(out, bytes_of_text(version.agent));
   append_plain(out, version.height);
-  out.push_back(1);  // "Announce transactions to me."
+  out.push_back(version.wants_transactions ? 1 : 0);
   return out;
 }
 

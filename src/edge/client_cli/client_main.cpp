@@ -29,7 +29,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(1);
   const std::array commands{
       keygen_command(app), follow_command(app), submit_command(app),
-      bridge_command(app), status_command(app),
+      bridge_command(app), status_command(app), report_command(app),
   };
   if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   Command& command = **std::ranges::find_if(commands, &Command::is_chosen);

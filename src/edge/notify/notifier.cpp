@@ -42,9 +42,9 @@ void Notifier::on_tip_announced(const ledger::Entry& entry) {
   if (entry.work <= header_work_) return;
   header_work_ = entry.work;
   if (publisher_) {
-    auto as_displayed = entry.hash.bytes;
-    std::ranges::reverse(as_displayed);
-    publisher_->publish("hashblock", as_displayed);
+    const std::scoped_lock lock(publishing_);
+    hash_as_displayed_.assign(entry.hash.bytes.rbegin(), entry.hash.bytes.rend());
+    publisher_->publish("hashblock", hash_as_displayed_);
     Bytes header;
     append_plain(header, entry.header);
     append_plain(header, entry.height);
@@ -59,7 +59,13 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   if (entry.work <= block_work_ || (is_old && block_work_ == ledger::Work{})) return;
   block_work_ = entry.work;
   on_tip_announced(entry);  // A block can come by another way than an announcement.
+  const std::scoped_lock lock(publishing_);
   if (publisher_) publisher_->publish("rawblock", block->bytes());
+}
+
+void Notifier::repeat_hash() {
+  const std::scoped_lock lock(publishing_);
+  if (!hash_as_displayed_.empty()) publisher_->publish("hashblock", hash_as_displayed_);
 }
 
 void Notifier::on_tip(const ledger::Entry& entry) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 
 #include "client/client.h"
 #include "notify/hook.h"
@@ -37,6 +38,9 @@ class Notifier : public client::Listener {
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble);
   void on_resumed(const ledger::Work& work) override;
+  // Publishes the last `hashblock` again, so that pool software asks for a template. From any
+  // thread.
+  void repeat_hash();
 
  private:
   Hook::Variables tip_variables() const;
@@ -48,7 +52,9 @@ class Notifier : public client::Listener {
   Hook on_stale_;
   Hook on_route_;
   Hook on_trouble_;
+  std::mutex publishing_;  // for these two
   std::unique_ptr<Publisher> publisher_;
+  Bytes hash_as_displayed_;
   std::optional<ledger::Entry> tip_;  // A copy, since a new header tree may lack it.
   client::Reason reason_ = client::Reason::none;
   // The most work that has been told of, as a header and as a whole block.

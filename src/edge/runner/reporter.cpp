@@ -71,6 +71,8 @@ void Reporter::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
 }
 
 void Reporter::on_tip_announced(const ledger::Entry& entry) {
+  // The rest of this step may rebuild the whole block, and miners wait.
+  if (at_once()) return listener_.on_tip_announced(entry);
   soon([this, &entry] { listener_.on_tip_announced(entry); });
 }
 

@@ -403,6 +403,7 @@ void Runner::stop() noexcept { impl_->stop(); }
 void Runner::reread_roster() noexcept { impl_->reread_roster(); }
 Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
+const ledger::HeaderTree& Runner::headers() const { return impl_->client().headers(); }
 
 void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options,
                     uint64_t lane, bool takes_over) {

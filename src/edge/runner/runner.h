@@ -172,6 +172,8 @@ class Runner {
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;
+  // Only from inside the listener, and only with Delivery::at_once.
+  const ledger::HeaderTree& headers() const;
 
  private:
   class Impl;

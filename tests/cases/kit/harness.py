@@ -99,7 +99,7 @@ def until(holds, seconds):
     return holds()
 
 
-def init(relays=2):
+def init(relays=2, pools=1):
     assert (
         run(
             "tessera-lab",
@@ -111,7 +111,7 @@ def init(relays=2):
             "--chain",
             "regtest",
             "--pools",
-            1,
+            pools,
         ).returncode
         == 0
     )

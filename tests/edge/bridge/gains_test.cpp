@@ -105,7 +105,7 @@ TEST(AheadSender, WhatANodeAnnouncesIsPublicOnlyIfItHasAnotherPeer) {
     boost::asio::io_context io;
     NodeRpc node({{"127.0.0.1", server.port()}, "/"}, {});
     std::vector<Audience> given;
-    AheadSender sender(io.get_executor(), has_rpc ? &node : nullptr,
+    AheadSender sender(io.get_executor(), std::vector(has_rpc ? 1 : 0, &node),
                        [&](const auto& /*transactions*/, Audience to) { given.push_back(to); });
     sender.send({nullptr}, false);
     sender.send({nullptr}, true);

@@ -33,8 +33,7 @@ class PoolServer : public Rig {
                    bridge::Options{.listen = kAnyPort,
                                    .rpc = kAnyPort,
                                    .rpc_credentials = password,
-                                   .node_rpc = rpc::Url{{"localhost", node.port()}, "/"},
-                                   .node_rpc_credentials = cookie});
+                                   .node_rpc = {{{{"localhost", node.port()}, "/"}, cookie}}});
     thread = std::jthread([this] { bridge->run(); });
   }
   monitor::Response post(const Json& body, const std::string& authorization = "",

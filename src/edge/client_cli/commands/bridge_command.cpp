@@ -11,13 +11,28 @@
 namespace tessera::client_cli {
 namespace {
 
-monitor::HostPort node_address(const std::string& text) {
+monitor::HostPort node_address(std::string_view flag, const std::string& text) {
   const auto address = monitor::HostPort::parse(with_host(text));
   if (!address || address->port == 0) {
-    throw InputError(
-        "--connect must be a port, or a host and port such as node.example:8333, not {:?}", text);
+    throw InputError("{} must be a port, or a host and port such as node.example:8333, not {:?}",
+                     flag, text);
   }
   return *address;
+}
+
+std::vector<rpc::NodeAccess> rpc_nodes(const std::vector<std::string>& urls,
+                                       std::vector<std::string> credentials) {
+  if (credentials.size() > 1 && credentials.size() != urls.size()) {
+    throw InputError(
+        "give --node-rpc-credentials once, or once for each of the {} --node-rpc, not {} times",
+        urls.size(), credentials.size());
+  }
+  credentials.resize(urls.size(), credentials.empty() ? "" : credentials.front());
+  std::vector<rpc::NodeAccess> nodes;
+  nodes.reserve(urls.size());
+  for (const std::string& url : urls)
+    nodes.push_back({rpc::parse_url(url, "--node-rpc"), credentials[nodes.size()]});
+  return nodes;
 }
 
 class BridgeCommand : public ClientCommand {
@@ -41,18 +56,35 @@ class BridgeCommand : public ClientCommand {
         ->needs("--rpc");
     flags_
         .add_option("--node-rpc", node_rpc_,
-                    "Also give the node each block by submitblock, and the pool's other calls")
-        ->type_name("URL");
+                    "Also give the node each block by submitblock, and the pool's other calls; may "
+                    "be repeated")
+        ->type_name("URL")
+        ->allow_extra_args(false);
     flags_
-        .add_option("--node-rpc-credentials", bridge_.node_rpc_credentials,
-                    "Holds USER:PASSWORD for --node-rpc, as a node's cookie file does")
+        .add_option("--node-rpc-credentials", node_credentials_,
+                    "Holds USER:PASSWORD for --node-rpc, as a node's cookie file does; once for "
+                    "all nodes, or once for each")
         ->type_name("FILE")
+        ->allow_extra_args(false)
         ->needs("--node-rpc");
+    flags_
+        .add_flag("--instant-templates", bridge_.instant_templates,
+                  "Give pool software an empty template on a new tip until the node has its own. "
+                  "This saves the node's time to validate, but the pool mines on a relay's word "
+                  "meanwhile, and for no fees")
+        ->needs("--rpc", "--node-rpc");
+    flags_.add_flag("!--no-send-templates", bridge_.send_templates,
+                    "Do not send the transactions of templates ahead to the relays");
     flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
     flags_
         .add_flag("--send-all-transactions", bridge_.send_all_transactions,
                   "Send ahead each node's whole mempool, not only what it announces")
         ->needs("--key");
+    flags_
+        .add_option("--compare-peer", compare_peer_,
+                    "Time this node's announcements beside the relays', for `report`")
+        ->type_name("HOST:PORT")
+        ->needs("--state");
     add_notify_flags(flags_, bridge_.notify);
     flags_.footer("In these TCP addresses, a port alone means loopback.");
   }
@@ -61,9 +93,10 @@ class BridgeCommand : public ClientCommand {
 
   int run() override {
     bridge_.listen = tcp_address("--listen", listen_);
-    for (const auto& text : connect_) bridge_.connect.push_back(node_address(text));
+    for (const auto& text : connect_) bridge_.connect.push_back(node_address("--connect", text));
+    if (compare_peer_) bridge_.compare_peer = node_address("--compare-peer", *compare_peer_);
     if (!rpc_.empty()) bridge_.rpc = tcp_address("--rpc", rpc_);
-    if (!node_rpc_.empty()) bridge_.node_rpc = rpc::parse_url(node_rpc_, "--node-rpc");
+    bridge_.node_rpc = rpc_nodes(node_rpc_, node_credentials_);
     if (!metrics_.empty()) bridge_.metrics = tcp_address("--metrics", metrics_);
     if (!magic_.empty()) {
       const Bytes bytes = from_hex(magic_).value_or(Bytes{});
@@ -91,9 +124,11 @@ class BridgeCommand : public ClientCommand {
  private:
   std::string listen_{bridge::kDefaultListen};
   std::vector<std::string> connect_;
+  std::optional<std::string> compare_peer_;
   std::string magic_;
   std::string rpc_;
-  std::string node_rpc_;
+  std::vector<std::string> node_rpc_;
+  std::vector<std::string> node_credentials_;
   std::string metrics_;
   bridge::Options bridge_;
 };

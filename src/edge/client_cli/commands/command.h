@@ -38,5 +38,6 @@ std::unique_ptr<Command> follow_command(CLI::App& program);
 std::unique_ptr<Command> submit_command(CLI::App& program);
 std::unique_ptr<Command> bridge_command(CLI::App& program);
 std::unique_ptr<Command> status_command(CLI::App& program);
+std::unique_ptr<Command> report_command(CLI::App& program);
 
 }  // namespace tessera::client_cli

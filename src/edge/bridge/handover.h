@@ -1,0 +1,91 @@
+// What pool software is told between a relay's announcement of a tip and a node having that tip.
+//
+// An answer about an older tip is then outdated, and worse than a late one: software that is told
+// of a block and given the old template sleeps, or waits for its next refresh. With instant
+// templates the bridge *lends* the pool the new tip meanwhile, on the relay's word:
+//
+// - Only while the client is fresh, and a node's own tip is the parent. So at most one block under
+//   the pool's has not been validated by its node.
+// - Never against a block of the pool's own, or below a template that it has had.
+// - The loan ends when a node has as much work. It is called off when a node refuses the tip, none
+//   has it after kTimeForNode, none answers, or the client is no longer fresh. Later tips do not
+//   prolong it.
+//
+// A relay that signs for an invalid block with real work can so waste kTimeForNode of the pool's.
+// It does no I/O but log, and reads no clock.
+#pragma once
+
+#include <map>
+
+#include "bridge/chain_view.h"
+#include "bridge/templates.h"
+
+namespace tessera::bridge {
+
+struct NodeTip {
+  ledger::Hash hash;
+  ledger::Height height = 0;
+};
+
+class Handover {
+ public:
+  // bcoin takes 2 s over a full block, and 4 s if it has seen none of the transactions.
+  static constexpr Duration kTimeForNode = 5s;
+  // A node's template depends on the terms of the call, and each program has one set.
+  static constexpr size_t kMostModels = 8;
+
+  struct EndedLoan {
+    ledger::Hash tip;
+    Duration lasted{};
+    bool confirmed = false;  // A node has that very tip.
+  };
+
+  Handover(const ChainView& chain, ledger::ChainParams params, bool lends)
+      : chain_(chain), params_(std::move(params)), lends_(lends) {}
+
+  // Call advance() after each of these.
+  void on_tip(const NewTip& tip, Instant now);
+  void on_own_block(const ledger::Header& header) { own_ = header; }
+  void on_refused(const ledger::Hash& block);
+  void on_template(const std::string& terms, TemplateHead head, Instant now);
+  // `nodes` are those that answer.
+  std::optional<EndedLoan> advance(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
+
+  // There is a tip that no node has yet.
+  bool is_waiting() const { return awaited_ && !awaited_->reached; }
+  bool is_outdated(const ledger::Hash& tip) const;
+  // Nothing if the pool must have the node's answer.
+  std::optional<nlohmann::json> lend_template(const std::string& terms, Instant now);
+  std::optional<ledger::Hash> lend_tip(Instant now);
+  std::optional<ledger::Hash> lent() const;
+
+ private:
+  struct Awaited {
+    NewTip tip;
+    Instant until;
+    bool contested = false;  // by the pool's own block
+    bool refused = false;
+    bool reached = false;
+    bool may_lend = false;
+    Instant lent_at = kNever;
+  };
+  struct Model {
+    TemplateHead head;
+    Instant came;
+  };
+
+  bool reaches(const NodeTip& node, const NewTip& tip) const;
+  std::optional<EndedLoan> review_loan(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
+
+  const ChainView& chain_;
+  const ledger::ChainParams params_;
+  const bool lends_;
+  std::optional<Awaited> awaited_;  // the newest tip
+  std::optional<Awaited> lent_;     // that or an earlier one
+  ledger::Header own_;
+  NodeTip mined_on_;  // by the node's last template
+  std::map<std::string, Model> models_;
+  std::string_view doubt_;  // as last logged
+};
+
+}  // namespace tessera::bridge

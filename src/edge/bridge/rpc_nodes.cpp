@@ -1,0 +1,152 @@
+#include "bridge/rpc_nodes.h"
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+namespace tessera::bridge {
+namespace {
+
+namespace asio = boost::asio;
+using Kind = NodeVerdict::Kind;
+
+constexpr std::string_view kBcoinsDuplicate = "rejected: duplicate";
+
+}  // namespace
+
+RpcNodes::Node::Node(RpcNodes& all, const rpc::NodeAccess& access, Arrivals& arrivals,
+                     NodeFeed::Handlers handlers)
+    : rpc(access.url, access.credentials),
+      feed(all.executor_, rpc, arrivals,
+           {std::move(handlers.ancestor), std::move(handlers.fetch),
+            std::bind_front(&RpcNodes::on_judged, &all, std::ref(*this))}),
+      pause_(all.executor_) {}
+
+RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
+                   bool watched, const ChainView& chain, Arrivals& arrivals,
+                   const NodeFeed::Handlers& for_feeds, Handlers handlers)
+    : executor_(std::move(executor)),
+      chain_(chain),
+      handlers_(std::move(handlers)),
+      watched_(watched || nodes.size() > 1) {
+  for (const rpc::NodeAccess& access : nodes)
+    nodes_.emplace_back(*this, access, arrivals, for_feeds);
+  for (Node& node : nodes_) {
+    if (watched_) ask_now(node);
+    co_spawn(executor_, watch(node), asio::detached);
+  }
+}
+
+// A tip that the relays do not know is placed by its height.
+RpcNodes::Rank RpcNodes::rank_of(const Node& node) const {
+  if (node.is_down()) return {};
+  const auto& [hash, height] = node.tip_;
+  if (const ledger::Entry* entry = chain_.find(hash)) return {true, entry->work, height};
+  return {true, height >= chain_.tip().height ? chain_.tip().work : ledger::Work{}, height};
+}
+
+bool RpcNodes::is_outdone(const Node& node, const std::vector<const Node*>& tried) const {
+  return std::ranges::any_of(nodes_, [&](const Node& other) {
+    return rank_of(other) > rank_of(node) && std::ranges::count(tried, &other) == 0;
+  });
+}
+
+RpcNodes::Node* RpcNodes::choose(bool repeatable, const std::vector<const Node*>& tried) {
+  const auto first = std::ranges::find_if(nodes_, [&](const Node& node) {
+    const bool will_do = !repeatable && !node.is_down() &&
+                         node.behind_since_ > monotonic_now() - Handover::kTimeForNode;
+    return std::ranges::count(tried, &node) == 0 && (will_do || !is_outdone(node, tried));
+  });
+  return first == nodes_.end() ? nullptr : &*first;
+}
+
+std::vector<NodeTip> RpcNodes::tips() const {
+  std::vector<NodeTip> tips;
+  for (const Node& node : nodes_) {
+    if (!node.failed_) tips.push_back(node.tip_);
+  }
+  return tips;
+}
+
+void RpcNodes::ask_now(Node& node) {
+  node.ask_at_ = kLongAgo;
+  node.pause_.cancel();
+}
+
+void RpcNodes::set_hurried(bool hurried) {
+  if (!std::exchange(hurried_, hurried) && hurried) std::ranges::for_each(nodes_, ask_now);
+}
+
+void RpcNodes::on_glimpse(Node& node, const ledger::Hash& tip) {
+  if ((watched_ || hurried_) && tip != node.tip_.hash && !node.failed_) ask_now(node);
+}
+
+void RpcNodes::on_judged(Node& node, const ledger::BlockPtr& block, const NodeVerdict& verdict) {
+  if (verdict.kind == Kind::refused) handlers_.on_refused(block->hash());
+  if (!verdict.has_block() || !(watched_ || hurried_)) return;
+  if (hurried_ && verdict.text == kBcoinsDuplicate) node.doubted_ = block;
+  if (verdict.kind == Kind::accepted && block->header().parent == node.tip_.hash) {
+    set_tip(node, NodeTip{block->hash(), node.tip_.height + 1});
+  } else {
+    ask_now(node);
+  }
+}
+
+void RpcNodes::set_tip(Node& node, const std::optional<NodeTip>& tip) {
+  node.failed_ = !tip;
+  node.tip_ = tip.value_or(NodeTip{});
+  for (Node& each : nodes_) {
+    each.behind_since_ = is_outdone(each) ? std::min(each.behind_since_, monotonic_now()) : kNever;
+  }
+  handlers_.on_change();
+}
+
+asio::awaitable<std::optional<NodeTip>> RpcNodes::ask_tip(Node& node) {
+  const std::optional<ledger::Hash> best = co_await node.rpc.best_block(NodeFeed::kTurnTime);
+  if (!best) co_return std::nullopt;
+  if (const ledger::Entry* entry = chain_.find(*best)) co_return NodeTip{*best, entry->height};
+  if (best == node.tip_.hash) co_return node.tip_;
+  const auto height = co_await node.rpc.height_of(*best, NodeFeed::kTurnTime);
+  if (!height) co_return std::nullopt;
+  co_return NodeTip{*best, *height};
+}
+
+// bcoin gives its reason for a rejection once, perhaps to a peer, and from then on says
+// "duplicate". It also says that of a block which it is about to validate, but a second call waits
+// for the end of that.
+asio::awaitable<bool> RpcNodes::has_discarded(Node& node, ledger::BlockPtr block) {
+  const ledger::Hash parent = block->header().parent;
+  if (node.tip_.hash != parent) co_return false;
+  const NodeVerdict again = co_await node.rpc.submit(block, "", NodeFeed::kTurnTime);
+  const std::optional<ledger::Hash> best = co_await node.rpc.best_block(NodeFeed::kTurnTime);
+  co_return best == parent && (again.kind == Kind::refused || again.text == kBcoinsDuplicate);
+}
+
+asio::awaitable<void> RpcNodes::watch(Node& node) {
+  for (;;) {
+    while (monotonic_now() < node.ask_at_) {
+      node.pause_.expires_after(node.ask_at_ - monotonic_now());
+      co_await node.pause_.async_wait(asio::as_tuple(asio::use_awaitable));
+    }
+    node.ask_at_ = kNever;
+    node.asked_ = monotonic_now();
+    const ledger::Hash before = node.tip_.hash;
+    const std::optional<NodeTip> tip = co_await ask_tip(node);
+    node.asked_ = kNever;
+    // A verdict may have overtaken the answer.
+    if (node.tip_.hash == before) set_tip(node, tip);
+    if (const ledger::BlockPtr block = std::exchange(node.doubted_, nullptr)) {
+      const bool discarded = co_await has_discarded(node, block);
+      if (discarded) handlers_.on_refused(block->hash());
+    }
+    if (!watched_ && !hurried_ && !node.failed_) continue;
+    const Duration period = hurried_ && !node.failed_ ? kHurriedPeriod : kWatchPeriod;
+    node.ask_at_ = std::min(node.ask_at_, monotonic_now() + period);
+  }
+}
+
+}  // namespace tessera::bridge
+// NOLINTEND(clang-analyzer-core.CallAndMessage)

@@ -1,0 +1,92 @@
+// The nodes of --node-rpc: where each one's chain ends, and which of them gets a call.
+//
+// Each is given every block. A call goes to the first that is up and has the best tip. A call that
+// is not safe to repeat may be about one node's wallet, so it stays with a node that is merely a
+// moment behind.
+//
+// A node is asked for its tip only while that matters. Everything happens on the executor's thread.
+#pragma once
+
+#include "bridge/handover.h"
+#include "bridge/node_feed.h"
+
+namespace tessera::bridge {
+
+class RpcNodes {
+ public:
+  static constexpr Duration kWatchPeriod = 1s;
+  // While miners wait. It matters only for a block that the node has from another peer.
+  static constexpr Duration kHurriedPeriod = 20ms;
+  // A node that has not named its tip for so long counts as down. bcoin validates for up to 2 s.
+  static constexpr Duration kLongestSilence = 2s;
+
+  class Node {
+   public:
+    Node(RpcNodes& all, const rpc::NodeAccess& access, Arrivals& arrivals,
+         NodeFeed::Handlers handlers);
+
+    bool is_down() const { return failed_ || asked_ <= monotonic_now() - kLongestSilence; }
+
+    NodeRpc rpc;
+    NodeFeed feed;
+
+   private:
+    friend RpcNodes;
+
+    NodeTip tip_;
+    bool failed_ = false;     // to name it
+    Instant asked_ = kNever;  // and not answered yet
+    Instant ask_at_ = kNever;
+    Instant behind_since_ = kNever;
+    ledger::BlockPtr doubted_;  // See has_discarded().
+    boost::asio::steady_timer pause_;
+  };
+  struct Handlers {
+    std::function<void()> on_change;  // of a tip, or of who is down
+    std::function<void(const ledger::Hash&)> on_refused;
+  };
+
+  // Several nodes are always watched, and one if `watched`.
+  RpcNodes(boost::asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
+           bool watched, const ChainView& chain, Arrivals& arrivals,
+           const NodeFeed::Handlers& for_feeds, Handlers handlers);
+
+  bool empty() const { return nodes_.empty(); }
+  size_t size() const { return nodes_.size(); }
+  auto begin() { return nodes_.begin(); }
+  auto end() { return nodes_.end(); }
+  auto begin() const { return nodes_.begin(); }
+  auto end() const { return nodes_.end(); }
+
+  // Null if all have been tried.
+  Node* choose(bool repeatable, const std::vector<const Node*>& tried);
+  // Whether one that has not been tried is up while this is down, or has a better tip.
+  bool is_outdone(const Node& node, const std::vector<const Node*>& tried = {}) const;
+  // Of those that have not failed to name one. It is zero until a node has been asked.
+  std::vector<NodeTip> tips() const;
+
+  // Whether miners wait for the nodes to reach a tip.
+  void set_hurried(bool hurried);
+  // The node has shown a tip in passing, and is asked if that is news.
+  void on_glimpse(Node& node, const ledger::Hash& tip);
+
+ private:
+  using Rank = std::tuple<bool, ledger::Work, ledger::Height>;
+
+  Rank rank_of(const Node& node) const;
+  static void ask_now(Node& node);
+  void on_judged(Node& node, const ledger::BlockPtr& block, const NodeVerdict& verdict);
+  void set_tip(Node& node, const std::optional<NodeTip>& tip);
+  boost::asio::awaitable<std::optional<NodeTip>> ask_tip(Node& node);
+  static boost::asio::awaitable<bool> has_discarded(Node& node, ledger::BlockPtr block);
+  boost::asio::awaitable<void> watch(Node& node);
+
+  const boost::asio::any_io_executor executor_;
+  const ChainView& chain_;
+  const Handlers handlers_;
+  const bool watched_;
+  bool hurried_ = false;
+  std::deque<Node> nodes_;
+};
+
+}  // namespace tessera::bridge

@@ -1,0 +1,188 @@
+// Empty templates, and when the bridge lends a tip.
+#include <fmt/format.h>
+
+#include "bridge/handover.h"
+#include "runner/chains.h"
+
+namespace tessera::bridge {
+namespace {
+
+using nlohmann::json;
+
+class Templates : public testing::Test {
+ protected:
+  static ledger::ChainParams retargeting() {
+    ledger::ChainParams chain = kRegtest;
+    chain.retarget_interval = 20;
+    return chain;
+  }
+
+  // Blocks come a minute apart, which is ten times too fast.
+  const ledger::Entry& child_of(const ledger::Entry& parent, uint32_t nonce = 0) {
+    const ledger::Header header{
+        4, parent.hash, {}, parent.header.time + 60, tree.next_bits(&parent), nonce};
+    return *tree.add_checked(header, header.hash());
+  }
+  void grow_to(ledger::Height height) {
+    while (view.tip().height < height) view.set_tip(child_of(view.tip()));
+    nodes = {{view.tip().hash, height}};
+    advance();
+  }
+  // The node's template on the tip passes through, with these changes.
+  void show(const json& changes = json::object()) {
+    const ledger::Entry& tip = view.tip();
+    json fields{{"version", 0x20000000},
+                {"previousblockhash", tip.hash.hex()},
+                {"height", tip.height + 1},
+                {"bits", fmt::format("{:08x}", tree.next_bits(&tip))},
+                {"coinbasevalue", params.reward_at(tip.height + 1) + 12},
+                {"curtime", tip.header.time},
+                {"longpollid", "the node's"},
+                {"default_witness_commitment", "6a"},
+                {"transactions", {{{"data", "00"}, {"fee", 5}}, {{"depends", {1}}, {"fee", 7}}}}};
+    fields.update(changes);
+    const std::string answer = json{{"result", fields}}.dump(1);
+    EXPECT_EQ(glimpse_hash(answer, "previousblockhash").value().hex(), fields["previousblockhash"]);
+    handover.on_template("{}", read_template(answer).value().head, now);
+  }
+  const ledger::Entry& announce(const ledger::Entry& parent) {
+    const ledger::Entry& tip = child_of(parent);
+    handover.on_tip(NewTip::of(tip, tree), now);
+    advance();
+    return tip;
+  }
+  std::optional<Handover::EndedLoan> advance() { return handover.advance(nodes, fresh, now); }
+  json lend() { return handover.lend_template("{}", now).value_or(nullptr); }
+  // A rival's block follows the tip.
+  json next(const json& changes = json::object()) {
+    grow_to(tree.best()->height);
+    show(changes);
+    announce(view.tip());
+    return lend();
+  }
+
+  const ledger::ChainParams params = retargeting();
+  ledger::HeaderTree tree{params};
+  ChainView view{*tree.root()};
+  Handover handover{view, params, true};
+  std::vector<NodeTip> nodes;
+  bool fresh = true;
+  Instant now{1h};
+};
+
+TEST_F(Templates, AnEmptyOneFollowsTheRulesAcrossARetargetFromAnOlderModel) {
+  grow_to(15);
+  show();
+  const uint32_t nodes_time = view.tip().header.time;
+  grow_to(18);
+  now += 200s;
+  const ledger::Entry& tip = announce(view.tip());
+  const json expected{
+      {"version", 0x20000000},
+      {"previousblockhash", tip.hash.hex()},
+      {"height", 20},
+      {"bits", "201fffff"},
+      {"target", "1fffff" + std::string(58, '0')},
+      {"coinbasevalue", 50 * ledger::kCoin},
+      {"curtime", nodes_time + 200},
+      {"mintime", tip.header.time - 5 * 60 + 1},
+      {"longpollid", long_poll_id(tip.hash)},
+      {"default_witness_commitment",
+       "6a24aa21a9ede2f61c3f71d1defd3fa999dfa36953755c690689799962b48bebd836974e8cf9"},
+      {"transactions", json::array()}};
+  EXPECT_EQ(lend(), expected);
+  EXPECT_EQ(handover.lend_tip(now), tip.hash);
+  EXPECT_FALSE(handover.lend_template(R"({"rules":["other"]})", now));
+}
+
+TEST_F(Templates, ItsTimeIsNeverBelowTheLeast) {
+  const json empty = next({{"curtime", 7}});
+  EXPECT_EQ(empty.at("curtime"), empty.at("mintime"));
+}
+
+TEST_F(Templates, ThereIsNoneWhereTheBridgeCannotBeSure) {
+  for (const json& doubtful : std::vector<json>{{{"coinbasetxn", {{"data", "00"}}}},
+                                                {{"workid", "1"}},
+                                                {{"coinbasevalue", 12}},
+                                                {{"transactions", {{{"data", "00"}}}}},
+                                                {{"bits", "1d00ffff"}},
+                                                {{"version", 3}},
+                                                {{"curtime", "now"}},
+                                                {{"previousblockhash", std::string(64, '1')}}}) {
+    EXPECT_EQ(next(doubtful), nullptr) << doubtful;
+    EXPECT_NE(next(), nullptr);
+  }
+  const json binding{{"vbavailable", {{"!segwit", 1}}}};
+  grow_to(37);
+  EXPECT_NE(next(binding), nullptr);
+  EXPECT_EQ(next(binding), nullptr);
+  grow_to(58);
+  EXPECT_NE(next({{"vbavailable", {{"csv", 0}}}}), nullptr);
+  grow_to(148);
+  EXPECT_EQ(next(), nullptr);
+  EXPECT_EQ(next().at("coinbasevalue"), 25 * ledger::kCoin);
+}
+
+TEST_F(Templates, AnAnswerThatIsCutOffAnywhereIsNone) {
+  const std::string answer = R"({"result":{"transactions":[{"fee":1}],"previousblockhash":")" +
+                             std::string(64, '1') + R"(","height":2}})";
+  EXPECT_EQ(read_template(answer).value().head.fees, 1);
+  for (size_t size = 0; size < answer.size(); ++size)
+    EXPECT_FALSE(read_template(std::string_view(answer).substr(0, size))) << size;
+}
+
+TEST_F(Templates, ALoanEndsWithTheNodesTipOrIsCalledOff) {
+  const std::vector<std::function<void()>> faults{
+      [&] { handover.on_refused(tree.best()->hash); }, [&] { fresh = false; },
+      [&] { nodes.clear(); }, [&] { now += 1ms; },
+      [&] { nodes = {{ledger::Hash{{1}}, tree.best()->height}}; }};
+  for (const auto& fault : faults) {
+    ASSERT_NE(next(), nullptr);
+    now += Handover::kTimeForNode - 1ms;
+    EXPECT_FALSE(advance());
+    fault();
+    EXPECT_FALSE(advance().value().confirmed);
+    fresh = true;
+    advance();
+    EXPECT_EQ(lend(), nullptr);
+    EXPECT_FALSE(handover.is_waiting());
+  }
+  ASSERT_NE(next(), nullptr);
+  nodes.push_back({tree.best()->hash, tree.best()->height});
+  EXPECT_TRUE(advance().value().confirmed);
+  EXPECT_EQ(lend(), nullptr);
+  EXPECT_TRUE(handover.is_outdated(view.tip().hash));
+}
+
+TEST_F(Templates, ASecondTipIsLentOnlyOnceANodeHasTheFirst) {
+  ASSERT_NE(next(), nullptr);
+  view.set_tip(*tree.best());
+  const ledger::Entry& second = announce(view.tip());
+  EXPECT_EQ(lend(), nullptr);
+  EXPECT_EQ(handover.lend_tip(now), view.tip().hash);
+  grow_to(1);
+  EXPECT_EQ(handover.lend_tip(now), second.hash);
+}
+
+TEST_F(Templates, NoTipIsLentAgainstThePoolsOwnBlockOrBelowItsWorkOrWhileNotFresh) {
+  handover.on_own_block({.parent = view.tip().hash});
+  EXPECT_EQ(next(), nullptr);
+
+  grow_to(1);
+  show();
+  handover.on_own_block(child_of(view.tip()).header);
+  announce(view.tip());
+  EXPECT_NE(lend(), nullptr);
+
+  grow_to(2);
+  show();
+  handover.on_template("other terms", {ledger::Hash{{1}}, 4}, now);
+  announce(view.tip());
+  EXPECT_EQ(lend(), nullptr);
+
+  fresh = false;
+  EXPECT_EQ(next(), nullptr);
+}
+
+}  // namespace
+}  // namespace tessera::bridge
