@@ -1,44 +1,6 @@
 #include "base/bytes.h"
 
 namespace tessera {
-namespace {
-
-constexpr std::string_view kDigits = "0123456789abcdef";
-constexpr uint8_t kNoDigit = 0xff;
-constexpr auto kDigitValues = [] {
-  std::array<uint8_t, 256> values{};
-  values.fill(kNoDigit);
-  for (size_t value = 0; value < kDigits.size(); ++value) {
-    values[kDigits[value]] = values["0123456789ABCDEF"[value]] = static_cast<uint8_t>(value);
-  }
-  return values;
-}();
-
-}  // namespace
-
-// A pool's block passes through both, and Boost's and libsodium's take 4 to 19 ms for one.
-std::string to_hex(ByteView bytes) {
-  std::string text(2 * bytes.size(), '0');
-  char* out = text.data();
-  for (const uint8_t byte : bytes) {
-    *out++ = kDigits[byte >> 4];
-    *out++ = kDigits[byte & 15];
-  }
-  return text;
-}
-
-std::optional<Bytes> from_hex(std::string_view text) {
-  if (text.size() % 2 != 0) return std::nullopt;
-  Bytes bytes(text.size() / 2);
-  const uint8_t* in = bytes_of_text(text).data();
-  for (uint8_t& byte : bytes) {
-    const uint8_t high = kDigitValues[*in++];
-    const uint8_t low = kDigitValues[*in++];
-    if ((high | low) == kNoDigit) return std::nullopt;
-    byte = static_cast<uint8_t>(high << 4 | low);
-  }
-  return bytes;
-}
 
 uint64_t Reader::long_compact_size(uint8_t first) {
   const uint64_t value = first == 0xfd   ? get<uint16_t>()

@@ -34,7 +34,9 @@ class HostClient {
       : where_(std::move(where)), most_bytes_(most_bytes) {}
 
   // A body is sent as JSON. Throws boost::system::system_error unless a whole answer comes in time.
-  boost::asio::awaitable<Response> ask(Request request, Duration timeout);
+  // `request` must last until then, since it may hold a block, and is not copied.
+  boost::asio::awaitable<Response> ask(Request&&, Duration) = delete;
+  boost::asio::awaitable<Response> ask(const Request& request, Duration timeout);
 
  private:
   struct Idle {
@@ -43,8 +45,8 @@ class HostClient {
   };
 
   std::optional<boost::asio::ip::tcp::socket> take_idle();
-  boost::asio::awaitable<Response> ask_on(boost::asio::ip::tcp::socket socket, Request request,
-                                          Instant deadline);
+  boost::asio::awaitable<Response> ask_on(boost::asio::ip::tcp::socket socket,
+                                          const Request& request, Instant deadline);
 
   const HostPort where_;
   const size_t most_bytes_;

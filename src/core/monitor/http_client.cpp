@@ -34,10 +34,11 @@ constexpr Duration kTimeToClose = 100ms;
 
 // `keep_alive` says whether to ask for that, and then whether it was granted.
 template <class AnyStream>
-asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host, Request& request,
-                                   size_t most_bytes, bool& keep_alive) {
-  http::request<http::string_body> message(http::string_to_verb(request.method), request.target,
-                                           kHttp11, std::move(request.body));
+asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host,
+                                   const Request& request, size_t most_bytes, bool& keep_alive) {
+  http::request<http::span_body<const char>> message(
+      http::string_to_verb(request.method), request.target, kHttp11,
+      http::span_body<const char>::value_type(request.body.data(), request.body.size()));
   message.set(http::field::host, host);
   if (!request.authorization.empty()) {
     message.set(http::field::authorization, request.authorization);
@@ -51,7 +52,6 @@ asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host, R
   if (error && error != asio::error::broken_pipe && error != asio::error::connection_reset) {
     throw boost::system::system_error(error);
   }
-  std::string().swap(message.body());
   // On a used connection the kernel delays an ACK by 40 ms, and a host that leaves Nagle's
   // algorithm on keeps the end of its answer back until then. Each write undoes this.
   const int on = 1;
@@ -125,7 +125,7 @@ std::optional<tcp::socket> HostClient::take_idle() {
   return std::nullopt;
 }
 
-asio::awaitable<Response> HostClient::ask_on(tcp::socket socket, Request request,
+asio::awaitable<Response> HostClient::ask_on(tcp::socket socket, const Request& request,
                                              Instant deadline) {
   boost::beast::tcp_stream stream(std::move(socket));
   stream.expires_after(deadline - monotonic_now());
@@ -140,7 +140,7 @@ asio::awaitable<Response> HostClient::ask_on(tcp::socket socket, Request request
   co_return response;
 }
 
-asio::awaitable<Response> HostClient::ask(Request request, Duration timeout) {
+asio::awaitable<Response> HostClient::ask(const Request& request, Duration timeout) {
   const Instant deadline = monotonic_now() + timeout;
   std::optional<tcp::socket> used = request.repeatable ? take_idle() : std::nullopt;
   if (used) {
@@ -155,7 +155,7 @@ asio::awaitable<Response> HostClient::ask(Request request, Duration timeout) {
     }
   }
   tcp::socket socket = co_await dial(where_, deadline);
-  co_return co_await ask_on(std::move(socket), std::move(request), deadline);
+  co_return co_await ask_on(std::move(socket), request, deadline);
 }
 
 Response ask(const Address& address, const Request& request, Duration timeout) {

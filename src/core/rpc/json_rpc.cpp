@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/use_future.hpp>
 
+#include "base/hex.h"
 #include "monitor/dial.h"
 #include "rpc/credentials.h"
 #include "rpc/json.h"
@@ -25,8 +26,8 @@ struct JsonRpc::Link {
   explicit Link(const monitor::HostPort& server)
       : name(server.text()), client(server, kMostAnswerBytes) {}
 
-  monitor::Response post(monitor::Request request, Duration timeout) {
-    auto response = co_spawn(io, client.ask(std::move(request), timeout), boost::asio::use_future);
+  monitor::Response post(const monitor::Request& request, Duration timeout) {
+    auto response = co_spawn(io, client.ask(request, timeout), boost::asio::use_future);
     io.restart();
     io.run();
     try {
@@ -49,6 +50,11 @@ bool is_repeatable(std::string_view method) {
       "getmininginfo", "getnetwork",        "getpeerinfo",   "getrawmempool",  "getrawtransaction",
       "gettxout",      "preciousblock",     "submitblock",   "validateaddress"};
   return std::ranges::any_of(kStarts, [&](const char* start) { return method.starts_with(start); });
+}
+
+std::string submission_of(ByteView block, std::string_view more_params) {
+  return hex_between(R"({"id":1,"method":"submitblock","params":[")", block,
+                     fmt::format(R"("{}]}})", more_params));
 }
 
 std::optional<Answer> parse_answer(std::string_view body) {
@@ -74,12 +80,16 @@ JsonRpc::~JsonRpc() = default;
 
 Answer JsonRpc::call(std::string_view method, nlohmann::json params) const {
   const nlohmann::json body{{"id", 1}, {"method", method}, {"params", std::move(params)}};
+  return send(method, body.dump());
+}
+
+Answer JsonRpc::send(std::string_view method, std::string body) const {
   monitor::Response response;
   try {
     const std::string authorization =
         credentials_file_.empty() ? "" : read_authorization(credentials_file_);
-    response = link_->post({"POST", url_.target, body.dump(), authorization, is_repeatable(method)},
-                           timeout_);
+    response = link_->post(
+        {"POST", url_.target, std::move(body), authorization, is_repeatable(method)}, timeout_);
   } catch (const std::runtime_error& error) {
     throw NoAnswer(fmt::format("the validating node did not answer {}: {}", method, error.what()));
   }

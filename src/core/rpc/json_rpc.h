@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/bytes.h"
 #include "base/time.h"
 #include "rpc/url.h"
 
@@ -40,6 +41,10 @@ std::optional<Answer> parse_answer(std::string_view body);
 // Whether a node that gets this call twice ends as if it had got it once. Not for an unknown one.
 bool is_repeatable(std::string_view method);
 
+// The text of a call of `submitblock`. `more_params` follows the block in the list, with its
+// leading comma. The JSON library would take 15 ms to write it.
+std::string submission_of(ByteView block, std::string_view more_params = "");
+
 // For one thread at a time.
 class JsonRpc {
  public:
@@ -50,9 +55,12 @@ class JsonRpc {
   // Throws NoAnswer. The credentials are read for each call, since a node writes a new cookie file
   // whenever it starts.
   Answer call(std::string_view method, nlohmann::json params) const;
+  Answer submit(ByteView block) const { return send("submitblock", submission_of(block)); }
 
  private:
   struct Link;
+
+  Answer send(std::string_view method, std::string body) const;
 
   Url url_;
   std::filesystem::path credentials_file_;

@@ -75,10 +75,14 @@ NodeRpc::NodeRpc(rpc::Url url, std::filesystem::path credentials)
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 asio::awaitable<monitor::Response> NodeRpc::pass_on(monitor::Request request, Duration timeout) {
+  co_return co_await post(request, timeout);
+}
+
+asio::awaitable<monitor::Response> NodeRpc::post(monitor::Request& request, Duration timeout) {
   request.method = "POST";
   if (request.target.empty()) request.target = url_.target;
   try {
-    co_return co_await client_.ask(std::move(request), timeout);
+    co_return co_await client_.ask(request, timeout);
   } catch (const boost::system::system_error& error) {
     if (error.code() == asio::error::operation_aborted) throw;  // The caller has given up.
     throw rpc::NoAnswer(error.code().message());
@@ -88,11 +92,11 @@ asio::awaitable<monitor::Response> NodeRpc::pass_on(monitor::Request request, Du
 asio::awaitable<monitor::Response> NodeRpc::call(monitor::Request request, Duration timeout) {
   try {
     request.authorization = authorization_;
-    monitor::Response response = co_await pass_on(request, timeout);
+    monitor::Response response = co_await post(request, timeout);
     if (response.status == kUnauthorized && !credentials_.empty()) {
       // A node writes a new cookie file whenever it starts.
       request.authorization = authorization_ = rpc::read_authorization(credentials_);
-      response = co_await pass_on(std::move(request), timeout);
+      response = co_await post(request, timeout);
     }
     if (response.status == kUnauthorized) throw rpc::NoAnswer("it refuses --node-rpc-credentials");
     failure_.clear();
@@ -108,8 +112,7 @@ asio::awaitable<monitor::Response> NodeRpc::call(monitor::Request request, Durat
 asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string more_params,
                                              Duration timeout) {
   monitor::Request request{.repeatable = true};
-  request.body = fmt::format(R"({{"id":1,"method":"submitblock","params":["{}"{}]}})",
-                             to_hex(block->bytes()), more_params);
+  request.body = rpc::submission_of(block->bytes(), more_params);
   NodeVerdict verdict;
   try {
     verdict = NodeVerdict::of(co_await call(std::move(request), timeout));

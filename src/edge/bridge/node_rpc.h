@@ -66,6 +66,8 @@ class NodeRpc {
   const std::string& failure() const { return failure_; }
 
  private:
+  boost::asio::awaitable<monitor::Response> post(monitor::Request& request, Duration timeout);
+
   const rpc::Url url_;
   const std::filesystem::path credentials_;
   monitor::HostClient client_;

@@ -91,7 +91,7 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
 }
 
 std::string RpcValidator::submit(const ledger::Block& block) const {
-  const rpc::Answer answer = node_.call("submitblock", json::array({to_hex(block.bytes())}));
+  const rpc::Answer answer = node_.submit(block.bytes());
   if (!answer.error) return answer.result.is_null() ? "" : answer.result.get<std::string>();
   if (answer.error->code == kUndecodable) return "bad-encoding: " + answer.error->message;
   throw rpc::NoAnswer("the validating node fails submitblock: " + printable(answer.error->message));
