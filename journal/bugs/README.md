@@ -91,6 +91,8 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-36](bridge-36-new-bridge-fetches-from-lagging-tip.md) | A new bridge that first hears a relay far behind fetches every block since | yes |
 | [bridge-37](bridge-37-restarted-bridge-refills-nothing.md) | A restarted bridge did not refill relays that were all behind it |  |
 | [bridge-38](bridge-38-refill-waits-for-old-submissions.md) | A refill of a deep fork stood still for over 40 s |  |
+| [bridge-39](bridge-39-sites-evict-each-other.md) | Bridges that shared a pool's key lost their pushes |  |
+| [bridge-40](bridge-40-notice-gets-old-template.md) | A notice of a new tip got pool software the old template |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |

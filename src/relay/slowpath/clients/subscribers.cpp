@@ -9,7 +9,8 @@ namespace {
 using fastpath::Order;
 
 constexpr size_t kMostNodes = 1 << 16;
-constexpr uint64_t kProcessesPerPool = 16;
+// Addresses under one key: its sites, and for a subscription's life the ports that they have left.
+constexpr size_t kSitesPerPool = 64;
 constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
@@ -32,8 +33,8 @@ constexpr size_t kTypicalPushDatagrams = 32;
 enum Wave : uint8_t { kBody, kSketch, kNoticeOnly };
 
 uint64_t key_of(const wire::Channel& channel, bool pool) {
-  const uint64_t process = wire::siphash({}, bytes_of(channel.path.remote)) % kProcessesPerPool;
-  return channel.session.credential.id + (pool ? process : 0);
+  const uint64_t id = channel.session.credential.id;
+  return pool ? wire::siphash({id, 0}, bytes_of(channel.path.remote)) : id;
 }
 
 // Data is wasted on a client that gets no notice, so of a recipe there are three.
@@ -65,7 +66,8 @@ void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
   subscriber.terms.body_datagrams =
       std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
   if (pool) {
-    pools_.insert_or_assign(key_of(channel, true), subscriber);
+    if (pools_.insert_or_assign(key_of(channel, true), subscriber).second)
+      limit_sites(credential.id);
     return;
   }
   subscriber.terms.damaged_pieces = 0;
@@ -73,6 +75,17 @@ void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
       (nodes_.size() < kMostNodes && credential.admitted <= admitted_limit_)) {
     nodes_.insert_or_assign(credential.id, subscriber);
   }
+}
+
+void Subscribers::limit_sites(uint64_t pool) {
+  std::vector<std::pair<Instant, uint64_t>> sites;
+  for (const auto& [key, site] : pools_) {
+    if (site.channel.session.credential.id == pool) sites.emplace_back(site.expires, key);
+  }
+  if (sites.size() <= kSitesPerPool) return;
+  const uint64_t stalest = std::ranges::min(sites).second;
+  followers_.remove(stalest);
+  pools_.erase(stalest);
 }
 
 void Subscribers::on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow,

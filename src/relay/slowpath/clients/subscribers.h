@@ -49,6 +49,7 @@ class Subscribers {
     bool nodes_told = false;
   };
 
+  void limit_sites(uint64_t pool);
   bool has_spare_notices(Instant now) const;
   void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue,
                 Instant now);
