@@ -141,7 +141,8 @@ def subscribe(port, on_message):
     stream.read(64)
     link.sendall(b"\4\x19\5READY\x0bSocket-Type\0\0\0\3SUB")
     frame()
-    link.sendall(b"\0\1\1")
+    link.sendall(b"\0\1\1" + b"\4\7\4PING\0\0")
+    assert frame() == b"\4PONG"  # So the subscription has been read.
     thread(listen)
 
 
