@@ -75,8 +75,12 @@ asio::awaitable<void> CallRouter::await_news() {
   co_await news_.async_wait(asio::as_tuple(asio::use_awaitable));
 }
 
+// A long call for anything but work would start anew with each block, so it stays while it can.
 asio::awaitable<void> CallRouter::await_better(const Errand& errand, const RpcNodes::Node& node) {
-  while (!nodes_.is_outdone(node, errand.tried) && !lend(errand.call)) co_await await_news();
+  const auto moves = [&] {
+    return (errand.call.asks_for_work() || node.is_down()) && nodes_.is_outdone(node, errand.tried);
+  };
+  while (!moves() && !lend(errand.call)) co_await await_news();
 }
 
 asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const PoolCall& call, const Ask& ask,
@@ -93,7 +97,7 @@ asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const PoolCall& call, c
   const std::string& body = made.response.body;
   const size_t first = body.find_first_not_of(" \t\r\n");
   if (first != std::string::npos && body[first] == '{') {
-    const bool is_work = call.asks_for_tip || call.template_terms;
+    const bool is_work = call.asks_for_work();
     if (is_work) made.tip = glimpse_hash(body, call.asks_for_tip ? "result" : "previousblockhash");
     made.failed = is_work ? !made.tip : is_starting(made.response);
   } else if (status == 204) {  // A node answers a JSON-RPC 2.0 notification with nothing.

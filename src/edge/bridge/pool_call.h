@@ -48,6 +48,7 @@ struct PoolCall {
   std::optional<std::string> template_terms;
   std::string long_poll;  // its id
 
+  bool asks_for_work() const { return asks_for_tip || template_terms; }
   monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(const nlohmann::json& value) const;
   monitor::Response error(RpcError code, std::string_view message) const;

@@ -107,7 +107,8 @@ class BridgeCommand : public ClientCommand {
     }
     if (common_.has_proxy()) {
       for (const auto& node : bridge_.connect) require_own_network("--connect", node);
-      if (bridge_.node_rpc) require_own_network("--node-rpc", bridge_.node_rpc->server);
+      for (const auto& node : bridge_.node_rpc) require_own_network("--node-rpc", node.url.server);
+      if (bridge_.compare_peer) require_own_network("--compare-peer", *bridge_.compare_peer);
     }
     monitor::start_logging("bridge");
     bridge::Bridge bridge(common_.load(), bridge_);
