@@ -27,7 +27,7 @@ if(TESSERA_SANITIZE)
 endif()
 option(TESSERA_CLIENT_ONLY "Build only tessera-client, with none of the relay's libraries" OFF)
 if(TESSERA_CLIENT_ONLY)
-  set(CMAKE_CXX_FLAGS_RELEASE -O2)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O2 -w") # Warnings are for the full build.
 endif()
 if(TESSERA_SANITIZE MATCHES thread)
   include_directories(BEFORE cmake/tsan)

@@ -19,8 +19,10 @@ endfunction()
 set(common algorithm chrono cmath deque filesystem functional list map memory mutex optional ranges
   set span unordered_map variant boost/circular_buffer.hpp boost/container/small_vector.hpp
   boost/container/static_vector.hpp boost/unordered/unordered_flat_map.hpp fmt/format.h)
-tessera_share_headers(base client config ledger neighbours net notify runner tcp transfer wire
-  HEADERS ${common})
-tessera_share_headers(bridge HEADERS ${common} boost/asio/awaitable.hpp
-  boost/asio/io_context.hpp boost/asio/ip/tcp.hpp boost/asio/steady_timer.hpp)
-tessera_share_headers(client_cli HEADERS ${common} nlohmann/json.hpp)
+tessera_share_headers(base config ledger net wire HEADERS ${common})
+# Only headers of other namespaces, so that no source finds a name twice.
+list(APPEND common ledger/block.h wire/channel.h wire/messages.h wire/statements.h)
+tessera_share_headers(transfer client neighbours notify runner tcp HEADERS ${common})
+tessera_share_headers(bridge HEADERS ${common} boost/asio/awaitable.hpp boost/asio/io_context.hpp
+  boost/asio/ip/tcp.hpp boost/asio/steady_timer.hpp nlohmann/json.hpp spdlog/spdlog.h)
+tessera_share_headers(client_cli HEADERS ${common} CLI/CLI.hpp nlohmann/json.hpp)

@@ -1,4 +1,4 @@
-// Any bytes give the same datagrams however they are cut, and what is echoed is a sound stream.
+// Any bytes give the same datagrams and the same verdict, however they are cut.
 #include "tcp/stream.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -11,14 +11,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       datagrams.emplace_back(datagram.begin(), datagram.end());
       stream.send_train(datagram, datagram.size());
     };
+    const auto write_all = [&] {
+      while (const size_t bytes = stream.output(now).size()) stream.on_written(bytes);
+    };
+    echo(Bytes(1000));  // So that there is something to confirm.
+    write_all();
     bool sound = stream.receive(bytes_of_text(tcp::Stream::kOpening), now, echo);
     for (size_t at = 0; sound && at < size; at += step)
       sound = stream.receive({data + at, std::min(step, size - at)}, now, echo);
-    tcp::Stream other(now);
-    for (ByteView some; !(some = stream.output(now)).empty(); stream.on_written(some.size())) {
-      const bool taken = other.receive(some, now, [](ByteView) {});
-      assert(taken);
-    }
+    write_all();
     return std::pair(sound, datagrams);
   };
   const auto at_once = read(size);

@@ -8,9 +8,6 @@ namespace {
 
 using Way = tcp::Fallback::Way;
 
-// A runner wakes once a second in any case.
-constexpr Duration kReviewPeriod = 900ms;
-
 // As by UDP, a pool shows the servers that it has not named only its very first address.
 std::vector<wire::Endpoint> sources_of(const Options& options,
                                        std::span<const wire::Endpoint> locals) {
@@ -91,19 +88,13 @@ void TcpSide::describe(Snapshot& snapshot) const {
 
 void TcpSide::watch(tcp::Polled& polled) {
   tunnels_.watch(polled);
-  if (port_) port_->watch(polled);
+  if (port_) port_->watch(polled, monotonic_now());
 }
 
 std::vector<wire::Endpoint> TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take) {
   const Instant now = monotonic_now();
   if (port_) port_->receive(polled, now, take);
-  std::vector<wire::Endpoint> connected = tunnels_.receive(polled, now, take);
-  if (now >= review_at_) {
-    review_at_ = now + kReviewPeriod;
-    tunnels_.review(now);
-    if (port_) port_->review(now);
-  }
-  return connected;
+  return tunnels_.receive(polled, now, take);
 }
 
 bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) {

@@ -25,7 +25,7 @@ class TcpSide {
   std::vector<wire::Endpoint> receive(const tcp::Polled& polled, const tcp::Take& take);
   // False if the path is UDP's.
   bool send_train(const wire::Path& path, ByteView train, size_t stride);
-  // Writes what waits, and dials. Returns when it must be called again.
+  // Writes what waits, and dials. Call it again by the time that it returns, and within a second.
   Instant advance(const client::Client& client);
 
  private:
@@ -36,7 +36,6 @@ class TcpSide {
   std::optional<wire::HostPort> proxy_;
   tcp::Tunnels tunnels_;
   std::optional<tcp::Port> port_;
-  Instant review_at_ = kLongAgo;
 };
 
 }  // namespace tessera::runner

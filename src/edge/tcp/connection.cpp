@@ -39,6 +39,7 @@ size_t Connection::receive(const Polled& polled, Instant now, const Take& take) 
 }
 
 void Connection::flush(Instant now) {
+  if (!stream_.is_alive(now)) failure_ = "it does not answer";
   for (full_ = false; !full_ && failure_.empty();) {
     const ByteView output = stream_.output(now);
     if (output.empty()) return;
@@ -47,10 +48,6 @@ void Connection::flush(Instant now) {
     size < 0 ? on_errno() : stream_.on_written(size);
     full_ = size < std::ssize(output);
   }
-}
-
-void Connection::review(Instant now) {
-  if (!stream_.review(now)) failure_ = "it does not answer";
 }
 
 }  // namespace tessera::tcp

@@ -27,8 +27,8 @@ class Connection {
   void watch(Polled& polled);
   // Reads kReadBytes at most, if the last wait found any. Returns how many.
   size_t receive(const Polled& polled, Instant now, const Take& take);
+  // Call it at least once a second.
   void flush(Instant now);
-  void review(Instant now);
 
  private:
   void on_errno();

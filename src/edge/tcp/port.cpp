@@ -31,9 +31,9 @@ Port::Port(const wire::Endpoint& address, uint16_t local, size_t places)
 
 wire::Endpoint Port::address() const { return net::local_address(socket_.get()); }
 
-void Port::watch(Polled& polled) {
+void Port::watch(Polled& polled, Instant now) {
   watched_at_ = polled.size();
-  polled.push_back({rests_ ? -1 : socket_.get(), POLLIN});
+  polled.push_back({now < accepts_at_ ? -1 : socket_.get(), POLLIN});
   for (const Client& client : clients_) client.connection->watch(polled);
 }
 
@@ -43,7 +43,8 @@ void Port::accept_waiting(Instant now) {
     socklen_t size = sizeof from;
     Descriptor socket(accept4(socket_.get(), &from.any, &size, SOCK_CLOEXEC));
     if (socket.get() < 0) {
-      rests_ = errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM;
+      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)
+        accepts_at_ = now + 1s;
       return;
     }
     const wire::Path path{from.endpoint(), local_, wire::kByStream};
@@ -89,11 +90,6 @@ void Port::flush(Instant now) {
     slowest.drop_bulk();
   }
   remove_failed();
-}
-
-void Port::review(Instant now) {
-  rests_ = false;
-  for (const Client& client : clients_) client.connection->review(now);
 }
 
 }  // namespace tessera::tcp

@@ -27,12 +27,11 @@ class Port {
   wire::Endpoint address() const;
   size_t connections() const { return clients_.size(); }
 
-  void watch(Polled& polled);
+  void watch(Polled& polled, Instant now);
   void receive(const Polled& polled, Instant now, const Take& take);
   void send_train(const wire::Endpoint& to, ByteView train, size_t stride);
+  // Call it at least once a second.
   void flush(Instant now);
-  // Call it about once a second.
-  void review(Instant now);
 
  private:
   struct Client {
@@ -48,7 +47,7 @@ class Port {
   neighbours::Places<Client> clients_;
   size_t watched_at_ = SIZE_MAX;
   size_t turn_ = 0;
-  bool rests_ = false;  // The host has refused a connection its resources, since the last review.
+  Instant accepts_at_ = kLongAgo;  // It rests when the host has no room for a connection.
 };
 
 }  // namespace tessera::tcp

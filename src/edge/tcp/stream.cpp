@@ -13,8 +13,10 @@ using Length = uint16_t;
 constexpr Duration kWindowTime = 1s;
 // What has been framed can no longer be overtaken.
 constexpr size_t kChunkBytes = 16 << 10;
-// Less is confirmed along with other frames, or at the next review.
-constexpr size_t kConfirmAtOnce = Stream::kLeastWindow / 8;
+// Less is confirmed along with other frames, or after kConfirmWithin. A proxy with Nagle's rule
+// holds a small write for a round trip after the last, so each needless one may delay a request.
+constexpr size_t kConfirmAtOnce = Stream::kLeastWindow / 3;
+constexpr Duration kConfirmWithin = Stream::kPatience / 4;
 
 bool is_bulk(ByteView datagram) {
   using enum wire::Type;
@@ -31,12 +33,12 @@ Stream::Stream(Instant now)
 
 void Stream::send_train(ByteView train, size_t stride) {
   assert(stride > 0 && std::min(stride, train.size()) <= wire::kMaxDatagram);
-  const bool bulk = is_bulk(train);
-  Queue& queue = bulk ? bulk_ : others_;
-  if (queue.bytes + train.size() > (bulk ? kMostBulkBytes : kMostOtherBytes)) return;
-  queue.bytes += train.size();
   for (size_t at = 0; at < train.size(); at += stride) {
     const ByteView datagram = train.subspan(at, std::min(stride, train.size() - at));
+    const bool bulk = is_bulk(datagram);
+    Queue& queue = bulk ? bulk_ : others_;
+    if (queue.bytes + datagram.size() > (bulk ? kMostBulkBytes : kMostOtherBytes)) continue;
+    queue.bytes += datagram.size();
     queue.datagrams.emplace_back(datagram.begin(), datagram.end());
   }
 }
@@ -64,10 +66,10 @@ ByteView Stream::output(Instant now) {
   const auto most = static_cast<size_t>(bulk_.bytes > 0 ? window(now) : 0);
   while (bulk_.bytes > 0 && unconfirmed_ < most && output_.size() < kChunkBytes)
     frame_next(bulk_, now);
-  if (to_confirm_ >= (reviewed_ || !output_.empty() ? 1 : kConfirmAtOnce)) {
+  if (to_confirm_ >= (now >= confirm_at_ || !output_.empty() ? 1 : kConfirmAtOnce)) {
     append_plain(output_, Length{0});
     append_plain(output_, static_cast<uint32_t>(std::exchange(to_confirm_, 0)));
-    reviewed_ = false;
+    confirm_at_ = kNever;
   }
   return output_;
 }
@@ -98,6 +100,7 @@ bool Stream::receive(ByteView bytes, Instant now, const Take& take) {
     heard_ = now;
     to_confirm_ += length;
     if (length > 0) {
+      confirm_at_ = std::min(confirm_at_, now + kConfirmWithin);
       take(content);
     } else if (!on_confirmed(Reader(content).get<uint32_t>(), now)) {
       return false;
@@ -107,8 +110,7 @@ bool Stream::receive(ByteView bytes, Instant now, const Take& take) {
   return true;
 }
 
-bool Stream::review(Instant now) {
-  reviewed_ = to_confirm_ > 0;
+bool Stream::is_alive(Instant now) const {
   const bool waits = unconfirmed_ > 0 || !open_;
   return now < heard_ + kLongestSilence && !(waits && now >= progress_ + kPatience);
 }

@@ -39,14 +39,13 @@ class Stream {
   explicit Stream(Instant now);
 
   void send_train(ByteView train, size_t stride);
-  // What is to be written next. It is empty if nothing may be.
+  // What is to be written next. It is empty if nothing may be. Ask at least once a second.
   ByteView output(Instant now);
   void on_written(size_t bytes) { written_ += bytes; }
 
   // False if the other end does not speak this protocol. `take` may send.
   bool receive(ByteView bytes, Instant now, const Take& take);
-  // Call it about once a second. False if the stream is dead.
-  bool review(Instant now);
+  bool is_alive(Instant now) const;
 
   // The other end's opening has come.
   bool is_open() const { return open_; }
@@ -79,7 +78,7 @@ class Stream {
   bool open_ = false;
   Instant heard_;
   size_t to_confirm_ = 0;
-  bool reviewed_ = false;  // since the oldest of `to_confirm_` came
+  Instant confirm_at_ = kNever;
 };
 
 }  // namespace tessera::tcp

@@ -8,8 +8,8 @@ namespace tessera::tcp {
 namespace {
 
 constexpr Duration kFirstRest = 100ms;
-// A server that is back is used again before a block is overdue.
-constexpr Duration kLongestRest = 3s;
+// To 3.2 s, so that a server that is back is used again before a block is overdue.
+constexpr size_t kMostDoublings = 5;
 // At once, from one connection.
 constexpr size_t kMostReads = 32;
 
@@ -25,6 +25,12 @@ Tunnels::Tunnels(const Options& options, std::vector<wire::Endpoint> from, Insta
       tunnels_.emplace_back().server = server;
   }
   for (uint8_t index = 0; Tunnel & tunnel : tunnels_) tunnel.stand_in = wire::stand_in(index++, 0);
+}
+
+void Tunnels::set_listed(std::span<const wire::HostPort> listed) {
+  fallback_.set_listed(listed);
+  for (size_t place = 0; place < Fallback::kServers; ++place)
+    tunnels_[place].servers = std::max<size_t>(listed.size() / Fallback::kServers, 1);
 }
 
 bool Tunnels::is_listed(const wire::Endpoint& stand_in) const {
@@ -44,12 +50,13 @@ std::vector<TunnelView> Tunnels::views() const {
 
 // The log has each cause once, also if a whole list fails by it.
 void Tunnels::Tunnel::fail(std::string cause, Instant now) {
-  if (server && cause != logged) log_line("cannot use {}: {}", server->url(), cause);
-  logged = cause;
+  if (record.connected <= now - 2 * Stream::kPatience) {
+    failures = 0;
+    logged.clear();
+  }
+  if (server && logged.insert(cause).second) log_line("cannot use {}: {}", server->url(), cause);
   failure = std::move(cause);
-  const bool has_lasted = record.connected <= now - Stream::kPatience;
-  rest = has_lasted ? kFirstRest : std::clamp(2 * rest, kFirstRest, kLongestRest);
-  dial_at = now + rest;
+  dial_at = now + kFirstRest * (1 << std::min(failures++ / servers, kMostDoublings));
   connection.reset();
   record = {.failed = true};
 }
@@ -97,8 +104,9 @@ std::vector<wire::Endpoint> Tunnels::receive(const Polled& polled, Instant now, 
     if (!connection.failure().empty()) {
       tunnel.fail(connection.failure(), now);
     } else if (!was_open && connection.stream().is_open()) {
-      log_line("connected to {}", tunnel.server->url());
-      tunnel.failure = tunnel.logged = "";
+      const std::string news = "connected to " + tunnel.server->url();
+      if (tunnel.logged.insert(news).second) write_log(news);
+      tunnel.failure.clear();
     }
   }
   return connected;
@@ -117,12 +125,6 @@ void Tunnels::flush(Instant now) {
     if (!tunnel.connection) continue;
     tunnel.connection->flush(now);
     if (!tunnel.connection->failure().empty()) tunnel.fail(tunnel.connection->failure(), now);
-  }
-}
-
-void Tunnels::review(Instant now) {
-  for (Tunnel& tunnel : tunnels_) {
-    if (tunnel.connection) tunnel.connection->review(now);
   }
 }
 

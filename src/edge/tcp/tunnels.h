@@ -1,9 +1,12 @@
 // A client's connections to serving clients' TCP ports.
 //
 // A *tunnel* keeps a connection to one server: a named one for good, or whichever listed one the
-// Fallback chooses. After a failure it waits, twice as long each time, until a connection has
-// lasted. Each connection is a new neighbour to the client, in the place of that tunnel's last.
+// Fallback chooses. After a failure it waits, twice as long in each round of its servers, until a
+// connection has lasted. Each connection is a new neighbour to the client, in the place of that
+// tunnel's last.
 #pragma once
+
+#include <set>
 
 #include "tcp/dial.h"
 #include "tcp/fallback.h"
@@ -15,7 +18,7 @@ class Tunnels {
   // `from` is as for a Dial. It knows no listed server until set_listed().
   Tunnels(const Options& options, std::vector<wire::Endpoint> from, Instant now);
 
-  void set_listed(std::span<const wire::HostPort> listed) { fallback_.set_listed(listed); }
+  void set_listed(std::span<const wire::HostPort> listed);
   bool is_listed(const wire::Endpoint& stand_in) const;
   std::vector<TunnelView> views() const;
 
@@ -23,9 +26,8 @@ class Tunnels {
   // Returns the stand-ins of connections that are new.
   std::vector<wire::Endpoint> receive(const Polled& polled, Instant now, const Take& take);
   void send_train(const wire::Endpoint& stand_in, ByteView train, size_t stride);
+  // Call it at least once a second.
   void flush(Instant now);
-  // Call it about once a second.
-  void review(Instant now);
   // Chooses and dials. Returns when it must be called again.
   Instant advance(Fallback::Way way, bool fresh, Instant now);
 
@@ -37,8 +39,10 @@ class Tunnels {
     std::optional<Connection> connection;
     Fallback::Record record;
     std::string failure;
-    std::string logged;
-    Duration rest{};  // after the last failure
+    size_t servers = 1;  // that it goes round
+    // Since a connection has lasted.
+    size_t failures = 0;
+    std::set<std::string> logged;
     Instant dial_at = kLongAgo;
 
     void fail(std::string cause, Instant now);

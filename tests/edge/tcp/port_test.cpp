@@ -23,7 +23,7 @@ class Ports : public testing::Test {
       ASSERT_LT(monotonic_now(), end);
       Polled polled;
       port.flush(now);
-      port.watch(polled);
+      port.watch(polled, now);
       for (Client& each : clients) {
         each.connection.flush(now);
         if (each.reads) each.connection.watch(polled);

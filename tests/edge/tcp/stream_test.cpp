@@ -89,21 +89,19 @@ TEST_F(Streams, AReaderThatConfirmsNothingHoldsLittleAndIsGivenUp) {
   send_bulk(2 * Stream::kMostBulkBytes);
   EXPECT_LE(server.bulk_bytes(), Stream::kMostBulkBytes);
   EXPECT_LT(drain(server).size(), Stream::kLeastWindow + 2 * piece.size());
-  EXPECT_TRUE(server.review(now + Stream::kPatience - 1ms));
-  EXPECT_FALSE(server.review(now + Stream::kPatience));
+  EXPECT_TRUE(server.is_alive(now + Stream::kPatience - 1ms));
+  EXPECT_FALSE(server.is_alive(now + Stream::kPatience));
 }
 
-TEST_F(Streams, WhatGetsNoAnswerIsConfirmedAtAReview) {
+TEST_F(Streams, WhatGetsNoAnswerIsConfirmedInTime) {
   send(proof);
-  play(1s, 125'000, 100ms);
-  ASSERT_TRUE(client.review(now));
-  play(1s, 125'000, 100ms);
-  EXPECT_TRUE(server.review(now + 2 * Stream::kPatience));
-  EXPECT_FALSE(server.review(now + Stream::kLongestSilence));
+  play(Stream::kPatience / 2, 125'000, 100ms);
+  EXPECT_TRUE(server.is_alive(now + 2 * Stream::kPatience));
+  EXPECT_FALSE(server.is_alive(now + Stream::kLongestSilence));
 }
 
 TEST_F(Streams, AnythingElseThanTheProtocolEndsIt) {
-  EXPECT_FALSE(client.review(now + Stream::kPatience));
+  EXPECT_FALSE(client.is_alive(now + Stream::kPatience));
   EXPECT_FALSE(give(server, bytes_of_text("GET")));
   for (const Bytes& frame : {Bytes{0xd1, 4}, Bytes{0, 0, 1, 0, 0, 0}, Bytes(6, 0)}) {
     Stream stream(now);
