@@ -32,7 +32,9 @@ struct ConnectedChain {
     ledger::Height first = 0;  // of a gap
   };
 
-  ledger::Height next() const { return links.empty() ? from : links.back().height + 1; }
+  ledger::Height next() const {
+    return links.empty() ? std::max(from, forgotten + 1) : links.back().height + 1;
+  }
   // The blocks up to `top` are at hand, but for those in `gaps`. Throws InputError, and changes
   // nothing, if it cannot tell where the two chains part.
   std::vector<Step> follow(const ledger::Entry& top, const transfer::RangeSet& gaps);
