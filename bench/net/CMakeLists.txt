@@ -1,3 +1,5 @@
-add_executable(serving_bench serving_bench.cpp)
-target_link_libraries(serving_bench PRIVATE tessera_net tessera_transfer benchmark::benchmark_main)
-set_target_properties(serving_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
+foreach(name push_bench serving_bench)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE tessera_net tessera_transfer benchmark::benchmark_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
+endforeach()

@@ -49,7 +49,7 @@ void check(const wire::NeighbourList& sent, const wire::Endpoint& asker, uint64_
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const auto kMap = make_map();
-  directory::Directory directory({1, 2});
+  directory::Directory directory({1, 2}, 65'536);
   Listings listings;
   Instant now;
   for (Reader in({data, size}); !in.rest().empty();) {

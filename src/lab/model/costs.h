@@ -30,6 +30,10 @@ inline constexpr Duration kRelayReceive = 750ns;
 inline constexpr Duration kRelaySend = 3900ns;
 inline constexpr PerByte kRelaySendByte{250};  // *
 
+// The slow path's loop, for a send that it hands to another thread, and its bytes.
+inline constexpr Duration kHandOver = 300ns;
+inline constexpr PerByte kHandOverByte{80};
+
 // The fast path, without reading and sending: a join, any other datagram, a turn at serving.
 inline constexpr Duration kFastJoin = 35us;
 inline constexpr Duration kFastDatagram = 1us;  // *

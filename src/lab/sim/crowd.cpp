@@ -149,7 +149,8 @@ class Crowd {
     const auto scaled = [&](size_t full) {
       return std::bit_ceil(static_cast<size_t>(static_cast<double>(full) * scale()));
     };
-    const fastpath::Sizes full;
+    const fastpath::Sizes full =
+        fastpath::Limits::of({.clients = 4 * static_cast<size_t>(kFullSizeClients)}).fast;
     const double claim = options_.port == PortKind::honest ? 1 : options_.claim;
     return {.seed = options_.seed,
             .relays = kRelays,

@@ -20,30 +20,34 @@ class FastServer {
   explicit FastServer(supervisor::ChildResources& resources)
       : resources_(resources),
         path_({resources.keyring(), resources.cache(), resources.shared().port,
-               resources.shared().fast, resources.order()},
+               resources.shared().fast, resources.order(), resources.shared().limits.fast},
               monotonic_now(), wall_now()) {}
 
   [[noreturn]] void read(const QueueReader& reader) {
-    pthread_setname_np(pthread_self(), reader.name);
-    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + reader.niceness);
-    const std::vector<int> sockets = resources_.client_sockets(reader.queue);
-    const Descriptor watcher = watch(sockets);
-    net::Receiver receiver;
-    net::UdpOutbox outbox(resources_.client_sockets(reader.replies_through()));
+    Reading reading = begin(reader);
+    const Descriptor watcher = watch(reading.sockets);
     const bool pulses = reader.queue == Queue::polls;
     const int patience_ms = pulses ? static_cast<int>(supervisor::kFastPulse / 1ms) : -1;
-    for (uint64_t failures = 0;;) {
+    for (;;) {
       if (pulses) resources_.shared().fast_pulse = monotonic_now();
       epoll_event ready{};
       if (epoll_wait(watcher.get(), &ready, 1, patience_ms) != 1) continue;
-      const auto local = static_cast<uint16_t>(ready.data.u32);
-      const size_t count = receiver.receive(
-          sockets[local], local, [&](const wire::Path& path, ByteView datagram, Instant now) {
-            path_.receive(path, datagram, now, outbox);
-          });
-      if (path_.waiting() > 0) ring();
-      flush(outbox, failures);
-      if (count < receiver.batch()) std::this_thread::sleep_for(reader.nap);
+      if (!read_batch(reading, static_cast<uint16_t>(ready.data.u32))) {
+        std::this_thread::sleep_for(reader.nap);
+      } else if (reader.helped) {
+        ++reading.backlogs;
+        reading.backlogs.notify_one();
+      }
+    }
+  }
+
+  [[noreturn]] void help(const QueueReader& reader) {
+    for (Reading reading = begin(reader);;) {
+      const uint32_t seen = reading.backlogs;
+      bool more = false;
+      for (size_t local = 0; local < reading.sockets.size(); ++local)
+        more |= read_batch(reading, static_cast<uint16_t>(local));
+      if (!more) reading.backlogs.wait(seen);
     }
   }
 
@@ -66,6 +70,33 @@ class FastServer {
   }
 
  private:
+  // What a thread needs to read one queue.
+  struct Reading {
+    std::vector<int> sockets;
+    std::atomic<uint32_t>& backlogs;
+    net::UdpOutbox outbox;
+    net::Receiver receiver{net::Receiver::Unit::datagrams};
+    uint64_t failures = 0;
+  };
+
+  Reading begin(const QueueReader& reader) {
+    pthread_setname_np(pthread_self(), reader.name);
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + reader.niceness);
+    return {resources_.client_sockets(reader.queue), backlogs_[static_cast<size_t>(reader.queue)],
+            net::UdpOutbox(resources_.client_sockets(reader.replies_through()))};
+  }
+
+  // Returns whether the batch was full.
+  bool read_batch(Reading& reading, uint16_t local) {
+    const size_t count = reading.receiver.receive(
+        reading.sockets[local], local, [&](const wire::Path& path, ByteView datagram, Instant now) {
+          path_.receive(path, datagram, now, reading.outbox);
+        });
+    if (path_.waiting() > 0) ring();
+    flush(reading.outbox, reading.failures);
+    return count == reading.receiver.batch();
+  }
+
   static Descriptor watch(const std::vector<int>& sockets) {
     Descriptor watcher(checked(epoll_create1(EPOLL_CLOEXEC), "making an epoll instance"));
     for (uint32_t i = 0; i < sockets.size(); ++i) {
@@ -93,6 +124,7 @@ class FastServer {
   supervisor::ChildResources& resources_;
   fastpath::FastPath path_;
   std::atomic<uint32_t> bell_{0};  // changes when there is work for idle serving threads
+  std::array<std::atomic<uint32_t>, gate::kQueues> backlogs_{};  // likewise, for a queue's helpers
 };
 
 }  // namespace
@@ -100,8 +132,11 @@ class FastServer {
 void run_fast_path(supervisor::ChildResources& resources) {
   // If a thread cannot be started, those before it run on until the process ends.
   FastServer& server = *new FastServer(resources);
-  for (const QueueReader& reader : kReaders)
+  for (const QueueReader& reader : kReaders) {
     std::thread(&FastServer::read, &server, reader).detach();
+    for (unsigned i = 0; i < reader.helpers(resources.threads()); ++i)
+      std::thread(&FastServer::help, &server, reader).detach();
+  }
   for (unsigned i = 0; i < resources.threads(); ++i) {
     std::thread(&FastServer::read, &server, kJoinReader).detach();
     std::thread(&FastServer::serve, &server).detach();

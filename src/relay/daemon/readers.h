@@ -17,15 +17,20 @@ struct QueueReader {
   // A pause after draining the queue, so that a steady trickle is read in batches: a wake-up costs
   // more than a poll.
   Duration nap;
+  // Further threads read with it for as long as its batches are full, and cost nothing otherwise.
+  bool helped = false;
 
+  unsigned helpers(unsigned serving_threads) const {
+    return helped ? std::max(serving_threads, 2U) - 1 : 0;
+  }
   gate::Queue replies_through() const { return queue == kDataQueue ? gate::Queue::polls : queue; }
 };
 inline constexpr std::array kReaders{
     QueueReader{gate::Queue::hellos, "hellos", 5, 1ms},
     QueueReader{gate::Queue::unproven, "unproven", 0, 1ms},
-    QueueReader{gate::Queue::polls, "polls", 0, 1ms},
+    QueueReader{gate::Queue::polls, "polls", 0, 1ms, true},
     QueueReader{gate::Queue::requests, "requests", 0, 400us},
-    QueueReader{gate::Queue::juniors, "juniors", 2, 400us},
+    QueueReader{gate::Queue::juniors, "juniors", 2, 400us, true},
     QueueReader{gate::Queue::over_share, "over-share", 2, 1ms},
 };
 // A join is 50 us of arithmetic, so this reader has as many threads as serving has.

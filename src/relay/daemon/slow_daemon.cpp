@@ -22,7 +22,7 @@
 #include "daemon/snapshots.h"
 #include "daemon/status.h"
 #include "monitor/logging.h"
-#include "net/udp.h"
+#include "net/send_crew.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "validator/rpc_validator.h"
 
@@ -227,7 +227,7 @@ class SlowDaemon {
         slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(), shared_.fast,
                         resources_.order(), shared_.port, clients_, mesh_, host_,
                         uint64_t{random()} << 32 | random(), config_.validator.has_value(),
-                        witnesses_.witnessed(), host_.stored_certificate()},
+                        witnesses_.witnessed(), host_.stored_certificate(), shared_.limits},
         monotonic_now());
     load_as_map();
   }
@@ -420,7 +420,8 @@ class SlowDaemon {
   std::vector<Input> inputs_;
   net::Receiver receiver_;
   net::UdpOutbox mesh_{resources_.mesh_sockets()};
-  net::UdpOutbox clients_{resources_.client_sockets(supervisor::kSlowQueues.front())};
+  net::SendCrew clients_{resources_.client_sockets(supervisor::kSlowQueues.front()),
+                         resources_.threads()};
 
   Mailbox mailbox_;
   Host host_{config_, chain_, mailbox_, resources_.editions_file(), opening_};

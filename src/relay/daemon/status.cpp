@@ -191,6 +191,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
   for (const slowpath::Report::Peer& peer : report.peers) peers.push_back(peer_of(peer));
   Status pools = Status::array();
   for (const slowpath::Report::Pool& pool : report.pools) pools.push_back(pool_of(pool));
+  Status limits = Status::object();
+  for (const slowpath::Report::Limit& limit : report.limits)
+    limits[limit.name] = {{"used", limit.used}, {"most", limit.most}, {"reached", limit.reached()}};
   return {
       {"relay", config.id},
       {"version", TESSERA_VERSION},
@@ -221,6 +224,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"pools", pools},
       {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
       {"carried_clients", {{"node", report.carried_nodes}, {"pool", report.carried_pools}}},
+      {"seniors", report.seniors},
+      {"crowded", report.crowded},
+      {"limits", limits},
       {"mempool_transactions", report.mempool_transactions},
       {"listed_servers", report.listed_servers},
       {"quarantined_blocks", report.quarantined_blocks},
@@ -281,6 +287,14 @@ std::string describe(const Status& status) {
                                carried["node"].dump(), carried["pool"].dump()));
   }
   for (const Status& pool : status["pools"]) row("pool", describe_pool(pool));
+  if (status.value("crowded", false))
+    row("load", "crowded: its port or its polls are at their limit");
+  const Status limits = status.value("limits", Status::object());
+  for (const auto& [name, limit] : limits.items()) {
+    if (limit["reached"] == true)
+      row("limit",
+          fmt::format("{} reached {} of {}", name, limit["used"].dump(), limit["most"].dump()));
+  }
   const Status& scrub = status["store"]["scrub"];
   row("scrub", fmt::format("{} of {} blocks read, passes {}, faults {}, blocks still damaged {}",
                            scrub["blocks_checked"].dump(), scrub["blocks_in_pass"].dump(),

@@ -109,11 +109,11 @@ void Directory::set_map(std::shared_ptr<const AsMap> map) {
 
 bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now) {
   const Network network = network_of(port);
-  if (size_ == kMostServers && !networks_.contains(network)) return false;
+  if (size_ == most_servers_ && !networks_.contains(network)) return false;
   std::vector<Server>& servers = networks_[network];
   auto server = std::ranges::find(servers, port, &Server::port);
   if (server == servers.end()) {
-    if (size_ == kMostServers || servers.size() == kMostInNetwork) {
+    if (size_ == most_servers_ || servers.size() == kMostInNetwork) {
       // The host with most gives up its newest.
       const auto held = [&](const Server& each) { return count_at_host(servers, each.port); };
       const auto newest = std::ranges::max_element(servers.rbegin(), servers.rend(), {}, held);
@@ -164,7 +164,7 @@ void Directory::trim() {
       for (size_t rank = 0; rank < of_as.size(); ++rank) ranked.emplace_back(rank, of_as[rank]);
     }
   }
-  const auto kept = ranked.begin() + kMostServers * 3 / 4;
+  const auto kept = ranked.begin() + static_cast<ptrdiff_t>(most_servers_ * 3 / 4);
   std::ranges::nth_element(ranked, kept, {}, [](const auto& entry) {
     return std::pair(entry.first, entry.second->listed);
   });
@@ -172,7 +172,7 @@ void Directory::trim() {
 }
 
 void Directory::sweep(Instant now) {
-  if (size_ > kMostServers * 7 / 8) trim();
+  if (size_ > trimmed_from(most_servers_)) trim();
   remove_if([&](const Server& server) { return server.expires <= now; });
 }
 

@@ -4,7 +4,7 @@
 // drawn by AS, and within an AS by network, never by count. docs/neighbours.md has each rule, and
 // the attack that it is for.
 //
-// It holds 65,536 servers at most, in about 20 MB. A sample costs a few dozen steps in sorted maps.
+// A server takes about 300 bytes. A sample costs a few dozen steps in sorted maps.
 #pragma once
 
 #include <map>
@@ -17,10 +17,12 @@ namespace tessera::directory {
 
 class Directory {
  public:
-  static constexpr size_t kMostServers = 65'536;
   static constexpr size_t kMostInNetwork = 16;
 
-  explicit Directory(const wire::Secret& secret) : secret_(secret) {}
+  Directory(const wire::Secret& secret, size_t most_servers)
+      : secret_(secret), most_servers_(most_servers) {}
+  // With more, the largest ASes lose listings.
+  static size_t trimmed_from(size_t most_servers) { return most_servers * 7 / 8; }
 
   // Null: an IPv4 /16 or an IPv6 /32 stands in for each AS.
   void set_map(std::shared_ptr<const AsMap> map);
@@ -62,6 +64,7 @@ class Directory {
   std::vector<wire::Network> closest_to(wire::Network network, size_t count) const;
 
   wire::Secret secret_;
+  size_t most_servers_;
   std::shared_ptr<const AsMap> map_;
   std::map<wire::Network, std::vector<Server>> networks_;  // the longest listed first
   std::array<AsRing, 2> rings_;                            // IPv6, IPv4

@@ -66,7 +66,9 @@ class FastPath::Impl {
         cookies_(setup.port, kCookiePart),
         juniors_(setup.port, kJuniorPart),
         seniority_(setup, now, wall),
-        scheduler_(setup) {}
+        scheduler_(setup) {
+    state_.waiting = 0;
+  }
 
   Verdict receive(const wire::Delivery& delivery, const Visit& visit) {
     const Verdict verdict = dispatch(delivery, visit);
@@ -78,13 +80,13 @@ class FastPath::Impl {
   Instant serve(Instant now, wire::Outbox& outbox, transfer::TrainBuffer& buffer) {
     std::unique_lock lock = lock_scheduler();
     const Scheduler::Turn turn = scheduler_.take(now);
-    waiting_ = scheduler_.waiting();
+    state_.waiting = scheduler_.waiting();
     lock.unlock();
     if (turn.job) send_data(turn, {turn.job->path, now, outbox}, buffer);
     return turn.next;
   }
 
-  size_t waiting() const { return waiting_; }
+  size_t waiting() const { return state_.waiting; }
 
  private:
   // It is held for microseconds, and a thread that sleeps on a busy host is gone for milliseconds.
@@ -231,12 +233,15 @@ class FastPath::Impl {
       if (!found) return Verdict::accepted;
       job.block = tag_of(job.request.block, found->body.size());
       job.due_from = found->due_from;
+      if (!found->is_page)
+        seniority_.on_asked(job.session.credential,
+                            transfer::count_datagrams(job.request.range_span()));
       job.purpose = found->is_page ? Purpose::forecast
                                    : purpose_at(cache_.age_of(found->due_from, visit.now));
     }
     std::unique_lock lock = lock_scheduler();
     const auto replies = scheduler_.admit(job, visit.now);
-    waiting_ = scheduler_.waiting();
+    state_.waiting = scheduler_.waiting();
     lock.unlock();
     for (const StatusReply& reply : replies) tell(reply, visit.now, visit.outbox);
     return Verdict::accepted;
@@ -300,7 +305,6 @@ class FastPath::Impl {
   // Guards the scheduler. Nothing is sent while it is held.
   std::mutex mutex_;
   Scheduler scheduler_;
-  std::atomic<size_t> waiting_{0};
 };
 
 FastPath::FastPath(const Setup& setup, Instant now, WallTime wall)

@@ -8,22 +8,12 @@
 
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
+#include "fastpath/limits.h"
 #include "fastpath/order.h"
 #include "transfer/coding/packer.h"
 #include "transfer/serve/port.h"
 
 namespace tessera::fastpath {
-
-// The rate for the pacer of a port that has no stated limit: 1 Tbit/s.
-inline constexpr double kUncappedBytesPerS = 125e9;
-
-struct Sizes {
-  size_t waiting_requests = 32'768;  // 1.3 KB each
-  size_t share_lines = 65'536;       // 64 bytes each; a power of two. For the host's Order.
-  size_t ticket_slots = 65'536;      // 20 bytes each
-};
-// For simulations with a few dozen clients.
-inline constexpr Sizes kSmallSizes{.waiting_requests = 128, .share_lines = 64, .ticket_slots = 256};
 
 // Everything referred to must outlive the fast path.
 struct Setup {

@@ -9,8 +9,7 @@ namespace {
 
 // Debts drain at this rate: a usual block in 47 s. For 15,000 that is 5% of eight ports.
 constexpr int64_t kTrickleBytesPerS = 32'000;
-// A share that has been taken comes back in this time, which frees its account for later blocks.
-constexpr int64_t kShareLifeUs = 3 * kDeadline / 1us;
+constexpr int64_t kShareLifeUs = Order::kShareLife / 1us;
 // Tiny blocks count as this large in a debt, and as a few datagrams in a share.
 constexpr uint64_t kLeastBlockBytes = 100'000;
 constexpr int64_t kLeastShareBytes = 16 * wire::kPieceBytes;

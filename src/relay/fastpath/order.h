@@ -69,6 +69,9 @@ class Order {
   // By then the other relays have told what an asker asked of them at the same time.
   static constexpr Duration kMeshDelay = 150ms;
 
+  // A share that has been taken comes back in this time, which frees its account for later blocks.
+  static constexpr Duration kShareLife = 3 * kDeadline;
+
   // Zeroed `accounts` are empty. Their count is a power of two.
   Order(const State& state, std::span<ShareLine> accounts, const Cache& cache,
         const wire::Secret& key);

@@ -105,6 +105,10 @@ struct State {
   Cohorts cohorts;
   // Tickets admitted before this time have the gate's first queues.
   std::atomic<uint32_t> gate_senior_before{UINT32_MAX};
+  // Tickets in use and the seniors among them, as last estimated; and standing requests.
+  std::atomic<uint32_t> tickets{0};
+  std::atomic<uint32_t> seniors{0};
+  std::atomic<size_t> waiting{0};
   // From the slow path.
   std::atomic<uint32_t> peers_heard{0};
   // For the slow path to tell the peers. What finds it full is not told.

@@ -22,5 +22,7 @@ enum class Queue : uint8_t {
   slow_crowd,  // juniors, senders that have had their share, and nodes' uploads without a pass
 };
 inline constexpr size_t kQueues = 10;
+// The budget of Queue::juniors.
+inline constexpr uint64_t kJuniorsPerS = 300'000;
 
 }  // namespace tessera::gate

@@ -239,7 +239,7 @@ bool within_budget(Queue queue, uint64_t now) {
     case Queue::hellos:
       return spend<Queue::hellos, Spend>(100'000, 4096, now);
     case Queue::juniors:
-      return spend<Queue::juniors, Spend>(300'000, 8192, now);
+      return spend<Queue::juniors, Spend>(kJuniorsPerS, 8192, now);
     case Queue::over_share:
       return spend<Queue::over_share, Spend>(20'000, 4096, now);
     // The burst has room for a node's upload of the largest block.

@@ -122,6 +122,8 @@ void read_limits(const Table& top, RelayConfig& config) {
     config.uplink_mbit =
         uplink->as<double>() == 0 ? 0 : uplink->between(kLeastUplinkMbit, kMaxUplinkMbit);
   }
+  if (const std::optional<Value> clients = top.find("expected_clients"))
+    config.expected_clients = clients->between(uint32_t{1000}, kMostClients);
   config.serving_threads = top.get("serving_threads", serving, 1U, kMaxThreads);
   config.validation_threads = top.get("validation_threads", cores, 1U, kMaxThreads);
   for (const Value& name : top.list("xdp_interfaces")) {
@@ -186,8 +188,8 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   const Table top = Table::parse(
       source(config, file), file,
       {"id", "roster", "keys", "data_dir", "floor_dir", "control_socket", "listen", "mesh_listen",
-       "monitor", "uplink_mbit", "serving_threads", "validation_threads", "retain_blocks",
-       "xdp_interfaces", "prefix_to_as", "validator", "lab"});
+       "monitor", "uplink_mbit", "expected_clients", "serving_threads", "validation_threads",
+       "retain_blocks", "xdp_interfaces", "prefix_to_as", "validator", "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
@@ -293,8 +295,8 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   const Table before = Table::parse(running.sources.at(running.file), running.file);
   const Table after = Table::parse(fresh.sources.at(fresh.file), fresh.file);
   keep("floor_dir", before.get("floor_dir", fs::path()), after.get("floor_dir", fs::path()));
-  for (const std::string_view threads : {"serving_threads", "validation_threads"})
-    keep(threads, before.get(threads, 0U), after.get(threads, 0U));
+  for (const std::string_view count : {"expected_clients", "serving_threads", "validation_threads"})
+    keep(count, before.get(count, 0U), after.get(count, 0U));
   const auto text_of = [](const RelayConfig& config) {
     return config.sources.at(config.roster_file);
   };

@@ -10,6 +10,9 @@
 namespace tessera::settings {
 
 inline constexpr std::string_view kDefaultMonitor = "127.0.0.1:8402";
+// For `expected_clients`. The gate's memory, which is fixed when it is built, is enough for so
+// many.
+inline constexpr uint32_t kMostClients = 400'000;
 
 // A full node that validates in place of the built-in rules, over JSON-RPC.
 struct ValidatorSettings {
@@ -52,9 +55,10 @@ struct RelayConfig {
   std::vector<wire::Endpoint> mesh_sources;  // Only in a running slow path: one for each socket.
   std::optional<wire::Endpoint> monitor;     // HTTP: metrics and health.
 
-  std::optional<double> uplink_mbit;  // 0: uncapped. Nothing: the interface's speed.
-  unsigned serving_threads = 1;       // At least 1. The default depends on the machine's cores.
-  unsigned validation_threads = 1;    // Likewise.
+  std::optional<double> uplink_mbit;         // 0: uncapped. Nothing: the interface's speed.
+  std::optional<uint32_t> expected_clients;  // of the whole network
+  unsigned serving_threads = 1;     // At least 1. The default depends on the machine's cores.
+  unsigned validation_threads = 1;  // Likewise.
   // The gate also runs in their drivers, which should spare a flooded relay the IP layer. Off since
   // it loses on veth, the only device measured (journal/gate.md). Try it if floods fill the cores.
   std::vector<std::string> xdp_interfaces;

@@ -148,7 +148,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Quarantine quarantine_{context_, inventory_, floor_, *this};
   RejectedBranches rejected_{context_, inventory_};
   Lag lag_{context_, inventory_, mesh_, quarantine_, rejected_};
-  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, subscribers_};
+  Load load_{context_.limits, context_.fast, context_.port};
+  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, subscribers_, load_};
   Receipts receipts_{context_, inventory_, quarantine_, mesh_};
   Intake intake_{context_,  inventory_, mesh_,     quarantine_,
                  receipts_, fetcher_,   to_peers_, recent_transactions_};
@@ -156,7 +157,10 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
   OlderChain older_{inventory_, tracker_.questions()};
-  HeaderService headers_{inventory_, older_, context_.port,
+  HeaderService headers_{inventory_,
+                         older_,
+                         context_.port,
+                         context_.limits.header_datagrams_per_s,
                          std::bind_front(&Archive::charge_answers, &archive_),
                          [this] { return announcer_.advertising(); }};
   SmallBlocks small_blocks_{context_, inventory_, headers_};
@@ -167,7 +171,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   PoolWatch pools_;
   Certifier certifier_{context_, inventory_, mesh_};
   RosterWatch roster_watch_{context_, mesh_};
-  RosterCensus census_{context_.roster()};
+  RosterCensus census_{context_.roster(), context_.limits.subscribers};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -443,6 +447,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   if (resync_.done()) next = std::min(next, older_.advance(now));
   roster_watch_.advance(now);
   census_.advance(now);
+  load_.advance({subscribers_.nodes(), listing_.servers()}, now);
   return std::min({next, tracker_.advance(now, context_.block_clock), archive_.advance(now),
                    transactions_.advance(now)});
 }
@@ -478,6 +483,9 @@ Report SlowPath::Impl::report(Instant now) const {
                 .pool_subscribers = subscribers_.pools(),
                 .carried_nodes = subscribers_.carried_nodes(),
                 .carried_pools = subscribers_.carried_pools(),
+                .seniors = context_.fast.seniors,
+                .crowded = load_.crowded(now),
+                .limits = load_.limits(),
                 .listed_servers = listing_.servers(),
                 .mempool_transactions = mempool_.size(),
                 .quarantined_blocks = quarantine_.size(),

@@ -11,6 +11,7 @@
 #include "directory/as_map.h"
 #include "fastpath/cache.h"
 #include "fastpath/keyring.h"
+#include "fastpath/limits.h"
 #include "fastpath/order.h"
 #include "store/chain.h"
 #include "transfer/serve/port.h"
@@ -110,6 +111,7 @@ struct Setup {
   bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
   Witnessed witnessed;
   Bytes certificate;
+  fastpath::Limits limits = fastpath::Limits::of({});
 };
 
 struct Report {
@@ -135,6 +137,13 @@ struct Report {
     size_t other = 0;  // whose edition this relay does not have
     bool complete = true;
   };
+  struct Limit {
+    std::string_view name;
+    size_t used = 0;
+    size_t most = 0;
+
+    bool reached() const { return used >= most; }
+  };
   bool advertising = false;
   std::string silent_because;     // while not advertising
   std::string behind_because;     // while it is behind its peers, and so proves no freshness
@@ -151,6 +160,9 @@ struct Report {
   // Those of them whose subscriptions come through neighbours, as on a one-way path.
   size_t carried_nodes = 0;
   size_t carried_pools = 0;
+  size_t seniors = 0;
+  bool crowded = false;
+  std::vector<Limit> limits;
   size_t listed_servers = 0;
   size_t mempool_transactions = 0;
   size_t quarantined_blocks = 0;

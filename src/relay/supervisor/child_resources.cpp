@@ -56,6 +56,7 @@ Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
 ChildResources::ChildResources(Part part)
     : descriptors_(read_descriptors()),
       shared_(descriptors_.shared, Mapping::Access::write),
+      accounts_(descriptors_.accounts, Mapping::Access::write),
       keyring_(descriptors_.keyring, Mapping::Access::read),
       cache_memory_(descriptors_.cache,
                     part == Part::slow ? Mapping::Access::write : Mapping::Access::read),

@@ -37,7 +37,7 @@ inline constexpr Duration kFastPulse = 500ms;
 struct SharedState {
   transfer::Port port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
-  std::array<fastpath::ShareLine, fastpath::Sizes{}.share_lines> accounts{};
+  fastpath::Limits limits;
   std::atomic<uint64_t> fast_send_failures{0};
   // When the fast path last looked for polls. It does so at least every kFastPulse.
   std::atomic<Instant> fast_pulse{monotonic_now()};
@@ -79,6 +79,7 @@ struct Descriptors {
   // when the shared memory changes in a way that its sizes do not show.
   uint64_t layout = (uint64_t{1} << 48) + (sizeof(SharedState) << 24) + sizeof(fastpath::Keyring);
   int shared = -1;
+  int accounts = -1;
   int keyring = -1;
   int cache = -1;
   int config = -1;
@@ -128,10 +129,15 @@ class ChildResources {
  private:
   Descriptors descriptors_;
   Mapping shared_;
+  Mapping accounts_;
   Mapping keyring_;
   Mapping cache_memory_;
   fastpath::Cache cache_;
-  fastpath::Order order_{shared().fast, shared().accounts, cache_, keyring().pass_key()};
+  fastpath::Order order_{shared().fast,
+                         {&accounts_.as<fastpath::ShareLine>(),
+                          accounts_.bytes().size() / sizeof(fastpath::ShareLine)},
+                         cache_,
+                         keyring().pass_key()};
 };
 
 }  // namespace tessera::supervisor

@@ -33,6 +33,18 @@ size_t cache_bytes(const settings::RelayConfig& config) {
       std::max(kLeastCacheBytes, kCachedBlocks * config.roster->chain.max_block_bytes));
 }
 
+fastpath::Limits limits_for(const settings::RelayConfig& config, double mbit) {
+  // A client polls each relay three times in the life of a pass, or every third second.
+  static_assert(3 * settings::kMostClients <= gate::State::kSeenSlots);
+  static_assert(settings::kMostClients / 3 <= gate::kJuniorsPerS / 2);
+  fastpath::Plan plan{
+      .block_interval_s = static_cast<double>(config.roster->chain.block_interval_s),
+      .threads = config.serving_threads};
+  if (config.expected_clients) plan.clients = *config.expected_clients;
+  if (mbit > 0) plan.port_bytes_per_s = transfer::mbit_to_bytes_per_s(mbit);
+  return fastpath::Limits::of(plan);
+}
+
 void set_uplink(SharedState& shared, double mbit) {
   if (mbit > 0) shared.port.set_ceiling(transfer::mbit_to_bytes_per_s(mbit) * kPortPart);
 }
@@ -52,13 +64,16 @@ Resources::Memory::Memory(const char* name, size_t bytes)
 
 Resources::Resources(const settings::RelayConfig& config)
     : ports_(settings::choose_ports(config)),
+      limits_(limits_for(config, ports_.uplink_mbit)),
       descriptors_("tessera-descriptors", sizeof(Descriptors)),
       shared_("tessera-state", sizeof(SharedState)),
+      accounts_("tessera-accounts", limits_.fast.share_lines * sizeof(fastpath::ShareLine)),
       keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
       cache_("tessera-cache", cache_bytes(config)),
       config_(memory_file("tessera-config", 0)),
       editions_(memory_file("tessera-editions", 0)) {
   std::construct_at(&shared());
+  shared().limits = limits_;
   set_uplink(shared(), ports_.uplink_mbit);
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);
@@ -66,6 +81,7 @@ Resources::Resources(const settings::RelayConfig& config)
 
   Descriptors& descriptors = *std::construct_at(&descriptors_.mapping.as<Descriptors>());
   descriptors.shared = shared_.file.get();
+  descriptors.accounts = accounts_.file.get();
   descriptors.keyring = keyring_.file.get();
   descriptors.cache = cache_.file.get();
   descriptors.config = config_.get();

@@ -12,7 +12,8 @@ namespace tessera::supervisor {
 inline constexpr Duration kTendingPeriod = 100ms;
 
 size_t cache_bytes(const settings::RelayConfig& config);
-// 0: uncapped.
+// For both, 0 is uncapped.
+fastpath::Limits limits_for(const settings::RelayConfig& config, double mbit);
 void set_uplink(SharedState& shared, double mbit);
 // Tells the gate who is senior, and the shared state what the gate has counted.
 void exchange(gate::Controls& gate, SharedState& shared, Instant now);
@@ -51,8 +52,10 @@ class Resources {
   settings::Ports ports_;
   std::pair<std::vector<wire::Endpoint>, std::vector<wire::Endpoint>>
       listed_;  // What they are for.
+  fastpath::Limits limits_;
   Memory descriptors_;
   Memory shared_;
+  Memory accounts_;
   Memory keyring_;
   Memory cache_;
   Descriptor config_;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "net/send_crew.h"
 
 namespace tessera::net {
 namespace {
@@ -143,6 +144,28 @@ TEST(BindUdp, NamesAnAddressThatIsTaken) {
   const wire::Endpoint taken = local_address(first.get());
   EXPECT_THAT([&] { bind_udp(taken); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr(wire::to_string(taken))));
+}
+
+TEST(SendCrew, KeepsTheOrderForEachAddressAcrossItsThreadsAndTheCallers) {
+  const Descriptor from = bind_udp(kLoopback);
+  std::vector<Descriptor> sinks;
+  while (sinks.size() < 16) sinks.push_back(bind_udp(kLoopback));
+  SendCrew crew({from.get()}, 3);
+  // Few enough for the least socket buffer, and more than the threads' batches hold.
+  constexpr uint8_t kSends = 60;
+  for (uint8_t number = 0; number < kSends; ++number) {
+    for (const Descriptor& sink : sinks)
+      crew.send_train({local_address(sink.get())}, Bytes(number % 2 == 0 ? 20 : 40, number), 20);
+    if (number < 10) crew.flush();
+  }
+  crew.flush();
+  for (const Descriptor& sink : sinks) {
+    const std::vector<Arrival> arrivals = collect(sink.get(), kSends * 3 / 2);
+    ASSERT_EQ(arrivals.size(), kSends * 3U / 2);
+    for (size_t i = 0; i < arrivals.size(); ++i)
+      EXPECT_EQ(arrivals[i].bytes, Bytes(20, (2 * i + 1) / 3));
+  }
+  EXPECT_EQ(crew.failures(), 0U);
 }
 
 }  // namespace

@@ -44,7 +44,8 @@ class DirectoryTest : public testing::Test {
   }
 
   Scratch folder;
-  Directory directory{{1, 2}};
+  static constexpr size_t kMostServers = 65'536;
+  Directory directory{{1, 2}, kMostServers};
   Instant now{1h};
   uint64_t owners = 0;
 };
@@ -143,7 +144,7 @@ TEST_F(DirectoryTest, OneAllocationCannotFillTheTable) {
   for (uint32_t i = 0; i < 70'000; ++i) {
     add(*wire::parse_endpoint(fmt::format("[2001:db8:{:x}::1]:{}", i % 65'536, 1 + i / 65'536)));
   }
-  EXPECT_EQ(directory.size(), Directory::kMostServers);
+  EXPECT_EQ(directory.size(), kMostServers);
   directory.sweep(now);
   EXPECT_TRUE(add(host(7, 2)));
   EXPECT_EQ(sample(host(7, 3)).near.size(), 2);

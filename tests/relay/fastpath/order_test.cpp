@@ -12,7 +12,10 @@ constexpr double kPortBytesPerS = 1000 * 1'500'000 / 2.5;
 
 class Ordering : public testing::Test, protected Rig {
  protected:
-  Ordering() : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 1024}) { publish(); }
+  Ordering()
+      : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 1024, .ticket_slots = 65'536}) {
+    publish();
+  }
 
   void publish() {
     const store::ValidBlock block = mint.next(size_t{kBlockDatagrams} * wire::kPieceBytes);

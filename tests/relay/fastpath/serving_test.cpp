@@ -295,7 +295,7 @@ TEST_F(Serving, AnOvertakenRequestStandsWhileItIsRepeatedAndNoLonger) {
 
 class FewPlaces : public Serving {
  protected:
-  FewPlaces() : Serving({.waiting_requests = 2, .share_lines = 64}) {}
+  FewPlaces() : Serving({.waiting_requests = 2, .share_lines = 64, .ticket_slots = 65'536}) {}
 };
 
 TEST_F(FewPlaces, ABetterRequestTakesThePlaceOfAWorseOne) {

@@ -26,7 +26,8 @@ constexpr uint32_t kJunior = 3000;
 
 class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::Rig, Host {
  protected:
-  Precedence() : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 4096}) {
+  Precedence()
+      : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 4096, .ticket_slots = 65'536}) {
     roster.chain = params;
     std::fill_n(state.cohorts.ends.begin(), fastpath::Cohorts::kSeniorParts, kNextCohort);
     state.cohorts.ends[fastpath::Cohorts::kSeniorParts] = kJunior;

@@ -19,13 +19,15 @@ wire::Roster with_editions(uint32_t count) {
 
 wire::Channel node(uint64_t id) { return {.session = {{.id = id, .epoch = 1}}}; }
 
+constexpr size_t kMostClients = 1 << 16;
+
 wire::AskNextRoster holding(const wire::Roster& roster, uint32_t serial) {
   return {serial, wire::Edition::parse(roster.editions.at(serial - 1)).value().id()};
 }
 
 TEST(RosterCensus, CountsEachClientOnceAndTellsHistoriesApart) {
   const wire::Roster roster = with_editions(2);
-  RosterCensus census(roster);
+  RosterCensus census(roster, kMostClients);
   const Instant start{1h};
   EXPECT_TRUE(census.on_ask(node(1), holding(roster, 1), start));
   EXPECT_TRUE(census.on_ask(node(1), holding(roster, 2), start));
@@ -47,16 +49,15 @@ TEST(RosterCensus, CountsEachClientOnceAndTellsHistoriesApart) {
 
 TEST(RosterCensus, ACrowdThatHidesAClientIsAdmittedTo) {
   const wire::Roster roster = with_editions(2);
-  RosterCensus census(roster);
+  RosterCensus census(roster, kMostClients);
   const Instant start{1h};
   const wire::AskNextRoster newest = holding(roster, 2);
-  for (uint64_t id = 1; id <= RosterCensus::kMostClients; ++id)
-    census.on_ask(node(id), newest, start);
+  for (uint64_t id = 1; id <= kMostClients; ++id) census.on_ask(node(id), newest, start);
   census.advance(start);
   EXPECT_TRUE(census.counts().complete);
   census.on_ask(node(0), holding(roster, 1), start);
   census.advance(start + 1s);
-  EXPECT_THAT(census.counts().by_serial, ElementsAre(Pair(2, RosterCensus::kMostClients)));
+  EXPECT_THAT(census.counts().by_serial, ElementsAre(Pair(2, kMostClients)));
   EXPECT_FALSE(census.counts().complete);
   census.advance(start + 30s);
   EXPECT_TRUE(census.counts().complete);

@@ -8,7 +8,7 @@ FastProcess::FastProcess(Supervisor& supervisor, Instant start)
     : threads(supervisor.hardware.part, supervisor.hardware.busy, start),
       supervisor_(supervisor),
       path_({supervisor.keyring, supervisor.cache, supervisor.shared.port, supervisor.shared.fast,
-             supervisor.order},
+             supervisor.order, supervisor.shared.limits.fast},
             start, Simulation::wall_at(start)),
       data_(supervisor.outbox(daemon::kDataQueue, RelayPort::WhenFull::wait)) {
   for (const daemon::QueueReader& reader : daemon::kReaders) add_reader(reader);
@@ -23,15 +23,28 @@ FastProcess::~FastProcess() {
 }
 
 void FastProcess::add_reader(const daemon::QueueReader& reader) {
-  Thread& thread = threads.add(
-      fmt::format("fast {}", reader.name),
-      [this, &reader, outbox = supervisor_.outbox(reader.replies_through())](
-          Thread& self, Instant now) mutable { return read(reader, outbox, self, now); });
+  const std::string name = fmt::format("fast {}", reader.name);
+  RelayPort::Outbox outbox = supervisor_.outbox(reader.replies_through());
+  std::vector<Thread*> helpers(reader.helpers(supervisor_.config.serving_threads));
+  for (Thread*& helper : helpers) {
+    helper = &threads.add(name, [this, &reader, outbox](Thread&, Instant now) mutable {
+      return read(reader, outbox, now) == ReceiveQueue::kBatch ? now : kNever;
+    });
+  }
+  Thread& thread =
+      threads.add(name, [this, &reader, outbox, helpers](Thread& self, Instant now) mutable {
+        const size_t count = read(reader, outbox, now);
+        if (count > 0 && count < ReceiveQueue::kBatch) self.nap(reader.nap);
+        if (count == ReceiveQueue::kBatch && !helpers.empty()) {
+          std::ranges::rotate(helpers, helpers.begin() + 1);
+          helpers.front()->wake(supervisor_.hardware.part.now());
+        }
+        return supervisor_.queue(reader.queue).empty() ? kNever : now;
+      });
   queues_.emplace_back(&supervisor_.queue(reader.queue))->readers.push_back(&thread);
 }
 
-Instant FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbox, Thread& self,
-                          Instant now) {
+size_t FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbox, Instant now) {
   Part& machine = supervisor_.hardware.part;
   ReceiveQueue& queue = supervisor_.queue(reader.queue);
   const size_t count = queue.read([&](const wire::Path& path, ByteView datagram, Instant) {
@@ -39,12 +52,10 @@ Instant FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbo
     machine.charge(joins ? model::cost::kFastJoin : model::cost::kFastDatagram);
     path_.receive(path, datagram, now, outbox);
   });
-  if (count == 0) return kNever;
-  if (path_.waiting() > 0) {
+  if (count > 0 && path_.waiting() > 0) {
     for (Thread* server : servers_) server->wake(machine.now());
   }
-  if (count < ReceiveQueue::kBatch) self.nap(reader.nap);
-  return queue.empty() ? kNever : now;
+  return count;
 }
 
 Instant FastProcess::serve(Thread& self, Instant now) {

@@ -17,7 +17,8 @@ class FastProcess {
 
  private:
   void add_reader(const daemon::QueueReader& reader);
-  Instant read(const daemon::QueueReader& reader, wire::Outbox& outbox, Thread& self, Instant now);
+  // Returns the size of the batch.
+  size_t read(const daemon::QueueReader& reader, wire::Outbox& outbox, Instant now);
   Instant serve(Thread& self, Instant now);
 
   Supervisor& supervisor_;

@@ -19,7 +19,8 @@ SlowProcess::SlowProcess(Supervisor& supervisor, Instant start)
       supervisor_(supervisor),
       machine_(supervisor.hardware.part),
       loop_(threads.add("slow loop", [this](Thread&, Instant now) { return take_turn(now); })),
-      clients_(supervisor.outbox(kSlowQueues.front())),
+      clients_(machine_, supervisor.outbox(kSlowQueues.front()), supervisor.config.serving_threads,
+               supervisor.hardware.busy["slow send"]),
       mesh_(supervisor.mesh_outbox()),
       host_(supervisor, threads, loop_) {
   threads.add("slow opening", [this](Thread&, Instant now) { return open(now); });
@@ -60,6 +61,7 @@ Instant SlowProcess::listen_while_opening(Instant now) {
 // Reading and advancing are turns of their own, so that advance() is told the time after reading.
 Instant SlowProcess::take_turn(Instant now) {
   host_.begin_turn(now);
+  if (!has_read_) clients_.flush();
   if (!witnesses_) witnesses_.emplace(identity(), supervisor_.cache, supervisor_.keyring, now);
   if (now < opened_at_) return listen_while_opening(now);
   if (!has_read_ && has_input(now)) {
@@ -116,7 +118,8 @@ Instant SlowProcess::advance(Instant now) {
                                      .host = host_,
                                      .seed = supervisor_.hardware.dice.roll(),
                                      .witnessed = witnesses_->witnessed(),
-                                     .certificate = host_.stored_certificate()},
+                                     .certificate = host_.stored_certificate(),
+                                     .limits = supervisor_.shared.limits},
                      now);
     }
     logic_->set_as_map(

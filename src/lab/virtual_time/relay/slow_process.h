@@ -30,7 +30,7 @@ class SlowProcess {
   Supervisor& supervisor_;
   Part& machine_;
   Thread& loop_;
-  RelayPort::Outbox clients_;
+  CrewOutbox clients_;
   RelayPort::Outbox mesh_;
   SlowHost host_;
   store::Chain* chain_ = nullptr;

@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kOverheadBytes = 800;
 
 size_t true_size(const Packet& packet) { return packet.size + kOverheadBytes; }
+Duration cost_of_send(size_t bytes) {
+  return model::cost::kRelaySend + model::cost::kRelaySendByte.of(bytes);
+}
 
 }  // namespace
 
@@ -34,8 +37,29 @@ Packet* ReceiveQueue::pop() {
 }
 
 void RelayPort::Outbox::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  port_.machine_.charge(cost_of_send(train.size()));
+  send_at(port_.machine_.now(), path, train, stride);
+}
+
+void CrewOutbox::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  using net::SendCrew;
+  if (own_left_ > 0 && std::ranges::max(free_at_) <= machine_.now()) {
+    --own_left_;
+    return outbox_.send_train(path, train, stride);
+  }
+  own_left_ = 0;
+  Instant& free_at = free_at_[SendCrew::thread_for(path.remote, free_at_.size())];
+  free_at = std::max(free_at, machine_.now() + model::cost::kWakeUp);
+  const Duration beyond_batches =
+      free_at - machine_.now() - cost_of_send(SendCrew::kBatches * SendCrew::kBatchBytes);
+  machine_.charge(std::max(beyond_batches,
+                           model::cost::kHandOver + model::cost::kHandOverByte.of(train.size())));
+  busy_ += cost_of_send(train.size());
+  outbox_.send_at(free_at += cost_of_send(train.size()), path, train, stride);
+}
+
+void RelayPort::Outbox::send_at(Instant at, const wire::Path& path, ByteView train, size_t stride) {
   Part& machine = port_.machine_;
-  machine.charge(model::cost::kRelaySend + model::cost::kRelaySendByte.of(train.size()));
   SendBuffer& buffer = port_.buffers_[buffer_];
   if (buffer.full() && when_full_ == WhenFull::drop) {
     ++buffer.failures;
@@ -45,7 +69,7 @@ void RelayPort::Outbox::send_train(const wire::Path& path, ByteView train, size_
   packet->stride = stride;
   packet->path = path;
   buffer.bytes += true_size(*packet);
-  port_.entering_.push(machine.now(), {packet, addresses_.at(path.local), buffer_});
+  port_.entering_.push(at, {packet, addresses_.at(path.local), buffer_});
 }
 
 RelayPort::RelayPort(Part& machine, double mbit, double packets_per_s, size_t send_buffers)

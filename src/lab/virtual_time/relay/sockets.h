@@ -1,7 +1,7 @@
 // A virtual relay's UDP sockets, and the port that they send through.
 #pragma once
 
-#include "net/udp.h"
+#include "net/send_crew.h"
 #include "swarm/last_mile.h"
 #include "swarm/timer_heap.h"
 #include "virtual_time/relay/threads.h"
@@ -70,6 +70,8 @@ class RelayPort {
         : port_(port), addresses_(addresses), buffer_(buffer), when_full_(when_full) {}
 
     void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+    // Another thread has paid for it, and is done at `at`.
+    void send_at(Instant at, const wire::Path& path, ByteView train, size_t stride);
     // One that waits must look at this before each turn.
     const SendBuffer& buffer() const { return port_.buffers_[buffer_]; }
 
@@ -106,6 +108,24 @@ class RelayPort {
   std::vector<SendBuffer> buffers_;
   swarm::TimerHeap<Departure> entering_;
   std::deque<Departure> queue_;
+};
+
+// net::SendCrew. Its threads do nothing else, so each is only the time at which it will be free.
+class CrewOutbox final : public wire::Outbox {
+ public:
+  CrewOutbox(Part& machine, const RelayPort::Outbox& outbox, unsigned threads, Duration& busy)
+      : machine_(machine), outbox_(outbox), free_at_(threads, kLongAgo), busy_(busy) {}
+
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  void flush() { own_left_ = net::SendCrew::kOwnSends; }
+  const RelayPort::SendBuffer& buffer() const { return outbox_.buffer(); }
+
+ private:
+  Part& machine_;
+  RelayPort::Outbox outbox_;
+  std::vector<Instant> free_at_;
+  Duration& busy_;
+  size_t own_left_ = net::SendCrew::kOwnSends;
 };
 
 }  // namespace tessera::virtual_time

@@ -57,11 +57,13 @@ class Supervisor {
   Threads threads;
   settings::RelayConfig config;
   uint64_t reloads = 0;
-  supervisor::SharedState shared;
+  supervisor::SharedState shared{
+      .limits = supervisor::limits_for(config, config.uplink_mbit.value_or(0))};
+  std::vector<fastpath::ShareLine> accounts{shared.limits.fast.share_lines};
   fastpath::Keyring keyring;
   Bytes cache_memory;
   fastpath::Cache cache{cache_memory};
-  fastpath::Order order{shared.fast, shared.accounts, cache, keyring.pass_key()};
+  fastpath::Order order{shared.fast, accounts, cache, keyring.pass_key()};
   uint64_t socket_drops = 0;
   // Of the slow path, which is told of each reload.
   Thread* slow_loop = nullptr;

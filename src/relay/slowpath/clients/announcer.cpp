@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kSideWaveGap = 200ms;
 // A client leaves 200 ms of P8's limit unused.
 constexpr Duration kClockSlack = 100ms;
-// More subscribers than the whole reference network has nodes.
-constexpr size_t kCrowd = 1 << 14;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
                           .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
                           .port_mbit = static_cast<uint32_t>(context_.port.ceiling() /
                                                              transfer::mbit_to_bytes_per_s(1)),
-                          .crowded = subscribers_.nodes() > kCrowd || context_.port.strained(now),
+                          .crowded = load_.crowded(now),
                           .holdings = holdings};
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
   const bool new_tip = !current_ || current_->holdings.work != holdings.work;

@@ -3,6 +3,7 @@
 // pool with a hidden address takes an announcement for a receipt.
 #pragma once
 
+#include "slowpath/clients/load.h"
 #include "slowpath/clients/subscribers.h"
 #include "slowpath/mesh/lag.h"
 #include "slowpath/mesh/resync.h"
@@ -12,14 +13,15 @@ namespace tessera::slowpath {
 class Announcer {
  public:
   Announcer(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor,
-            const Resync& resync, Lag& lag, Subscribers& subscribers)
+            const Resync& resync, Lag& lag, Subscribers& subscribers, const Load& load)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
         floor_(floor),
         resync_(resync),
         subscribers_(subscribers),
-        lag_(lag) {}
+        lag_(lag),
+        load_(load) {}
 
   void on_new_tip(Arrival arrival);
   // A block with the tip's work. The first for each tip is told at once, and pushed.
@@ -46,6 +48,7 @@ class Announcer {
   const Resync& resync_;
   Subscribers& subscribers_;
   Lag& lag_;
+  const Load& load_;
   std::optional<wire::Announcement> current_;
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;

@@ -4,13 +4,11 @@ namespace tessera::slowpath {
 
 // A hundredth of the time for which an attestation proves anything.
 constexpr Duration kSigningGap = wire::kWordLife / 100;
-// 90,000 a second: twenty times what the reference network's servers can ask of one relay.
-constexpr size_t kPlaces = 4096;
 
 void Attester::on_ask(const wire::Channel& channel, const wire::AskAttestation& ask, Instant now) {
   if (!open_) {
     const std::array<uint64_t, 2> own{context_.random(), context_.random()};
-    open_.emplace(kPlaces, std::bit_cast<wire::Nonce>(own));
+    open_.emplace(context_.limits.attestation_places, std::bit_cast<wire::Nonce>(own));
   }
   open_->add(channel, ask.nonce, now);
 }

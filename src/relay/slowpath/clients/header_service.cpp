@@ -5,9 +5,7 @@
 namespace tessera::slowpath {
 namespace {
 
-// Half a Gbit/s at most, and about a fifth of the slow path's thread.
-constexpr double kDatagramsPerSecond = 50'000;
-// How far clients may run ahead of that rate. Those in good standing go twice as far.
+// How far clients may run ahead of their rate. Those in good standing go twice as far.
 constexpr Duration kBurst = 250ms;
 // No new client needs headers this far below the tip before it has that.
 constexpr ledger::Height kOld = 3 * transfer::kHeadersPerReply;
@@ -18,14 +16,14 @@ constexpr Duration kPortBusy = 5ms;
 }  // namespace
 
 HeaderService::HeaderService(const Inventory& inventory, OlderChain& older,
-                             const transfer::Pacer& port, Charge charge,
+                             const transfer::Pacer& port, double datagrams_per_s, Charge charge,
                              std::function<bool()> advertising)
     : inventory_(inventory),
       older_(older),
       port_(port),
       charge_(std::move(charge)),
       advertising_(std::move(advertising)),
-      budget_(kDatagramsPerSecond) {}
+      budget_(datagrams_per_s) {}
 
 bool HeaderService::admits(const wire::Channel& channel, ledger::Height from, Instant now) const {
   if (!channel.to_client) return true;

@@ -23,7 +23,7 @@ class HeaderService {
   using Charge = std::function<bool(const wire::Channel&, uint64_t datagrams, Instant now)>;
 
   HeaderService(const Inventory& inventory, OlderChain& older, const transfer::Pacer& port,
-                Charge charge, std::function<bool()> advertising);
+                double datagrams_per_s, Charge charge, std::function<bool()> advertising);
 
   void answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now);
   void answer(wire::Channel& channel, const wire::GetChain& request, Instant now);

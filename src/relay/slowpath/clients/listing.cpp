@@ -10,7 +10,8 @@ constexpr Duration kAnswerLife = 4s;
 Listing::Listing(Context& context)
     : context_(context),
       secret_{context.random(), context.random()},
-      directory_(wire::derive_secret(context.signing_key().master_secret(), {})) {}
+      directory_(wire::derive_secret(context.signing_key().master_secret(), {}),
+                 context.limits.servers) {}
 
 uint64_t Listing::answer_for(uint64_t id, const wire::Endpoint& port, Instant at) const {
   const uint64_t tick = at.time_since_epoch() / kAnswerLife;

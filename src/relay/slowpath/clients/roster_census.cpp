@@ -29,7 +29,7 @@ RosterCensus::Client* RosterCensus::find(const wire::Channel& client, Instant no
   const uint64_t key = credential.epoch != 0
                            ? credential.id
                            : wire::siphash({credential.id, 0}, bytes_of(client.path.remote));
-  if (clients_.size() >= kMostClients && !clients_.contains(key)) {
+  if (clients_.size() >= most_clients_ && !clients_.contains(key)) {
     turned_away_ = now;
     return nullptr;
   }

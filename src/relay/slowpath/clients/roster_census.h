@@ -3,8 +3,8 @@
 //
 // It needs no message of its own: a client asks each relay in turn for the edition after the one
 // that it has. A subscriber that has not asked counts as serial 0, as one without signers never
-// does. A client is forgotten once it has missed three turns. The table holds 65,536 clients in
-// 4 MB; one that finds it full is not counted, and the counts then say that they are incomplete.
+// does. A client is forgotten once it has missed three turns. A client takes 64 bytes;
+// one that finds the table full is not counted, and the counts then say that they are incomplete.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -16,9 +16,9 @@ namespace tessera::slowpath {
 
 class RosterCensus {
  public:
-  static constexpr size_t kMostClients = 1 << 16;
-
-  explicit RosterCensus(const wire::Roster& roster) { reload(roster); }
+  RosterCensus(const wire::Roster& roster, size_t most_clients) : most_clients_(most_clients) {
+    reload(roster);
+  }
 
   void reload(const wire::Roster& roster);
 
@@ -47,6 +47,7 @@ class RosterCensus {
   // Null if it is not to be counted.
   Client* find(const wire::Channel& client, Instant now);
 
+  size_t most_clients_;
   std::vector<uint64_t> ids_;  // of the roster's editions
   Duration life_{};
   boost::unordered_flat_map<uint64_t, Client> clients_;

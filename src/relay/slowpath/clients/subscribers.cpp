@@ -8,7 +8,6 @@ namespace {
 
 using fastpath::Order;
 
-constexpr size_t kMostNodes = 1 << 16;
 // Addresses under one key: its sites, and for a subscription's life the ports that they have left.
 constexpr size_t kSitesPerPool = 64;
 constexpr uint16_t kMostNodeDatagrams = 324;
@@ -72,7 +71,7 @@ void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
   }
   subscriber.terms.damaged_pieces = 0;
   if (nodes_.contains(credential.id) ||
-      (nodes_.size() < kMostNodes && credential.admitted <= admitted_limit_)) {
+      (nodes_.size() < context_.limits.subscribers && credential.admitted <= admitted_limit_)) {
     nodes_.insert_or_assign(credential.id, subscriber);
   }
 }
@@ -107,16 +106,16 @@ void Subscribers::sweep(Instant now) {
   const auto carried = [](const auto& entry) { return entry.second.carried; };
   carried_pools_ = std::ranges::count_if(pools_, carried);
   carried_nodes_ = std::ranges::count_if(nodes_, carried);
-  if (nodes_.size() < kMostNodes / 2) admitted_limit_ = UINT32_MAX;
-  if (nodes_.size() < kMostNodes) return;
-  // The newest eighth makes room, which only older tickets may take.
+  if (nodes_.size() < context_.limits.subscribers / 2) admitted_limit_ = UINT32_MAX;
+  if (nodes_.size() < context_.limits.subscribers) return;
+  // The newest 64th makes room, which only older tickets may take.
   const auto admitted = [](const auto& entry) {
     return entry.second.channel.session.credential.admitted;
   };
   std::vector<uint32_t> times;
   for (const auto& entry : nodes_) times.push_back(admitted(entry));
-  std::ranges::nth_element(times, times.begin() + kMostNodes * 7 / 8);
-  admitted_limit_ = times[kMostNodes * 7 / 8];
+  std::ranges::nth_element(times, times.begin() + context_.limits.subscribers * 63 / 64);
+  admitted_limit_ = times[context_.limits.subscribers * 63 / 64];
   boost::unordered::erase_if(nodes_, [&](const auto& entry) {
     return admitted(entry) > admitted_limit_ && leaves(entry);
   });

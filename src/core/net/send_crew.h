@@ -1,0 +1,79 @@
+// An outbox whose system calls are made by several threads, for one thread that has much to send.
+//
+// 1. While those threads are idle, the first few sends after a flush() leave from the caller's own,
+//    so that a lone answer waits for no wake-up.
+// 2. The rest is copied into batches. All for one remote address goes by one thread, in order.
+// 3. The memory is fixed. A caller that has filled a thread's batches waits for one; those threads
+//    themselves never wait for the network.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "net/udp.h"
+
+namespace tessera::net {
+
+class SendCrew final : public wire::Outbox {
+ public:
+  // They take about as long as a wake-up.
+  static constexpr size_t kOwnSends = 8;
+  // A batch is about 100 us of a thread's work, and all of them stay in its cache.
+  static constexpr size_t kBatchBytes = 4 * wire::kMaxTrainBytes;
+  static constexpr size_t kBatchSends = 32;
+  static constexpr size_t kBatches = 4;
+
+  // The sockets stay the caller's.
+  SendCrew(const std::vector<int>& sockets, unsigned threads);
+
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  // All that it has taken will leave without a further call.
+  void flush();
+  uint64_t failures() const;
+
+  static size_t thread_for(const wire::Endpoint& remote, size_t threads);
+
+ private:
+  class Sender {
+   public:
+    explicit Sender(const std::vector<int>& sockets);
+    // It first sends all that was handed over.
+    ~Sender();
+
+    void add(const wire::Path& path, ByteView train, size_t stride);
+    void hand_over();
+    bool idle() const { return sent_ == handed_; }
+    uint64_t failures() const { return failures_; }
+
+   private:
+    struct Send {
+      wire::Path path;
+      ByteView train;
+      size_t stride;
+    };
+    struct Batch {
+      Bytes bytes = Bytes(kBatchBytes);
+      size_t size = 0;
+      std::vector<Send> sends;
+    };
+    void run();
+
+    UdpOutbox outbox_;
+    std::array<Batch, kBatches> batches_;  // Number `handed_` is the caller's.
+    std::mutex mutex_;
+    std::condition_variable changed_;
+    std::atomic<uint64_t> handed_{0};
+    std::atomic<uint64_t> sent_{0};
+    std::atomic<uint64_t> failures_{0};
+    bool ending_ = false;
+    std::thread thread_;
+  };
+
+  UdpOutbox own_;
+  size_t own_left_ = kOwnSends;
+  std::deque<Sender> senders_;
+};
+
+}  // namespace tessera::net
