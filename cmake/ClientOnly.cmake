@@ -1,6 +1,7 @@
 # The build of tessera-client alone. It is mostly made once, with an empty cache, so the headers
 # that nearly every source reads are compiled only once. journal/client-build.md has the times.
 
+add_link_options(-B/usr/bin) # A cross compiler does not look for mold there.
 list(INSERT CMAKE_CXX_COMPILER_LAUNCHER 1 CCACHE_SLOPPINESS=pch_defines,time_macros)
 foreach(folder base config ledger monitor net rpc transfer wire)
   add_subdirectory(src/core/${folder})

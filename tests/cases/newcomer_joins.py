@@ -2,7 +2,7 @@
 """The commands of docs/nodes.md, five at most, have bcoin following, with UDP open or blocked.
 
 They are run as they stand, in a folder that has only the program and a roster. The shell's `bcoin`
-is the real one, told to keep to regtest and to this host. packaging/check names the static program.
+is the real one, told to keep to regtest and to this host.
 """
 # Variant: UDP=blocked
 import os
@@ -40,7 +40,7 @@ if BLOCKED:
     block_udp("10.9.0.2")
 for folder in "home", "bin":
     (DIR / folder).mkdir()
-shutil.copyfile(os.environ.get("CLIENT", BIN / "tessera-client"), DIR / "home/tessera-client-amd64")
+shutil.copyfile(BIN / "tessera-client", DIR / "home/tessera-client-amd64")
 shutil.copy(ROSTER, DIR / "home")
 (DIR / "bin/bcoin").write_text(BCOIN)
 (DIR / "bin/bcoin").chmod(0o755)

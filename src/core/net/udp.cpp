@@ -117,7 +117,9 @@ Descriptor bind_udp(Descriptor socket, const wire::Endpoint& address,
   set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   // Where it is refused, datagrams come one by one.
   if (const int on = 1; options.gro) setsockopt(fd, SOL_UDP, UDP_GRO, &on, sizeof on);
-  if (options.timestamps) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  // Where this is refused, as under QEMU, a datagram has the time at which it is read.
+  if (const int on = 1; options.timestamps)
+    setsockopt(fd, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
   if (options.reuse_port) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.free_bind) set_option(fd, IPPROTO_IP, IP_FREEBIND, 1);
   if (bind(fd, &local.any, local.size()) != 0) throw refuse();

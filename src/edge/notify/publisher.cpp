@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -13,7 +14,10 @@
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int accept4(int socket, sockaddr* peer, socklen_t* size, int flags) {
   static const auto real = reinterpret_cast<decltype(&accept4)>(dlsym(RTLD_NEXT, "accept4"));
-  const int accepted = real(socket, peer, size, flags);
+  // A static program has no other.
+  const int accepted = real != nullptr
+                           ? real(socket, peer, size, flags)
+                           : static_cast<int>(syscall(SYS_accept4, socket, peer, size, flags));
   if (accepted >= 0 || errno == EAGAIN) return accepted;
   listen(socket, SOMAXCONN);
   errno = ECONNABORTED;

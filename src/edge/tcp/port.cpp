@@ -6,6 +6,9 @@
 namespace tessera::tcp {
 namespace {
 
+// While the host has no descriptor to spare, the port stays ready, and must not keep the thread
+// busy.
+constexpr Duration kRestAfterError = 100ms;
 constexpr size_t kMostAcceptedAtOnce = 16;
 constexpr size_t kMostReadAtOnce = 4 * Connection::kReadBytes;
 
@@ -43,8 +46,7 @@ void Port::accept_waiting(Instant now) {
     socklen_t size = sizeof from;
     Descriptor socket(accept4(socket_.get(), &from.any, &size, SOCK_CLOEXEC));
     if (socket.get() < 0) {
-      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)
-        accepts_at_ = now + 1s;
+      if (errno != EAGAIN) accepts_at_ = now + kRestAfterError;
       return;
     }
     const wire::Path path{from.endpoint(), local_, wire::kByStream};

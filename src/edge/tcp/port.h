@@ -47,7 +47,7 @@ class Port {
   neighbours::Places<Client> clients_;
   size_t watched_at_ = SIZE_MAX;
   size_t turn_ = 0;
-  Instant accepts_at_ = kLongAgo;  // It rests when the host has no room for a connection.
+  Instant accepts_at_ = kLongAgo;
 };
 
 }  // namespace tessera::tcp
