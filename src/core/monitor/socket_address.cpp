@@ -20,12 +20,15 @@ SocketAddress::SocketAddress(const Address& address) {
                    : asio::ip::tcp::endpoint(host, tcp->port);
     return;
   }
-  // A socket's address holds 107 bytes, so its folder is named by a descriptor.
+  // A socket's address holds 107 bytes, so a longer one's folder is named by a descriptor. That
+  // needs /proc, which an empty root lacks.
   const std::filesystem::path path = absolute(std::get<std::filesystem::path>(address));
   name = path.string();
   folder = Descriptor(checked(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC), name));
   endpoint = asio::local::stream_protocol::endpoint(
-      fmt::format("/proc/self/fd/{}/{}", folder.get(), path.filename().string()));
+      name.size() < sizeof(sockaddr_un::sun_path)
+          ? name
+          : fmt::format("/proc/self/fd/{}/{}", folder.get(), path.filename().string()));
 }
 
 }  // namespace tessera::monitor

@@ -128,6 +128,10 @@ class Runner::Impl : public Reporter {
     client::Memory memory = state_ ? state_->memory() : client::Memory{.relays = options_.tickets};
     if (!options_.catch_up) memory.record = client::Deliveries({.floor = resumed_work_});
     if (refetches_tip_) memory.record.owe_again(*last_tip_);
+    // A ticket would tie what comes by the proxy to the address that it was issued to.
+    for (client::Memory::Relay& relay : memory.relays) {
+      if (options_.tcp.proxy) relay = {.id = relay.id, .announcement = relay.announcement};
+    }
     if (options_.from) memory.record = owing_from(*options_.from, memory.record, state_.get());
     if (!options_.catch_up || refetches_tip_) memory.tip.reset();
     std::vector<wire::Endpoint> locals = sockets_.locals();

@@ -5,8 +5,8 @@
 
 namespace tessera::tcp {
 
-Connection::Connection(Descriptor socket, const wire::Path& path, Instant now)
-    : socket_(std::move(socket)), path_(path), stream_(now) {
+Connection::Connection(Descriptor socket, const wire::Path& path, Instant now, bool by_proxy)
+    : socket_(std::move(socket)), path_(path), stream_(now, by_proxy) {
   // What waits in the kernel cannot be overtaken.
   constexpr int kMostUnsentBytes = 32 << 10;
   for (const auto& [name, value] :

@@ -17,7 +17,7 @@ class Connection {
  public:
   static constexpr size_t kReadBytes = 32 << 10;
 
-  Connection(Descriptor socket, const wire::Path& path, Instant now);
+  Connection(Descriptor socket, const wire::Path& path, Instant now, bool by_proxy = false);
 
   Stream& stream() { return stream_; }
   const Stream& stream() const { return stream_; }

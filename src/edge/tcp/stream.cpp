@@ -13,8 +13,10 @@ using Length = uint16_t;
 constexpr Duration kWindowTime = 1s;
 // What has been framed can no longer be overtaken.
 constexpr size_t kChunkBytes = 16 << 10;
-// Less is confirmed along with other frames, or after kConfirmWithin. A proxy with Nagle's rule
-// holds a small write for a round trip after the last, so each needless one may delay a request.
+// In place of a length. The padding behind it fills a segment on Ethernet.
+constexpr Length kPadding = 0xffff;
+constexpr size_t kPaddingBytes = 1460;
+// Less is confirmed along with other frames, or after kConfirmWithin.
 constexpr size_t kConfirmAtOnce = Stream::kLeastWindow / 3;
 constexpr Duration kConfirmWithin = Stream::kPatience / 4;
 
@@ -28,8 +30,12 @@ bool is_bulk(ByteView datagram) {
 
 }  // namespace
 
-Stream::Stream(Instant now)
-    : output_(kOpening.begin(), kOpening.end()), progress_(now), confirmed_at_(now), heard_(now) {}
+Stream::Stream(Instant now, bool by_proxy)
+    : by_proxy_(by_proxy),
+      output_(kOpening.begin(), kOpening.end()),
+      progress_(now),
+      confirmed_at_(now),
+      heard_(now) {}
 
 void Stream::send_train(ByteView train, size_t stride) {
   assert(stride > 0 && std::min(stride, train.size()) <= wire::kMaxDatagram);
@@ -44,6 +50,7 @@ void Stream::send_train(ByteView train, size_t stride) {
 }
 
 double Stream::lately_confirmed(Instant now) const {
+  if (!is_busy()) return confirmed_;
   return confirmed_ * std::exp(-to_seconds(now - confirmed_at_) / to_seconds(kWindowTime));
 }
 
@@ -52,6 +59,7 @@ void Stream::frame_next(Queue& queue, Instant now) {
   append_plain(output_, static_cast<Length>(datagram.size()));
   append(output_, datagram);
   if (unconfirmed_ == 0 && open_) progress_ = now;
+  if (!is_busy()) confirmed_at_ = now;
   unconfirmed_ += datagram.size();
   queue.bytes -= datagram.size();
   queue.datagrams.pop_front();
@@ -71,13 +79,17 @@ ByteView Stream::output(Instant now) {
     append_plain(output_, static_cast<uint32_t>(std::exchange(to_confirm_, 0)));
     confirm_at_ = kNever;
   }
+  if (std::exchange(provoked_, false) && by_proxy_ && !output_.empty()) {
+    append_plain(output_, kPadding);
+    output_.resize(output_.size() + kPaddingBytes);
+  }
   return output_;
 }
 
 bool Stream::on_confirmed(uint32_t bytes, Instant now) {
   if (bytes == 0 || bytes > unconfirmed_) return false;
+  if (is_busy()) confirmed_ = lately_confirmed(now) + bytes;
   unconfirmed_ -= bytes;
-  confirmed_ = lately_confirmed(now) + bytes;
   progress_ = confirmed_at_ = now;
   return true;
 }
@@ -94,6 +106,10 @@ bool Stream::receive(ByteView bytes, Instant now, const Take& take) {
   }
   for (Reader in(rest);; rest = in.rest()) {
     const auto length = in.get<Length>();
+    if (length == kPadding) {
+      if (in.take(kPaddingBytes).empty()) break;
+      continue;
+    }
     if (length > wire::kMaxDatagram) return false;
     const ByteView content = in.take(length > 0 ? length : sizeof(uint32_t));
     if (!in.ok()) break;
@@ -101,6 +117,7 @@ bool Stream::receive(ByteView bytes, Instant now, const Take& take) {
     to_confirm_ += length;
     if (length > 0) {
       confirm_at_ = std::min(confirm_at_, now + kConfirmWithin);
+      provoked_ = true;
       take(content);
     } else if (!on_confirmed(Reader(content).get<uint32_t>(), now)) {
       return false;

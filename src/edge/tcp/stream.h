@@ -1,15 +1,20 @@
 // Datagrams in a stream of bytes: one end of it, with no I/O.
 //
-// Each end sends kOpening, and then frames. A frame is a length of two bytes and a datagram, or a
-// length of 0 and four bytes that confirm so many more bytes of the other end's datagrams.
+// Each end sends kOpening, and then frames. A frame is a length of two bytes and a datagram; or 0
+// and four bytes that confirm so many more bytes of the other end's datagrams; or 0xffff and
+// padding.
 //
 // 1. *Bulk* is the data and the headers of blocks. All else overtakes it. Each keeps its order.
-// 2. No more bulk is unconfirmed than was confirmed in about the last second, and kLeastWindow.
+// 2. No more bulk is unconfirmed than was confirmed in the last busy second, and kLeastWindow.
 //    Proxies and kernels would buffer megabytes, in which nothing can overtake. So a proof of
 //    freshness waits behind a download for a second, and the time of kLeastWindow, at most.
 // 3. What finds its queue full is lost, as any datagram may be.
 // 4. A stream is dead once nothing of what it sent has been confirmed for kPatience, or nothing has
 //    come for kLongestSilence.
+// 5. A proxy with Nagle's rule holds a small write until the last has had its round trip. So what a
+//    client sends there in answer to what has come is padded to a full segment.
+//
+// journal/tcp.md has what each gains.
 #pragma once
 
 #include <deque>
@@ -36,7 +41,7 @@ class Stream {
 
   using Take = std::function<void(ByteView datagram)>;
 
-  explicit Stream(Instant now);
+  explicit Stream(Instant now, bool by_proxy = false);
 
   void send_train(ByteView train, size_t stride);
   // What is to be written next. It is empty if nothing may be. Ask at least once a second.
@@ -60,18 +65,21 @@ class Stream {
     size_t bytes = 0;
   };
 
+  bool is_busy() const { return unconfirmed_ >= kLeastWindow / 2; }
   double window(Instant now) const { return kLeastWindow + lately_confirmed(now); }
   double lately_confirmed(Instant now) const;
   void frame_next(Queue& queue, Instant now);
   bool on_confirmed(uint32_t bytes, Instant now);
 
+  bool by_proxy_;
+  bool provoked_ = false;  // A datagram has come since the last output was made.
   Queue bulk_;
   Queue others_;
   Bytes output_;
   size_t written_ = 0;  // of `output_`
   size_t unconfirmed_ = 0;
   Instant progress_;      // when the present wait for a confirmation began
-  double confirmed_ = 0;  // It fades from `confirmed_at_` on.
+  double confirmed_ = 0;  // While it is busy, this fades from `confirmed_at_` on.
   Instant confirmed_at_;
 
   Bytes input_;  // part of a frame

@@ -89,7 +89,8 @@ std::vector<wire::Endpoint> Tunnels::receive(const Polled& polled, Instant now, 
       }
       ++tunnel.stand_in.port;
       tunnel.connection.emplace(std::move(outcome->socket),
-                                wire::Path{tunnel.stand_in, 0, wire::kByStream}, now);
+                                wire::Path{tunnel.stand_in, 0, wire::kByStream}, now,
+                                proxy_.has_value());
       tunnel.record = {.connected = now};
       connected.push_back(tunnel.stand_in);
     }

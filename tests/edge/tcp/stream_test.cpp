@@ -81,6 +81,25 @@ TEST_F(Streams, TheWindowOpensWithinFiveOfTorsRoundTrips) {
   send_bulk(1'500'000);
   play(5 * 600ms, 100'000'000, 600ms);
   EXPECT_EQ(taken.size() * piece.size(), 1'500'000U);
+  play(30s, 100'000'000, 600ms);
+  send_bulk(1'500'000);
+  play(700ms, 100'000'000, 600ms);
+  EXPECT_EQ(taken.size() * piece.size(), 3'000'000U) << "It stays open between blocks.";
+}
+
+TEST_F(Streams, ThroughAProxyOnlyAnswersArePadded) {
+  client = Stream(now, true);
+  client.send_train(proof, proof.size());
+  const Bytes poll = drain(client);
+  send(proof);
+  ASSERT_TRUE(give(client, drain(server)));
+  client.send_train(proof, proof.size());
+  const Bytes answer = drain(client);
+  EXPECT_LT(poll.size(), proof.size() + 20);
+  EXPECT_GT(answer.size(), proof.size() + 1460);
+  client.send_train(piece, piece.size());
+  for (const Bytes& each : {poll, answer, drain(client)}) ASSERT_TRUE(give(server, each));
+  EXPECT_THAT(taken, ElementsAre(proof, proof, proof, piece));
 }
 
 TEST_F(Streams, AReaderThatConfirmsNothingHoldsLittleAndIsGivenUp) {
