@@ -1,5 +1,6 @@
 #include "transfer/assembler.h"
 
+#include "base/spare_bytes.h"
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/segments.h"
 
@@ -8,7 +9,7 @@ namespace {
 
 class OwnBuffer final : public PartBuffer {
  public:
-  explicit OwnBuffer(size_t size) : bytes_(size) {}
+  explicit OwnBuffer(size_t size) : bytes_(bytes_for_block(size)) {}
 
   void write(uint32_t offset, ByteView bytes) override {
     assert(offset + bytes.size() <= bytes_.size());

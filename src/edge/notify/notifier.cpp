@@ -60,7 +60,7 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   block_work_ = entry.work;
   on_tip_announced(entry);  // A block can come by another way than an announcement.
   const std::scoped_lock lock(publishing_);
-  if (publisher_) publisher_->publish("rawblock", block->bytes());
+  if (publisher_) publisher_->publish("rawblock", block->bytes(), block);
 }
 
 void Notifier::repeat_hash() {

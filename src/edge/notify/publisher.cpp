@@ -102,14 +102,20 @@ void Publisher::on_subscription(zmq::message_t& message) {
   limit_.hang_up(zmq_msg_get(message.handle(), ZMQ_SRCFD));
 }
 
-void Publisher::publish(const std::string& topic, ByteView body) {
+void Publisher::publish(const std::string& topic, ByteView body,
+                        const std::shared_ptr<const void>& owner) {
   const uint32_t count = counts_[topic]++;
   // A reload's signal can interrupt even a send that does not wait.
   const auto send = [&](ByteView part, int flags) {
     TEMP_FAILURE_RETRY(zmq_send(to_thread_.handle(), part.data(), part.size(), flags));
   };
   send(bytes_of_text(topic), ZMQ_SNDMORE);
-  send(body, ZMQ_SNDMORE);
+  using Owner = std::shared_ptr<const void>;
+  const auto release = [](void* /*body*/, void* kept) { delete static_cast<Owner*>(kept); };
+  zmq::message_t message = owner ? zmq::message_t(const_cast<uint8_t*>(body.data()), body.size(),
+                                                  release, new Owner(owner))
+                                 : zmq::message_t(body.data(), body.size());
+  TEMP_FAILURE_RETRY(zmq_msg_send(message.handle(), to_thread_.handle(), ZMQ_SNDMORE));
   send(bytes_of(count), 0);
 }
 

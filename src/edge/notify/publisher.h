@@ -22,7 +22,9 @@ class Publisher {
   explicit Publisher(const std::string& address);
   ~Publisher();
 
-  void publish(const std::string& topic, ByteView body);
+  // With an `owner` that keeps it as it is, the body is not copied.
+  void publish(const std::string& topic, ByteView body,
+               const std::shared_ptr<const void>& owner = nullptr);
 
  private:
   void serve();

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "base/spare_bytes.h"
 #include "runner/hidden_addresses.h"
 #include "runner/reporter.h"
 #include "runner/sockets.h"
@@ -198,6 +199,7 @@ class Runner::Impl : public Reporter {
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
       mempool_.remove_mined(*recent_blocks_.front());
     }
+    keep_spare_bytes();
     sockets_.wait(std::min(deadline, housekeeping_due_));
   }
 

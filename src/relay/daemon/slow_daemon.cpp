@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/spare_bytes.h"
 #include "config/roster_file.h"
 #include "daemon/change_log.h"
 #include "daemon/edition_search.h"
@@ -121,6 +122,7 @@ class SlowDaemon {
   }
 
   void wait_until(Instant next) {
+    keep_spare_bytes();
     const Instant now = monotonic_now();
     const Duration wait = std::max(next, now) - now;
     const timespec timeout{wait / 1s, (wait % 1s).count()};
