@@ -34,8 +34,8 @@ Floor::Floor(Context& context) : context_(context), candidate_(context) {
 }
 
 bool Floor::covers(const ledger::Work& work) const {
-  return trusted() && stored_.trusted != 0 && work <= stored_.own &&
-         work <= std::max(copied_.own, candidate_.covered()) &&
+  return trusted() && stored_.trusted != 0 &&
+         work <= std::max(std::min(stored_.own, copied_.own), candidate_.covered()) &&
          seq_ < std::min(stored_.seq, copied_.seq) + kSeqMargin;
 }
 
@@ -84,9 +84,14 @@ Instant Floor::advance(Instant now) {
                        (trusted() && seq_ >= stored_.seq + kSeqMargin / 2);
   if (!changed) return kNever;
   if (now < retry_at_) return retry_at_;
-  writing_ = true;
+  write(record_with({}));
+  return kNever;
+}
+
+void Floor::write(const Bytes& record) {
+  raise(Record::read(record).own);  // So it is written again if this fails.
+  ++writing_;
   const auto error = std::make_shared<std::string>();
-  const Bytes record = record_with({});
   context_.host.run(
       Host::Worker::validation,
       [&chain = context_.chain, record, error] {
@@ -97,12 +102,11 @@ Instant Floor::advance(Instant now) {
         }
       },
       [this, record, error](Instant done) {
-        writing_ = false;
+        --writing_;
         trouble_ = *error;
         if (error->empty()) return on_stored(record);
         retry_at_ = done + 250ms;
       });
-  return kNever;
 }
 
 }  // namespace tessera::slowpath
