@@ -42,7 +42,8 @@ class Templates : public testing::Test {
                 {"transactions", {{{"data", "00"}, {"fee", 5}}, {{"depends", {1}}, {"fee", 7}}}}};
     fields.update(changes);
     const std::string answer = json{{"result", fields}}.dump(1);
-    EXPECT_EQ(glimpse_hash(answer, "previousblockhash").value().hex(), fields["previousblockhash"]);
+    EXPECT_EQ(glimpse_hash(answer, "previousblockhash").value().hex(),
+              fields["previousblockhash"].get<std::string>());
     handover.on_template("{}", read_template(answer).value().head, now);
   }
   const ledger::Entry& announce(const ledger::Entry& parent) {
