@@ -131,8 +131,8 @@ TEST(Merkle, MatchesBitcoin) {
 
 TEST(Merkle, LargeTreesMatchThoseMadeLevelByLevel) {
   for (const size_t count : {255, 256, 257, 258, 511, 512, 513, 768, 1025, 4097}) {
-    std::vector<Hash> leaves;
-    for (size_t i = 0; i < count; ++i) leaves.push_back(sha256(bytes_of(i)));
+    std::vector<Hash> leaves(count);
+    for (size_t i = 0; i < count; ++i) leaves[i] = sha256(bytes_of(i));
     std::vector<Hash> level = leaves;
     while (level.size() > 1) {
       if (level.size() % 2 != 0) level.push_back(level.back());
