@@ -156,4 +156,27 @@ std::optional<wire::Announcement> Assembler::verify_announcement(ByteView signed
   return wire::verify<wire::Announcement>(signed_announcement, roster);
 }
 
+std::optional<wire::Manifest> Assembler::verify_manifest(ByteView signed_manifest,
+                                                         const wire::Roster& roster) {
+  const auto said = wire::peek<wire::Manifest>(signed_manifest);
+  if (!said) return std::nullopt;
+  const uint32_t bytes = said->info.body_bytes;
+  if (bytes <= sizeof(ledger::Header) || bytes > roster.chain.max_block_bytes ||
+      said->body.bytes != bytes ||
+      std::max(said->head.bytes, said->info.sketch_bytes) > bytes / 2) {
+    return std::nullopt;
+  }
+  return wire::verify<wire::Manifest>(signed_manifest, roster);
+}
+
+std::unique_ptr<StripeBuffer> Assembler::make_stripe(const ledger::Hash& /*block*/,
+                                                     const wire::ObjectInfo& info, size_t index) {
+  return std::make_unique<StripeBuffer>(StripeLayout(info.bytes), info.digests.at(index));
+}
+
+CodedObjectPtr Assembler::code_body(const ledger::BlockPtr& block, const wire::ObjectInfo& info) {
+  if (block->bytes().size() != info.bytes) return nullptr;
+  return std::make_shared<CodedObject>(block, block->bytes(), info);
+}
+
 }  // namespace tessera::transfer

@@ -8,6 +8,7 @@
 #include "ledger/block.h"
 #include "transfer/coding/prepared_block.h"
 #include "transfer/coding/sketch.h"
+#include "transfer/coding/stripe_buffer.h"
 #include "transfer/mempool.h"
 #include "transfer/stock.h"
 
@@ -72,6 +73,18 @@ class Assembler {
   virtual PreparedBlockPtr prepare(const ledger::BlockPtr& block) {
     return std::make_shared<PreparedBlock>(block);
   }
+
+  // Nothing unless a relay signed it, and its sizes are those of a block.
+  virtual std::optional<wire::Manifest> verify_manifest(ByteView signed_manifest,
+                                                        const wire::Roster& roster);
+  // ObjectDecoder's two steps.
+  virtual std::unique_ptr<StripeBuffer> make_stripe(const ledger::Hash& block,
+                                                    const wire::ObjectInfo& info, size_t index);
+  virtual CodedObjectPtr restore(const wire::ObjectInfo& info, const StripeSet& stripes) {
+    return restore_object(info, stripes);
+  }
+  // The body of a block that has come by any way. Null unless it has `info`'s size.
+  virtual CodedObjectPtr code_body(const ledger::BlockPtr& block, const wire::ObjectInfo& info);
 
  private:
   RangeSet fill_slots(const wire::BlockInfo& info, std::span<const Sketch::Slot> slots,

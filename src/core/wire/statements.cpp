@@ -5,6 +5,7 @@
 #include "wire/body_sizes.h"
 #include "wire/carried.h"
 #include "wire/checkpoint.h"
+#include "wire/manifest.h"
 
 namespace tessera::wire {
 namespace {
@@ -69,6 +70,9 @@ template std::optional<Withholding> verify(ByteView, const Roster&);
 template Bytes sign(const BodySizes&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<BodySizes> peek(ByteView);
 template std::optional<BodySizes> verify(ByteView, const Roster&);
+template Bytes sign(const Manifest&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Manifest> peek(ByteView);
+template std::optional<Manifest> verify(ByteView, const Roster&);
 template Bytes sign(const Checkpoint&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Checkpoint> verify(ByteView, const Roster&);
 template Bytes sign(const Announcement&, const ledger::ChainParams&, const SecretKey&);

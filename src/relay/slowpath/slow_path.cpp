@@ -217,6 +217,7 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   intake_.on_accepted(arrival, now);
   forecast_.on_accepted(arrival.prepared->block());
   on_held(entry, now);
+  announcer_.make_parcel(arrival, entry);
   if (&entry == &inventory_.tip()) {
     tip_moved_ = now;
     announcer_.on_new_tip(std::move(arrival));

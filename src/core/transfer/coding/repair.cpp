@@ -1,28 +1,14 @@
 #include "transfer/coding/repair.h"
 
-#include <isa-l/erasure_code.h>
-
 #include <cmath>
+
+#include "transfer/coding/galois.h"
 
 namespace tessera::transfer {
 namespace {
 
+using galois::coefficient;
 using wire::kPieceBytes;
-
-// A Cauchy matrix: every square part of it can be inverted.
-uint8_t coefficient(uint32_t row, uint32_t column) {
-  return gf_inv(static_cast<uint8_t>((255 - row) ^ column));
-}
-
-// outputs = matrix * inputs, where the matrix is given row by row.
-void multiply(Bytes& matrix, std::vector<const uint8_t*>& inputs, std::vector<uint8_t*>& outputs) {
-  const auto columns = static_cast<int>(inputs.size());
-  const auto rows = static_cast<int>(outputs.size());
-  Bytes tables(32 * matrix.size());
-  ec_init_tables(columns, rows, matrix.data(), tables.data());
-  ec_encode_data(kPieceBytes, columns, rows, tables.data(), const_cast<uint8_t**>(inputs.data()),
-                 outputs.data());
-}
 
 std::vector<uint8_t*> pointers_to(std::vector<RepairCode::Symbol>& symbols) {
   std::vector<uint8_t*> pointers;
@@ -77,8 +63,17 @@ void RepairCode::extend(ByteView part, uint32_t symbols, Bytes& repair) const {
       }
       outputs.push_back(repair.data() + size_t{row * groups_ + group} * kPieceBytes);
     }
-    multiply(matrix, inputs, outputs);
+    galois::multiply(std::move(matrix), inputs, outputs, kPieceBytes);
   }
+}
+
+bool RepairCode::suffice(const std::vector<bool>& present) const {
+  std::vector<int> spare(groups_);
+  for (uint32_t i = 0; i < present.size(); ++i) {
+    if (i < pieces_ && !present[i]) --spare[i % groups_];
+    if (i >= pieces_ && present[i]) ++spare[(i - pieces_) % groups_];
+  }
+  return std::ranges::min(spare) >= 0;
 }
 
 void RepairCode::restore(const std::map<uint32_t, Symbol>& symbols, PartBuffer& part,
@@ -125,16 +120,12 @@ void RepairCode::restore_group(const std::vector<uint32_t>& lost,
   }
   std::vector<Symbol> remainders(lost.size());
   std::vector<uint8_t*> outputs = pointers_to(remainders);
-  multiply(subtraction, inputs, outputs);
+  galois::multiply(std::move(subtraction), inputs, outputs, kPieceBytes);
 
-  Bytes inverse(system.size());
-  const int singular =
-      gf_invert_matrix(system.data(), inverse.data(), static_cast<int>(lost.size()));
-  assert(singular == 0);
   inputs.assign(outputs.begin(), outputs.end());
   std::vector<Symbol> restored(lost.size());
   outputs = pointers_to(restored);
-  multiply(inverse, inputs, outputs);
+  galois::multiply(galois::inverse(std::move(system), lost.size()), inputs, outputs, kPieceBytes);
   for (size_t i = 0; i < lost.size(); ++i) {
     const Range range = piece_range(lost[i]);
     // The rest of the piece may have been checked, and the symbols have not.

@@ -30,6 +30,9 @@ class RepairCode {
   // Appends whole rows of symbols to `repair` until it has at least `symbols`, or all there are.
   void extend(ByteView part, uint32_t symbols, Bytes& repair) const;
 
+  // Whether these restore all of the part. It has an entry for each piece, and then for each
+  // symbol.
+  bool suffice(const std::vector<bool>& present) const;
   // Restores each group that has enough symbols, and takes what it restored out of `missing`.
   void restore(const std::map<uint32_t, Symbol>& symbols, PartBuffer& part,
                RangeSet& missing) const;

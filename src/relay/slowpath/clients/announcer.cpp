@@ -11,6 +11,14 @@ constexpr Duration kClockSlack = 100ms;
 
 }  // namespace
 
+void Announcer::make_parcel(Arrival& arrival, const ledger::Entry& entry) const {
+  if (!advertising()) return;
+  arrival.code();
+  arrival.parcel = transfer::make_parcel(
+      {context_.identity.id, entry.height, entry.work, arrival.prepared->info()}, arrival.objects,
+      context_.roster().chain, context_.signing_key());
+}
+
 void Announcer::on_new_tip(Arrival arrival) {
   arrival_ = std::move(arrival);
   rival_.reset();

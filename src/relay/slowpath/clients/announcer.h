@@ -23,6 +23,8 @@ class Announcer {
         lag_(lag),
         load_(load) {}
 
+  // Signs the manifest of a block that has just been accepted.
+  void make_parcel(Arrival& arrival, const ledger::Entry& entry) const;
   void on_new_tip(Arrival arrival);
   // A block with the tip's work. The first for each tip is told at once, and pushed.
   void on_rival(Arrival arrival, ledger::Height height);

@@ -9,16 +9,10 @@
 #pragma once
 
 #include "slowpath/forecast/forecast.h"
+#include "slowpath/intake/arrival.h"
 #include "transfer/serve/transmission.h"
 
 namespace tessera::slowpath {
-
-// A block that has just been accepted, and the part of it that was news to this relay.
-struct Arrival {
-  transfer::PreparedBlockPtr prepared;
-  transfer::RangeSet novel;
-  std::optional<ledger::Height> rival_at;  // Its height, if it only equals the tip.
-};
 
 // The forecast must not advance while this lasts.
 class PushPlans {

@@ -424,9 +424,10 @@ void Quarantine::regain(std::span<const ledger::Header> headers, Instant now) {
 Instant Quarantine::advance(Instant now) {
   if (!validating_.empty()) {
     if (floor_.writing() && !floor_.covers(inventory_.tip().work)) side_validation_.request_stop();
-    // The cache will want the repair data. It is made in this later call, once the forwards are
-    // out.
+    // The cache will want the repair data, and lanes the stripes. They are made in this later call,
+    // once the forwards are out.
     validating_.front()->arrival.prepared->bytes(wire::Part::body_repair);
+    if (owner_.announces()) validating_.front()->arrival.code();
     return kNever;
   }
   while (!retries_.empty() && retries_.begin()->first <= now)
