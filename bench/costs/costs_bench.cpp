@@ -9,7 +9,9 @@
 #include "miner/miner.h"
 #include "net/udp.h"
 #include "store/chain.h"
+#include "transfer/coding/object_decoder.h"
 #include "transfer/coding/page.h"
+#include "transfer/coding/parcel.h"
 #include "transfer/coding/partial_part.h"
 #include "transfer/coding/recipe.h"
 
@@ -157,6 +159,40 @@ void restore_a_piece(State& state) {
   if (!body->complete()) state.SkipWithError("nothing was restored");
 }
 
+// A relay's work, with a head that has 2% of the body.
+void code_objects(State& state) {
+  Client& c = client();
+  const transfer::RangeSet split({1000, 1000 + c.info.body_bytes / 50});
+  time_each(
+      state, [&] { return c.info.body_bytes; },
+      [&] { DoNotOptimize(transfer::code_objects(c.prepared, split)); });
+}
+
+// It has lost its first piece.
+void take_a_stripe(State& state) {
+  Client& c = client();
+  const transfer::CodedObject body(c.block, c.block->bytes());
+  const ByteView stripe = *body.stripe(9);
+  time_each(
+      state, [&] { return body.layout().data_bytes(); },
+      [&] {
+        transfer::ObjectDecoder decoder(c.assembler, {.body = body.info()}, wire::Object::body);
+        for (uint32_t at = wire::kPieceBytes; at < stripe.size(); at += wire::kPieceBytes)
+          decoder.add(9, at, stripe.subspan(at, wire::kPieceBytes));
+        if (!decoder.stripe(9)) state.SkipWithError("a wrong stripe");
+      });
+}
+
+void restore_from_parity(State& state) {
+  Client& c = client();
+  const transfer::CodedObject body(c.block, c.block->bytes());
+  transfer::StripeSet parity;
+  for (size_t i = body.layout().needed; i < parity.size(); ++i) parity[i] = body.stripe(i);
+  time_each(
+      state, [&] { return c.info.body_bytes; },
+      [&] { DoNotOptimize(c.assembler.restore(body.info(), parity)); });
+}
+
 void check_a_signature(State& state) {
   const wire::SecretKey key(wire::Seed{1});
   const Bytes message(300);
@@ -293,6 +329,9 @@ BENCHMARK_CAPTURE(finish, known, true)->Apply(many);
 BENCHMARK_CAPTURE(finish, unknown, false)->Apply(many);
 BENCHMARK(prepare)->Apply(many);
 BENCHMARK(restore_a_piece)->ArgName("lost")->Arg(2)->Arg(16)->Apply(many);
+BENCHMARK(code_objects)->Apply(many);
+BENCHMARK(take_a_stripe)->Apply(many);
+BENCHMARK(restore_from_parity)->Apply(many);
 BENCHMARK(check_a_signature)->Apply(many);
 BENCHMARK(agree_a_join)->Apply(many);
 BENCHMARK(send_a_train)->ArgName("bytes")->Arg(100)->Arg(48'000)->Apply(many);

@@ -55,8 +55,51 @@ class ChargingAssembler final : public SharedAssembler {
     venue_.charge(model::cost::kClientSignature);
     return SharedAssembler::verify_attestation(signed_attestation, roster);
   }
+  std::optional<wire::Manifest> verify_manifest(ByteView signed_manifest,
+                                                const wire::Roster& roster) override {
+    venue_.charge(model::cost::kClientSignature);
+    return SharedAssembler::verify_manifest(signed_manifest, roster);
+  }
+  std::unique_ptr<transfer::StripeBuffer> make_stripe(const ledger::Hash& block,
+                                                      const wire::ObjectInfo& info,
+                                                      size_t index) override {
+    return std::make_unique<ChargingStripe>(venue_, transfer::StripeLayout(info.bytes),
+                                            SharedAssembler::make_stripe(block, info, index));
+  }
+  transfer::CodedObjectPtr restore(const wire::ObjectInfo& info,
+                                   const transfer::StripeSet& stripes) override {
+    venue_.charge(model::cost::kClientRestore.of(info.bytes));
+    return SharedAssembler::restore(info, stripes);
+  }
+  // As if k of its stripes were asked for.
+  transfer::CodedObjectPtr code_body(const ledger::BlockPtr& block,
+                                     const wire::ObjectInfo& info) override {
+    venue_.charge(model::cost::kClientStripe.of(info.bytes));
+    return SharedAssembler::code_body(block, info);
+  }
 
  private:
+  class ChargingStripe final : public transfer::StripeBuffer {
+   public:
+    ChargingStripe(Venue& venue, const transfer::StripeLayout& layout,
+                   std::unique_ptr<StripeBuffer> buffer)
+        : StripeBuffer(layout, 0),
+          venue_(venue),
+          bytes_(layout.data_bytes()),
+          buffer_(std::move(buffer)) {}
+
+    void write(uint32_t piece, ByteView bytes) override { buffer_->write(piece, bytes); }
+    transfer::StripePtr finish(const std::vector<bool>& present) override {
+      venue_.charge(model::cost::kClientStripe.of(bytes_));
+      return buffer_->finish(present);
+    }
+
+   private:
+    Venue& venue_;
+    size_t bytes_;
+    std::unique_ptr<StripeBuffer> buffer_;
+  };
+
   // What a sketch took from the mempool is not hashed again.
   struct Filled {
     ledger::Header header;

@@ -9,6 +9,7 @@
 #include <shared_mutex>
 #include <unordered_map>
 
+#include "swarm/known_objects.h"
 #include "swarm/packet.h"
 #include "transfer/coding/sketch.h"
 
@@ -88,6 +89,7 @@ class KnownBlocks {
   // The page that `info` describes, if this sketch and the transactions sent ahead make it up.
   const KnownBlock* find_page(const wire::BlockInfo& info, ByteView sketch) const;
   const KnownBlock* find(const ledger::Hash& block) const;
+  KnownObjects& objects() const { return objects_; }
   const std::vector<LooseTx>& others() const { return others_; }
   // All that a client holds: the others, and its share of each block.
   std::vector<ledger::TxPtr> mempool_of(const MempoolShare& mempool) const;
@@ -109,6 +111,7 @@ class KnownBlocks {
   uint64_t seed_;
   std::vector<LooseTx> others_;
   std::vector<ledger::Hash> others_wtxids_;
+  mutable KnownObjects objects_;
   mutable std::shared_mutex mutex_;
   mutable std::unordered_map<ledger::Hash, KnownBlock> blocks_;
   mutable boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> numbers_;

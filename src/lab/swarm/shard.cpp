@@ -253,6 +253,10 @@ void Shard::read_inbox() {
 
 // Null if it cannot be folded.
 Packet* Shard::fold(ByteView train, size_t stride) {
+  const ByteView first = train.first(std::min(stride, train.size()));
+  if (const ByteView stripe = announcements_.objects().stripe_for(first); !stripe.empty()) {
+    if (Packet* packet = pool_.fold(train, stride, stripe)) return packet;
+  }
   for (const ByteView body : announcements_.latest_bodies()) {
     if (Packet* packet = pool_.fold(train, stride, body)) return packet;
   }

@@ -208,6 +208,12 @@ std::optional<wire::Attestation> SharedChecks::verify_attestation(ByteView bytes
   });
 }
 
+std::optional<wire::Manifest> SharedChecks::verify_manifest(ByteView bytes,
+                                                            const wire::Roster& roster) {
+  return verify_once(manifests_, bytes, roster,
+                     [&] { return transfer::Assembler().verify_manifest(bytes, roster); });
+}
+
 transfer::PreparedBlockPtr SharedChecks::prepare(const ledger::BlockPtr& block) {
   transfer::PreparedBlockPtr& prepared = prepared_[block.get()];
   if (prepared) return prepared;
@@ -317,6 +323,37 @@ transfer::PreparedBlockPtr SharedAssembler::prepare(const ledger::BlockPtr& bloc
   const KnownBlock* known = blocks_.find(block->hash());
   return known != nullptr && known->block == block ? checks_.prepare(block)
                                                    : Assembler::prepare(block);
+}
+
+transfer::CodedObjectPtr SharedAssembler::find_object(const ledger::Hash& block,
+                                                      const wire::ObjectInfo& info) {
+  const KnownBlock* known = blocks_.find(block);
+  return checks_.objects().find(blocks_.objects(), info, known != nullptr ? known->block : nullptr);
+}
+
+std::unique_ptr<transfer::StripeBuffer> SharedAssembler::make_stripe(const ledger::Hash& block,
+                                                                     const wire::ObjectInfo& info,
+                                                                     size_t index) {
+  const transfer::CodedObjectPtr truth = find_object(block, info);
+  return truth ? make_comparing_stripe(*truth, index, counters_)
+               : Assembler::make_stripe(block, info, index);
+}
+
+transfer::CodedObjectPtr SharedAssembler::restore(const wire::ObjectInfo& info,
+                                                  const transfer::StripeSet& stripes) {
+  if (auto known = checks_.objects().find(blocks_.objects(), info, nullptr)) return known;
+  const transfer::CodedObjectPtr own = Assembler::restore(info, stripes);
+  return blocks_.objects().add(info, own->bytes())
+             ? checks_.objects().find(blocks_.objects(), info, nullptr)
+             : own;
+}
+
+transfer::CodedObjectPtr SharedAssembler::code_body(const ledger::BlockPtr& block,
+                                                    const wire::ObjectInfo& info) {
+  const KnownBlock* known = blocks_.find(block->hash());
+  auto shared =
+      known != nullptr && known->block == block ? find_object(block->hash(), info) : nullptr;
+  return shared ? shared : Assembler::code_body(block, info);
 }
 
 ledger::ParsedBlock SharedAssembler::finish(const wire::BlockInfo& info,

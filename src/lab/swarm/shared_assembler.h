@@ -34,6 +34,8 @@ class SharedChecks {
 
   std::optional<wire::Announcement> verify(ByteView bytes, const wire::Roster& roster);
   std::optional<wire::Attestation> verify_attestation(ByteView bytes, const wire::Roster& roster);
+  std::optional<wire::Manifest> verify_manifest(ByteView bytes, const wire::Roster& roster);
+  SharedObjects& objects() { return objects_; }
   // For a block that lasts as long as this does.
   transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block);
   // The last few that were prepared, which are those that servers are likely to be sending.
@@ -60,6 +62,8 @@ class SharedChecks {
   AllThreadsAttestations* all_threads_;
   Verified<wire::Announcement> announcements_;
   Verified<wire::Attestation> attestations_;
+  Verified<wire::Manifest> manifests_;
+  SharedObjects objects_;
   boost::unordered_flat_map<const ledger::Block*, transfer::PreparedBlockPtr> prepared_;
   boost::unordered_flat_map<std::pair<const KnownBlock*, const ledger::Block*>,
                             std::vector<uint64_t>>
@@ -93,8 +97,20 @@ class SharedAssembler : public transfer::Assembler {
                                                         const wire::Roster& roster) override {
     return checks_.verify(signed_announcement, roster);
   }
+  std::optional<wire::Manifest> verify_manifest(ByteView signed_manifest,
+                                                const wire::Roster& roster) override {
+    return checks_.verify_manifest(signed_manifest, roster);
+  }
+  std::unique_ptr<transfer::StripeBuffer> make_stripe(const ledger::Hash& block,
+                                                      const wire::ObjectInfo& info,
+                                                      size_t index) override;
+  transfer::CodedObjectPtr restore(const wire::ObjectInfo& info,
+                                   const transfer::StripeSet& stripes) override;
+  transfer::CodedObjectPtr code_body(const ledger::BlockPtr& block,
+                                     const wire::ObjectInfo& info) override;
 
  private:
+  transfer::CodedObjectPtr find_object(const ledger::Hash& block, const wire::ObjectInfo& info);
   std::vector<uint64_t> slots_in_stock(const KnownBlock& known);
 
   const KnownBlocks& blocks_;

@@ -48,6 +48,7 @@ class Host {
 
   // Milestones, for logs, traces and checkers.
   virtual void on_given(const ledger::Hash& /*block*/, Instant /*last_byte*/) {}
+  virtual void on_coded(size_t /*body_bytes*/) {}  // on a worker
   virtual void on_held(const ledger::Entry& /*entry*/) {}
   virtual void on_rejected(const ledger::Hash& /*block*/, std::string_view /*reason*/) {}
   virtual void on_refused(const Refusal& /*refusal*/) {}

@@ -4,7 +4,9 @@
 
 #include "miner/miner.h"
 #include "swarm/shared_assembler.h"
+#include "transfer/coding/object_decoder.h"
 #include "transfer/coding/page.h"
+#include "transfer/coding/parcel.h"
 #include "transfer/coding/prepared_block.h"
 #include "transfer/coding/recipe.h"
 
@@ -68,6 +70,30 @@ TEST_F(SharedAssemblerTest, OneWrongByteFailsTheRealCheckUntilItIsWrittenAgain) 
   EXPECT_EQ(assembler.finish(info, *body).block, nullptr);
   write_body(*body, {5000, 5001});
   EXPECT_EQ(assembler.finish(info, *body).block, block);
+}
+
+TEST_F(SharedAssemblerTest, ClientsShareAnObjectOnlyByWritingItsTruePieces) {
+  using Outcome = transfer::ObjectDecoder::Outcome;
+  blocks.add(block, 0);
+  const transfer::Objects objects = code_objects(prepared, transfer::RangeSet({1000, 5000}));
+  const wire::Manifest manifest{
+      .info = info, .head = objects.head->info(), .body = objects.body->info()};
+  for (const wire::Object object : {wire::Object::head, wire::Object::body}) {
+    const auto take = [&](ByteView stripe, Outcome expected) {
+      transfer::ObjectDecoder decoder(assembler, manifest, object);
+      Outcome outcome = Outcome::ignored;
+      for (uint32_t at = wire::kPieceBytes; at < stripe.size(); at += wire::kPieceBytes)
+        outcome = std::max(outcome, decoder.add(0, at, stripe.subspan(at, wire::kPieceBytes)));
+      EXPECT_EQ(outcome, expected);
+      return decoder.object();
+    };
+    Bytes stripe = *objects.of(object)->stripe(0);
+    const transfer::CodedObjectPtr first = take(stripe, Outcome::whole);
+    EXPECT_EQ(take(stripe, Outcome::whole), first);
+    EXPECT_EQ(announcements.objects().stripe_for(stripe).data(), first->stripe(0)->data());
+    ++stripe[2000];
+    EXPECT_EQ(take(stripe, Outcome::wrong), nullptr);
+  }
 }
 
 TEST_F(SharedAssemblerTest, AnUnknownBlockIsCheckedInFull) {

@@ -96,6 +96,10 @@ void SlowHost::on_given(const ledger::Hash& block, Instant last_byte) {
   hardware_.part.charge(cost::kSlowGivenByte.of(hardware_.block_bytes(block)));
 }
 
+void SlowHost::on_coded(size_t body_bytes) {
+  hardware_.part.charge(cost::kCodedByte.of(body_bytes));
+}
+
 void SlowHost::on_held(const ledger::Entry& entry) {
   record({.kind = Kind::held, .block = entry.hash}, turn_);
   hardware_.part.charge(cost::kSlowHeldByte.of(hardware_.block_bytes(entry.hash)));

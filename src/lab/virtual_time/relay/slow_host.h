@@ -34,6 +34,7 @@ class SlowHost final : public slowpath::Host {
 
   void run(Worker worker, std::function<void()> work, Done done) override;
   void on_given(const ledger::Hash& block, Instant last_byte) override;
+  void on_coded(size_t body_bytes) override;
   void on_held(const ledger::Entry& entry) override;
   void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
