@@ -151,8 +151,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Load load_{context_.limits, context_.fast, context_.port};
   Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, subscribers_, load_};
   Receipts receipts_{context_, inventory_, quarantine_, mesh_};
-  Intake intake_{context_,  inventory_, mesh_,     quarantine_,
-                 receipts_, fetcher_,   to_peers_, recent_transactions_};
+  Splits splits_{mempool_, recent_transactions_};
+  Intake intake_{context_,  inventory_,           mesh_,  quarantine_, receipts_, fetcher_,
+                 to_peers_, recent_transactions_, splits_};
   BodyVotes body_votes_{context_, mesh_, quarantine_, fetcher_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
@@ -286,6 +287,9 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
             if (pool) pools_.on_offer(sender->member, offer.info.header.hash());
             intake_.on_client_offer(*sender, channel, offer, now);
           },
+          [&](const wire::Split& split) {
+            if (pool) splits_.on_named(sealed->envelope.id, split);
+          },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& terms) {
             subscribers_.on_subscribe(channel, pool, terms, now, carried);
@@ -382,6 +386,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             Mesh::on_notice(peer, notice);
           },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
+          [&](const wire::Split& split) { splits_.on_named(sealed->envelope.id, split); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) {
             tracker_.on_description(peer.id, answer, now);

@@ -23,6 +23,8 @@ class RecentTransactions {
     arrivals_.push_back({now, transfer::brief_id(wtxid)});
   }
 
+  bool never_any() const { return arrivals_.empty(); }
+
   // Where they are in that block's body.
   transfer::RangeSet in(const ledger::Block& block, Instant now) const {
     boost::unordered_flat_set<uint64_t> ids;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transfer/coding/parcel.h"
+#include "transfer/coding/split.h"
 
 namespace tessera::slowpath {
 
@@ -9,12 +10,13 @@ struct Arrival {
   transfer::PreparedBlockPtr prepared;
   transfer::RangeSet novel;                // the part that was news to this relay
   std::optional<ledger::Height> rival_at;  // Its height, if it only equals the tip.
-  transfer::Objects objects;               // once code() has been called
+  transfer::Split split;
+  transfer::Objects objects;  // if they were coded while it was validated
   // Once it is accepted, unless the relay is silent.
   transfer::ParcelPtr parcel;
 
   void code() {
-    if (!objects.body) objects = transfer::code_objects(*prepared, novel);
+    if (!objects.body) objects = code_objects(*prepared, split.ranges(*prepared->block()));
   }
 };
 

@@ -12,6 +12,7 @@
 #include "slowpath/intake/quarantine.h"
 #include "slowpath/intake/ration.h"
 #include "slowpath/intake/receipts.h"
+#include "slowpath/intake/splits.h"
 #include "wire/branch.h"
 
 namespace tessera::slowpath {
@@ -20,7 +21,7 @@ class Intake {
  public:
   Intake(Context& context, Inventory& inventory, Mesh& mesh, Quarantine& quarantine,
          Receipts& receipts, transfer::Fetcher& fetcher, transfer::SendQueue& to_peers,
-         const RecentTransactions& recent)
+         const RecentTransactions& recent, const Splits& splits)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
@@ -28,7 +29,8 @@ class Intake {
         receipts_(receipts),
         fetcher_(fetcher),
         to_peers_(to_peers),
-        recent_(recent) {}
+        recent_(recent),
+        splits_(splits) {}
 
   void on_client_offer(const fastpath::Sender& sender, wire::Channel& channel,
                        const wire::Offer& offer, Instant now);
@@ -103,6 +105,7 @@ class Intake {
   transfer::Fetcher& fetcher_;
   transfer::SendQueue& to_peers_;
   const RecentTransactions& recent_;
+  const Splits& splits_;
   std::map<OffererKey, Offerer> offerers_;
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
   DeepForks deep_forks_{inventory_};

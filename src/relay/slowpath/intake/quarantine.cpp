@@ -301,6 +301,27 @@ void Quarantine::add_run() {
   }
 }
 
+// Coding takes a third as long as storing, so the manifest is ready with the verdict. If this
+// worker is late, or the block is one stripe and not worth a job, it is coded when it is accepted.
+void Quarantine::code_meanwhile(const Item& item) {
+  if (item.arrival.objects.body || item.retry_at != kLongAgo ||
+      size_of(item) <= transfer::StripeLayout::kBytesPerStripe)
+    return;
+  const auto coded = std::make_shared<Arrival>(item.arrival);
+  context_.host.run(
+      Host::Worker::archive,
+      [coded, &host = context_.host] {
+        coded->code();
+        host.on_coded(coded->prepared->info().body_bytes);
+      },
+      [this, coded](Instant /*now*/) {
+        const auto found = items_.find(coded->prepared->hash());
+        if (found != items_.end() && found->second.validating &&
+            found->second.arrival.prepared == coded->prepared)
+          found->second.arrival.objects = coded->objects;
+      });
+}
+
 void Quarantine::validate(Item& item, Instant started) {
   const Entry& entry = *item.entry;
   line_.erase(&item);
@@ -340,6 +361,7 @@ void Quarantine::validate(Item& item, Instant started) {
           first.unsynced ? floor_.write(*record) : floor_.on_stored(*record);
         on_outcomes(*outcomes, now);
       });
+  if (owner_.announces()) code_meanwhile(item);
 }
 
 // Blocks of a run beyond the last outcome wait again.
@@ -364,6 +386,7 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
   if (outcome.interrupted) return;
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;
+    item.arrival.objects = {};  // They would treble what a waiting block takes.
     set_inconclusive(item, outcome.inconclusive);
     item.body_unknown = outcome.body_unknown;
     if (item.body_unknown) owner_.on_body_unknown(entry.hash);
@@ -424,10 +447,9 @@ void Quarantine::regain(std::span<const ledger::Header> headers, Instant now) {
 Instant Quarantine::advance(Instant now) {
   if (!validating_.empty()) {
     if (floor_.writing() && !floor_.covers(inventory_.tip().work)) side_validation_.request_stop();
-    // The cache will want the repair data, and lanes the stripes. They are made in this later call,
-    // once the forwards are out.
+    // The cache will want the repair data. It is made in this later call, once the forwards are
+    // out.
     validating_.front()->arrival.prepared->bytes(wire::Part::body_repair);
-    if (owner_.announces()) validating_.front()->arrival.code();
     return kNever;
   }
   while (!retries_.empty() && retries_.begin()->first <= now)

@@ -116,6 +116,7 @@ class Quarantine {
   void review_changed(Instant now);
   const Item* first_in_line() const;
   void add_run();
+  void code_meanwhile(const Item& item);
   void validate(Item& item, Instant started);
   void on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now);
   void regain(std::span<const ledger::Header> headers, Instant now);

@@ -1,0 +1,69 @@
+#include "slowpath/intake/splits.h"
+
+#include <gmock/gmock.h>
+
+#include "transfer/fixtures.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using testing::ElementsAre;
+using transfer::RangeSet;
+
+class SplitsTest : public testing::Test {
+ protected:
+  wire::Range range_of(size_t index) const {
+    const ledger::BlockTx& transaction = block.transactions()[index];
+    return {transaction.offset, transaction.offset + transaction.size};
+  }
+  // All but the fifth.
+  void send_ahead(const std::function<bool(size_t)>& is_public) {
+    for (size_t index = 0; const ledger::TxPtr& each : miner::loose_transactions(block)) {
+      if (++index == 5) continue;
+      mempool.add(each, 0, {.is_public = is_public(index)});
+      recent.add(each->wtxid(), {});
+    }
+  }
+  void name(uint64_t namer, size_t index) {
+    transfer::Recorder recorder;
+    wire::Channel channel{&recorder};
+    transfer::Split(block, [&](const ledger::BlockTx& each) {
+      return each.offset == range_of(index).begin;
+    }).send(channel, block.hash());
+    splits.on_named(namer, transfer::message_in<wire::Split>(recorder.sent.back().second));
+  }
+  std::vector<wire::Range> split() const {
+    return splits.of(block, RangeSet(range_of(5))).ranges(block).ranges();
+  }
+
+  const ledger::Block& block = *transfer::sample_prepared()->block();
+  transfer::Mempool mempool;
+  RecentTransactions recent;
+  Splits splits{mempool, recent};
+};
+
+TEST_F(SplitsTest, ARelaysOwnIsWhatItLackedOrWasSentAsPrivate) {
+  send_ahead([](size_t index) { return index != 9; });
+  EXPECT_THAT(split(), ElementsAre(range_of(5), range_of(9)));
+}
+
+TEST_F(SplitsTest, MarksCountForNothingIfMostSayPrivate) {
+  send_ahead([](size_t index) { return index == 9; });
+  EXPECT_THAT(split(), ElementsAre(range_of(5)));
+}
+
+TEST_F(SplitsTest, ARelayThatIsSentNothingAheadTakesAllForPublic) {
+  EXPECT_THAT(split(), ElementsAre());
+}
+
+TEST_F(SplitsTest, TheFirstThatIsNamedInFullStands) {
+  send_ahead([](size_t /*index*/) { return true; });
+  splits.on_named(1, {block.hash(), 0, Bytes{0xff}});
+  name(2, 17);
+  name(3, 18);
+  name(2, 19);
+  EXPECT_THAT(split(), ElementsAre(range_of(17)));
+}
+
+}  // namespace
+}  // namespace tessera::slowpath
