@@ -143,7 +143,6 @@ TEST_F(LongLine, OfServersThatHaveALostLoserBringsItBackToTheRelays) {
 
 // The guide passes on attestations, which cover only the tip. The second server would carry.
 TEST_F(HardWays, ARacesLoserArrivesThoughTheGuideNeverNamesIt) {
-  bug = "deadline-3";
   const Block& parent = publish(mine());
   publish(mine_on(parent));
   const Hosts victim = only(node.host());

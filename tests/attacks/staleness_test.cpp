@@ -542,7 +542,7 @@ TEST_F(Staleness, ATipThatWasOvertakenOnItsWayStillEndsFreshness) {
   const Instant heard = node.clock.now();
   client::Freshness freshness(node.client().headers(), 2, heard);
   const auto status_at = [&](Instant now) {
-    freshness.on_attested(1, {.hears_half = true, .tip = held.header, .work = held.work}, now, now);
+    freshness.on_attested(1, {.mark = 1, .tip = held.header, .work = held.work}, now, now);
     freshness.update(held.work, now);
     return freshness.status();
   };

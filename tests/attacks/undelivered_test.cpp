@@ -1,6 +1,5 @@
 // Ways in which a block that was to be had never came.
 #include "attacks/chain_story.h"
-#include "support/known_bug.h"
 #include "transfer/tracking/retry.h"
 
 namespace tessera::sim {
@@ -125,7 +124,7 @@ TEST_F(CrowdedBehindANeighbour, EveryRivalComesThoughTheChainOutrunsTheForkWindo
   };
   world.run_until([&] { return missed(node) == 0; }, 30s);
   EXPECT_EQ(missed(*servers.front()), 0);
-  known_bug("neighbour-32", [&] { EXPECT_EQ(missed(node), 0) << "of " << all.size(); });
+  EXPECT_EQ(missed(node), 0) << "of " << all.size();
 }
 
 }  // namespace

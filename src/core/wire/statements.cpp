@@ -4,6 +4,7 @@
 
 #include "wire/body_sizes.h"
 #include "wire/carried.h"
+#include "wire/catalogue.h"
 #include "wire/checkpoint.h"
 #include "wire/manifest.h"
 
@@ -22,6 +23,17 @@ ByteView without_signature(ByteView bytes) {
 }
 
 }  // namespace
+
+uint64_t Holdings::sides_digest() const {
+  uint64_t sum = 0;
+  for (const ledger::Hash& side : sides) sum += Reader(side.bytes).get<uint64_t>();
+  return sum;
+}
+
+uint8_t Attestation::sides_mark(uint64_t digest) const {
+  if (digest == 0) return 1;
+  return static_cast<uint8_t>(2 + SipHash(std::bit_cast<Secret>(root)).add(digest).finish(8) % 254);
+}
 
 template <class Statement>
 Bytes sign(const Statement& statement, const ledger::ChainParams& chain, const SecretKey& key) {
@@ -73,6 +85,9 @@ template std::optional<BodySizes> verify(ByteView, const Roster&);
 template Bytes sign(const Manifest&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Manifest> peek(ByteView);
 template std::optional<Manifest> verify(ByteView, const Roster&);
+template Bytes sign(const Catalogue&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Catalogue> peek(ByteView);
+template std::optional<Catalogue> verify(ByteView, const Roster&);
 template Bytes sign(const Checkpoint&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Checkpoint> verify(ByteView, const Roster&);
 template Bytes sign(const Announcement&, const ledger::ChainParams&, const SecretKey&);

@@ -39,6 +39,9 @@ struct Holdings {
   uint16_t side_count = 0;      // ends of side branches in the fork window
   List<ledger::Hash, 8> sides;  // the newest of them
   TESSERA_FIELDS(tip, height, work, inventory, side_count, sides)
+
+  // Of `sides`, in any order. 0 if there are none.
+  uint64_t sides_digest() const;
 };
 
 struct Announcement {
@@ -67,18 +70,24 @@ struct Receipt {
   TESSERA_FIELDS(relay, block, nonce)
 };
 
-// "This was my tip after `root` was chosen, and I am not behind."
+// "These were my tip and side blocks after `root` was chosen, and I am not behind."
 struct Attestation {
   static constexpr uint8_t kKind = 3;
 
   RelayId relay = 0;
   int64_t time_ms = 0;  // the relay's wall clock
-  bool hears_half = false;
+  // 0 unless it hears half of the roster. Then 1 if it names no side block, or else sides_mark().
+  uint8_t mark = 0;
   std::array<uint8_t, 16> root{};  // of a NonceTree
   ledger::Header tip{};
   ledger::Work work{};
 
-  TESSERA_FIELDS(relay, time_ms, hears_half, root, tip, work)
+  TESSERA_FIELDS(relay, time_ms, mark, root, tip, work)
+
+  bool hears_half() const { return mark > 0; }
+  // What `mark` is for a relay that hears half, and whose holdings have this sides_digest(). Two
+  // digests share it for one root in 254.
+  uint8_t sides_mark(uint64_t digest) const;
 };
 
 inline constexpr size_t kMaxStatementBytes = 768;

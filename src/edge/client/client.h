@@ -132,9 +132,6 @@ struct Memory {
   // What has left the serving port on one day.
   std::chrono::sys_days served_day{};
   uint64_t served_bytes = 0;
-  // Before the chain's `witness_time`: a block that a relay has validated bare, and one with
-  // witnesses. Zero if there is none.
-  std::array<ledger::Hash, 2> witness_marks{};
 };
 
 // On the best chain's blocks, by height.

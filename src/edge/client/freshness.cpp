@@ -108,7 +108,7 @@ void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, 
                             Instant now) {
   if (twin_) twin_->on_attested(relay, attestation, asked, now);
   on_announced(relay, attestation.tip, attestation.work, now);
-  const Until until = Until::of(asked + kWordLife, attestation.hears_half);
+  const Until until = Until::of(asked + kWordLife, attestation.hears_half());
   relays_[relay].attested.extend(until);
   relays_[relay].prove(attestation.work, until);
 }

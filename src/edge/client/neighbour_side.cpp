@@ -63,7 +63,6 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
            parts.context.downlink, parts.tree, parts.fetcher, parts.tracker, *this},
           parts.context.options.follow, finds_neighbours(parts.context.options)) {
   const Options& options = parts.context.options;
-  neighbours_.bodies().marks = options.memory.witness_marks;
   if (options.serve) {
     wire::Endpoint port = options.locals[options.serve->local];
     port.port = options.serve->outside_port.value_or(port.port);
@@ -183,7 +182,6 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
              [&](const wire::SignedReceipt& message) {
                if (!neighbour->may_have_checked(arrived)) return;
                parts_.submitter.on_receipt(message.receipt, arrived);
-               neighbours_.on_receipt(*neighbour, message.receipt);
                on_receipt(message.receipt, arrived);
              });
 }
@@ -362,7 +360,8 @@ void NeighbourSide::rank_takers(Instant now) {
 
 Instant NeighbourSide::advance(Instant now, WallTime wall) {
   const Instant next = neighbours_.advance(now, wall);
-  const bool seeks = now >= direct_until() && parts_.tracker.seeks_a_loser();
+  const bool seeks =
+      now >= direct_until() && (parts_.tracker.seeks_a_loser() || neighbours_.misses_sides(now));
   loser_sought_since_ = seeks ? std::min(loser_sought_since_, now) : kNever;
   const auto& members = neighbours_.neighbourhood().members();
   if (neighbours_.neighbourhood().changes() != changes_reported_) {
@@ -413,7 +412,6 @@ void NeighbourSide::save(Memory& memory) const {
   const auto [day, bytes] = server != nullptr
                                 ? server->port.budget().to_save()
                                 : neighbours::Spending{earlier.served_day, earlier.served_bytes};
-  memory.witness_marks = neighbours_.bodies().marks;
   memory.served_day = day;
   memory.served_bytes = bytes;
   if (!finds_neighbours(parts_.context.options)) {

@@ -29,14 +29,12 @@
 //                                                             path's timeout if lost
 // 17  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
 // 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
-// 19  side blocks   UnnamedSides      get_headers, offer      0.6 s doubling to 30 s, while some
+// 19  side blocks   UnnamedSides      get_headers, describe   0.6 s doubling to 30 s, while some
 //                                                             relay has more than it can name
-// 20  body sizes    SizeQuestions     ask for sizes           Retry from 0.25 s, while a body is
-//                                                             in doubt
-// 21  have          Watchers          have                    0.7 s doubling to 2 s, in a split
+// 20  have          Watchers          have                    0.7 s doubling to 2 s, in a split
 //                                                             mesh, until it is noted
 //
-// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 21 belong to libraries
+// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 20 belong to libraries
 // below this one, which keep their constants.
 //
 // Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some.
@@ -57,7 +55,7 @@
 //
 // Pacers are not counted, since they only delay what an event or a timer above has called for:
 // Egress, Link, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
-// TransactionSender, and the waves of Watchers.
+// TransactionSender, WordDesk, and the waves of Watchers.
 #pragma once
 
 #include "base/time.h"

@@ -3,51 +3,119 @@
 namespace tessera::neighbours {
 namespace {
 
-uint64_t bare_size(const ledger::Block& block) {
-  return (block.weight() - block.bytes().size()) / 3;
+using wire::Announcement;
+using wire::Catalogue;
+using wire::Manifest;
+
+// For a word that is forged, or is on no known block. Its sender so takes 0.3% of a core at most.
+constexpr Duration kFine = 20ms;
+// The words on side blocks come before their headers, and this allows for 50.
+constexpr Duration kMostFines = 1s;
+
+Catalogue said_by(const Announcement& announcement) {
+  return {announcement.relay, {Catalogue::Entry::of(announcement.holdings.tip)}};
+}
+Catalogue said_by(const Manifest& manifest) {
+  return {manifest.relay, {Catalogue::Entry::of(manifest.info)}};
+}
+Catalogue said_by(const Catalogue& catalogue) { return catalogue; }
+
+template <class Statement>
+Catalogue claim_in(ByteView signed_statement) {
+  const auto statement = wire::peek<Statement>(signed_statement);
+  return statement ? said_by(*statement) : Catalogue{};
+}
+
+// It has no entry if the word is malformed.
+Catalogue claim_of(const wire::Word& word) {
+  if (word.kind == Announcement::kKind) return claim_in<Announcement>(word.statement);
+  if (word.kind == Manifest::kKind) return claim_in<Manifest>(word.statement);
+  return word.kind == Catalogue::kKind ? claim_in<Catalogue>(word.statement) : Catalogue{};
 }
 
 }  // namespace
 
-const Bodies::Tip* Bodies::Words::find(const wire::BlockInfo& info) const {
-  const auto found =
-      std::find_if(tips.rbegin(), tips.rend(), [&](const Tip& tip) { return *tip == info; });
-  return found != tips.rend() ? &*found : nullptr;
-}
-
-void Bodies::on_announcement(const wire::Announcement& announcement) {
-  const wire::BlockInfo& info = announcement.holdings.tip;
-  Words& its = signed_[announcement.relay];
-  if (its.find(info) != nullptr) return;
-  for (const auto& [relay, words] : signed_) {
-    if (const Tip* same = words.find(info)) return its.tips.push_back(*same);
+template <class Predicate>
+const Bodies::Word* Bodies::find(Predicate predicate) const {
+  for (const auto& [relay, words] : words_) {
+    const auto found = std::find_if(words.rbegin(), words.rend(), predicate);
+    if (found != words.rend() && setup_.roster->find(relay) != nullptr) return &*found;
   }
-  its.tips.push_back(std::make_shared<const wire::BlockInfo>(info));
+  return nullptr;
 }
 
-void Bodies::on_sizes(const wire::BodySizes& sizes) {
-  for (const wire::BodySizes::Body& body : sizes.bodies) signed_[sizes.relay].sizes.push_back(body);
+// Under a new roster its key may be gone, so that those below could not check it.
+bool Bodies::is_news(const Entry& entry) const {
+  return find([&](const Word& word) { return word.entry == entry && is_current(word); }) == nullptr;
 }
 
-bool Bodies::any_relay(const std::function<bool(const Words&)>& has_said) const {
-  return std::ranges::any_of(signed_, [&](const auto& relay) {
-    return setup_.roster->find(relay.first) != nullptr && has_said(relay.second);
+void Bodies::add(const Catalogue& said, const wire::Word& word) {
+  std::shared_ptr<Bytes> statement;
+  for (const Entry& entry : said.entries) {
+    if (!is_news(entry)) continue;
+    if (keeps_ && !statement) {
+      statement = std::make_shared<Bytes>(1, word.kind);
+      append(*statement, word.statement);
+    }
+    words_.try_emplace(said.relay, kMostWords)
+        .first->second.push_back({entry, statement, setup_.roster->serial()});
+  }
+}
+
+void Bodies::on_announcement(const Announcement& announcement, ByteView signed_announcement) {
+  add(said_by(announcement), {Announcement::kKind, signed_announcement});
+}
+
+void Bodies::on_manifest(const Manifest& manifest, ByteView signed_manifest) {
+  add(said_by(manifest), {Manifest::kKind, signed_manifest});
+}
+
+bool Bodies::is_valid(const wire::Word& word) const {
+  const wire::Roster& roster = *setup_.roster;
+  if (word.kind == Announcement::kKind)
+    return setup_.assembler.verify_announcement(word.statement, roster).has_value();
+  if (word.kind == Manifest::kKind)
+    return setup_.assembler.verify_manifest(word.statement, roster).has_value();
+  return wire::verify<Catalogue>(word.statement, roster).has_value();
+}
+
+std::vector<ledger::Hash> Bodies::on_word(transfer::HolderId from, const wire::Word& word,
+                                          Instant now) {
+  const Catalogue claim = claim_of(word);
+  if (std::ranges::any_of(claim.entries, std::bind_front(&Bodies::is_news, this))) {
+    Instant& fined = fined_until_.try_emplace(from, now).first->second;
+    if (fined > now + kMostFines) return {};
+    const auto is_of_use = [&](const Entry& entry) {
+      return setup_.tree.find(entry.block) != nullptr &&
+             find([&](const Word& other) { return other.entry.block == entry.block; }) == nullptr;
+    };
+    const bool valid = is_valid(word);
+    if (!valid || std::ranges::none_of(claim.entries, is_of_use))
+      fined = std::max(fined, now) + kFine;
+    if (!valid) return {};
+    add(claim, word);
+  }
+  std::vector<ledger::Hash> blocks(claim.entries.size());
+  std::ranges::transform(claim.entries, blocks.begin(), &Entry::block);
+  return blocks;
+}
+
+bool Bodies::is_signed(const wire::BlockInfo& info) const {
+  const Entry entry = Entry::of(info);
+  return find([&](const Word& word) { return word.entry == entry; }) != nullptr;
+}
+
+Bodies::WordPtr Bodies::word_on(const ledger::Hash& block,
+                                const std::optional<wire::BlockInfo>& info) const {
+  const Entry entry = info ? Entry::of(*info) : Entry{block};
+  const Word* found = find([&](const Word& word) {
+    return word.entry.block == block && (!info || word.entry == entry) && is_current(word);
   });
-}
-
-bool Bodies::is_signed(const ledger::Block& block, uint64_t body_bytes) const {
-  const wire::BodySizes::Body body{block.hash(), static_cast<uint32_t>(body_bytes)};
-  const auto describes = [&](const Tip& info) {
-    return info->body_bytes == body.bytes && info->header == block.header();
-  };
-  return any_relay([&](const Words& words) {
-    return std::ranges::any_of(words.tips, describes) || std::ranges::count(words.sizes, body) > 0;
-  });
+  return found != nullptr ? found->statement : nullptr;
 }
 
 bool Bodies::vouched(const transfer::Download& download) const {
-  return download.described_by_relay() ||
-         any_relay([&](const Words& words) { return words.find(download.info()) != nullptr; });
+  return download.described_by_relay() || is_signed(download.info());
 }
 
 bool Bodies::has_two_forms(const ledger::Block& block) const {
@@ -55,28 +123,8 @@ bool Bodies::has_two_forms(const ledger::Block& block) const {
 }
 
 bool Bodies::proven(const ledger::Block& block) const {
-  return !has_two_forms(block) || is_signed(block, block.bytes().size());
-}
-
-bool Bodies::is_implied(const ledger::Entry& entry, bool bare) const {
-  const ledger::Entry* known = setup_.tree.find(marks[bare ? 0 : 1]);
-  if (known == nullptr) return false;
-  const auto [low, high] = bare ? std::pair(&entry, known) : std::pair(known, &entry);
-  return ledger::HeaderTree::ancestor(high, low->height) == low;
-}
-
-bool Bodies::admit(const transfer::Download& download, const ledger::Block& block) {
-  if (!has_two_forms(block)) return true;
-  const ledger::Entry& entry = *setup_.tree.find(block.hash());
-  const bool bare = block.lacks_witnesses();
-  const bool implied = is_implied(entry, bare);
-  if (download.described_by_relay() || proven(block)) {
-    if (!implied) marks[bare ? 0 : 1] = entry.hash;
-    return true;
-  }
-  if (implied && (bare || !is_signed(block, bare_size(block)))) return true;
-  doubts_.push_back({entry.hash, entry.height, bare});
-  return false;
+  return !has_two_forms(block) ||
+         is_signed(transfer::describe_bytes(block.bytes(), transfer::make_sketch(block).size()));
 }
 
 }  // namespace tessera::neighbours

@@ -1,71 +1,73 @@
-// Which bytes a relay stands for. A neighbour's description of a block is nobody's word, and a hash
-// does not cover witnesses.
+// Which bytes the relays have signed for. A neighbour's description of a block is nobody's word,
+// and a hash does not cover witnesses.
 //
-// 1. Segments are passed down before their block is whole only if they match digests that a relay
-//    has signed, or has sent itself.
-// 2. A whole block is proven by its header, unless it is from before the chain's `witness_time`.
-//    Such a hash has two bodies, with witnesses and bare. Their sizes differ, so a relay's
-//    description tells which is valid.
-// 3. Witnesses begin at one block of a chain and never end. So a body with witnesses is also taken
-//    if it descends from one that a relay stands for, and a bare one if it is an ancestor of such.
-// 4. Any other is in *doubt*, until a relay has signed its size: see SizeQuestions.
+// 1. A *word* is a relay's signed description of a block: a manifest, an entry of a catalogue, or
+//    the tip of an announcement. A serving port sends the word with each description.
+// 2. A neighbour is first asked for a block only as a word describes it. See Tracker for the rest.
+// 3. A whole block is proven by its header, unless it is from before the chain's `witness_time`.
+//    Such a hash has two bodies, with witnesses and bare, and only a relay can say which is valid.
 //
-// It keeps the last 16 tips and 32 sizes that each relay has signed.
+// It keeps the last kMostWords that each relay was the first to sign, so a liar can push out no
+// other's.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
 
 #include "neighbours/setup.h"
-#include "wire/body_sizes.h"
+#include "wire/catalogue.h"
 
 namespace tessera::neighbours {
 
 class Bodies {
  public:
-  struct Doubt {
-    ledger::Hash block;
-    ledger::Height height = 0;
-    bool bare = false;
-  };
+  // More than a server has blocks in stock.
+  static constexpr size_t kMostWords = 256;
+  // The payload of a wire::Word.
+  using WordPtr = std::shared_ptr<const Bytes>;
 
   explicit Bodies(const Setup& setup) : setup_(setup) {}
+  // From now on it keeps the statements themselves, to be passed on.
+  void keep_statements() { keeps_ = true; }
 
   // Both are validly signed.
-  void on_announcement(const wire::Announcement& announcement);
-  void on_sizes(const wire::BodySizes& sizes);
+  void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
+  void on_manifest(const wire::Manifest& manifest, ByteView signed_manifest);
+  // Checks it, if it is news. Returns the blocks that it is a valid word on.
+  std::vector<ledger::Hash> on_word(transfer::HolderId from, const wire::Word& word, Instant now);
 
-  // Rule 1.
+  bool is_signed(const wire::BlockInfo& info) const;
+  // A word to pass on: on the block as described, or without `info` on any body. Null if there is
+  // none under the present roster.
+  WordPtr word_on(const ledger::Hash& block, const std::optional<wire::BlockInfo>& info) const;
+
+  // A relay has signed its description, or has sent that itself.
   bool vouched(const transfer::Download& download) const;
   bool has_two_forms(const ledger::Block& block) const;
-  // Rule 2, for a block that is at hand.
+  // Rule 3, for a block that is at hand, and for one that a download has brought.
   bool proven(const ledger::Block& block) const;
-  // Rules 2 to 4, for the block that a download has brought. It asks again each time it advances.
-  bool admit(const transfer::Download& download, const ledger::Block& block);
-  // The bodies that have been refused since the last call.
-  std::vector<Doubt> take_doubts() { return std::exchange(doubts_, {}); }
-
-  // The blocks from which rule 3 goes: a bare one, and one with witnesses. Each is the last that
-  // did not follow from the one before. They are as good after a restart.
-  std::array<ledger::Hash, 2> marks{};
+  bool admit(const transfer::Download& download, const ledger::Block& block) const {
+    return !has_two_forms(block) || vouched(download);
+  }
 
  private:
-  // Relays that agree share one, which saves 25 KB with eight of them.
-  using Tip = std::shared_ptr<const wire::BlockInfo>;
-  struct Words {
-    boost::circular_buffer<Tip> tips{16};
-    boost::circular_buffer_space_optimized<wire::BodySizes::Body> sizes{32};
-
-    // Null unless it is among the tips.
-    const Tip* find(const wire::BlockInfo& info) const;
+  using Entry = wire::Catalogue::Entry;
+  struct Word {
+    Entry entry;
+    WordPtr statement;
+    uint64_t serial = 0;  // of the roster under which it was checked
   };
 
-  bool any_relay(const std::function<bool(const Words&)>& has_said) const;
-  bool is_signed(const ledger::Block& block, uint64_t body_bytes) const;
-  bool is_implied(const ledger::Entry& entry, bool bare) const;
+  template <class Predicate>
+  const Word* find(Predicate predicate) const;
+  bool is_current(const Word& word) const { return word.serial == setup_.roster->serial(); }
+  bool is_news(const Entry& entry) const;
+  void add(const wire::Catalogue& said, const wire::Word& word);
+  bool is_valid(const wire::Word& word) const;
 
   const Setup& setup_;
-  std::map<wire::RelayId, Words> signed_;
-  std::vector<Doubt> doubts_;
+  bool keeps_ = false;
+  std::map<wire::RelayId, boost::circular_buffer_space_optimized<Word>> words_;
+  std::map<transfer::HolderId, Instant> fined_until_;
 };
 
 }  // namespace tessera::neighbours

@@ -50,7 +50,7 @@ Chain::Merit Chain::merit_of(const wire::Attestation& attestation,
                              const wire::Branch& branch) const {
   const int excess = std::max(static_cast<int>(branch.size()) - kSoundBranch, 0);
   return {transfer::proven_work(setup_.tree, attestation.tip) == attestation.work,
-          attestation.hears_half, -((excess + kBranchStep - 1) / kBranchStep)};
+          attestation.hears_half(), -((excess + kBranchStep - 1) / kBranchStep)};
 }
 
 std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire::Attested& attested,

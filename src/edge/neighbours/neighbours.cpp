@@ -24,12 +24,14 @@ constexpr Duration kLeastWatch = 1s;
 Neighbours::Neighbours(Setup setup, bool follows, bool finds)
     : setup_(std::move(setup)), follows_(follows), finds_(finds) {
   setup_.fetcher.suppliers().admits = std::bind_front(&Bodies::admit, &bodies_);
+  setup_.tracker.is_signed = std::bind_front(&Bodies::is_signed, &bodies_);
 }
 
 void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget budget) {
+  bodies_.keep_statements();
   server_ = std::make_unique<Server>(
-      setup_, chain_, sizes_, bodies_, address, mbit, std::move(budget),
-      [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
+      setup_, chain_, std::bind_front(&Neighbours::ways_to_words, this), bodies_, address, mbit,
+      std::move(budget), [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
   setup_.fetcher.suppliers().serves = true;
 }
 
@@ -40,7 +42,10 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
       [&](const wire::NeighbourList& list) {
         if (finds_) finder_.on_list(relay, from, list, now);
       },
-      [&](const wire::SignedSizes& sizes) { on_sizes(sizes, now); },
+      [&](const wire::SignedSizes& sizes) {
+        if (server_) server_->words.on_sizes(sizes, now);
+      },
+      [&](const wire::Word& word) { bodies_.on_word(relay, word, now); },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
 
@@ -56,7 +61,11 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
         unnamed_sides_.on_announcement(*news);
       },
       [&](const wire::SignedSizes& sizes) {
-        if (neighbour.may_have_checked(now)) on_sizes(sizes, now);
+        if (server_ && neighbour.may_have_checked(now)) server_->words.on_sizes(sizes, now);
+      },
+      [&](const wire::Word& word) {
+        for (const ledger::Hash& block : bodies_.on_word(neighbour.holder(), word, now))
+          unnamed_sides_.on_signed(neighbour, block);
       },
       [&](const wire::Watching& watching) { neighbourhood_.on_watching(neighbour, watching, now); },
       [&](const wire::Attested& attested) { on_attested(&neighbour, attested, now); });
@@ -66,21 +75,16 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
   if (server_) server_->port.set_time(now);
   if (const auto attestation = chain_.on_attested(from, attested, now)) {
     heard_work_ = std::max(heard_work_, attestation->work);
+    withheld_.on_attested(*attestation, now);
   }
   if (from != nullptr && from->attested != kLongAgo) from->source->stripe = from->stripe;
-}
-
-void Neighbours::on_sizes(const wire::SignedSizes& sizes, Instant now) {
-  for (wire::Channel& asker : sizes_.on_answer(sizes.statement, now)) {
-    server_->port.set_time(now);
-    server_->port.ration(Ration::brief, asker.path, now, [&] { asker.send(sizes); });
-  }
 }
 
 void Neighbours::on_announcement(const wire::Announcement& announcement,
                                  ByteView signed_announcement) {
   heard_work_ = std::max(heard_work_, announcement.holdings.work);
-  bodies_.on_announcement(announcement);
+  bodies_.on_announcement(announcement, signed_announcement);
+  withheld_.on_announcement(announcement);
   if (!neighbourhood_.members().empty()) news_.on_signed(announcement);
   if (server_) server_->watchers.on_announcement(announcement, signed_announcement);
 }
@@ -119,15 +123,16 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
   }
 }
 
-// A relay signs only the sizes of blocks that it holds, and those in reach may lag or have pruned.
-void Neighbours::ask_sizes(const wire::AskSizes& ask, Instant now) {
-  for (transfer::Source* way : ways_up(now)) way->channel.send(ask);
-  if (setup_.host.reaches_all_relays() || !upstream(now).empty()) return;
+// A relay signs only for blocks that it holds, and those in reach may lag or have pruned.
+std::vector<transfer::Source*> Neighbours::ways_to_words(Instant now) const {
+  std::vector<transfer::Source*> ways = ways_up(now);
+  if (setup_.host.reaches_all_relays() || !upstream(now).empty()) return ways;
   Neighbourhood::Members answering;
   std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(answering),
                        &Neighbour::answers);
   if (!answering.empty())
-    answering[setup_.entropy.word() % answering.size()]->source->channel.send(ask);
+    ways.push_back(answering[setup_.entropy.word() % answering.size()]->source.get());
+  return ways;
 }
 
 // One that was given up may be back, and be the only way.
@@ -154,7 +159,7 @@ Instant Neighbours::chase(bool direct, Instant now) {
   const auto unanswered = [](const transfer::Fetcher::Job& job) {
     return !job.offerer && job.download->unanswered();
   };
-  const bool behind = heard_work_ > setup_.host.tip().work ||
+  const bool behind = heard_work_ > setup_.host.tip().work || misses_sides(now) ||
                       std::ranges::any_of(setup_.fetcher.jobs(), unanswered);
   if (!behind) behind_since_ = now;
   if (now < chase_at_) return behind ? chase_at_ : kNever;
@@ -221,7 +226,6 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   Instant next = server_ ? server_->advance(now, wall) : kNever;
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
-  next = std::min(next, sizes_.advance(now));
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();

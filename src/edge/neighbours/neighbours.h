@@ -9,6 +9,7 @@
 #include "neighbours/news.h"
 #include "neighbours/server.h"
 #include "neighbours/unnamed_sides.h"
+#include "neighbours/withheld_sides.h"
 
 namespace tessera::neighbours {
 
@@ -38,9 +39,6 @@ class Neighbours {
   bool from_relay(wire::RelayId relay, const wire::Endpoint& from, const wire::Sealed& sealed,
                   Instant now);
   bool from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now);
-  void on_receipt(const Neighbour& from, ByteView signed_receipt) {
-    unnamed_sides_.on_receipt(from, signed_receipt);
-  }
   // It is validly signed.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
 
@@ -48,6 +46,8 @@ class Neighbours {
   // Call it about once a second, before advance().
   void review(uint64_t turn, Instant now);
 
+  // A relay has attested side blocks that nobody has named.
+  bool misses_sides(Instant now) const { return follows_ && withheld_.any(now); }
   // Whether it is passing on another client's offers.
   bool passes_up(Instant now) const { return server_ && server_->offers.busy(now); }
   // Those by which a block may get to the relays, the likeliest first. None while those serve.
@@ -55,10 +55,9 @@ class Neighbours {
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
-  void on_sizes(const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
   void pass_up(wire::Offer offer, Instant now);
-  void ask_sizes(const wire::AskSizes& ask, Instant now);
+  std::vector<transfer::Source*> ways_to_words(Instant now) const;
   // Whether the relays alone give the client all that it needs.
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
   Instant chase(bool direct, Instant now);
@@ -75,9 +74,9 @@ class Neighbours {
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
-  SizeQuestions sizes_{setup_, bodies_, std::bind_front(&Neighbours::ask_sizes, this)};
   News news_{setup_, bodies_};
   UnnamedSides unnamed_sides_{setup_, neighbourhood_};
+  WithheldSides withheld_;
   std::unique_ptr<Server> server_;
   ledger::Work heard_work_;  // the most that has been signed for
   Instant wary_until_ = kLongAgo;

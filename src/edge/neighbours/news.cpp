@@ -61,7 +61,7 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
     news = setup_.assembler.verify_announcement(have.announcement, *setup_.roster);
     if (!news) return std::nullopt;
     on_signed(*news);
-    bodies_.on_announcement(*news);
+    bodies_.on_announcement(*news, have.announcement);
     setup_.host.on_forwarded(*news, now);
   }
 

@@ -12,13 +12,13 @@ Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
                      question == offer || question == describe || question == ask_sizes ||
-                     question == noted;
+                     question == noted || question == wire::AskCatalogue::kType;
   return brief ? Ration::brief : Ration::listing;
 }
 
 }  // namespace
 
-Server::Server(const Setup& setup, Chain& chain, SizeQuestions& sizes, const Bodies& bodies,
+Server::Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& bodies,
                const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
       stock(setup, bodies),
@@ -27,9 +27,9 @@ Server::Server(const Setup& setup, Chain& chain, SizeQuestions& sizes, const Bod
       watchers(setup, port, stock, requests),
       offers(setup, stock, bodies, std::move(pass_up)),
       enlister(setup, address, mbit),
+      words(setup, port, stock, bodies, std::move(ways_up)),
       setup_(setup),
-      chain_(chain),
-      sizes_(sizes) {}
+      chain_(chain) {}
 
 std::vector<wire::Endpoint> Server::dependents(Instant now) const {
   std::vector<wire::Endpoint> addresses = watchers.dependents(now);
@@ -98,7 +98,10 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         }
         describe(channel, request);
       },
-      [&](const wire::AskSizes& ask) { sizes_.on_ask(channel, ask, now); },
+      [&](const wire::AskSizes& ask) { words.on_ask_sizes(channel, ask); },
+      [&](const wire::AskCatalogue& ask) {
+        words.answer(channel, {ask.blocks.data(), ask.blocks.size()}, ask.hops);
+      },
       [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
@@ -116,12 +119,14 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
 }
 
 void Server::describe(wire::Channel& channel, const wire::Describe& request) {
+  words.answer(channel, {request.blocks.data(), request.blocks.size()}, 0);
   transfer::send_descriptions(channel, setup_.tree, request,
                               [&](const ledger::Hash& hash) { return stock.describe(hash); });
 }
 
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
   stock.add(block, entry, backorders.wants(entry));
+  words.on_block(entry);
   port.set_time(now);
   for (wire::Channel& asker : backorders.on_block(*block, now))
     port.ration(Ration::brief, asker.path, now, [&] { describe(asker, {.blocks = {entry.hash}}); });
@@ -131,7 +136,7 @@ Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
   Instant next = offers.advance(now, wall + kMostClockLag);
-  next = std::min({next, watchers.advance(now), backorders.advance(now, wall)});
+  next = std::min({next, watchers.advance(now), backorders.advance(now, wall), words.advance(now)});
   return std::min(next, requests.advance(now));
 }
 

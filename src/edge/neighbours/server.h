@@ -8,15 +8,15 @@
 #include "neighbours/depository.h"
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
-#include "neighbours/size_questions.h"
 #include "neighbours/watchers.h"
+#include "neighbours/word_desk.h"
 #include "wire/chain_messages.h"
 
 namespace tessera::neighbours {
 
 class Server {
  public:
-  Server(const Setup& setup, Chain& chain, SizeQuestions& sizes, const Bodies& bodies,
+  Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& bodies,
          const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up);
 
   // False if it is dropped.
@@ -39,6 +39,7 @@ class Server {
   Watchers watchers;
   Offers offers;
   Enlister enlister;
+  WordDesk words;
 
  private:
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
@@ -47,7 +48,6 @@ class Server {
 
   const Setup& setup_;
   Chain& chain_;
-  SizeQuestions& sizes_;
   Carrier carrier_{setup_, port};
   Depository depository_{port, offers};
 };

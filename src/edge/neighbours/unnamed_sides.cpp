@@ -3,8 +3,8 @@
 namespace tessera::neighbours {
 namespace {
 
-// A server passes on ten offers a second for one network.
-constexpr size_t kOffersOfARound = 8;
+// Two questions, whose answers have about 25 KB.
+constexpr size_t kBlocksOfARound = 64;
 constexpr Duration kLeastGap = 600ms;
 constexpr Duration kLongestGap = 30s;
 
@@ -26,14 +26,9 @@ bool UnnamedSides::is_unproven(const ledger::Entry& entry) const {
   return setup_.host.lacks(entry) && !setup_.tracker.seeks(entry);
 }
 
-void UnnamedSides::on_receipt(const Neighbour& from, ByteView signed_receipt) {
-  const auto claimed = wire::peek<wire::Receipt>(signed_receipt);
-  if (!claimed || std::ranges::count(asked_, claimed->block) == 0) return;
-  const ledger::Entry* entry = setup_.tree.find(claimed->block);
-  if (entry == nullptr || !is_unproven(*entry) ||
-      !wire::verify<wire::Receipt>(signed_receipt, *setup_.roster)) {
-    return;
-  }
+void UnnamedSides::on_signed(const Neighbour& from, const ledger::Hash& block) {
+  const ledger::Entry* entry = setup_.tree.find(block);
+  if (std::ranges::count(asked_, block) == 0 || entry == nullptr || !is_unproven(*entry)) return;
   setup_.tracker.want(*entry, from.holder());
   rounds_ = {};
 }
@@ -52,7 +47,7 @@ void UnnamedSides::begin_round(Instant now) {
 }
 
 // They are drawn by lot, since a neighbour may have listed headers that no relay knows.
-void UnnamedSides::ask_for_receipts(Neighbour& neighbour) {
+void UnnamedSides::ask_for_words(const Neighbour& neighbour, Instant now) {
   std::vector<const ledger::Entry*> unproven;
   for (ledger::Height height = lowest_height(); height <= setup_.tree.best()->height; ++height) {
     for (uint32_t i = 0; const ledger::Entry* entry = setup_.tree.at_height(height, i); ++i) {
@@ -60,21 +55,18 @@ void UnnamedSides::ask_for_receipts(Neighbour& neighbour) {
     }
   }
   asked_.clear();
-  for (; !unproven.empty() && asked_.size() < kOffersOfARound; unproven.pop_back()) {
+  for (; !unproven.empty() && asked_.size() < kBlocksOfARound; unproven.pop_back()) {
     std::swap(unproven[setup_.entropy.word() % unproven.size()], unproven.back());
     asked_.push_back(unproven.back()->hash);
-    // Whoever holds a block looks at no more of its offer than the header.
-    neighbour.source->channel.send(
-        wire::Offer{.info = {unproven.back()->header, sizeof(ledger::Header) + 1},
-                    .nonce = setup_.entropy.word() | 1});
   }
+  setup_.tracker.questions().describe(neighbour.holder(), asked_, now);
 }
 
 Instant UnnamedSides::advance(Instant now) {
   if (crowded_.empty()) return kNever;
   if (const auto read = reading_.lock(); read && !setup_.tracker.scanning(read->holder())) {
     reading_.reset();
-    ask_for_receipts(*read);
+    ask_for_words(*read, now);
   }
   const Instant due = std::max(rounds_.due(kLeastGap, kLongestGap), last_round_ + kLeastGap);
   if (now < due) return due;

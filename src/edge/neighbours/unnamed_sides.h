@@ -2,8 +2,8 @@
 // cannot read that relay's headers.
 //
 // In each round it reads one neighbour's headers of the fork window. Those are nobody's word, so it
-// offers that neighbour each side block among them that it does not know to be valid. The relays
-// hold it already and answer with receipts, and a block with a receipt is wanted.
+// asks that neighbour about the side blocks among them that it does not know to be valid. A block
+// for which a relay's word comes (see Bodies) is wanted.
 //
 // Rounds go to the neighbours by turns, ever more rarely while nothing changes.
 #pragma once
@@ -19,14 +19,15 @@ class UnnamedSides {
 
   // It is validly signed, and a neighbour has passed it on.
   void on_announcement(const wire::Announcement& announcement);
-  void on_receipt(const Neighbour& from, ByteView signed_receipt);
+  // The neighbour has passed on a valid word on it.
+  void on_signed(const Neighbour& from, const ledger::Hash& block);
   Instant advance(Instant now);
 
  private:
   ledger::Height lowest_height() const;
   bool is_unproven(const ledger::Entry& entry) const;
   void begin_round(Instant now);
-  void ask_for_receipts(Neighbour& neighbour);
+  void ask_for_words(const Neighbour& neighbour, Instant now);
 
   const Setup& setup_;
   const Neighbourhood& neighbourhood_;

@@ -11,6 +11,8 @@ using ledger::Entry;
 using ledger::Hash;
 using ledger::Height;
 
+using Unused = std::array<uint8_t, 64>;
+
 constexpr uint32_t kVersion = 3;
 
 template <Plain T>
@@ -106,7 +108,7 @@ Bytes encode_memory(const client::Memory& memory) {
     append_plain(out, gap.end - 1);
   }
   append_plain(out, record.gaps_until);
-  for (const Hash& mark : memory.witness_marks) append_plain(out, mark);
+  append_plain(out, Unused{});
   append_plain(out, checksum(out));
   return out;
 }
@@ -155,9 +157,7 @@ client::Memory decode_memory(ByteView bytes, const std::filesystem::path& path,
     }
     record.gaps_until = in.get<Height>();
   }
-  for (Hash& mark : memory.witness_marks) {
-    if (version >= 2 && goes_on()) mark = in.get<Hash>();
-  }
+  if (version >= 2 && goes_on()) in.get<Unused>();
   in.get<Checksum>();
   if (!in.finished() || !intact(bytes)) throw damaged(path);
   if (version < 3) record = convert(former, std::move(record), headers);

@@ -52,7 +52,7 @@ inline constexpr Duration kJob = 20us;  // *
 inline constexpr Duration kSignatures = 92us;
 inline constexpr PerByte kStoredByte{3800};
 inline constexpr PerByte kLoadedByte{3100};
-inline constexpr PerByte kCodedByte{1600};
+inline constexpr PerByte kCodedByte{1780};
 inline constexpr Duration kSync = 1ms;  // *
 
 // From a relay's launch until its sockets are open, and from a child's launch until it runs.
@@ -75,7 +75,7 @@ inline constexpr PerByte kClientFinishKnown{1170};
 inline constexpr PerByte kClientFinishNew{2970};
 inline constexpr PerByte kClientPrepare{700};
 // Collecting or coding a stripe and checking it, by its bytes; restoring an object from parity.
-inline constexpr PerByte kClientStripe{800};
+inline constexpr PerByte kClientStripe{840};
 inline constexpr PerByte kClientRestore{100};
 
 }  // namespace tessera::model::cost

@@ -322,6 +322,9 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
           [&](const wire::AskSizes& ask) {
             receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
           },
+          [&](const wire::AskCatalogue& ask) {
+            receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
+          },
           [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
   return taken ? "" : "unexpected";

@@ -99,11 +99,11 @@ TEST_F(Stripes, AWrongByteCostsOnlyItsOwnStripe) {
 }
 
 TEST_F(Stripes, AWrongRepairSymbolThatWasNotNeededIsNotPassedOn) {
-  const CodedObject object = random_object(100'000);
+  const CodedObject object = random_object(1'900'000);
   ObjectDecoder decoder = decoder_of(object.info());
   Bytes wrong = *object.stripe(7);
-  ++wrong.back();
-  send_piece(decoder, 7, wrong, object.layout().pieces() - 1);
+  ++wrong[object.layout().data_bytes()];
+  send_piece(decoder, 7, wrong, object.layout().data_pieces);
   ASSERT_EQ(send(decoder, 7, wrong), Outcome::checked);
   EXPECT_TRUE(*decoder.stripe(7) == *object.stripe(7));
 }

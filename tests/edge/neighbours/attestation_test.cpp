@@ -21,10 +21,11 @@ class Attestations : public ServingClient {
   }
   Bytes attest(const wire::Nonce& root, const wire::SecretKey& key, bool hears_half = true) const {
     const ledger::Entry& tip = node->tip();
-    return wire::sign(
-        wire::Attestation{
-            .hears_half = hears_half, .root = root, .tip = tip.header, .work = tip.work},
-        roster->chain, key);
+    return wire::sign(wire::Attestation{.mark = static_cast<uint8_t>(hears_half),
+                                        .root = root,
+                                        .tip = tip.header,
+                                        .work = tip.work},
+                      roster->chain, key);
   }
   Sent answer(const wire::Nonce& nonce, ByteView attestation, const wire::Branch& branch = {}) {
     upstream.send(wire::Attested{nonce, 2, branch, attestation});

@@ -59,8 +59,7 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
                 .relays = {{3, ticket, {1, 2, 3}, {0, 77}}, {.id = 4}},
                 .downlink_bytes_per_s = 125e6,
                 .served_day = std::chrono::sys_days(std::chrono::days(20'000)),
-                .served_bytes = 77,
-                .witness_marks = {chain[0]->hash(), chain[1]->hash()}});
+                .served_bytes = 77});
   }
   const State state(directory, roster);
   EXPECT_EQ(state.headers()->size(), 5);
@@ -69,7 +68,6 @@ TEST_F(StateTest, KeepsEverythingAndKeepsTicketsPrivate) {
   EXPECT_EQ(state.memory().downlink_bytes_per_s, 125e6);
   EXPECT_EQ(state.memory().served_day.time_since_epoch().count(), 20'000);
   EXPECT_EQ(state.memory().served_bytes, 77);
-  EXPECT_EQ(state.memory().witness_marks, (std::array{chain[0]->hash(), chain[1]->hash()}));
   ASSERT_EQ(state.memory().relays.size(), 1) << "relay 4 is not on the roster";
   EXPECT_EQ(state.memory().relays[0].ticket->secret.k1, 11);
   EXPECT_EQ(state.memory().relays[0].vouchers, (std::vector<uint64_t>{0, 77}));

@@ -260,7 +260,10 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   }
   table_.on_answer(*entry, id, held);
   const bool believed = standing_of(id, now) != Standing::discredited || !may_give_up(*entry);
-  if (held && believed) fetch(id, *entry, description.info, push, now);
+  if (!held || !believed || !table_.contains(*entry)) return;
+  const bool last_resort = table_.rounds(*entry) > 1 || fetcher_.last_progress(entry->hash);
+  if (is_relay(id) || last_resort || is_signed(description.info))
+    fetch(id, *entry, description.info, push, now);
 }
 
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {

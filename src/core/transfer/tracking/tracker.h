@@ -4,7 +4,9 @@
 //
 // Only a header with its work proven and its parent known is ever wanted, and only if a relay
 // stands for it: a signed tip or side block, a block in a relay's own headers, or an ancestor of
-// one. A neighbour becomes a source of a block only by describing it when asked.
+// one. A neighbour becomes a source of a block only by describing it when asked, as a relay has
+// signed it. Its own description is the last resort, once a round has brought no other: it may be
+// the only honest path, and know no signed words or reach no relay that still has the block.
 //
 // A client's link goes first to new tips, in the order heard (but the newest first while it has no
 // tip), then to their recent ancestors, to their rivals, to older blocks that it has missed, and to
@@ -126,6 +128,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   Link::Backlog backlog(Instant now) const;
   // Something changed that may let more be fetched.
   void poke() { due_ = kLongAgo; }
+
+  // Whether a relay has signed a description that a neighbour gives.
+  std::function<bool(const wire::BlockInfo&)> is_signed = [](const auto&) { return true; };
 
  private:
   // Of a block's downloads.

@@ -14,12 +14,13 @@ void Attester::on_ask(const wire::Channel& channel, const wire::AskAttestation& 
 }
 
 void Attester::sign(const wire::Announcement& current) {
-  const wire::Attestation attestation{.relay = current.relay,
-                                      .time_ms = context_.wall.time_since_epoch().count(),
-                                      .hears_half = current.hears_half(),
-                                      .root = held_->close(),
-                                      .tip = current.holdings.tip.header,
-                                      .work = current.holdings.work};
+  wire::Attestation attestation{.relay = current.relay,
+                                .time_ms = context_.wall.time_since_epoch().count(),
+                                .root = held_->close(),
+                                .tip = current.holdings.tip.header,
+                                .work = current.holdings.work};
+  if (current.hears_half())
+    attestation.mark = attestation.sides_mark(current.holdings.sides_digest());
   held_->answer(wire::sign(attestation, context_.roster().chain, context_.signing_key()), {}, 0);
   context_.count("attestations");
 }

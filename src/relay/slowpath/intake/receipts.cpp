@@ -94,6 +94,19 @@ void Receipts::vouch(wire::Channel& channel, const Party& party, const wire::Ask
   channel.send(wire::SignedSizes{bytes});
 }
 
+void Receipts::vouch(wire::Channel& channel, const Party& party, const wire::AskCatalogue& ask,
+                     Instant now) {
+  if (!may_sign_for(party, now)) return;
+  wire::Catalogue catalogue{context_.identity.id};
+  for (const ledger::Hash& block : ask.blocks) {
+    if (const auto info = inventory_.describe(block))
+      catalogue.entries.push_back(wire::Catalogue::Entry::of(*info));
+  }
+  if (catalogue.entries.empty()) return;
+  const Bytes bytes = wire::sign(catalogue, context_.roster().chain, context_.signing_key());
+  channel.send(wire::Word{wire::Catalogue::kKind, bytes});
+}
+
 void Receipts::ask(const wire::Channel& channel, const Party& party, const ledger::Hash& block,
                    uint64_t nonce, Instant now) {
   if (nonce == 0 || !may_sign_for(party, now)) return;

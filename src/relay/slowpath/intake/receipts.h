@@ -9,6 +9,7 @@
 #include "slowpath/intake/ration.h"
 #include "slowpath/mesh/mesh.h"
 #include "wire/body_sizes.h"
+#include "wire/catalogue.h"
 
 namespace tessera::slowpath {
 
@@ -29,6 +30,8 @@ class Receipts {
               std::string_view reason, Instant now);
   // Signs which body it holds of each block, for a client behind neighbours.
   void vouch(wire::Channel& channel, const Party& party, const wire::AskSizes& ask, Instant now);
+  void vouch(wire::Channel& channel, const Party& party, const wire::AskCatalogue& ask,
+             Instant now);
   void on_peer_receipt(ByteView signed_receipt);
   void tell(const ledger::Hash& block, wire::OfferStatus::State state,
             std::string_view reason = {});

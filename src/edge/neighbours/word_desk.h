@@ -1,0 +1,60 @@
+// Gives those who ask a serving port the relays' words on its blocks (see Bodies).
+//
+// 1. Most blocks come with a word. For one that has none when it comes, or when it is asked about,
+//    the desk asks upward. It keeps no timer for that: the asker repeats its question.
+// 2. It asks ten times a second at most, about the blocks in stock first.
+// 3. A client that knows no words asks for a block's signed size. Those questions go up in turn,
+//    and each relay's answer comes down once.
+// 4. Either kind of question is passed up by eight servers at most.
+#pragma once
+
+#include "neighbours/places.h"
+#include "neighbours/serving_port.h"
+#include "neighbours/stock.h"
+#include "wire/body_sizes.h"
+
+namespace tessera::neighbours {
+
+// Relays, and neighbours that may lead to one.
+using WaysUp = std::function<std::vector<transfer::Source*>(Instant now)>;
+
+class WordDesk {
+ public:
+  WordDesk(const Setup& setup, ServingPort& port, const Stock& stock, const Bodies& bodies,
+           WaysUp ways_up)
+      : setup_(setup), port_(port), stock_(stock), bodies_(bodies), ways_up_(std::move(ways_up)) {}
+
+  // It has just been put in stock.
+  void on_block(const ledger::Entry& entry);
+  // `hops`: the servers that have passed the question up.
+  void answer(wire::Channel& asker, std::span<const ledger::Hash> blocks, uint8_t hops);
+  void on_ask_sizes(const wire::Channel& asker, wire::AskSizes ask);
+  void on_sizes(const wire::SignedSizes& sizes, Instant now);
+  Instant advance(Instant now);
+
+ private:
+  struct Need {
+    ledger::Hash block;
+    uint8_t hops = 0;
+  };
+  struct SizeAsker {
+    wire::Channel channel;
+    wire::AskSizes ask;
+    transfer::RelaySet told;
+    bool passed_up = false;
+  };
+
+  void need(const ledger::Hash& block, uint8_t hops);
+  wire::AskCatalogue take_question();
+
+  const Setup& setup_;
+  ServingPort& port_;
+  const Stock& stock_;
+  const Bodies& bodies_;
+  WaysUp ways_up_;
+  boost::circular_buffer_space_optimized<Need> needed_{Bodies::kMostWords};
+  Places<SizeAsker> size_askers_{32};
+  Instant free_at_ = kLongAgo;
+};
+
+}  // namespace tessera::neighbours

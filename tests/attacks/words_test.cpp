@@ -1,0 +1,66 @@
+// Behind a neighbour, blocks that are not the tip come on a relay's signed word too.
+#include "attacks/chain_story.h"
+#include "wire/catalogue.h"
+
+namespace tessera::sim {
+namespace {
+
+template <class Message>
+std::vector<Message> messages_in(const std::vector<Packet>& packets) {
+  std::vector<Message> messages;
+  for (const Packet& packet : packets) {
+    if (wire::type_of(packet.bytes) != Message::kType) continue;
+    messages.push_back(
+        wire::parse<Message>(wire::Sealed::split(packet.bytes).value().payload).value());
+  }
+  return messages;
+}
+
+class Words : public ChainStory {
+ protected:
+  Words() : ChainStory(1) {}
+
+  Hosts server() const { return only(servers[0]->host()); }
+  Hosts victim() const { return only(node.host()); }
+
+  // Two blocks lose a race while the node hears nothing. No announcement describes the first.
+  const Block& miss_a_side_branch() {
+    const Block& base = publish(mine());
+    publish(mine_on(publish(mine_on(publish(mine_on(base))))));
+    const auto deaf = separate(victim(), server());
+    const Block& first = mine_on(base);
+    const Block& second = mine_on(first);
+    pool.submit(first);
+    pool.submit(second);
+    world.run_for(1s);
+    EXPECT_TRUE(servers[0]->holds(second));
+    return first;
+  }
+  // How often the node asks about it until it holds it.
+  ptrdiff_t questions_about(const Block& block) {
+    const Recording sent = record(world, victim(), server());
+    EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+    return std::ranges::count_if(messages_in<wire::Describe>(*sent), [&](const auto& question) {
+      return std::ranges::count(question.blocks, block.hash) > 0;
+    });
+  }
+};
+
+TEST_F(Words, AServerHasOneForEachBlockBeforeItIsAsked) {
+  const auto cut_off = separate(victim(), relays());
+  world.run_for(4s);
+  EXPECT_EQ(questions_about(miss_a_side_branch()), 1);
+}
+
+TEST_F(Words, WithoutOneANeighboursDescriptionIsOnlyTheLastResort) {
+  const auto no_words = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Word::kType;
+  };
+  const auto cut_off = separate(victim(), relays());
+  const auto earlier_release = apply({{server(), victim(), Harm::none, no_words}});
+  world.run_for(4s);
+  EXPECT_EQ(questions_about(miss_a_side_branch()), 2);
+}
+
+}  // namespace
+}  // namespace tessera::sim
