@@ -40,8 +40,11 @@ void Receipts::answer(Waiter& waiter, const Quarantine::Item* withheld) {
   for (auto& [id, peer] : mesh_.peers()) {
     if (peer.heard()) peers.push_back(&peer);
   }
-  std::ranges::stable_sort(peers, {}, [](const Peer* peer) { return peer->source->path.rtt(); });
   if (peers.size() > kPeersAsked) {
+    // The nearest, and the others in turn by their numbers. Their order by distance keeps changing.
+    const auto nearest = std::ranges::min_element(
+        peers, {}, [](const Peer* peer) { return peer->source->path.rtt(); });
+    std::rotate(peers.begin(), nearest, nearest + 1);
     peers[1] = peers[1 + waiter.turn % (peers.size() - 1)];
     peers.resize(kPeersAsked);
   }
