@@ -1,6 +1,6 @@
 # deadline-3: some blocks never get out, or never arrive
 
-**Found by** sweeps of `tessera-sim`, with `--pools` unless stated. Rank 2. **Partly open.**
+**Found by** sweeps of `tessera-sim`, with `--pools` unless stated. Rank 2. **Fixed.**
 
 | Seeds | Cause | Fix | Test |
 |---|---|---|---|
@@ -19,6 +19,7 @@
 | `--neighbours` 310013957 | The only carrier had garbled its upload, and the relays went on refusing that block from it. | A relay forgets a bad body after 3 s. | `OnlyNeighbour.WhoseFirstUpload*` |
 | 450004530, 440002616 | The only relay that had a race's loser lost its disk. The block had come to the hidden address, so the pool took it to be out. | That ends once every relay in reach has named all its branches, without the block, for 7 s. | `OnlyHolder.*` |
 | `--neighbours` 510004077 | The same loss, with servers that had the block from that relay. They passed its offers only to the relays, on paths that drop blocks. | After 1 s such offers go to neighbours too. | `LongLine.OfServers*` |
+| A story | A rogue guide passes on attestations, which covered only the tip, and never names a race's loser. A signed manifest does not help, since the guide withholds that too. | An attestation [marks the side blocks](../signed-words.md). A mark that no announcement fits counts as a loser that is sought. | `HardWays.ARacesLoser*` |
 
 Each story failed before its fix.
 
@@ -26,9 +27,7 @@ Each story failed before its fix.
 ask without end, and the answers to them left that lane no time. With a better lane, deposits to three carriers followed each other and kept the real
 upload off a 4 Mbit/s line, as a model tester found: 10 to 13 s for 990 KB, where it had been 4. A rest now follows each, and nine runs took 3.7 to 5.2 s (`SoundCarriers.*`).
 
-**Open.** Blocks are deposited three at a time, so five of 100 KB took 5.1 s through three such carriers. A rogue guide that never names a loser still keeps it from a cut-off client that no relay
-pushes to: an attestation covers only the tip, and every such client would have to keep a one-way path beside its chain
-(`HardWays.ARacesLoser*`, expected to fail).
+**Limit.** Blocks are deposited three at a time, so five of 100 KB took 5.1 s through three such carriers.
 
 **Cost.** A cut-off client whose block takes over 1.5 s sends some more polls through its neighbours, and may go on by a carrier although its chain was only slow.
 A pool whose own upload has stood still for 2 s now polls through its neighbours too, who then see that it is a pool.

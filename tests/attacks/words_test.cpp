@@ -36,11 +36,15 @@ class Words : public ChainStory {
     EXPECT_TRUE(servers[0]->holds(second));
     return first;
   }
-  // How often the node asks about it until it holds it.
+  // How often the node asks about it before it asks for its bytes.
   ptrdiff_t questions_about(const Block& block) {
     const Recording sent = record(world, victim(), server());
     EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
-    return std::ranges::count_if(messages_in<wire::Describe>(*sent), [&](const auto& question) {
+    const std::vector<Packet> before(
+        sent->begin(), std::ranges::find(*sent, wire::Type::request, [](const Packet& each) {
+          return wire::type_of(each.bytes);
+        }));
+    return std::ranges::count_if(messages_in<wire::Describe>(before), [&](const auto& question) {
       return std::ranges::count(question.blocks, block.hash) > 0;
     });
   }

@@ -1,6 +1,6 @@
 // A relay's word on which body of a block it has validated. Before the chain's `witness_time` a
-// header fits two, with witnesses and bare, and their sizes differ. Only clients that know no
-// catalogues ask for it.
+// header fits two, with witnesses and bare, and their sizes differ. It is needed only where a
+// client or its server knows no catalogues.
 #pragma once
 
 #include "wire/messages.h"

@@ -32,7 +32,7 @@ uint64_t Holdings::sides_digest() const {
 
 uint8_t Attestation::sides_mark(uint64_t digest) const {
   if (digest == 0) return 1;
-  return static_cast<uint8_t>(2 + SipHash(std::bit_cast<Secret>(root)).add(digest).finish(8) % 254);
+  return static_cast<uint8_t>(2 + SipHash(std::bit_cast<Secret>(root)).add(digest).finish(8) % 126);
 }
 
 template <class Statement>

@@ -73,10 +73,11 @@ struct Receipt {
 // "These were my tip and side blocks after `root` was chosen, and I am not behind."
 struct Attestation {
   static constexpr uint8_t kKind = 3;
+  static constexpr uint8_t kHearsAll = 0x80;
 
   RelayId relay = 0;
   int64_t time_ms = 0;  // the relay's wall clock
-  // 0 unless it hears half of the roster. Then 1 if it names no side block, or else sides_mark().
+  // 0 unless it hears half of the roster. Otherwise sides_mark(), plus kHearsAll if it does that.
   uint8_t mark = 0;
   std::array<uint8_t, 16> root{};  // of a NonceTree
   ledger::Header tip{};
@@ -85,8 +86,10 @@ struct Attestation {
   TESSERA_FIELDS(relay, time_ms, mark, root, tip, work)
 
   bool hears_half() const { return mark > 0; }
-  // What `mark` is for a relay that hears half, and whose holdings have this sides_digest(). Two
-  // digests share it for one root in 254.
+  bool hears_all() const { return mark >= kHearsAll; }
+  bool may_have_sides(uint64_t digest) const { return mark % kHearsAll == sides_mark(digest); }
+  // From 1 to 127, for holdings with this sides_digest(). Two digests share it for one root in 126,
+  // and none shares that of no side blocks.
   uint8_t sides_mark(uint64_t digest) const;
 };
 

@@ -47,6 +47,7 @@
 //     Ask for the next roster                         RosterWatch    3; 1 with no relay in reach
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
+//     Ask the size of a body that no word covers      Neighbours     1
 //     Renew the listings                              Enlister       32; more until one is answered
 //     Renew a server's old certificate                Anchoring      12; 1 while it has none
 //     Let another holder have the long read           Anchoring      6

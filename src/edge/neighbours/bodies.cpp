@@ -20,6 +20,13 @@ Catalogue said_by(const Manifest& manifest) {
 }
 Catalogue said_by(const Catalogue& catalogue) { return catalogue; }
 
+// It stands in the place of a digest.
+Catalogue::Entry size_entry(const ledger::Hash& block, uint32_t bytes) {
+  Catalogue::Entry entry{block};
+  copy_bytes(bytes_of(bytes), entry.digest);
+  return entry;
+}
+
 template <class Statement>
 Catalogue claim_in(ByteView signed_statement) {
   const auto statement = wire::peek<Statement>(signed_statement);
@@ -53,7 +60,7 @@ void Bodies::add(const Catalogue& said, const wire::Word& word) {
   std::shared_ptr<Bytes> statement;
   for (const Entry& entry : said.entries) {
     if (!is_news(entry)) continue;
-    if (keeps_ && !statement) {
+    if (keeps_ && !statement && !word.statement.empty()) {
       statement = std::make_shared<Bytes>(1, word.kind);
       append(*statement, word.statement);
     }
@@ -106,10 +113,11 @@ bool Bodies::is_signed(const wire::BlockInfo& info) const {
 }
 
 Bodies::WordPtr Bodies::word_on(const ledger::Hash& block,
-                                const std::optional<wire::BlockInfo>& info) const {
+                                const std::optional<wire::BlockInfo>& info, bool current) const {
   const Entry entry = info ? Entry::of(*info) : Entry{block};
   const Word* found = find([&](const Word& word) {
-    return word.entry.block == block && (!info || word.entry == entry) && is_current(word);
+    return word.entry.block == block && (!info || word.entry == entry) && word.statement &&
+           (!current || is_current(word));
   });
   return found != nullptr ? found->statement : nullptr;
 }
@@ -120,6 +128,25 @@ bool Bodies::vouched(const transfer::Download& download) const {
 
 bool Bodies::has_two_forms(const ledger::Block& block) const {
   return block.witnesses_in_doubt(setup_.roster->chain.witness_time);
+}
+
+bool Bodies::admit(const transfer::Download& download, const ledger::Block& block) {
+  if (!has_two_forms(block) || vouched(download) ||
+      !is_news(size_entry(block.hash(), download.info().body_bytes))) {
+    return true;
+  }
+  auto& doubted = doubts_.blocks;
+  if (doubted.size() < doubted.capacity() && std::ranges::count(doubted, block.hash()) == 0)
+    doubted.push_back(block.hash());
+  return false;
+}
+
+void Bodies::on_sizes(ByteView signed_sizes) {
+  const auto sizes =
+      !asked_ ? std::nullopt : wire::verify<wire::BodySizes>(signed_sizes, *setup_.roster);
+  if (!sizes) return;
+  for (const auto& [block, bytes] : sizes->bodies)
+    add({sizes->relay, {size_entry(block, bytes)}}, {});
 }
 
 bool Bodies::proven(const ledger::Block& block) const {

@@ -6,6 +6,7 @@
 // 2. A neighbour is first asked for a block only as a word describes it. See Tracker for the rest.
 // 3. A whole block is proven by its header, unless it is from before the chain's `witness_time`.
 //    Such a hash has two bodies, with witnesses and bare, and only a relay can say which is valid.
+// 4. A server that knows no words can bring a relay's signature of the size, which tells that too.
 //
 // It keeps the last kMostWords that each relay was the first to sign, so a liar can push out no
 // other's.
@@ -14,6 +15,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "neighbours/setup.h"
+#include "wire/body_sizes.h"
 #include "wire/catalogue.h"
 
 namespace tessera::neighbours {
@@ -37,17 +39,23 @@ class Bodies {
 
   bool is_signed(const wire::BlockInfo& info) const;
   // A word to pass on: on the block as described, or without `info` on any body. Null if there is
-  // none under the present roster.
-  WordPtr word_on(const ledger::Hash& block, const std::optional<wire::BlockInfo>& info) const;
+  // none. One that is not `current` may be under a key that has left the roster.
+  WordPtr word_on(const ledger::Hash& block, const std::optional<wire::BlockInfo>& info,
+                  bool current) const;
 
   // A relay has signed its description, or has sent that itself.
   bool vouched(const transfer::Download& download) const;
   bool has_two_forms(const ledger::Block& block) const;
   // Rule 3, for a block that is at hand, and for one that a download has brought.
   bool proven(const ledger::Block& block) const;
-  bool admit(const transfer::Download& download, const ledger::Block& block) const {
-    return !has_two_forms(block) || vouched(download);
+  bool admit(const transfer::Download& download, const ledger::Block& block);
+  // Rule 4: the question about the bodies that have been refused since the last call, and its
+  // answer.
+  wire::AskSizes take_doubts() {
+    asked_ = !doubts_.blocks.empty();
+    return std::exchange(doubts_, {});
   }
+  void on_sizes(ByteView signed_sizes);
 
  private:
   using Entry = wire::Catalogue::Entry;
@@ -67,6 +75,8 @@ class Bodies {
   const Setup& setup_;
   bool keeps_ = false;
   std::map<wire::RelayId, boost::circular_buffer_space_optimized<Word>> words_;
+  wire::AskSizes doubts_;
+  bool asked_ = false;
   std::map<transfer::HolderId, Instant> fined_until_;
 };
 

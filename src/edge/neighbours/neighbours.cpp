@@ -42,9 +42,7 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
       [&](const wire::NeighbourList& list) {
         if (finds_) finder_.on_list(relay, from, list, now);
       },
-      [&](const wire::SignedSizes& sizes) {
-        if (server_) server_->words.on_sizes(sizes, now);
-      },
+      [&](const wire::SignedSizes& sizes) { on_sizes(sizes, now); },
       [&](const wire::Word& word) { bodies_.on_word(relay, word, now); },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
@@ -61,7 +59,7 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
         unnamed_sides_.on_announcement(*news);
       },
       [&](const wire::SignedSizes& sizes) {
-        if (server_ && neighbour.may_have_checked(now)) server_->words.on_sizes(sizes, now);
+        if (neighbour.may_have_checked(now)) on_sizes(sizes, now);
       },
       [&](const wire::Word& word) {
         for (const ledger::Hash& block : bodies_.on_word(neighbour.holder(), word, now))
@@ -78,6 +76,11 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
     withheld_.on_attested(*attestation, now);
   }
   if (from != nullptr && from->attested != kLongAgo) from->source->stripe = from->stripe;
+}
+
+void Neighbours::on_sizes(const wire::SignedSizes& sizes, Instant now) {
+  bodies_.on_sizes(sizes.statement);
+  if (server_) server_->words.on_sizes(sizes, now);
 }
 
 void Neighbours::on_announcement(const wire::Announcement& announcement,
@@ -202,6 +205,9 @@ void Neighbours::review(uint64_t turn, Instant now) {
   if (finds_) finder_.review(turn, now);
   if (server_) server_->enlister.review(turn, now);
   neighbourhood_.review(turn);
+  if (const wire::AskSizes doubts = bodies_.take_doubts(); !doubts.blocks.empty()) {
+    for (transfer::Source* way : ways_to_words(now)) way->channel.send(doubts);
+  }
 }
 
 Instant Neighbours::advance(Instant now, WallTime wall) {

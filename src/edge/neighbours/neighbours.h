@@ -55,6 +55,7 @@ class Neighbours {
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
+  void on_sizes(const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
   void pass_up(wire::Offer offer, Instant now);
   std::vector<transfer::Source*> ways_to_words(Instant now) const;

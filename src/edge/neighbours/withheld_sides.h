@@ -23,16 +23,14 @@ class WithheldSides {
     if (std::ranges::count(its, digest) == 0) its.push_back(digest);
   }
   void on_attested(const wire::Attestation& attestation, Instant now) {
-    const bool has_sides = attestation.mark > attestation.sides_mark(0);
+    const bool has_sides = attestation.hears_half() && !attestation.may_have_sides(0);
     if (has_sides && !any(now)) last_ = {attestation, now + wire::kWordLife};
     if (attestation.relay == last_.first.relay && attestation.time_ms > last_.first.time_ms)
       last_ = {attestation, has_sides ? now + wire::kWordLife : kLongAgo};
   }
 
   bool any(Instant now) const {
-    const auto fits = [&](uint64_t digest) {
-      return last_.first.sides_mark(digest) == last_.first.mark;
-    };
+    const auto fits = [&](uint64_t digest) { return last_.first.may_have_sides(digest); };
     return now < last_.second &&
            std::ranges::none_of(
                named_, [&](const auto& relay) { return std::ranges::any_of(relay.second, fits); });

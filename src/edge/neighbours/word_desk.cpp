@@ -24,16 +24,18 @@ void WordDesk::need(const ledger::Hash& block, uint8_t hops) {
 
 void WordDesk::on_block(const ledger::Entry& entry) {
   const bool stays = entry.height + Stock::kMostBlocks > setup_.tracker.best_tip().height;
-  if (stays && !bodies_.word_on(entry.hash, std::nullopt)) need(entry.hash, 0);
+  if (stays && !bodies_.word_on(entry.hash, std::nullopt, true)) need(entry.hash, 0);
 }
 
 void WordDesk::answer(wire::Channel& asker, std::span<const ledger::Hash> blocks, uint8_t hops) {
   std::vector<Bodies::WordPtr> sent;
   for (const ledger::Hash& block : blocks) {
-    const Bodies::WordPtr word = bodies_.word_on(block, stock_.describe(block));
+    const std::optional<wire::BlockInfo> info = stock_.describe(block);
+    const Bodies::WordPtr current = bodies_.word_on(block, info, true);
+    const Bodies::WordPtr word = current ? current : bodies_.word_on(block, info, false);
     if (word && std::ranges::count(sent, word) == 0)
       asker.send(ByteView(*sent.emplace_back(word)), wire::Word::kType);
-    const ledger::Entry* entry = word || hops >= kMostHops ? nullptr : setup_.tree.find(block);
+    const ledger::Entry* entry = current || hops >= kMostHops ? nullptr : setup_.tree.find(block);
     if (entry != nullptr && (setup_.host.is_done_with(*entry) || setup_.tracker.seeks(*entry)))
       need(block, hops + 1);
   }

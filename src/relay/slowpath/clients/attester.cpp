@@ -21,6 +21,7 @@ void Attester::sign(const wire::Announcement& current) {
                                 .work = current.holdings.work};
   if (current.hears_half())
     attestation.mark = attestation.sides_mark(current.holdings.sides_digest());
+  if (current.hears_all()) attestation.mark |= wire::Attestation::kHearsAll;
   held_->answer(wire::sign(attestation, context_.roster().chain, context_.signing_key()), {}, 0);
   context_.count("attestations");
 }
