@@ -61,7 +61,7 @@ TEST_F(Words, WithoutOneANeighboursDescriptionIsOnlyTheLastResort) {
     return wire::type_of(packet.bytes) != wire::Word::kType;
   };
   const auto cut_off = separate(victim(), relays());
-  const auto earlier_release = apply({{server(), victim(), Harm::none, no_words}});
+  const auto earlier_release = apply({{relays(), server(), Harm::none, no_words}});
   world.run_for(4s);
   EXPECT_EQ(questions_about(miss_a_side_branch()), 2);
 }

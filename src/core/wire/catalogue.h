@@ -34,12 +34,24 @@ struct AskCatalogue {
   TESSERA_FIELDS(hops, blocks)
 };
 
-// Sealed, to a client. A serving port sends those of its blocks before their Descriptions.
+// Sealed, to a client.
 struct Word {
   static constexpr Type kType = Type{0x56};
   uint8_t kind = 0;  // that of a Catalogue, a Manifest or an Announcement
   ByteView statement;
   TESSERA_FIELDS(kind, statement)
+};
+
+// A client that has this for `admitted` in its credential at a serving port takes the next message.
+inline constexpr uint32_t kTakesWords = 1;
+
+// In one datagram, so that neither is lost or overtaken alone. Of the descriptions in one answer
+// that share a word, only the first has it.
+struct WordedDescription {
+  static constexpr Type kType = Type::description;
+  Description description;
+  Word word;
+  TESSERA_FIELDS(description, word)
 };
 
 }  // namespace tessera::wire

@@ -1,5 +1,7 @@
 #include "neighbours/neighbour.h"
 
+#include "wire/catalogue.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -20,7 +22,8 @@ Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, c
     : source(std::make_shared<transfer::Source>(transfer::Source{
           .channel = {.outbox = &setup.outbox,
                       .path = path,
-                      .session = {.credential = {.id = setup.entropy.word() << 8 | place}}},
+                      .session = {.credential = {.id = setup.entropy.word() << 8 | place,
+                                                 .admitted = wire::kTakesWords}}},
           .link = setup.downlink,
           .path = transfer::PathEstimator(kAssumedRtt, leeway_of(path, kLeeway)),
           .neighbour = true})),

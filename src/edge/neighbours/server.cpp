@@ -96,12 +96,10 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
           stock.on_asked(hash);
           backorders.on_asked(channel, hash, now);
         }
-        describe(channel, request);
+        words.on_describe(channel, request);
       },
       [&](const wire::AskSizes& ask) { words.on_ask_sizes(channel, ask); },
-      [&](const wire::AskCatalogue& ask) {
-        words.answer(channel, {ask.blocks.data(), ask.blocks.size()}, ask.hops);
-      },
+      [&](const wire::AskCatalogue& ask) { words.on_ask(channel, ask); },
       [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
@@ -118,18 +116,13 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
   transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
 }
 
-void Server::describe(wire::Channel& channel, const wire::Describe& request) {
-  words.answer(channel, {request.blocks.data(), request.blocks.size()}, 0);
-  transfer::send_descriptions(channel, setup_.tree, request,
-                              [&](const ledger::Hash& hash) { return stock.describe(hash); });
-}
-
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
   stock.add(block, entry, backorders.wants(entry));
   words.on_block(entry);
   port.set_time(now);
   for (wire::Channel& asker : backorders.on_block(*block, now))
-    port.ration(Ration::brief, asker.path, now, [&] { describe(asker, {.blocks = {entry.hash}}); });
+    port.ration(Ration::brief, asker.path, now,
+                [&] { words.on_describe(asker, {.blocks = {entry.hash}}); });
 }
 
 Instant Server::advance(Instant now, WallTime wall) {

@@ -44,7 +44,6 @@ class Server {
  private:
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
   void send_chain(wire::Channel& channel, const wire::GetChain& request);
-  void describe(wire::Channel& channel, const wire::Describe& request);
 
   const Setup& setup_;
   Chain& chain_;

@@ -1,5 +1,7 @@
 #include "neighbours/word_desk.h"
 
+#include "transfer/tracking/header_pages.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -27,17 +29,44 @@ void WordDesk::on_block(const ledger::Entry& entry) {
   if (stays && !bodies_.word_on(entry.hash, std::nullopt, true)) need(entry.hash, 0);
 }
 
-void WordDesk::answer(wire::Channel& asker, std::span<const ledger::Hash> blocks, uint8_t hops) {
-  std::vector<Bodies::WordPtr> sent;
-  for (const ledger::Hash& block : blocks) {
-    const std::optional<wire::BlockInfo> info = stock_.describe(block);
-    const Bodies::WordPtr current = bodies_.word_on(block, info, true);
-    const Bodies::WordPtr word = current ? current : bodies_.word_on(block, info, false);
-    if (word && std::ranges::count(sent, word) == 0)
-      asker.send(ByteView(*sent.emplace_back(word)), wire::Word::kType);
-    const ledger::Entry* entry = current || hops >= kMostHops ? nullptr : setup_.tree.find(block);
-    if (entry != nullptr && (setup_.host.is_done_with(*entry) || setup_.tracker.seeks(*entry)))
-      need(block, hops + 1);
+std::optional<wire::Word> WordDesk::give(const ledger::Hash& block, uint8_t hops,
+                                         std::vector<Bodies::WordPtr>& given) {
+  const ledger::Entry* entry = setup_.tree.find(block);
+  if (entry == nullptr) return std::nullopt;
+  const std::optional<wire::BlockInfo> info = stock_.describe(block);
+  Bodies::WordPtr word = bodies_.word_on(block, info, true);
+  if (!word) {
+    const bool is_valid = setup_.host.is_done_with(*entry) || setup_.tracker.seeks(*entry);
+    if (is_valid && hops < kMostHops) need(block, hops + 1);
+    word = bodies_.word_on(block, info, false);
+  }
+  if (!word || std::ranges::count(given, word) > 0) return std::nullopt;
+  return wire::parse<wire::Word>(*given.emplace_back(word));
+}
+
+// The word on a block that has left the stock tells the asker that it is worth ordering.
+void WordDesk::on_describe(wire::Channel& asker, const wire::Describe& question) {
+  std::vector<Bodies::WordPtr> given;
+  const bool takes_words = asker.session.credential.admitted == wire::kTakesWords;
+  wire::Describe rest;
+  for (const ledger::Hash& block : question.blocks) {
+    const std::optional<wire::Word> word = takes_words ? give(block, 0, given) : std::nullopt;
+    if (!word) {
+      rest.blocks.push_back(block);
+      continue;
+    }
+    wire::Description description{block};
+    if (const auto info = stock_.describe(block))
+      description = {block, true, setup_.tree.find(block)->height, *info};
+    asker.send(wire::WordedDescription{description, *word});
+  }
+  transfer::send_descriptions(asker, setup_.tree, rest, std::bind_front(&Stock::describe, &stock_));
+}
+
+void WordDesk::on_ask(wire::Channel& asker, const wire::AskCatalogue& ask) {
+  std::vector<Bodies::WordPtr> given;
+  for (const ledger::Hash& block : ask.blocks) {
+    if (const auto word = give(block, ask.hops, given)) asker.send(*word);
   }
 }
 

@@ -1,4 +1,4 @@
-// Gives those who ask a serving port the relays' words on its blocks (see Bodies).
+// Describes a serving port's blocks, with the relays' words on them (see Bodies).
 //
 // 1. Most blocks come with a word. For one that has none when it comes, or when it is asked about,
 //    the desk asks upward. It keeps no timer for that: the asker repeats its question.
@@ -26,8 +26,8 @@ class WordDesk {
 
   // It has just been put in stock.
   void on_block(const ledger::Entry& entry);
-  // `hops`: the servers that have passed the question up.
-  void answer(wire::Channel& asker, std::span<const ledger::Hash> blocks, uint8_t hops);
+  void on_describe(wire::Channel& asker, const wire::Describe& question);
+  void on_ask(wire::Channel& asker, const wire::AskCatalogue& ask);
   void on_ask_sizes(const wire::Channel& asker, wire::AskSizes ask);
   void on_sizes(const wire::SignedSizes& sizes, Instant now);
   Instant advance(Instant now);
@@ -44,6 +44,9 @@ class WordDesk {
     bool passed_up = false;
   };
 
+  // The word on this block, unless it is among those `given`, to which it is added.
+  std::optional<wire::Word> give(const ledger::Hash& block, uint8_t hops,
+                                 std::vector<Bodies::WordPtr>& given);
   void need(const ledger::Hash& block, uint8_t hops);
   wire::AskCatalogue take_question();
 

@@ -1,6 +1,7 @@
 #include "sim/trace.h"
 
 #include "wire/carried.h"
+#include "wire/catalogue.h"
 #include "wire/neighbour_messages.h"
 
 namespace tessera::sim {
@@ -87,6 +88,10 @@ std::string describe_transfer(Type type, ByteView payload) {
         return m.blocks.empty() ? "" : brief(m.blocks.front());
       });
     case Type::description:
+      if (const auto worded = parse<WordedDescription>(payload))
+        return describe_transfer(
+                   type, payload.first(payload.size() - 1 - worded->word.statement.size())) +
+               ", signed";
       return say<Description>("description", payload, [](const auto& m) {
         return brief(m.block) + (m.held ? " held" : " not held");
       });

@@ -4,6 +4,7 @@
 #include "sim/world.h"
 #include "transfer/coding/page.h"
 #include "wire/carried.h"
+#include "wire/catalogue.h"
 #include "wire/neighbour_messages.h"
 #include "wire/small_blocks.h"
 
@@ -82,6 +83,8 @@ void Wiretap::on_served(const Packet& packet) {
       pages_.insert(transfer::block_info(page).header.hash());
   } else if (const auto said = sealed_message<wire::Description>(packet)) {
     if (said->held) served(packet.from, said->block, "described");
+  } else if (const auto worded = sealed_message<wire::WordedDescription>(packet)) {
+    if (worded->description.held) served(packet.from, worded->description.block, "described");
   } else if (const auto slice = sealed_message<wire::BlockSlice>(packet)) {
     for (const auto& start : slice->starts) served(packet.from, start.block, "served");
   } else if (const auto page = sealed_message<wire::Headers>(packet)) {
