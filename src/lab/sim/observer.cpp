@@ -97,7 +97,10 @@ std::vector<Violation> Observer::violations() {
   record_new_blocks();
   review();
   check::Conditions conditions = log_.conditions(stamp());
-  conditions.leeway = {.timer = 1ms,
+  // In a crowd a client gets its turn only after a batch of datagrams.
+  Duration batch = kTurn;
+  for (const ClientHost& client : world_.clients) batch = std::max(batch, client.spec().batch_time);
+  conditions.leeway = {.timer = 1ms + (batch - kTurn),
                        .backlog = backlog_,
                        .resync = kResyncTime,
                        .submit_by_chain = kClientDeadline - scenario::kSubmitDeadline,
