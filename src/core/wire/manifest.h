@@ -36,11 +36,4 @@ struct Manifest {
   const ObjectInfo& of(Object object) const { return object == Object::head ? head : body; }
 };
 
-// Sealed, from a relay or a serving port.
-struct SignedManifest {
-  static constexpr Type kType = Type{0x7a};
-  ByteView manifest;
-  TESSERA_FIELDS(manifest)
-};
-
 }  // namespace tessera::wire

@@ -6,14 +6,17 @@
 
 namespace tessera::wire {
 
-// Sealed, from a pool or a peer. It is only a hint: a false one costs time.
+// Sealed, toward a relay. It is only a hint: a false one costs time. It is laid out as the upload
+// of a further part, so that it passes wherever the block does.
 struct Split {
-  static constexpr Type kType = Type{0x7b};
-  static constexpr size_t kPageTransactions = 8192;
-  ledger::Hash block{};
-  uint16_t page = 0;
-  ByteView bits;  // one for each of the page's transactions, the lowest first
-  TESSERA_FIELDS(block, page, bits)
+  static constexpr Type kType = Type::upload;
+  static constexpr Part kPart = Part{0x40};
+  static constexpr size_t kPageBytes = 1024;
+  DataHeader header{kPart};  // Its token is the start of the block's hash.
+  uint32_t offset = 0;
+  uint16_t size = 0;
+  ByteView bits;  // one for each transaction, the lowest first
+  TESSERA_FIELDS(header, offset, size, bits)
 };
 
 }  // namespace tessera::wire

@@ -278,7 +278,11 @@ void Offers::pass_up(const ledger::Hash& hash, Instant now) {
 
 void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   if (!job.download->block()) return;
-  const transfer::PreparedBlockPtr block = setup_.assembler.prepare(job.download->block());
+  const ledger::BlockPtr& whole = job.download->block();
+  const std::optional<transfer::Split> split = splits_.of(*whole);
+  const transfer::PreparedBlockPtr block =
+      split ? std::make_shared<transfer::PreparedBlock>(whole, *split)
+            : setup_.assembler.prepare(whole);
   Place& place = *std::ranges::find(places_, job.offerer, &Place::source);
   place.info = block->info();
   place.block = block;

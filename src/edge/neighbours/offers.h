@@ -27,6 +27,7 @@
 #include "neighbours/offered_branches.h"
 #include "neighbours/stock.h"
 #include "neighbours/usage.h"
+#include "transfer/coding/named_splits.h"
 
 namespace tessera::neighbours {
 
@@ -40,7 +41,9 @@ class Offers final : transfer::Fetcher::Owner {
     channel.send(
         wire::BranchTaken{page.branch, page.start, branches_.on_page(channel, page, wall_)});
   }
-  bool on_upload(ByteView payload, Instant arrived) { return fetcher_.on_data(payload, arrived); }
+  bool on_upload(ByteView payload, Instant arrived) {
+    return splits_.take(0, payload) || fetcher_.on_data(payload, arrived);
+  }
   void on_status(const wire::RequestStatus& status, Instant arrived) {
     fetcher_.on_status(status, arrived);
   }
@@ -112,6 +115,7 @@ class Offers final : transfer::Fetcher::Owner {
   const Setup& setup_;
   const Stock& stock_;
   const Bodies& bodies_;
+  transfer::NamedSplits splits_{32};  // of anyone, since deposits have no sender
   PassUp pass_up_;
   transfer::Fetcher fetcher_{setup_.assembler, *this, true};
   std::vector<Place> places_;

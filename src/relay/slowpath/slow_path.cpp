@@ -240,7 +240,11 @@ bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed, const wire::Pa
 // The messages that peers and clients have in common.
 bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                  wire::Channel& channel, Instant now) {
-  if (sealed.type() == Type::upload) return fetcher_.on_data(sealed.payload, now);
+  if (sealed.type() == Type::upload) {
+    return splits_.named_by(sender.kind != SenderKind::node)
+               .take(sealed.envelope.id, sealed.payload) ||
+           fetcher_.on_data(sealed.payload, now);
+  }
   if (sealed.type() == Type::filler) return true;
   if (sender.kind != SenderKind::node && transactions_.receive(sealed, sender, channel, now))
     return true;
@@ -286,9 +290,6 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
           [&](const wire::Offer& offer) {
             if (pool) pools_.on_offer(sender->member, offer.info.header.hash());
             intake_.on_client_offer(*sender, channel, offer, now);
-          },
-          [&](const wire::Split& split) {
-            if (pool) splits_.on_named(sealed->envelope.id, split);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& terms) {
@@ -389,7 +390,6 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             Mesh::on_notice(peer, notice);
           },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
-          [&](const wire::Split& split) { splits_.on_named(sealed->envelope.id, split); },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) {
             tracker_.on_description(peer.id, answer, now);

@@ -10,6 +10,8 @@ namespace {
 using testing::ElementsAre;
 using transfer::RangeSet;
 
+constexpr uint64_t kOfferer = 7;
+
 class SplitsTest : public testing::Test {
  protected:
   wire::Range range_of(size_t index) const {
@@ -24,16 +26,18 @@ class SplitsTest : public testing::Test {
       recent.add(each->wtxid(), {});
     }
   }
-  void name(uint64_t namer, size_t index) {
+  // Index 0 stands for all.
+  void name(uint64_t namer, size_t index, bool member = true) {
     transfer::Recorder recorder;
     wire::Channel channel{&recorder};
     transfer::Split(block, [&](const ledger::BlockTx& each) {
-      return each.offset == range_of(index).begin;
+      return index == 0 || each.offset == range_of(index).begin;
     }).send(channel, block.hash());
-    splits.on_named(namer, transfer::message_in<wire::Split>(recorder.sent.back().second));
+    EXPECT_TRUE(splits.named_by(member).take(
+        namer, wire::Sealed::split(recorder.sent.back().second).value().payload));
   }
   std::vector<wire::Range> split() const {
-    return splits.of(block, RangeSet(range_of(5))).ranges(block).ranges();
+    return splits.of(block, RangeSet(range_of(5)), kOfferer).ranges(block).ranges();
   }
 
   const ledger::Block& block = *transfer::sample_prepared()->block();
@@ -56,12 +60,22 @@ TEST_F(SplitsTest, ARelayThatIsSentNothingAheadTakesAllForPublic) {
   EXPECT_THAT(split(), ElementsAre());
 }
 
-TEST_F(SplitsTest, TheFirstThatIsNamedInFullStands) {
+TEST_F(SplitsTest, TheFirstThatAMemberNamesStands) {
   send_ahead([](size_t /*index*/) { return true; });
-  splits.on_named(1, {block.hash(), 0, Bytes{0xff}});
+  name(kOfferer, 16, false);
   name(2, 17);
   name(3, 18);
   name(2, 19);
+  EXPECT_THAT(split(), ElementsAre(range_of(17)));
+}
+
+TEST_F(SplitsTest, ANodesCountsOnlyIfItBroughtTheBlockAndIsNotFarTooLarge) {
+  send_ahead([](size_t /*index*/) { return true; });
+  name(kOfferer + 1, 16, false);
+  name(kOfferer + 2, 0, false);
+  EXPECT_THAT(split(), ElementsAre(range_of(5)));
+  EXPECT_THAT(splits.of(block, {}, kOfferer + 2).ranges(block).ranges(), ElementsAre(range_of(5)));
+  name(kOfferer, 17, false);
   EXPECT_THAT(split(), ElementsAre(range_of(17)));
 }
 

@@ -15,8 +15,9 @@ wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes) {
   return info;
 }
 
-PreparedBlock::PreparedBlock(ledger::BlockPtr block)
+PreparedBlock::PreparedBlock(ledger::BlockPtr block, Split split)
     : block_(std::move(block)),
+      split_(std::move(split)),
       sketch_(make_sketch(*block_)),
       info_(describe_bytes(block_->bytes(), sketch_.size())) {}
 

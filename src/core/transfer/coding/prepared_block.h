@@ -3,6 +3,7 @@
 
 #include "ledger/block.h"
 #include "transfer/coding/segments.h"
+#include "transfer/coding/split.h"
 
 namespace tessera::transfer {
 
@@ -12,11 +13,13 @@ wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes);
 // For one thread at a time: repair data is computed when it is first asked for.
 class PreparedBlock {
  public:
-  explicit PreparedBlock(ledger::BlockPtr block);
+  explicit PreparedBlock(ledger::BlockPtr block, Split split = {});
 
   const ledger::BlockPtr& block() const { return block_; }
   const ledger::Hash& hash() const { return block_->hash(); }
   const wire::BlockInfo& info() const { return info_; }
+  // It goes with the block toward the relays, and between them.
+  const Split& split() const { return split_; }
 
   // What a request for this part may ask of.
   ByteView bytes(wire::Part part) const;
@@ -26,6 +29,7 @@ class PreparedBlock {
 
  private:
   ledger::BlockPtr block_;
+  Split split_;
   Bytes sketch_;
   wire::BlockInfo info_;
   mutable Bytes body_repair_;

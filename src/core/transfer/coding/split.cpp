@@ -20,9 +20,11 @@ RangeSet Split::ranges(const ledger::Block& block) const {
 }
 
 void Split::send(wire::Channel& channel, const ledger::Hash& block) const {
-  for (size_t at = 0; at < bits_.size(); at += kPageBytes) {
+  constexpr size_t kPageBytes = wire::Split::kPageBytes;
+  const wire::DataHeader header{.part = wire::Split::kPart, .token = token_of(block)};
+  for (uint32_t at = 0; at < bits_.size(); at += kPageBytes) {
     const ByteView page = ByteView(bits_).subspan(at, std::min(kPageBytes, bits_.size() - at));
-    channel.send_twice(wire::Split{block, static_cast<uint16_t>(at / kPageBytes), page});
+    channel.send_twice(wire::Split{header, at, static_cast<uint16_t>(page.size()), page});
   }
 }
 

@@ -12,7 +12,9 @@ namespace tessera::transfer {
 
 class Split {
  public:
-  static constexpr size_t kPageBytes = wire::Split::kPageTransactions / 8;
+  static uint64_t token_of(const ledger::Hash& block) {
+    return Reader(block.bytes).get<uint64_t>();
+  }
   static size_t bytes_for(const ledger::Block& block) {
     return (block.transactions().size() + 7) / 8;
   }
@@ -27,6 +29,9 @@ class Split {
   RangeSet ranges(const ledger::Block& block) const;
   // Each page goes twice: its loss would cost all the clients of a relay their spare stripes.
   void send(wire::Channel& channel, const ledger::Hash& block) const;
+  size_t datagrams() const {
+    return 2 * ((bits_.size() + wire::Split::kPageBytes - 1) / wire::Split::kPageBytes);
+  }
 
  private:
   Bytes bits_;

@@ -1,5 +1,6 @@
 #include "transfer/coding/stripes.h"
 
+#include "base/workers.h"
 #include "transfer/coding/galois.h"
 #include "transfer/coding/repair.h"
 
@@ -51,10 +52,13 @@ Range StripeLayout::range_of(size_t stripe) const {
 CodedObject::CodedObject(std::shared_ptr<const void> owner, ByteView bytes)
     : CodedObject(std::move(owner), bytes, {static_cast<uint32_t>(bytes.size())}) {
   std::vector<Bytes> coded = code(0, layout_.needed == 1 ? 1 : kCodedStripes);
-  for (size_t i = 0; i < kCodedStripes; ++i) {
-    info_.digests[i] = i < coded.size() ? digest_of(coded[i]) : info_.digests[0];
-    stripes_[i] = i < coded.size() ? with_repair(layout_, std::move(coded[i])) : stripes_[0];
-  }
+  spread(coded.size(), coded.size() * layout_.data_bytes(), [&](size_t i) {
+    info_.digests[i] = digest_of(coded[i]);
+    stripes_[i] = with_repair(layout_, std::move(coded[i]));
+  });
+  if (layout_.needed > 1) return;
+  info_.digests.fill(info_.digests[0]);
+  stripes_.fill(StripePtr(stripes_[0]));
 }
 
 CodedObject::CodedObject(std::shared_ptr<const void> owner, ByteView bytes,

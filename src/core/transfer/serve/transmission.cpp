@@ -1,6 +1,7 @@
 #include "transfer/serve/transmission.h"
 
 #include "transfer/coding/repair.h"
+#include "transfer/coding/stripes.h"
 #include "transfer/fetch/window.h"
 
 namespace tessera::transfer {
@@ -56,7 +57,9 @@ Transmission::Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t to
                            Opening opening)
     : Transmission(channel, token, std::move(plan)) {
   opening_ = std::move(opening);
-  if (plan_) block_ = plan_->prepared().hash();
+  if (!plan_) return;
+  block_ = plan_->prepared().hash();
+  open_with_split(channel, plan_->prepared());
 }
 
 Transmission::Transmission(wire::Channel& channel, const wire::Request& request, Lookup lookup)
@@ -66,10 +69,24 @@ Transmission::Transmission(wire::Channel& channel, const wire::Request& request,
 }
 
 Transmission::Transmission(wire::Channel& channel, const wire::Request& request,
-                           PreparedBlockPtr prepared)
-    : Transmission(channel, request, [prepared = std::move(prepared), part = request.part] {
+                           const PreparedBlockPtr& prepared)
+    : Transmission(channel, request, [prepared, part = request.part] {
         return std::optional(prepared->bytes(part));
-      }) {}
+      }) {
+  if (!request.withdraws() && request.ranges.front().begin == 0)
+    open_with_split(channel, *prepared);
+}
+
+// A head of one stripe is whole by itself, so it need not be the same at every relay.
+void Transmission::open_with_split(wire::Channel& channel, const PreparedBlock& block) {
+  if (channel.to_client || block.info().body_bytes / 2 <= StripeLayout::kBytesPerStripe) return;
+  channel.counter += block.split().datagrams();
+  opening_ = [offer = std::move(opening_), split = block.split(),
+              hash = block_](wire::Channel& way) {
+    if (offer) offer(way);
+    split.send(way, hash);
+  };
+}
 
 size_t Transmission::send_train(double rate, Duration wait) {
   wire::Outbox* const outbox = channel_.outbox;

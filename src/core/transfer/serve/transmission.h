@@ -66,7 +66,8 @@ class Transmission {
   Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t token, Opening opening);
   // The reply to a request, whose ranges fit whatever `lookup` gives.
   Transmission(wire::Channel& channel, const wire::Request& request, Lookup lookup);
-  Transmission(wire::Channel& channel, const wire::Request& request, PreparedBlockPtr prepared);
+  Transmission(wire::Channel& channel, const wire::Request& request,
+               const PreparedBlockPtr& prepared);
 
   bool ready() const { return !lookup_ || lookup_(); }
   // Sends what this rate carries between two wakings of a host: at least a train that measures a
@@ -88,6 +89,7 @@ class Transmission {
 
  private:
   Transmission(wire::Channel& channel, uint64_t token, SendPlanPtr plan);
+  void open_with_split(wire::Channel& channel, const PreparedBlock& block);
 
   wire::Channel channel_;
   SendPlanPtr plan_;

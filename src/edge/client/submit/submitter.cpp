@@ -22,8 +22,13 @@ const Submission* Submitter::parent_of(const transfer::PreparedBlock& block) con
 
 void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
                        SubmitOptions options, Instant now) {
-  Pending pending{std::make_shared<transfer::PreparedBlock>(std::move(block)), unconfirmed,
-                  std::move(options)};
+  // A pool that has sent little of the block ahead cannot say what was public.
+  transfer::Split split;
+  if (unconfirmed.bytes() < block->bytes().size() / 2)
+    split = {*block,
+             [&](const ledger::BlockTx& each) { return unconfirmed.contains(each.offset); }};
+  Pending pending{std::make_shared<transfer::PreparedBlock>(std::move(block), std::move(split)),
+                  unconfirmed, std::move(options)};
   if (!start(pending, now)) waiting_.push_back(std::move(pending));
 }
 

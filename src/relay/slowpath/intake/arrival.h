@@ -2,7 +2,6 @@
 #pragma once
 
 #include "transfer/coding/parcel.h"
-#include "transfer/coding/split.h"
 
 namespace tessera::slowpath {
 
@@ -10,13 +9,13 @@ struct Arrival {
   transfer::PreparedBlockPtr prepared;
   transfer::RangeSet novel;                // the part that was news to this relay
   std::optional<ledger::Height> rival_at;  // Its height, if it only equals the tip.
-  transfer::Split split;
-  transfer::Objects objects;  // if they were coded while it was validated
+  transfer::Objects objects;               // if they were coded while it was validated
   // Once it is accepted, unless the relay is silent.
   transfer::ParcelPtr parcel;
 
   void code() {
-    if (!objects.body) objects = code_objects(*prepared, split.ranges(*prepared->block()));
+    if (!objects.body)
+      objects = code_objects(*prepared, prepared->split().ranges(*prepared->block()));
   }
 };
 

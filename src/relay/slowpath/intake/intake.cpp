@@ -379,10 +379,7 @@ void Intake::forward(const Arrival& arrival, bool with_data, Instant now) {
     const wire::PeerOffer offer{.info = prepared.info(), .data_follows = with_data};
     const uint64_t job = to_peers_.push(
         {peer->channel(), plan, transfer::push_token(peer->channel().session, prepared.hash()),
-         [offer, hash = prepared.hash(), split = arrival.split](wire::Channel& channel) {
-           split.send(channel, hash);
-           channel.send_twice(offer);
-         }});
+         [offer](wire::Channel& channel) { channel.send_twice(offer); }});
     if (forwards_.full()) to_peers_.cancel(forwards_.front().job);
     forwards_.push_back({prepared.hash(), peer->id, job});
   }
@@ -413,9 +410,10 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   const Hash& hash = download.hash();
   if (offerer != nullptr) offerer->trial_ends = now + kTrial;
   context_.host.on_given(hash, download.last_progress());
-  Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block()), download.novel()};
-  if (arrival.prepared->info().sketch_bytes > 0)
-    arrival.split = splits_.of(*download.block(), arrival.novel);
+  const transfer::Split split = splits_.of(*download.block(), download.novel(),
+                                           offerer != nullptr ? offerer->party.ticket : 0);
+  const Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block(), split),
+                        download.novel()};
   quarantine_.add(arrival, {kind, sender, now - download.started(), job.describers.any()}, now);
   const Quarantine::Item* item = quarantine_.find(hash);
   if (item == nullptr || quarantine_.verdict_on(hash) != nullptr) return;
