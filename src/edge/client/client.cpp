@@ -172,6 +172,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   uint64_t turn_ = 0;  // of the next review
   bool found_a_relay_ = false;
   NeighbourSide neighbours_;
+  LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
 };
 
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -188,7 +189,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       uploads_(uplink_, egress_),
       catch_up_offers_(context_, tree_, uploads_),
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
-                   anchoring_, uploads_, submitter_, roster_watch_, contacts_due_},
+                   anchoring_, uploads_, submitter_, roster_watch_, lanes_, contacts_due_},
                   now) {
   require_a_way(*options_.roster);
   relay_list_.follow_roster(now);
@@ -250,6 +251,8 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   wire::DataHeader header;
   wire::decode(in, header);
   if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
+  if (neighbours_.may_arrive_by(path) && lanes_.receiver().on_data(header, in, arrived))
+    return true;
   if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
@@ -262,6 +265,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
   Contact& contact = contacts_[index];
   const transfer::SourcePtr& source = contact.source_for(path);
   if (neighbours_.from_relay(contact.id(), *source, sealed, now)) return true;
+  if (lanes_.receive(*source, sealed, now)) return true;
   if (roster_watch_.receive(contact.id(), source->channel, sealed)) return true;
   return wire::dispatch(
       sealed,
@@ -416,6 +420,7 @@ void Client::Impl::adopt_own_block(const Entry& entry, Instant now) {
 void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now) {
   if (!wants(entry)) return;
   neighbours_.on_block(block, entry, now);
+  lanes_.receiver().on_block(entry.hash, now);
   const bool requested = requested_.erase(entry.hash) > 0;
   if (!requested && !progress_.lacks(entry) && !progress_.seeks(entry)) return;
   context_.listener.on_block(block, entry);
@@ -496,6 +501,7 @@ void Client::Impl::review(Instant now) {
     catch_up_offers_.look(contacts_, progress_.tip(), now);
     subscriptions_.renew(contacts_, now, turn_ % kReviewsPerRenewal == 0);
     anchoring_.review(turn_, now);
+    lanes_.review(subscriptions_.nearest(), forecast_.holds_pages(), neighbours_.hops(now), now);
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   neighbours_.review(turn_++, now);
@@ -544,6 +550,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, anchoring_.advance(now, latest));
   if (fetches_blocks(now)) forecast_.pause(now);
   context_.downlink->set_backlog(tracker_.backlog(now), now);
+  next = std::min(next, lanes_.receiver().advance(now));
   next = std::min(next, fetcher_.advance(now));
   for (const Entry* entry : progress_.take_wanted()) {
     if (!tracker_.seeks(*entry)) tracker_.want(*entry);
@@ -663,11 +670,20 @@ std::optional<ServingView> Client::serving(Instant now) const {
 std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbours_.hops(now); }
 
 Counters Client::counters() const {
-  return {impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
-          impl_->forecast_.counters().data_bytes};
+  Counters counters{impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
+                    impl_->forecast_.counters().data_bytes};
+  const transfer::FetchCounters& pushed = impl_->lanes_.receiver().counters();
+  counters.data_bytes += pushed.data_bytes;
+  counters.neighbour_bytes += pushed.neighbour_bytes;
+  counters.duplicate_bytes += pushed.duplicate_bytes;
+  counters.failed_checks += pushed.failed_checks;
+  return counters;
 }
 
-void Client::check() const { impl_->progress_.check(); }
+void Client::check() const {
+  impl_->progress_.check();
+  impl_->lanes_.check();
+}
 
 Memory Client::memory() const {
   Memory memory{.downlink_bytes_per_s = impl_->context_.downlink->measured_rate()};

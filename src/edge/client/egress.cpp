@@ -3,6 +3,7 @@
 #include "client/timers.h"
 #include "transfer/coding/packer.h"
 #include "wire/carried.h"
+#include "wire/lanes.h"
 
 namespace tessera::client {
 namespace {
@@ -32,8 +33,8 @@ constexpr double kLeftByRequests = 8;
 constexpr double kLeftByUpkeep = 12;
 
 double left_by(Type type) {
-  constexpr std::array kUpkeep{Type::hello, Type::ask_neighbours, Type::enlist, Type::forecast,
-                               Type::ask_next_roster};
+  constexpr std::array kUpkeep{Type::hello,    Type::ask_neighbours,  Type::enlist,
+                               Type::forecast, Type::ask_next_roster, wire::HoldLanes::kType};
   constexpr std::array kRequests{Type::request, Type::archive_request, Type::subscribe};
   if (std::ranges::count(kUpkeep, type) > 0) return kLeftByUpkeep;
   if (std::ranges::count(kRequests, type) > 0) return kLeftByRequests;

@@ -30,6 +30,7 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   // `relay` may be null. `busy`: a block is being fetched.
   Instant advance(Contact* relay, bool busy, Instant now);
 
+  bool holds_pages() const { return held_.begin < held_.end; }
   const transfer::FetchCounters& counters() const { return fetcher_.counters(); }
 
  private:

@@ -148,6 +148,7 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
     if (taker != takers_.end()) act({taker->get(), neighbour->source.get()});
   };
   return neighbours_.from_neighbour(*neighbour, sealed, arrived) ||
+         parts_.lanes.receive(*neighbour->source, sealed, arrived) ||
          parts_.roster_watch.receive(neighbour->holder(), neighbour->source->channel, sealed) ||
          wire::dispatch(
              sealed,

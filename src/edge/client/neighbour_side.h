@@ -4,6 +4,7 @@
 #include "client/chain/anchoring.h"
 #include "client/chain/progress.h"
 #include "client/freshness.h"
+#include "client/lane_side.h"
 #include "client/roster_watch.h"
 #include "client/submit/submitter.h"
 #include "neighbours/neighbours.h"
@@ -28,6 +29,7 @@ class NeighbourSide final : neighbours::Host {
     Uploads& uploads;
     Submitter& submitter;
     RosterWatch& roster_watch;
+    LaneSide& lanes;
     Instant& review_at;  // of the client's status
   };
 

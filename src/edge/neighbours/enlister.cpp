@@ -1,6 +1,7 @@
 #include "neighbours/enlister.h"
 
 #include "transfer/tracking/turns.h"
+#include "wire/manifest.h"
 
 namespace tessera::neighbours {
 
@@ -26,6 +27,7 @@ void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
   const auto standing = standings_.find({relay, is_ipv4(from)});
   if (standing == standings_.end() || now < standing->second.challenged + kLeastAnswerGap) return;
   standing->second = {.challenged = now, .owed = false};
+  owned_stripe_ = challenge.answer % wire::kCodedStripes;
   for (const auto& [id, source] : setup_.host.relay_paths(now)) {
     const wire::Path& path = source->channel.path;
     if (id == relay && is_ipv4(path.remote) == is_ipv4(from) && asks_by(path))

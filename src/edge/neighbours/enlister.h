@@ -24,6 +24,8 @@ class Enlister {
 
   // The relays that have lately reached the port.
   size_t listed_at(Instant now) const;
+  // Until a relay has told it, any will do.
+  uint8_t owned_stripe() const { return owned_stripe_; }
 
  private:
   struct Standing {
@@ -39,6 +41,7 @@ class Enlister {
   const Setup& setup_;
   wire::Endpoint port_;
   uint32_t mbit_;
+  uint8_t owned_stripe_ = 0;
   std::map<Key, Standing> standings_;
 };
 

@@ -28,6 +28,7 @@ class Neighbours {
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
   const Chain& chain() const { return chain_; }
+  double herd_seconds_per_byte() const { return finder_.herd_seconds_per_byte(); }
   Bodies& bodies() { return bodies_; }
   const Bodies& bodies() const { return bodies_; }
   std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {

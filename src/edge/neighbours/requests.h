@@ -28,6 +28,7 @@ class Requests {
   void on_request(wire::Channel& asker, wire::Request request, Instant now);
   // Of a request from a network that has asked for little.
   Duration wait() const { return queue_.backlog(kFirstLane); }
+  bool idle() const { return queue_.idle(); }
   Instant advance(Instant now);
 
  private:

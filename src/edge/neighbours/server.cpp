@@ -12,7 +12,8 @@ Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
                      question == offer || question == describe || question == ask_sizes ||
-                     question == noted || question == wire::AskCatalogue::kType;
+                     question == noted || question == wire::AskCatalogue::kType ||
+                     question == wire::HoldLanes::kType || question == wire::AskStripe::kType;
   return brief ? Ration::brief : Ration::listing;
 }
 
@@ -80,6 +81,8 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         requests.on_request(channel, request, now);
       },
       [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
+      [&](const wire::HoldLanes& hold) { pusher.on_hold(channel, hold, now); },
+      [&](const wire::AskStripe& ask) { pusher.on_ask(channel.path.remote, ask, now); },
       [&](const wire::Noted& noted) { watchers.on_noted(channel.path, noted); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);
@@ -129,6 +132,8 @@ Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
   Instant next = offers.advance(now, wall + kMostClockLag);
+  // A head goes before the word of its block, which would make its receiver ask for the sketch.
+  next = std::min(next, pusher.advance(requests.idle() ? 1 : 0.5, now));
   next = std::min({next, watchers.advance(now), backorders.advance(now, wall), words.advance(now)});
   return std::min(next, requests.advance(now));
 }

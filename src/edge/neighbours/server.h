@@ -10,11 +10,12 @@
 #include "neighbours/offers.h"
 #include "neighbours/watchers.h"
 #include "neighbours/word_desk.h"
+#include "transfer/push/pusher.h"
 #include "wire/chain_messages.h"
 
 namespace tessera::neighbours {
 
-class Server {
+class Server final : transfer::Pusher::Owner {
  public:
   Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& bodies,
          const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up);
@@ -36,12 +37,17 @@ class Server {
   Stock stock;
   Backorders backorders;
   Requests requests;
+  transfer::Pusher pusher{
+      {port.cap(), *this, transfer::Transmission::kBurst, 1, &port.data_outbox()}};
   Watchers watchers;
   Offers offers;
   Enlister enlister;
   WordDesk words;
 
  private:
+  bool may_push(const wire::Channel& to, Instant now) const override {
+    return port.budget().has_data_for(wire::network_of(to.path.remote), 0, now);
+  }
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
   void send_chain(wire::Channel& channel, const wire::GetChain& request);
 

@@ -29,7 +29,10 @@ class Stock {
   // A neighbour lacks it. It is fetched if it lies just below the tip, since a server that has
   // started lately may be that neighbour's only source.
   void on_asked(const ledger::Hash& hash);
-  // Both give nothing unless it is whole.
+  // These three give nothing unless it is whole.
+  ledger::BlockPtr block(const ledger::Hash& hash) const {
+    return holds(hash) ? held_.at(hash).block : nullptr;
+  }
   transfer::PreparedBlockPtr find(const ledger::Hash& hash) const;
   std::optional<wire::BlockInfo> describe(const ledger::Hash& hash) const;
   transfer::Segments segments(const ledger::Hash& hash, const wire::BlockInfo& info) const;

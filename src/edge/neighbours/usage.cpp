@@ -3,7 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "transfer/serve/places.h"
+
 namespace tessera::neighbours {
+
+using transfer::allocation_of;
 
 double Usage::faded(const Account& account, Instant now) const {
   return account.amount *

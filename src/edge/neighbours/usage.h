@@ -15,12 +15,6 @@
 
 namespace tessera::neighbours {
 
-// Its IPv6 /32, which is no network. An IPv4 network stands for itself.
-inline wire::Network allocation_of(wire::Network network) {
-  return (network & wire::kIpv4Network) != 0 ? network
-                                             : (network & ~0xffffULL) | wire::kIpv4Network << 2;
-}
-
 class Usage {
  public:
   explicit Usage(Duration memory) : memory_(memory) {}

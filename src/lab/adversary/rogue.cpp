@@ -5,6 +5,7 @@
 #include "swarm/address_book.h"
 #include "transfer/coding/packer.h"
 #include "transfer/coding/prepared_block.h"
+#include "wire/lanes.h"
 #include "wire/neighbour_messages.h"
 
 namespace tessera::adversary {
@@ -145,6 +146,10 @@ class Rogue final : public swarm::Middleman {
       const bool to_relay = servers_.find(path.remote) == nullptr;
       if (to_relay && std::exchange(last_asked_, path.remote) == path.remote) return;
     }
+    if (type == wire::StripeFollows::kType && train.size() > stride) {
+      send_train(path, first, stride);
+      return send_train(path, train.subspan(stride), stride);
+    }
     if (type == Type::greeting) {
       watchers_.on_greeting(path.remote, first);
     } else if (type == Type::data) {
@@ -207,6 +212,8 @@ class Rogue final : public swarm::Middleman {
   // Sends what it says in place of an honest reply, if anything. False if that should pass too.
   bool replaces(const wire::Sealed& honest, wire::Channel& channel) {
     const Type type = honest.type();
+    if (type == wire::LanesHeld::kType)
+      return false;  // It keeps its lanes, whatever it sends on them.
     if (!kind_ && type == Type::attested && first_proof_.empty())
       append(first_proof_, honest.payload);
     if (kind_ >= RogueKind::mute) return type != Type::watching;

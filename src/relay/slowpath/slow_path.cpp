@@ -297,6 +297,10 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
             census_.on_subscribe(channel, now);
             if (pool) pools_.probe(sender->member, channel, now);
           },
+          [&](const wire::HoldLanes& hold) { subscribers_.pusher().on_hold(channel, hold, now); },
+          [&](const wire::AskStripe& ask) {
+            subscribers_.pusher().on_ask(channel.path.remote, ask, now);
+          },
           [&](const wire::Enlist& enlist) {
             if (!pool) listing_.on_enlist(channel, enlist, now);
           },

@@ -61,6 +61,11 @@ class Download {
   void add_claim(const SourcePtr& source, Claim claim, Instant now);
   // A relay should start a push by then, which would cross any request.
   void await_push(Instant until);
+  void take_checked(wire::Part part, uint32_t offset, ByteView bytes, Instant now) {
+    if (assembly_.write(0, false, part, offset, bytes) > 0) last_progress_ = last_headway_ = now;
+    unasked_as_of_.reset();
+  }
+  bool wants_sketch() const { return assembly_.wanted() == wire::Part::sketch; }
   // The only source is now at this address.
   void move_source(const SourcePtr& source, Instant now);
   // Someone waits for these, who may be their owner. Returns whether that is news.

@@ -187,10 +187,13 @@ Instant Fetcher::advance(Instant now) {
   Download::FullLinks full;
   const Instant old_from = news_until();
   for (size_t i = 0; i < jobs_.size(); ++i) {
-    const bool yields = jobs_[i].old && now < old_from;
+    Instant from = jobs_[i].old ? old_from : kLongAgo;
+    if (suppliers_.pushed_until && !jobs_[i].offerer)
+      from = std::max(from, suppliers_.pushed_until(*jobs_[i].download, now));
+    const bool yields = now < from;
     if (yields) {
       jobs_[i].download->excuse(now);
-      next = std::min(next, old_from);
+      next = std::min(next, from);
     }
     jobs_[i].due = jobs_[i].download->advance(now, full, yields || waits_for_rival(i));
     next = std::min({next, jobs_[i].due, forgotten_at(jobs_[i])});

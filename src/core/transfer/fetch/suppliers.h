@@ -23,6 +23,8 @@ struct Suppliers {
   double herd_seconds_per_byte = 0;
   // If set, a download is done only once this agrees to its block. Until then it stands still.
   std::function<bool(const Download&, const ledger::Block&)> admits;
+  // If set, a download asks for nothing new before then.
+  std::function<Instant(Download&, Instant now)> pushed_until;
 
   // By way of an owner, a block is about 150 ms later than from an idle relay.
   bool is_herd(size_t lacking_bytes) const {

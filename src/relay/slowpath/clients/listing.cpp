@@ -1,6 +1,6 @@
 #include "slowpath/clients/listing.h"
 
-#include "transfer/coding/segments.h"
+#include "transfer/push/lanes.h"
 
 namespace tessera::slowpath {
 
@@ -16,7 +16,7 @@ Listing::Listing(Context& context)
 uint64_t Listing::answer_for(uint64_t id, const wire::Endpoint& port, Instant at) const {
   const uint64_t tick = at.time_since_epoch() / kAnswerLife;
   const uint64_t secret = wire::siphash({secret_.k0 ^ id, secret_.k1 ^ tick}, bytes_of(port));
-  return secret * transfer::kStripes + transfer::stripe_of(port);
+  return secret * wire::kCodedStripes + transfer::owned_stripe(port);
 }
 
 void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist, Instant now) {

@@ -14,6 +14,8 @@ constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;
+// Lanes are capped by this much of the port, and have no more while nodes are being told.
+constexpr double kLanesShare = 0.5;
 // Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
 // takes 5 ms.
 constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
@@ -56,7 +58,20 @@ Subscribers::Subscribers(Context& context, Forecast& forecast)
       forecast_(forecast),
       followers_(context, forecast),
       to_pools_(context.port, {1, kLead}),
-      to_nodes_(context.port, {kNodeShare, kLead}) {}
+      to_nodes_(context.port, {kNodeShare, kLead}),
+      pusher_({context.port, *this, kLead, kLanesShare}) {}
+
+bool Subscribers::may_push(const wire::Channel& to, Instant now) const {
+  return context_.order.place({to.session.credential, to.path.remote, {}, {}}, 0, now) <
+         Order::kBackground;
+}
+
+void Subscribers::on_pushed(const wire::Channel& to, const transfer::Cargo& cargo,
+                            uint32_t datagrams, Instant now) {
+  const auto block = fastpath::tag_of(cargo.block, cargo.manifest.info.body_bytes);
+  context_.order.charge({to.session.credential, to.path.remote, {}, block}, datagrams, now);
+  context_.port.on_sent(datagrams);
+}
 
 void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
                                const wire::Subscribe& terms, Instant now, bool carried) {
@@ -166,6 +181,15 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   }
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
+  for (const wire::Object object : {wire::Object::head, wire::Object::body}) {
+    if (!tip || !tip->parcel || !tip->parcel->objects.of(object)) continue;
+    const transfer::Parcel& parcel = *tip->parcel;
+    const auto cargo =
+        std::make_shared<transfer::Cargo>(parcel.manifest, parcel.signed_manifest, object);
+    cargo->whole = parcel.objects.of(object);
+    cargo->holds_block = true;
+    pusher_.add(cargo, now);
+  }
   if (tip) news_->plans.emplace(std::move(*tip), forecast_);
   tell_pools(now);
 }
@@ -261,7 +285,8 @@ Instant Subscribers::advance(Instant now) {
     sweep(now);
   }
   const bool was_pushing = pushing();
-  const Instant next = std::min(to_nodes_.advance(now), backups_at_);
+  Instant next = pusher_.advance(to_nodes_.idle() ? kNodeShare : kLanesShare, now);
+  next = std::min({next, to_nodes_.advance(now), backups_at_});
   recipes_wait_ &= !to_nodes_.idle();
   if (was_pushing) return pushing() ? next : now;
   const Duration wave = context_.port.time_for(nodes_.size() * kTypicalPushDatagrams *

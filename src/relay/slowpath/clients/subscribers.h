@@ -7,10 +7,11 @@
 
 #include "slowpath/clients/push_plans.h"
 #include "slowpath/forecast/followers.h"
+#include "transfer/push/pusher.h"
 
 namespace tessera::slowpath {
 
-class Subscribers {
+class Subscribers final : transfer::Pusher::Owner {
  public:
   Subscribers(Context& context, Forecast& forecast);
 
@@ -25,8 +26,10 @@ class Subscribers {
 
   // Whether a new block is being told of.
   bool pushing() const {
-    return (news_ && !news_->nodes_told) || !to_pools_.idle() || !to_nodes_.idle();
+    return (news_ && !news_->nodes_told) || !to_pools_.idle() || !to_nodes_.idle() ||
+           !pusher_.idle();
   }
+  transfer::Pusher& pusher() { return pusher_; }
   size_t followers() const { return followers_.size(); }
   size_t pools() const { return pools_.size(); }
   size_t nodes() const { return nodes_.size(); }
@@ -50,6 +53,12 @@ class Subscribers {
   };
 
   void limit_sites(uint64_t pool);
+  bool may_push(const wire::Channel& to, Instant now) const override;
+  bool goes_first(const wire::Channel& to) const override {
+    return to.session.credential.epoch == 0;
+  }
+  void on_pushed(const wire::Channel& to, const transfer::Cargo& cargo, uint32_t datagrams,
+                 Instant now) override;
   bool has_spare_notices(Instant now) const;
   void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue,
                 Instant now);
@@ -67,6 +76,7 @@ class Subscribers {
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
   transfer::SendQueue to_pools_;
   transfer::SendQueue to_nodes_;
+  transfer::Pusher pusher_;
   std::optional<News> news_;
   bool recipes_wait_ = false;  // in `to_nodes_`
   Instant backups_at_ = kNever;

@@ -1,0 +1,228 @@
+#include "transfer/push/lanes.h"
+
+#include "transfer/coding/packer.h"
+#include "transfer/push/lane_table.h"
+
+namespace tessera::transfer {
+namespace {
+
+// Two renewals in a row may be lost. It also keeps a NAT's mapping.
+constexpr Duration kRenewal = wire::kLaneLife / 3;
+// A parent that has left so many unanswered is dead, out of reach, or knows no lanes.
+constexpr uint8_t kMostUnanswered = 2;
+
+// A server has a whole herd about this long after its own stripe.
+constexpr Duration kCostOfWaiting = 250ms;
+// A move costs four datagrams.
+constexpr Duration kLeastGain = 40ms;
+constexpr size_t kFirstRanks = 1 + wire::kSpareLanes;
+
+// Lanes seldom all run at once.
+constexpr double kLineGain = 1.1;
+// The usual block then takes 35 ms. What is measured above this says more of the senders.
+constexpr double kMostRate = mbit_to_bytes_per_s(400);
+constexpr double kLeastShare = 1.0 / 64;
+
+// Terms go to every parent, so they follow only large changes.
+void follow(uint32_t& stated, double actual) {
+  if (actual > 1.5 * stated || actual < stated / 1.25)
+    stated = static_cast<uint32_t>(std::min<double>(actual, UINT32_MAX));
+}
+
+// Until its first byte of a small object, from when the relays have that.
+Duration distance_of(const Parent& parent) {
+  return parent.source->path.rtt() / 2 + (parent.said.hops + parent.strikes) * kCostOfWaiting / 2;
+}
+
+}  // namespace
+
+uint8_t owned_stripe(const wire::Endpoint& address) {
+  const uint8_t host = address.address[wire::is_ipv4(address) ? 15 : 7];
+  return (wire::SipHash({}).add(wire::network_of(address)).finish(8) + host) % wire::kCodedStripes;
+}
+
+ParentPtr Lanes::parent_at(const Source& source) const {
+  const auto found = std::ranges::find_if(
+      parents_, [&](const ParentPtr& parent) { return parent->source.get() == &source; });
+  return found != parents_.end() ? *found : nullptr;
+}
+
+bool Lanes::bring(const StripeLayout& layout) const {
+  size_t lanes = 0;
+  for (const ParentPtr& parent : parents_) lanes += lanes_in_use(parent->granted(), layout).size();
+  return takes(terms_, layout) && lanes >= layout.needed;
+}
+
+void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
+  const ParentPtr parent = parent_at(from);
+  if (!parent || held.serial != parent->told.serial) return;
+  parent->said = held;
+  parent->answered = true;
+  parent->unanswered = 0;
+}
+
+void Lanes::on_object(bool flooded) {
+  share_ = std::clamp(share_ * (flooded ? 0.25 : 1.25), kLeastShare, 1.0);
+}
+
+void Lanes::update_parents(const Needs& needs, Instant now) {
+  const auto is_offered = [&](const SourcePtr& source) {
+    return source->usable && !source->lied &&
+           (source == needs.relay || std::ranges::count(needs.neighbours, source) > 0);
+  };
+  for (Choice& lane : lanes_) {
+    if (lane.parent && !is_offered(lane.parent->source)) lane = {};
+  }
+  // What is known against a former parent lasts as long as a lane would have.
+  std::erase_if(parents_, [&](const ParentPtr& parent) {
+    return (parent->told_at == kLongAgo ? !is_offered(parent->source)
+                                        : now >= parent->told_at + wire::kLaneLife) &&
+           std::ranges::count(lanes_, parent, &Choice::parent) == 0;
+  });
+  const auto add = [&](const SourcePtr& source) {
+    if (source && is_offered(source) && !parent_at(*source))
+      parents_.push_back(
+          std::make_shared<Parent>(Parent{source, owned_stripe(source->channel.path.remote)}));
+  };
+  add(needs.relay);
+  std::ranges::for_each(needs.neighbours, add);
+
+  // A neighbour that has not been asked is taken to be as busy as the others.
+  uint32_t loads_ms = 0;
+  uint32_t known = 0;
+  for (const Choice& lane : lanes_) {
+    if (!lane.parent || !lane.parent->answered || !lane.parent->source->neighbour) continue;
+    loads_ms += std::min(lane.parent->said.load_ms, wire::to_wire_ms(LaneTable::kMostLoad * 3 / 4));
+    ++known;
+  }
+  for (const ParentPtr& parent : parents_) {
+    if (parent->told_at != kLongAgo || !parent->source->neighbour) continue;
+    parent->said.load_ms = static_cast<uint16_t>(loads_ms / std::max(known, 1U));
+    parent->said.lane_us =
+        static_cast<uint32_t>(1e6 * kUsualStripeBytes / parent->source->path.rate());
+  }
+}
+
+// The parent's own if that is free. Otherwise one that the fewest others could bring at once.
+uint8_t Lanes::stripe_for(size_t rank, const Parent& parent, const Needs& needs) const {
+  if (rank == 0 && needs.owned) return *needs.owned;
+  constexpr size_t kTaken = SIZE_MAX;
+  std::array<size_t, wire::kCodedStripes> owners{};
+  for (const ParentPtr& each : parents_) ++owners.at(each->owned);
+  for (size_t other = 0; other < lanes_.size(); ++other) {
+    if (other != rank && lanes_[other].parent) owners.at(lanes_[other].stripe) = kTaken;
+  }
+  if (needs.owned) owners.at(*needs.owned) = kTaken;
+  if (parent.source->neighbour && owners.at(parent.owned) != kTaken) return parent.owned;
+  if (const Choice& held = lanes_[rank]; held.parent && owners.at(held.stripe) != kTaken)
+    return held.stripe;
+  return static_cast<uint8_t>(std::ranges::min_element(owners) - owners.begin());
+}
+
+// Nothing if that parent cannot have the lane.
+std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
+                                       const Needs& needs) const {
+  const Parent& parent = *choice.parent;
+  const Source& source = *parent.source;
+  const wire::LanesHeld& said = parent.said;
+  const ptrdiff_t others = std::ranges::count(lanes_, choice.parent, &Choice::parent) -
+                           (lanes_[rank].parent == choice.parent ? 1 : 0);
+  const ptrdiff_t more = others + 1 - said.granted;
+  const Duration queue =
+      (more > 0 ? said.load_ms : said.place_ms) * 1ms + more * said.lane_us * 1us;
+  if (!source.usable || source.lied || parent.unanswered >= kMostUnanswered ||
+      (!source.neighbour && parent.source != needs.relay) ||
+      (more > 0 && queue > LaneTable::kMostLoad))
+    return std::nullopt;
+  // A pool goes first there, and needs neighbours only for its spares.
+  if (parent.source == needs.relay && (rank == 0 || !needs.owned))
+    return rank == 0 || rank >= kFirstRanks ? -kCostOfWaiting : 2 * LaneTable::kMostLoad;
+  // The others have use only for a head of many stripes, which needs every server's uplink.
+  const bool pressing = needs.owned || needs.object == wire::Object::body || rank < kFirstRanks;
+  const int waits = (parent.forwards(choice.stripe) ? 0 : 1) + (pressing ? said.hops : 0) +
+                    2 * std::max(parent.strikes - 1, 0);
+  // Lanes at one parent fail together.
+  return source.path.rtt() / 2 + queue + waits * kCostOfWaiting + others * kLeastGain;
+}
+
+void Lanes::choose(size_t rank, const Needs& needs) {
+  Choice best;
+  Duration least = Duration::max();
+  for (const ParentPtr& parent : parents_) {
+    const Choice choice{parent, stripe_for(rank, *parent, needs)};
+    const std::optional<Duration> cost = cost_of(rank, choice, needs);
+    const Duration bonus = parent == lanes_[rank].parent ? kLeastGain : 0s;
+    if (cost && *cost - bonus < least) std::tie(best, least) = std::pair(choice, *cost - bonus);
+  }
+  lanes_[rank] = best;
+}
+
+void Lanes::promote_nearest(size_t first_rank) {
+  for (size_t rank = first_rank; rank < kFirstRanks; ++rank) {
+    const auto distance = [&](const Choice& lane) -> Duration {
+      if (!lane.parent) return Duration::max();
+      const bool stays = &lane == &lanes_[rank];
+      const auto beside = std::count_if(&lanes_[0], &lanes_[kFirstRanks], [&](const Choice& each) {
+        return &each != &lanes_[rank] && each.parent == lane.parent;
+      });
+      return distance_of(*lane.parent) + beside * LaneTable::kMostLoad - (stays ? kLeastGain : 0s);
+    };
+    std::swap(lanes_[rank],
+              *std::ranges::min_element(std::span(lanes_).subspan(rank), {}, distance));
+  }
+}
+
+void Lanes::update_terms(const Needs& needs) {
+  terms_.object = needs.object;
+  terms_.passed_on = !needs.owned ? 0 : needs.relay ? 1 : wire::kLanes;
+  const double line =
+      share_ *
+      std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), kMostRate);
+  follow(terms_.line_kbit, kLineGain * line / 125);
+  follow(terms_.least_bytes, needs.least_bytes);
+  const auto lanes =
+      static_cast<uint32_t>(std::ranges::find(lanes_, nullptr, &Choice::parent) - lanes_.begin());
+  terms_.most_bytes = static_cast<uint32_t>(std::min<double>(
+      kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2,
+      lanes < StripeLayout::kMostNeeded ? lanes * StripeLayout::kBytesPerStripe : UINT32_MAX));
+}
+
+void Lanes::tell(Parent& parent, Instant now) {
+  wire::HoldLanes hold{parent.told.serial, terms_};
+  for (uint8_t rank = 0; const Choice& lane : lanes_) {
+    if (lane.parent.get() == &parent) hold.lanes.push_back({rank, lane.stripe});
+    ++rank;
+  }
+  wire::Channel& channel = parent.source->channel;
+  const bool differs = hold.lanes != parent.told.lanes;
+  const bool renews =
+      !hold.lanes.empty() && (hold.terms != parent.told.terms || now >= parent.told_at + kRenewal ||
+                              channel.session.secret.k0 != parent.told_in);
+  const bool repeats = parent.unanswered > 0 && parent.unanswered < kMostUnanswered;
+  if (!differs && !renews && !repeats) return;
+  if (differs) ++hold.serial;
+  parent.answered &= !differs && parent.unanswered == 0;
+  parent.told = hold;
+  parent.told_at = now;
+  parent.told_in = channel.session.secret.k0;
+  ++parent.unanswered;
+  channel.send(hold);
+}
+
+void Lanes::review(const Needs& needs, bool busy, Instant now) {
+  if (!busy) {
+    update_parents(needs, now);
+    for (size_t rank = 0; rank < lanes_.size(); ++rank) choose(rank, needs);
+    promote_nearest(needs.owned || needs.relay ? 1 : 0);
+    update_terms(needs);
+  }
+  for (const ParentPtr& parent : parents_) tell(*parent, now);
+}
+
+void Lanes::check() const {
+  [[maybe_unused]] std::array<bool, wire::kCodedStripes> taken{};
+  for ([[maybe_unused]] const Choice& lane : lanes_)
+    assert(!lane.parent || !std::exchange(taken.at(lane.stripe), true));
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,95 @@
+// The ranked lanes that one client holds, and the parents that it has chosen for them.
+//
+// 1. Each lane has a stripe of its own, and goes to the parent that should bring that soonest: by
+//    distance, by its place there, and by whether the parent must first have the whole object. A
+//    serving client need not for the stripe that it *owns*, which follows from its address. It
+//    takes that one on its first lane, from a relay if it has one.
+// 2. A server also weighs its parents' hops from a relay, so that servers do not wait in a ring.
+// 3. A lane moves only for a clear gain. A parent that is late twice, sends wrong bytes or does not
+//    answer costs so much more that it is replaced, unless there is no other.
+// 4. The first three ranks alone bring a small object. They go to different parents, and to the
+//    nearest.
+// 5. The lanes together get the line's rate, less what heavy loss has shown it to lack.
+//
+// It keeps no deadline. Each review sends a parent one message at most: while that has not answered
+// what the client now wants, and to renew it.
+#pragma once
+
+#include "transfer/fetch/source.h"
+#include "transfer/push/cargo.h"
+
+namespace tessera::transfer {
+
+// Servers that share a network own consecutive stripes.
+uint8_t owned_stripe(const wire::Endpoint& address);
+
+struct Parent {
+  // The lanes on which it will push.
+  std::span<const wire::Lane> granted() const {
+    return {told.lanes.data(), answered ? std::min<size_t>(said.granted, told.lanes.size()) : 0};
+  }
+  bool forwards(uint8_t stripe) const { return !source->neighbour || stripe == owned; }
+
+  SourcePtr source;
+  uint8_t owned = 0;
+  wire::HoldLanes told{};  // last
+  Instant told_at = kLongAgo;
+  uint64_t told_in = 0;  // a word of that session's secret
+  bool answered = false;
+  uint8_t unanswered = 0;  // in a row
+  wire::LanesHeld said{};  // last, or a guess
+  uint8_t strikes = 0;     // late stripes in a row
+};
+using ParentPtr = std::shared_ptr<Parent>;
+
+class Lanes {
+ public:
+  struct Needs {
+    wire::Object object = wire::Object::head;
+    uint32_t least_bytes = 0;  // Of an object of several stripes. Less is quicker asked of a relay.
+    std::optional<uint8_t> owned;  // if it serves
+    std::span<const SourcePtr> neighbours;
+    SourcePtr relay;  // for a server or a pool
+  };
+
+  // It pushes no object that would take the line longer. Requests adapt to a line as they go.
+  static constexpr Duration kLongestObject = 2s;
+
+  explicit Lanes(std::shared_ptr<Link> line) : line_(std::move(line)) {}
+
+  // Call it about once a second. While they are `busy`, the lanes stay as they are.
+  void review(const Needs& needs, bool busy, Instant now);
+  void on_held(const Source& from, const wire::LanesHeld& held);
+  // An object of several stripes has come, or has been given up for heavy loss on most lanes.
+  void on_object(bool flooded);
+
+  const wire::LaneTerms& terms() const { return terms_; }
+  // With all who were parents or may become ones.
+  const std::vector<ParentPtr>& parents() const { return parents_; }
+  ParentPtr parent_at(const Source& source) const;
+  // Whether such an object would be pushed, on enough lanes to restore it.
+  bool bring(const StripeLayout& layout) const;
+  void check() const;
+
+ private:
+  struct Choice {
+    ParentPtr parent;  // null if the rank has no lane
+    uint8_t stripe = 0;
+  };
+
+  void update_parents(const Needs& needs, Instant now);
+  uint8_t stripe_for(size_t rank, const Parent& parent, const Needs& needs) const;
+  std::optional<Duration> cost_of(size_t rank, const Choice& choice, const Needs& needs) const;
+  void choose(size_t rank, const Needs& needs);
+  void promote_nearest(size_t first_rank);
+  void update_terms(const Needs& needs);
+  void tell(Parent& parent, Instant now);
+
+  std::shared_ptr<Link> line_;
+  std::vector<ParentPtr> parents_;
+  std::array<Choice, wire::kLanes> lanes_;
+  wire::LaneTerms terms_;
+  double share_ = 1;  // of the line's measured rate
+};
+
+}  // namespace tessera::transfer

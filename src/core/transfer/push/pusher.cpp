@@ -1,0 +1,177 @@
+#include "transfer/push/pusher.h"
+
+#include "transfer/coding/packer.h"
+#include "transfer/fetch/source.h"
+#include "transfer/serve/transmission.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::kPieceBytes;
+
+// A tenth of the usual stripe.
+constexpr uint32_t kMostMendedBytes = 16 * kPieceBytes;
+// About a millisecond of system calls.
+constexpr int kTrainsPerAdvance = 96;
+
+// Twice, since the stripe is of no use without it. A small object is worth joining in one train.
+void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe, uint64_t token) {
+  wire::StripeFollows follows{token, cargo.object,         stripe, cargo.holds_block,
+                              {},    cargo.signed_manifest};
+  wire::DatagramBuffer buffer;
+  Writer bare(buffer);
+  wire::encode(bare, follows);
+  const size_t size = sizeof(wire::Envelope) + bare.written().size() + wire::kMacBytes;
+  if (cargo.layout.needed == 1)
+    follows.padding.bytes = static_cast<uint16_t>(wire::kDataBytes - size);
+  channel.send_twice(follows);
+}
+
+}  // namespace
+
+void Pusher::on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, Instant now) {
+  table_.set_rate(setup_.port.rate() * setup_.part);
+  table_.on_hold(channel, hold, setup_.owner.may_push(channel, now), now);
+}
+
+CargoPtr Pusher::find(const ledger::Hash& block, wire::Object object) const {
+  for (const Stored& each : stored_) {
+    if (each.cargo->block == block && each.cargo->object == object) return each.cargo;
+  }
+  return nullptr;
+}
+
+void Pusher::queue(LaneTable::Holder& holder, const Turn& turn, Push push) {
+  holder.channel.counter += 2;  // The copy uses these.
+  if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
+  pushes_.emplace(turn, std::move(push));
+  poke();
+}
+
+void Pusher::add(const CargoPtr& cargo, Instant now) {
+  if (const CargoPtr other = find(cargo->block, cargo->object)) {
+    if (other->whole || !cargo->whole) return;
+    std::erase_if(stored_, [&](const Stored& each) { return each.cargo == other; });
+  }
+  if (stored_.size() == kMostCargoes) stored_.pop_front();
+  stored_.push_back({cargo});
+  poke();
+  const StripeLayout& layout = cargo->layout;
+  for (LaneTable::Holder& holder : table_.holders(now)) {
+    const auto& [serial, terms, lanes] = holder.held;
+    if (cargo->manifest.object_for(terms.object) != cargo->object || !takes(terms, layout) ||
+        !setup_.owner.may_push(holder.channel, now))
+      continue;
+    for (const wire::Lane& lane : lanes_in_use({lanes.data(), lanes.size()}, layout)) {
+      // A body waits for the head that was added with it.
+      const Instant since = now + Duration(cargo->object == wire::Object::body ? 1 : 0);
+      queue(holder,
+            {Kind::lane, since, !setup_.owner.goes_first(holder.channel),
+             lane.rank >= terms.passed_on, lane_kbit(terms, lane, layout)},
+            {holder.channel, cargo->block, cargo->object, lane.stripe,
+             RangeSet({0, layout.sent_bytes()}), cargo});
+    }
+  }
+}
+
+void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now) {
+  ptrdiff_t waiting = 0;
+  std::erase_if(pushes_, [&](const auto& entry) {
+    const auto& [turn, push] = entry;
+    if (push.channel.path.remote != from) return false;
+    const bool same =
+        push.block == ask.block && push.object == ask.object && push.stripe == ask.stripe;
+    waiting += same || turn.kind == Kind::lane ? 0 : 1;
+    return same;
+  });
+  RangeSet ranges;
+  for (const Range& range : ask.ranges) {
+    if (range.begin >= range.end || range.begin % kPieceBytes != 0 || range.end % kPieceBytes != 0)
+      return;
+    ranges.add(range);
+  }
+  LaneTable::Holder* holder = table_.find(from);
+  if (ranges.empty() || holder == nullptr || ask.stripe >= wire::kCodedStripes ||
+      waiting >= kMostAsked || !setup_.owner.may_push(holder->channel, now))
+    return;
+  const Kind kind = ranges.bytes() <= kMostMendedBytes ? Kind::mend : Kind::asked;
+  queue(*holder, {.kind = kind, .since = now, .kbit = ask.kbit},
+        {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges)});
+}
+
+// Whether its bytes are at hand. An ask may come before its cargo, and is only then judged.
+bool Pusher::load(Push& push, Kind kind) {
+  if (!push.cargo && kind != Kind::lane) {
+    push.cargo = find(push.block, push.object);
+    if (!push.cargo) return false;
+    const StripeLayout& layout = push.cargo->layout;
+    push.rest.remove({layout.sent_bytes(), UINT32_MAX});
+    uint32_t& asked = std::ranges::find(stored_, push.cargo, &Stored::cargo)
+                          ->asked_bytes[wire::siphash({}, bytes_of(push.channel.path.remote))];
+    if (asked >= layout.needed * layout.sent_bytes()) push.rest = {};
+    asked += push.rest.bytes();
+  }
+  if (!push.bytes) push.bytes = push.cargo->stripe(push.stripe);
+  return push.bytes && !push.rest.empty();
+}
+
+// Returns how much of the port that takes.
+size_t Pusher::send_train(Push& push, uint32_t kbit, Instant now) {
+  wire::Channel& channel = push.channel;
+  const uint64_t token = (push_token(channel.session, push.block) & ~kRequestNumberMask) |
+                         static_cast<uint64_t>(push.object) << 8 | push.stripe;
+  TrainJoiner joiner(*channel.outbox, channel.path);
+  wire::Outbox* const outbox = std::exchange(channel.outbox, &joiner);
+  if (!std::exchange(push.begun, true)) announce(channel, *push.cargo, push.stripe, token);
+  const double ports_burst =
+      setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
+  const auto pieces = static_cast<uint32_t>(
+      std::min<double>(train_pieces(kbit), std::max<double>(ports_burst, Link::kLeastTrain)));
+  const std::vector<Range> ranges = push.rest.take_front(pieces * kPieceBytes, SIZE_MAX);
+  thread_local TrainBuffer buffer;
+  Packer packer({.token = token}, *push.bytes, ranges, push.rest.bytes() / kPieceBytes);
+  setup_.owner.on_pushed(channel, *push.cargo, packer.send_train(channel, buffer), now);
+  channel.outbox = outbox;
+  return joiner.wire_bytes();
+}
+
+Instant Pusher::advance(double part, Instant now) {
+  if (now < due_) return due_;
+  due_ = kNever;
+  int trains = 0;
+  for (auto next = pushes_.begin(); next != pushes_.end();) {
+    auto& [turn, push] = *next;
+    const bool at_hand = load(push, turn.kind);
+    if (push.rest.empty() || now >= turn.since + kPushLife) {
+      next = pushes_.erase(next);
+      continue;
+    }
+    if (!at_hand || now < push.ready_at) {
+      due_ = std::min(due_, at_hand ? push.ready_at : turn.since + kPushLife);
+      ++next;
+      continue;
+    }
+    const Instant room_at =
+        std::max(free_at_ - Transmission::kBurst, setup_.port.free_at() - setup_.lead);
+    if (room_at > now) return due_ = room_at + Transmission::kBurst / 2;
+    if (++trains > kTrainsPerAdvance) return due_ = now;
+
+    const size_t bytes = send_train(push, turn.kbit, now);
+    const auto time_at = [&](double rate) {
+      return from_seconds(static_cast<double>(bytes) / rate);
+    };
+    push.ready_at = std::max(push.ready_at, now - Transmission::kBurst) +
+                    time_at(kbit_to_bytes_per_s(turn.kbit));
+    free_at_ = std::max(free_at_, now) + time_at(setup_.port.rate() * part);
+    setup_.port.charge(bytes, now);
+  }
+  return due_;
+}
+
+void Pusher::check() const {
+  table_.check();
+  assert(stored_.size() <= kMostCargoes);
+  assert(pushes_.empty() || due_ != kNever);
+}
+
+}  // namespace tessera::transfer

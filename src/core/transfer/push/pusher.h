@@ -1,0 +1,108 @@
+// Pushes stripes down the lanes that clients hold at one parent: a relay or a serving client.
+//
+// 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
+// 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go
+//    mends, then lanes, and then stripes that were asked for. Among lanes, the earlier block goes
+//    first, then a relay's pools, those that others wait for, and the slowest, which take longest.
+// 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
+//    object has, and with kMostAsked stripes waiting. It may stop any push.
+// 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.
+//
+// It keeps the last kMostCargoes objects. Pushers with different holders share nothing but the
+// port's Pacer and stripes that never change, so each may have a thread of its own.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "transfer/push/lane_table.h"
+#include "transfer/serve/pacer.h"
+
+namespace tessera::transfer {
+
+class Pusher {
+ public:
+  // The head and the body of a tip, of its rival, and of a block on each.
+  static constexpr size_t kMostCargoes = 8;
+  static constexpr ptrdiff_t kMostAsked = wire::kCodedStripes;
+  // By then its receiver has turned to asking.
+  static constexpr Duration kPushLife = 4s;
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Whether this holder may be sent block data at all.
+    virtual bool may_push(const wire::Channel& to, Instant now) const = 0;
+    virtual bool goes_first(const wire::Channel& /*to*/) const { return false; }
+    virtual void on_pushed(const wire::Channel& /*to*/, const Cargo& /*cargo*/,
+                           uint32_t /*datagrams*/, Instant /*now*/) {}
+  };
+  struct Setup {
+    Pacer& port;
+    Owner& owner;
+    Duration lead;                   // It sends while the port is no further ahead than this.
+    double part = 1;                 // of the port's rate, by which lanes are capped and priced
+    wire::Outbox* outbox = nullptr;  // for stripes, if not the holder's own
+  };
+
+  explicit Pusher(const Setup& setup) : setup_(setup), table_(setup.port.rate() * setup.part) {}
+
+  // Both come from a proven address.
+  void on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, Instant now);
+  void on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now);
+  void set_hops(uint8_t hops, Instant now) { table_.set_hops(hops, now); }
+
+  // Of one object of one block it takes the first cargo, and the first that is whole. Call poke()
+  // whenever a cargo has grown.
+  void add(const CargoPtr& cargo, Instant now);
+  CargoPtr find(const ledger::Hash& block, wire::Object object) const;
+  void poke() { due_ = kLongAgo; }
+
+  // It takes no more than this `part` of the port. One call sends a bounded amount.
+  Instant advance(double part, Instant now);
+
+  bool idle() const { return pushes_.empty(); }
+  size_t lanes() const { return table_.lanes(); }
+  void check() const;
+
+ private:
+  enum class Kind : uint8_t { mend, lane, asked };
+  struct Turn {
+    Kind kind = Kind::lane;
+    Instant since;
+    bool node = false;
+    bool leaf = false;
+    uint32_t kbit = 0;
+
+    auto operator<=>(const Turn&) const = default;
+  };
+  struct Push {
+    wire::Channel channel;
+    ledger::Hash block;
+    wire::Object object = wire::Object::head;
+    uint8_t stripe = 0;
+    RangeSet rest;
+    CargoPtr cargo{};  // These two are null until they are at hand.
+    StripePtr bytes{};
+    bool begun = false;
+    Instant ready_at = kLongAgo;
+  };
+  struct Stored {
+    CargoPtr cargo;
+    std::map<uint64_t, uint32_t> asked_bytes{};  // by a hash of the holder's address
+  };
+
+  void queue(LaneTable::Holder& holder, const Turn& turn, Push push);
+  bool load(Push& push, Kind kind);
+  size_t send_train(Push& push, uint32_t kbit, Instant now);
+
+  Setup setup_;
+  LaneTable table_;
+  std::deque<Stored> stored_;  // the oldest first
+  std::multimap<Turn, Push> pushes_;
+  Instant free_at_ = kLongAgo;  // of its part of the port
+  Instant due_ = kNever;
+};
+
+}  // namespace tessera::transfer

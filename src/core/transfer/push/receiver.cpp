@@ -1,0 +1,196 @@
+#include "transfer/push/receiver.h"
+
+#include "transfer/coding/head.h"
+
+namespace tessera::transfer {
+
+using wire::Object;
+
+Receiver::Receiver(Host& host, Lanes& lanes, Assembler& assembler, Fetcher& fetcher)
+    : host_(host), lanes_(lanes), assembler_(assembler), fetcher_(fetcher) {
+  fetcher.suppliers().pushed_until = std::bind_front(&Receiver::pushed_until, this);
+}
+
+// Null if there is no room.
+Receiver::Entry* Receiver::open(const CargoPtr& cargo, Instant now) {
+  const auto of_block = [&](const Entry& each) {
+    return each.inflow.cargo()->block == cargo->block;
+  };
+  if (std::ranges::count_if(entries_, of_block) == kMostPerBlock) return nullptr;
+  if (entries_.size() == kMostInflows) {
+    const auto closed =
+        std::ranges::find_if(entries_, [](const Entry& each) { return !each.inflow.open(); });
+    if (closed == entries_.end()) return nullptr;
+    entries_.erase(closed);
+  }
+  entries_.push_back({{cargo, lanes_, assembler_, counters_, now}});
+  return &entries_.back();
+}
+
+// Null if the stripe is of no use.
+Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& follows, Instant now) {
+  const auto claimed = wire::peek<wire::Manifest>(follows.manifest).value();
+  for (Entry& entry : entries_) {
+    const Cargo& cargo = *entry.inflow.cargo();
+    if (cargo.object != follows.object || cargo.manifest.info != claimed.info) continue;
+    if (cargo.manifest.of(cargo.object) == claimed.of(cargo.object)) return &entry;
+    if (cargo.whole) return nullptr;
+  }
+  // A server can make a body from its block, but not a head.
+  const Host::Use use = host_.use_of(claimed);
+  const CargoPtr had = use == Host::Use::to_pass_on
+                           ? host_.pusher()->find(claimed.info.header.hash(), follows.object)
+                           : nullptr;
+  if (use == Host::Use::none || (had && had->whole) ||
+      follows.object != claimed.object_for(parent.told.terms.object) ||
+      checks_.free_at() > now + Inflow::kPatience)
+    return nullptr;
+  checks_.charge(1, now);
+  if (!host_.verify(follows.manifest)) return nullptr;
+  const auto cargo = std::make_shared<Cargo>(claimed, follows.manifest, follows.object);
+  if (use == Host::Use::to_pass_on) pass_on(cargo, now);
+  return cargo->whole ? nullptr : open(cargo, now);
+}
+
+void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows, Instant now) {
+  const ParentPtr parent = lanes_.parent_at(from);
+  const auto claimed = wire::peek<wire::Manifest>(follows.manifest);
+  if (!parent || parent->told_at == kLongAgo || !claimed || follows.token == 0 ||
+      follows.stripe >= wire::kCodedStripes)
+    return;
+  Entry* entry = admit(*parent, follows, now);
+  if (entry != nullptr && follows.holds_block && from.neighbour &&
+      std::ranges::count(entry->claims, parent->source) == 0)
+    entry->claims.push_back(parent->source);
+  if ((entry != nullptr && entry->inflow.on_follows(parent, follows, now)) ||
+      std::ranges::count(declined_, follows.token) > 0)
+    return;
+  declined_.push_back(follows.token);
+  if (claimed->of(follows.object).bytes > StripeLayout::kBytesPerStripe) {
+    parent->source->channel.send(
+        wire::AskStripe{claimed->info.header.hash(), follows.object, follows.stripe});
+  }
+}
+
+bool Receiver::on_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
+  if (header.token == 0) return false;
+  for (Entry& entry : entries_) {
+    if (entry.inflow.on_data(header, chunks, arrived)) return true;
+  }
+  if (std::ranges::count(declined_, header.token) == 0) return false;
+  counters_.data_bytes += wire::kPieceBytes;
+  counters_.duplicate_bytes += wire::kPieceBytes;
+  return true;
+}
+
+// It gives the pusher both objects, each once something of it can be sent.
+void Receiver::pass_on(const CargoPtr& cargo, Instant now) {
+  Pusher* pusher = host_.pusher();
+  if (pusher == nullptr) return;
+  pusher->poke();
+  if (cargo->whole || std::ranges::count(cargo->early, nullptr) < std::ssize(cargo->early))
+    pusher->add(cargo, now);
+  const ledger::BlockPtr block = host_.in_stock(cargo->block);
+  if (!block) return;
+  cargo->holds_block = true;
+  CargoPtr body = pusher->find(cargo->block, Object::body);
+  if (!body) {
+    body = cargo->object == Object::body
+               ? cargo
+               : std::make_shared<Cargo>(cargo->manifest, cargo->signed_manifest, Object::body);
+  }
+  body->holds_block = true;
+  if (!body->whole) body->whole = assembler_.code_body(block, body->manifest.body);
+  pusher->add(body, now);
+}
+
+void Receiver::on_growth(const CargoPtr& cargo, Instant now) {
+  pass_on(cargo, now);
+  for (Entry& entry : entries_) {
+    const Cargo& other = *entry.inflow.cargo();
+    if (cargo->whole && other.object == cargo->object &&
+        other.manifest.info == cargo->manifest.info)
+      entry.inflow.close();
+  }
+}
+
+void Receiver::on_block(const ledger::Hash& block, Instant now) {
+  for (Entry& entry : entries_) {
+    const CargoPtr& cargo = entry.inflow.cargo();
+    if (cargo->block != block) continue;
+    if (host_.pusher() == nullptr || cargo->object == Object::body) entry.inflow.close();
+    pass_on(cargo, now);
+  }
+}
+
+void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
+  for (const SourcePtr& source : std::exchange(entry.claims, {}))
+    download.add_claim(source, {}, now);
+  if (entry.inflow.open() || std::exchange(entry.handed_over, true)) return;
+  const Cargo& cargo = *entry.inflow.cargo();
+  if (cargo.object == Object::head) {
+    const auto head =
+        cargo.whole ? parse_head(download.info(), cargo.whole->bytes()) : std::nullopt;
+    if (!head) return;
+    download.take_checked(wire::Part::sketch, 0, head->sketch, now);
+    for (const Head::Run& run : head->runs)
+      download.take_checked(wire::Part::body, run.offset, run.bytes, now);
+  } else if (cargo.whole) {
+    download.take_checked(wire::Part::body, 0, cargo.whole->bytes(), now);
+  } else {
+    for (size_t stripe = 0; stripe < cargo.layout.needed; ++stripe) {
+      const Range range = cargo.layout.range_of(stripe);
+      if (const StripePtr& bytes = cargo.early.at(stripe))
+        download.take_checked(wire::Part::body, range.begin, ByteView(*bytes).first(range.size()),
+                              now);
+    }
+  }
+}
+
+Instant Receiver::pushed_until(const Download& download, Instant now) {
+  const Instant limit = download.started() + Inflow::kLimit;
+  if (now >= limit) return kLongAgo;
+  const StripeLayout body(download.info().body_bytes);
+  const uint32_t lacking = download.wants_sketch() ? 0 : download.missing().bytes();
+  // Less than a stripe is quicker asked for.
+  const bool lacks_much = lacking > std::max(body.data_bytes(), lanes_.terms().least_bytes);
+
+  const Cargo* head = nullptr;
+  bool had_body = false;
+  for (const Entry& entry : entries_) {
+    const Cargo& cargo = *entry.inflow.cargo();
+    if (cargo.manifest.info != download.info()) continue;
+    // A head of a few stripes may have to wait for several parents, and costs little if it crosses.
+    const uint32_t stripes = cargo.layout.needed;
+    const bool of_use =
+        lacks_much || (cargo.object == Object::body && stripes == 1) ||
+        (download.wants_sketch() && (stripes == 1 || stripes == StripeLayout::kMostNeeded));
+    if (entry.inflow.flows() && of_use) return limit;
+    had_body |= cargo.object == Object::body;
+    if (cargo.object == Object::head) head = &cargo;
+  }
+  if (had_body || !lacks_much || !lanes_.bring(body)) return kLongAgo;
+  if (head == nullptr)
+    return host_.is_new(download.hash()) ? download.started() + 2 * Inflow::kPatience : kLongAgo;
+  if (lacking < body.object_bytes / 2) return kLongAgo;
+  const auto cargo = std::make_shared<Cargo>(head->manifest, head->signed_manifest, Object::body);
+  Entry* entry = open(cargo, now);
+  return entry != nullptr ? std::min(limit, entry->inflow.advance(now)) : kLongAgo;
+}
+
+Instant Receiver::advance(Instant now) {
+  entries_.remove_if(
+      [&](const Entry& each) { return now >= each.inflow.began() + 2 * Inflow::kLimit; });
+  Instant next = kNever;
+  for (Entry& entry : entries_) {
+    next = std::min(next, entry.inflow.advance(now));
+    if (entry.inflow.take_growth()) on_growth(entry.inflow.cargo(), now);
+    for (const Fetcher::Job& job : fetcher_.jobs()) {
+      if (!job.offerer && job.download->info() == entry.inflow.cargo()->manifest.info)
+        hand_over(entry, *job.download, now);
+    }
+  }
+  return next;
+}
+
+}  // namespace tessera::transfer

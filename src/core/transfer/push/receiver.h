@@ -1,0 +1,82 @@
+// Takes what comes down a client's lanes, and hands it to the downloads and to the client's own
+// Pusher. Pushes only save time: a block is still wanted, checked and if need be fetched by its
+// download.
+//
+// 1. An object is taken only from a parent, under a relay's manifest, and for a block that the host
+//    can use. Manifests may differ, so a block may have kMostPerBlock Inflows.
+// 2. A download asks for nothing while an Inflow is bringing what it lacks. One that lacks much of
+//    a new tip also waits for the first stripe to begin. It never waits past Inflow::kLimit.
+// 3. If the head has left most of a block lacking, the lanes are asked for the body.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <list>
+
+#include "transfer/fetch/fetcher.h"
+#include "transfer/push/inflow.h"
+#include "transfer/push/pusher.h"
+
+namespace tessera::transfer {
+
+class Receiver {
+ public:
+  static constexpr ptrdiff_t kMostPerBlock = 3;
+  static constexpr size_t kMostInflows = 8;
+
+  class Host {
+   public:
+    virtual ~Host() = default;
+    enum class Use : uint8_t { none, to_pass_on, lacked };
+    // By the header and the work that it claims. Its signature has not been checked.
+    virtual Use use_of(const wire::Manifest& manifest) const = 0;
+    virtual std::optional<wire::Manifest> verify(ByteView signed_manifest) = 0;
+    // Whether it is the best tip that has been signed for.
+    virtual bool is_new(const ledger::Hash& block) const = 0;
+    // Null unless it serves.
+    virtual Pusher* pusher() const = 0;
+    // Null unless it serves and holds that block.
+    virtual ledger::BlockPtr in_stock(const ledger::Hash& block) const = 0;
+  };
+
+  Receiver(Host& host, Lanes& lanes, Assembler& assembler, Fetcher& fetcher);
+  Receiver(const Receiver&) = delete;
+
+  void on_follows(const Source& from, const wire::StripeFollows& follows, Instant now);
+  // False if no lane has its token.
+  bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  // The host has it now, by whatever way.
+  void on_block(const ledger::Hash& block, Instant now);
+  // Call it just before the fetcher's.
+  Instant advance(Instant now);
+
+  // Lanes that moved now would lose their stripes.
+  bool busy() const {
+    return std::ranges::any_of(entries_, [](const Entry& each) { return each.inflow.flows(); });
+  }
+  const FetchCounters& counters() const { return counters_; }
+
+ private:
+  struct Entry {
+    Inflow inflow;
+    std::vector<SourcePtr> claims{};  // that its download has not been told of
+    bool handed_over = false;
+  };
+
+  Entry* admit(Parent& parent, const wire::StripeFollows& follows, Instant now);
+  Entry* open(const CargoPtr& cargo, Instant now);
+  void pass_on(const CargoPtr& cargo, Instant now);
+  void on_growth(const CargoPtr& cargo, Instant now);
+  void hand_over(Entry& entry, Download& download, Instant now);
+  Instant pushed_until(const Download& download, Instant now);
+
+  Host& host_;
+  Lanes& lanes_;
+  Assembler& assembler_;
+  Fetcher& fetcher_;
+  FetchCounters counters_;
+  std::list<Entry> entries_;                                     // the oldest first
+  boost::circular_buffer<uint64_t> declined_{2 * wire::kLanes};  // tokens
+  Pacer checks_{100};  // of signatures, a second: under 1% of a core
+};
+
+}  // namespace tessera::transfer

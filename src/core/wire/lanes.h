@@ -1,0 +1,82 @@
+// The messages of lanes, on which a parent pushes coded stripes of each new block. All are sealed,
+// between a client and a relay or a serving port. transfer/push/ has the rules.
+#pragma once
+
+#include "wire/manifest.h"
+
+namespace tessera::wire {
+
+// An object needs eight stripes at most, and two are spare.
+inline constexpr size_t kSpareLanes = 2;
+inline constexpr size_t kLanes = 8 + kSpareLanes;
+inline constexpr Duration kLaneLife = 65s;
+
+struct Lane {
+  uint8_t rank = 0;  // among all of the client's lanes
+  uint8_t stripe = 0;
+
+  bool operator==(const Lane&) const = default;
+};
+
+// What a client says to all of its parents.
+struct LaneTerms {
+  Object object = Object::head;
+  uint8_t passed_on = 0;   // Others wait for what so many of its first ranks bring.
+  uint32_t line_kbit = 0;  // for all of its lanes together
+  // The sizes of the objects that it takes. One of a single stripe is never too small.
+  uint32_t least_bytes = 0;
+  uint32_t most_bytes = 0;
+  TESSERA_FIELDS(object, passed_on, line_kbit, least_bytes, most_bytes)
+
+  bool operator==(const LaneTerms&) const = default;
+};
+
+// Replaces all that its sender holds at this parent, for kLaneLife.
+struct HoldLanes {
+  static constexpr Type kType = Type{0x74};
+  uint32_t serial = 0;
+  LaneTerms terms;
+  List<Lane, kLanes> lanes;  // by rank
+  TESSERA_FIELDS(serial, terms, lanes)
+};
+
+// The answer. It comes again when the parent takes a lane back, or its `hops` change.
+struct LanesHeld {
+  static constexpr Type kType = Type{0x75};
+  uint32_t serial = 0;
+  uint8_t granted = 0;  // the first so many
+  uint8_t hops = 0;     // serving clients between the parent and a relay
+  // What a usual stripe takes of its uplink: on one lane, on all up to this client's newest, on
+  // all, and on those that take bodies.
+  uint32_t lane_us = 0;
+  uint16_t place_ms = 0;
+  uint16_t load_ms = 0;
+  uint16_t bodies_ms = 0;
+  TESSERA_FIELDS(serial, granted, hops, lane_us, place_ms, load_ms, bodies_ms)
+};
+
+// Leads the data datagrams of one stripe.
+struct StripeFollows {
+  static constexpr Type kType = Type{0x76};
+  uint64_t token = 0;
+  Object object = Object::head;
+  uint8_t stripe = 0;
+  bool holds_block = false;  // The parent can be asked for any of its bytes.
+  Padding padding;           // to the size of a data datagram, so that they make one train
+  ByteView manifest;
+  TESSERA_FIELDS(token, object, stripe, holds_block, padding, manifest)
+};
+
+// From one who holds a lane. It replaces what that parent still has to send it of this stripe, so
+// with no ranges it stops a push.
+struct AskStripe {
+  static constexpr Type kType = Type{0x77};
+  ledger::Hash block{};
+  Object object = Object::head;
+  uint8_t stripe = 0;
+  uint32_t kbit = 0;
+  List<Range, 64> ranges;  // of whole pieces
+  TESSERA_FIELDS(block, object, stripe, kbit, ranges)
+};
+
+}  // namespace tessera::wire

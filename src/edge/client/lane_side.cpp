@@ -1,0 +1,76 @@
+#include "client/lane_side.h"
+
+#include "transfer/tracking/proven_work.h"
+#include "wire/dispatch.h"
+
+namespace tessera::client {
+namespace {
+
+// By way of a server, a block is about this much later than from an idle relay.
+constexpr Duration kDetour = 150ms;
+// What a server says while it has no way to a relay.
+constexpr uint32_t kMostHops = 3;
+
+}  // namespace
+
+bool LaneSide::receive(const transfer::Source& from, const wire::Sealed& sealed, Instant arrived) {
+  return wire::dispatch(
+      sealed, [&](const wire::LanesHeld& held) { lanes_.on_held(from, held); },
+      [&](const wire::StripeFollows& follows) { receiver_.on_follows(from, follows, arrived); });
+}
+
+void LaneSide::review(const Contact* nearest, bool has_pages, std::optional<uint32_t> hops,
+                      Instant now) {
+  const Options& options = parts_.context.options;
+  const bool direct = hops == 0 && nearest != nullptr;
+  const bool fills = parts_.context.assembler.knows_transactions() || (direct && has_pages);
+  transfer::Lanes::Needs needs{.object = fills ? wire::Object::head : wire::Object::body,
+                               .neighbours = parts_.fetcher.suppliers().neighbours};
+  const double herd_bytes =
+      to_seconds(kDetour) / std::max(parts_.neighbours.herd_seconds_per_byte(), 1e-12);
+  neighbours::Server* server = parts_.neighbours.server();
+  if (server != nullptr) {
+    needs.owned = server->enlister.owned_stripe();
+    server->port.set_time(now);
+    server->pusher.set_hops(static_cast<uint8_t>(std::min(hops.value_or(kMostHops), kMostHops)),
+                            now);
+  } else if (direct) {
+    needs.least_bytes = static_cast<uint32_t>(std::min<double>(herd_bytes, UINT32_MAX));
+  }
+  // In a herd, servers' lanes would go ahead of a pool's requests.
+  const bool in_herds = options.pool_key && herd_bytes < options.roster->chain.max_block_bytes;
+  const transfer::Source* relay = direct ? nearest->best_source(now) : nullptr;
+  if (relay != nullptr && (server != nullptr || in_herds))
+    needs.relay = *std::ranges::find(nearest->sources(), relay, &transfer::SourcePtr::get);
+  lanes_.review(needs, receiver_.busy(), now);
+}
+
+LaneSide::Use LaneSide::use_of(const wire::Manifest& manifest) const {
+  const ledger::Header& header = manifest.info.header;
+  const ledger::Entry* entry = parts_.tree.find(header.hash());
+  if (transfer::proven_work(parts_.tree, header) != manifest.work) return Use::none;
+  const bool recent = manifest.work >= parts_.progress.tip().work;
+  if (entry != nullptr ? parts_.progress.lacks(*entry) : recent) return Use::lacked;
+  return recent && pusher() != nullptr ? Use::to_pass_on : Use::none;
+}
+
+std::optional<wire::Manifest> LaneSide::verify(ByteView signed_manifest) {
+  return parts_.context.assembler.verify_manifest(signed_manifest, *parts_.context.options.roster);
+}
+
+transfer::Pusher* LaneSide::pusher() const {
+  neighbours::Server* server = parts_.neighbours.server();
+  return server != nullptr ? &server->pusher : nullptr;
+}
+
+ledger::BlockPtr LaneSide::in_stock(const ledger::Hash& block) const {
+  const neighbours::Server* server = parts_.neighbours.server();
+  return server != nullptr ? server->stock.block(block) : nullptr;
+}
+
+void LaneSide::check() const {
+  lanes_.check();
+  if (pusher() != nullptr) pusher()->check();
+}
+
+}  // namespace tessera::client

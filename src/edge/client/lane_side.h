@@ -1,0 +1,47 @@
+// Joins a client's lanes to the rest of it: to its neighbours and its nearest relay, which may be
+// parents, to its chain, and to its own serving port.
+#pragma once
+
+#include "client/chain/progress.h"
+#include "client/relays/contact.h"
+#include "neighbours/neighbours.h"
+#include "transfer/push/receiver.h"
+
+namespace tessera::client {
+
+class LaneSide final : transfer::Receiver::Host {
+ public:
+  // All of them must outlive it.
+  struct Parts {
+    Context& context;
+    const ledger::HeaderTree& tree;
+    const Progress& progress;
+    transfer::Fetcher& fetcher;
+    const transfer::Tracker& tracker;
+    const neighbours::Neighbours& neighbours;
+  };
+
+  explicit LaneSide(const Parts& parts) : parts_(parts) {}
+
+  // False for what is no message of lanes.
+  bool receive(const transfer::Source& from, const wire::Sealed& sealed, Instant arrived);
+  // `nearest` may be null. `has_pages`: of that relay's forecast.
+  void review(const Contact* nearest, bool has_pages, std::optional<uint32_t> hops, Instant now);
+  transfer::Receiver& receiver() { return receiver_; }
+  void check() const;
+
+ private:
+  Use use_of(const wire::Manifest& manifest) const override;
+  std::optional<wire::Manifest> verify(ByteView signed_manifest) override;
+  bool is_new(const ledger::Hash& block) const override {
+    return parts_.tracker.best_tip().hash == block;
+  }
+  transfer::Pusher* pusher() const override;
+  ledger::BlockPtr in_stock(const ledger::Hash& block) const override;
+
+  Parts parts_;
+  transfer::Lanes lanes_{parts_.context.downlink};
+  transfer::Receiver receiver_{*this, lanes_, parts_.context.assembler, parts_.fetcher};
+};
+
+}  // namespace tessera::client
