@@ -484,6 +484,10 @@ class FullBlocks : public ChainStory {
 // The few transactions that a node lacks lie in every segment, so wrong ones spoil them all.
 TEST_F(FullBlocks, ACorruptNeighbourCostsOneMoreSketchAndIsNotAskedAgain) {
   world.network.link(node.host(), servers.front()->host()).delay = 60ms;
+  // With a mempool it takes heads.
+  const Block& first = mine({.bytes = 1000});
+  node.learn(miner::loose_transactions(*first.block));
+  publish(first);
   world.network.link(node.host(), servers.back()->host()).delay = 1ms;
   const auto attack = separate(only(node.host()), relays());
   world.run_for(5s);

@@ -9,7 +9,6 @@ namespace tessera::wire {
 // An object needs eight stripes at most, and two are spare.
 inline constexpr size_t kSpareLanes = 2;
 inline constexpr size_t kLanes = 8 + kSpareLanes;
-inline constexpr Duration kLaneLife = 65s;
 
 struct Lane {
   uint8_t rank = 0;  // among all of the client's lanes
@@ -31,7 +30,8 @@ struct LaneTerms {
   bool operator==(const LaneTerms&) const = default;
 };
 
-// Replaces all that its sender holds at this parent, for kLaneLife.
+// Replaces all that its sender holds at this parent, for as long as a subscription or a watch lasts
+// there. With no lanes it is not answered.
 struct HoldLanes {
   static constexpr Type kType = Type{0x74};
   uint32_t serial = 0;
@@ -40,7 +40,7 @@ struct HoldLanes {
   TESSERA_FIELDS(serial, terms, lanes)
 };
 
-// The answer. It comes again when the parent takes a lane back, or its `hops` change.
+// The answer. It comes again when the parent takes a lane back, or loses or regains its relays.
 struct LanesHeld {
   static constexpr Type kType = Type{0x75};
   uint32_t serial = 0;
@@ -55,16 +55,15 @@ struct LanesHeld {
   TESSERA_FIELDS(serial, granted, hops, lane_us, place_ms, load_ms, bodies_ms)
 };
 
-// Leads the data datagrams of one stripe.
+// Leads the data datagrams of one stripe. A client that has the manifest can do without it.
 struct StripeFollows {
   static constexpr Type kType = Type{0x76};
-  uint64_t token = 0;
   Object object = Object::head;
   uint8_t stripe = 0;
   bool holds_block = false;  // The parent can be asked for any of its bytes.
   Padding padding;           // to the size of a data datagram, so that they make one train
   ByteView manifest;
-  TESSERA_FIELDS(token, object, stripe, holds_block, padding, manifest)
+  TESSERA_FIELDS(object, stripe, holds_block, padding, manifest)
 };
 
 // From one who holds a lane. It replaces what that parent still has to send it of this stripe, so

@@ -251,8 +251,7 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   wire::DataHeader header;
   wire::decode(in, header);
   if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
-  if (neighbours_.may_arrive_by(path) && lanes_.receiver().on_data(header, in, arrived))
-    return true;
+  if (lanes_.receiver().on_data(header, in, neighbours_.may_arrive_by(path), arrived)) return true;
   if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
@@ -501,7 +500,8 @@ void Client::Impl::review(Instant now) {
     catch_up_offers_.look(contacts_, progress_.tip(), now);
     subscriptions_.renew(contacts_, now, turn_ % kReviewsPerRenewal == 0);
     anchoring_.review(turn_, now);
-    lanes_.review(subscriptions_.nearest(), forecast_.holds_pages(), neighbours_.hops(now), now);
+    lanes_.review(turn_, subscriptions_.nearest(), forecast_.holds_pages(), neighbours_.hops(now),
+                  now);
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   neighbours_.review(turn_++, now);

@@ -8,8 +8,10 @@ namespace {
 
 // By way of a server, a block is about this much later than from an idle relay.
 constexpr Duration kDetour = 150ms;
-// What a server says while it has no way to a relay.
-constexpr uint32_t kMostHops = 3;
+// By then a new client has its first lists, and need not move its lanes for each.
+constexpr uint64_t kFirstReview = 4;
+// What a server says while it seeks a way to a relay.
+constexpr uint32_t kUnknownHops = 2;
 
 }  // namespace
 
@@ -19,11 +21,13 @@ bool LaneSide::receive(const transfer::Source& from, const wire::Sealed& sealed,
       [&](const wire::StripeFollows& follows) { receiver_.on_follows(from, follows, arrived); });
 }
 
-void LaneSide::review(const Contact* nearest, bool has_pages, std::optional<uint32_t> hops,
-                      Instant now) {
+void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
+                      std::optional<uint32_t> hops, Instant now) {
   const Options& options = parts_.context.options;
   const bool direct = hops == 0 && nearest != nullptr;
-  const bool fills = parts_.context.assembler.knows_transactions() || (direct && has_pages);
+  if (direct && turn < kFirstReview) return;
+  const bool fills = parts_.context.assembler.knows_transactions() ||
+                     (direct && has_pages && !receiver_.needed_a_body());
   transfer::Lanes::Needs needs{.object = fills ? wire::Object::head : wire::Object::body,
                                .neighbours = parts_.fetcher.suppliers().neighbours};
   const double herd_bytes =
@@ -32,8 +36,7 @@ void LaneSide::review(const Contact* nearest, bool has_pages, std::optional<uint
   if (server != nullptr) {
     needs.owned = server->enlister.owned_stripe();
     server->port.set_time(now);
-    server->pusher.set_hops(static_cast<uint8_t>(std::min(hops.value_or(kMostHops), kMostHops)),
-                            now);
+    server->pusher.set_hops(static_cast<uint8_t>(hops.value_or(kUnknownHops)), now);
   } else if (direct) {
     needs.least_bytes = static_cast<uint32_t>(std::min<double>(herd_bytes, UINT32_MAX));
   }

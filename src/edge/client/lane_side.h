@@ -26,7 +26,8 @@ class LaneSide final : transfer::Receiver::Host {
   // False for what is no message of lanes.
   bool receive(const transfer::Source& from, const wire::Sealed& sealed, Instant arrived);
   // `nearest` may be null. `has_pages`: of that relay's forecast.
-  void review(const Contact* nearest, bool has_pages, std::optional<uint32_t> hops, Instant now);
+  void review(uint64_t turn, const Contact* nearest, bool has_pages, std::optional<uint32_t> hops,
+              Instant now);
   transfer::Receiver& receiver() { return receiver_; }
   void check() const;
 

@@ -33,6 +33,7 @@
 //                                                             relay has more than it can name
 // 20  have          Watchers          have                    0.7 s doubling to 2 s, in a split
 //                                                             mesh, until it is noted
+// 22  stripe        Inflow            ask for a stripe        when one is overdue; see inflow.h
 //
 // Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 20 belong to libraries
 // below this one, which keep their constants.
@@ -48,6 +49,7 @@
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
 //     Ask the size of a body that no word covers      Neighbours     1
+//     Choose parents; tell or renew their lanes       Lanes          1; each parent's in 10 or 22
 //     Renew the listings                              Enlister       32; more until one is answered
 //     Renew a server's old certificate                Anchoring      12; 1 while it has none
 //     Let another holder have the long read           Anchoring      6

@@ -37,8 +37,8 @@ class Server final : transfer::Pusher::Owner {
   Stock stock;
   Backorders backorders;
   Requests requests;
-  transfer::Pusher pusher{
-      {port.cap(), *this, transfer::Transmission::kBurst, 1, &port.data_outbox()}};
+  transfer::Pusher pusher{{port.cap(), *this, wire::kWatchLife, transfer::Transmission::kBurst, 1,
+                           &port.data_outbox()}};
   Watchers watchers;
   Offers offers;
   Enlister enlister;

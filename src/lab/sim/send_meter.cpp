@@ -29,7 +29,10 @@ void SendMeter::send_train(const wire::Path& path, ByteView train, size_t stride
   datagrams_ += datagrams;
   const auto carried = wire::Carried::split(train.first(std::min(stride, train.size())));
   const bool serves = path.local == serving_local_ || (carried && carried->head.way.carriers > 0);
-  if (!is_bulk(type)) charge(serves ? Sender::serving_port : own_, type, datagrams);
+  // A small object follows its announcement in one train.
+  const bool leads_data = datagrams > 1 && wire::type_of(train.subspan(stride)) == wire::Type::data;
+  if (!is_bulk(type))
+    charge(serves ? Sender::serving_port : own_, type, leads_data ? 1 : datagrams);
   next_->send_train(path, train, stride);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "transfer/coding/stripes.h"
+#include "transfer/fetch/source.h"
 #include "wire/lanes.h"
 
 namespace tessera::transfer {
@@ -27,6 +28,12 @@ struct Cargo {
   bool holds_block = false;
 };
 using CargoPtr = std::shared_ptr<Cargo>;
+
+// That of a stripe's data datagrams. It is secret from anyone off the path, and never 0.
+inline uint64_t stripe_token(const wire::Session& session, const wire::ObjectInfo& object,
+                             uint8_t stripe) {
+  return wire::siphash(session.secret, bytes_of(object.digests.at(stripe))) << 16 | (stripe + 1U);
+}
 
 // An eighth of a block of 1.5 MB, with its repair data and framing. Lanes are priced by it.
 inline constexpr size_t kUsualStripeBytes = 200'000;
@@ -63,8 +70,8 @@ inline constexpr Duration kLaneBurst = 50ms;
 
 inline uint32_t train_pieces(uint32_t kbit) {
   const double pieces = kbit_to_bytes_per_s(kbit) * to_seconds(kLaneBurst) / wire::kDataBytes;
-  // Two datagrams may lead it.
-  return static_cast<uint32_t>(std::clamp<double>(pieces, 2, wire::kTrainPieces - 2));
+  // A datagram may lead it.
+  return static_cast<uint32_t>(std::clamp<double>(pieces, 2, wire::kTrainPieces - 1));
 }
 
 }  // namespace tessera::transfer

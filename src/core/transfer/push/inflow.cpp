@@ -59,6 +59,8 @@ void Inflow::await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant n
   const Instant expected = now + kPatience + steps * load_of(*parent);
   const Instant begin_by = expected + steps * kPatience + parent->source->path.margin();
   flow = {State::awaited, parent, kbit, expected, false, begin_by, begin_by};
+  flow.token = stripe_token(parent->source->channel.session, cargo_->manifest.of(cargo_->object),
+                            stripe_of(flow));
   flow.missing.add({0, layout().sent_bytes()});
 }
 
@@ -89,17 +91,15 @@ bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& foll
       lane != parent->told.lanes.end())
     await(flow, parent, lane_kbit(parent->told.terms, *lane, layout()), now);
   if (flow.parent != parent || (!open() && layout().needed > 1)) return false;
-  if (flow.token == 0 &&
-      std::cmp_greater_equal(coming(kNever), layout().needed + wire::kSpareLanes)) {
-    flow = {};
-    return false;
-  }
-  if (std::exchange(flow.token, follows.token) == 0 && flow.state != State::done) {
-    flow.state = State::awaited;
-    flow.due = flow.begin_by = now + 2 * kLaneBurst + parent->source->path.margin();
-  }
+  begin(flow, now);
   flow.holds_block = follows.holds_block;
   return true;
+}
+
+void Inflow::begin(Flow& flow, Instant now) {
+  if (std::exchange(flow.begun, true) || flow.state == State::done) return;
+  flow.state = State::awaited;
+  flow.due = flow.begin_by = now + 2 * kLaneBurst + flow.parent->source->path.margin();
 }
 
 void Inflow::end(Flow& flow, State state, Instant now) {
@@ -141,7 +141,12 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
     ++counters_.failed_checks;
     flow.parent->strikes = kMostStrikes;
     source.lied = source.neighbour;
-    flow = {};
+    for (const ParentPtr liar = flow.parent; Flow & each : flows_) {
+      if (each.parent != liar || each.state == State::done) continue;
+      if (&each != &flow) ask(each, {});
+      decoder_->forget(stripe_of(each));
+      each = {};
+    }
   } else if (outcome == checked) {
     end(flow, State::done, arrived);
     cargo_->early.at(stripe) = decoder_->stripe(stripe);
@@ -153,9 +158,11 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   }
 }
 
-bool Inflow::on_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
+bool Inflow::on_data(const wire::DataHeader& header, Reader chunks, bool known_address,
+                     Instant arrived) {
   const auto flow = std::ranges::find(flows_, header.token, &Flow::token);
-  if (flow == flows_.end()) return false;
+  if (flow == flows_.end() || (flow->parent->source->neighbour && !known_address)) return false;
+  begin(*flow, arrived);
   const uint32_t before = flow->pieces;
   for_each_chunk(chunks, [&](uint32_t offset, ByteView piece) {
     if (flow->parent) take_piece(*flow, offset, piece, arrived);
@@ -221,7 +228,7 @@ void Inflow::ask_for_more(Instant now) {
       if (flow.state != state || flow.asked) continue;
       const ParentPtr parent = helper(any);
       if (more-- == 0) return;
-      if (flow.token != 0) ask(flow, {});
+      if (flow.begun) ask(flow, {});
       decoder_->forget(stripe_of(flow));
       call(flow, parent ? parent : first, kbit, now);
     }
@@ -240,7 +247,7 @@ bool Inflow::is_flooded() const {
 
 bool Inflow::flows() const {
   return open() && (layout().needed > 1 || std::ranges::any_of(flows_, [](const Flow& flow) {
-                      return flow.state == State::awaited && flow.token != 0;
+                      return flow.state == State::awaited && flow.begun;
                     }));
 }
 
@@ -274,7 +281,7 @@ Instant Inflow::advance(Instant now) {
   for (const Flow& flow : flows_) {
     if (flow.state != State::awaited || !open()) continue;
     next = std::min({next, flow.due, began_ + kLimit});
-    if (flow.token == 0 && now < flow.counts_until) next = std::min(next, flow.counts_until);
+    if (!flow.begun && now < flow.counts_until) next = std::min(next, flow.counts_until);
   }
   return next;
 }

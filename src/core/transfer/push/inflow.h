@@ -4,9 +4,9 @@
 // 1. A stripe must begin within its parent's patience, and then keep half of its pace. A trickle
 //    gains nothing. A late one is still taken, and counts against its parent.
 // 2. What a stripe has lost beyond its repair data is asked of its parent, twice at most.
-// 3. While too few have begun, further ones are asked of parents that hold the block, and once too
-//    many are late, of any that has sent some. Those that then begin last are stopped. An object of
-//    one stripe is left to the download instead.
+// 3. While too few have begun in time, the others' lanes move to parents that hold the block. Once
+//    too many are late, stripes are asked of any parent that has sent some. An object of one stripe
+//    is left to the download instead.
 // 4. It gives up when nobody is left to ask, when most lanes lose heavily, and at its limit. It
 //    then stops what is still to come, as it does when the object is whole.
 #pragma once
@@ -29,8 +29,8 @@ class Inflow {
 
   // False if that stripe is not to come from that parent.
   bool on_follows(const ParentPtr& parent, const wire::StripeFollows& follows, Instant now);
-  // False if the token is not its own.
-  bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  // False if the token is not its own. See Receiver::on_data().
+  bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
   Instant advance(Instant now);
   void close();
 
@@ -52,7 +52,8 @@ class Inflow {
     bool asked = false;
     Instant begin_by{};
     Instant due{};
-    uint64_t token = 0;  // once it has begun
+    uint64_t token = 0;
+    bool begun = false;
     RangeSet missing{};
     uint32_t pieces = 0;  // that have come
     uint32_t passed = 0;  // that have been sent, as far as those show
@@ -61,8 +62,7 @@ class Inflow {
     Link::Train train{};
 
     bool counts(Instant now) const {
-      return state == State::done ||
-             (state == State::awaited && (token != 0 || now < counts_until));
+      return state == State::done || (state == State::awaited && (begun || now < counts_until));
     }
   };
 
@@ -72,6 +72,7 @@ class Inflow {
   bool starves() const { return count(State::done) + count(State::awaited) < layout().needed; }
   Duration load_of(const Parent& parent) const;
   void await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant now);
+  void begin(Flow& flow, Instant now);
   void ask(Flow& flow, RangeSet ranges);
   void take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arrived);
   void end(Flow& flow, State state, Instant now);

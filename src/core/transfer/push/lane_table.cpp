@@ -2,9 +2,10 @@
 
 namespace tessera::transfer {
 
-LaneTable::LaneTable(double most_bytes_per_s)
+LaneTable::LaneTable(double most_bytes_per_s, Duration life)
     : places_(1 +
-              static_cast<size_t>(most_bytes_per_s * to_seconds(kMostLoad) / kUsualStripeBytes)) {
+              static_cast<size_t>(most_bytes_per_s * to_seconds(kMostLoad) / kUsualStripeBytes)),
+      life_(life) {
   set_rate(most_bytes_per_s);
 }
 
@@ -72,14 +73,14 @@ void LaneTable::on_hold(const wire::Channel& channel, const wire::HoldLanes& hol
     }
     places_.add({{channel.path}});
   }
-  *holder = {channel, hold, now + wire::kLaneLife};
+  *holder = {channel, hold, now + life_};
   holder->held.lanes.resize(granted);
-  answer(*holder, welcome);
+  if (!hold.lanes.empty()) answer(*holder, welcome);
   std::erase_if(holders_, [](const Holder& each) { return each.held.lanes.empty(); });
 }
 
 void LaneTable::set_hops(uint8_t hops, Instant now) {
-  if (std::exchange(hops_, hops) == hops) return;
+  if ((std::exchange(hops_, hops) == 0) == (hops == 0)) return;
   for (Holder& holder : holders(now)) answer(holder);
 }
 

@@ -25,7 +25,7 @@ class LaneTable {
     Instant expires;
   };
 
-  explicit LaneTable(double most_bytes_per_s);
+  LaneTable(double most_bytes_per_s, Duration life);
 
   // The channel is to a proven address. Unless it is `welcome`, it is granted nothing.
   void on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, bool welcome,
@@ -51,6 +51,7 @@ class LaneTable {
 
   Places<Place> places_;
   std::vector<Holder> holders_;  // the oldest first
+  Duration life_;
   Duration lane_time_{};
   uint8_t hops_ = 0;
 };

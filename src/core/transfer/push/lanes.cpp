@@ -2,12 +2,11 @@
 
 #include "transfer/coding/packer.h"
 #include "transfer/push/lane_table.h"
+#include "wire/neighbour_messages.h"
 
 namespace tessera::transfer {
 namespace {
 
-// Two renewals in a row may be lost. It also keeps a NAT's mapping.
-constexpr Duration kRenewal = wire::kLaneLife / 3;
 // A parent that has left so many unanswered is dead, out of reach, or knows no lanes.
 constexpr uint8_t kMostUnanswered = 2;
 
@@ -76,7 +75,7 @@ void Lanes::update_parents(const Needs& needs, Instant now) {
   // What is known against a former parent lasts as long as a lane would have.
   std::erase_if(parents_, [&](const ParentPtr& parent) {
     return (parent->told_at == kLongAgo ? !is_offered(parent->source)
-                                        : now >= parent->told_at + wire::kLaneLife) &&
+                                        : now >= parent->told_at + wire::kWatchLife) &&
            std::ranges::count(lanes_, parent, &Choice::parent) == 0;
   });
   const auto add = [&](const SourcePtr& source) {
@@ -132,7 +131,7 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
       (more > 0 ? said.load_ms : said.place_ms) * 1ms + more * said.lane_us * 1us;
   if (!source.usable || source.lied || parent.unanswered >= kMostUnanswered ||
       (!source.neighbour && parent.source != needs.relay) ||
-      (more > 0 && queue > LaneTable::kMostLoad))
+      queue > LaneTable::kMostLoad + (more > 0 ? 0s : kCostOfWaiting))
     return std::nullopt;
   // A pool goes first there, and needs neighbours only for its spares.
   if (parent.source == needs.relay && (rank == 0 || !needs.owned))
@@ -195,17 +194,21 @@ void Lanes::tell(Parent& parent, Instant now) {
   }
   wire::Channel& channel = parent.source->channel;
   const bool differs = hold.lanes != parent.told.lanes;
+  // Two renewals in a row may be lost.
+  const Duration life = parent.source->neighbour ? wire::kWatchLife : wire::kSubscriptionLife;
   const bool renews =
-      !hold.lanes.empty() && (hold.terms != parent.told.terms || now >= parent.told_at + kRenewal ||
+      !hold.lanes.empty() && (hold.terms != parent.told.terms || now >= parent.told_at + life / 3 ||
                               channel.session.secret.k0 != parent.told_in);
-  const bool repeats = parent.unanswered > 0 && parent.unanswered < kMostUnanswered;
+  const bool repeats =
+      !hold.lanes.empty() && parent.unanswered > 0 && parent.unanswered < kMostUnanswered;
   if (!differs && !renews && !repeats) return;
   if (differs) ++hold.serial;
   parent.answered &= !differs && parent.unanswered == 0;
   parent.told = hold;
   parent.told_at = now;
   parent.told_in = channel.session.secret.k0;
-  ++parent.unanswered;
+  if (!hold.lanes.empty()) ++parent.unanswered;
+  if (hold.lanes.empty()) parent.said.granted = 0;
   channel.send(hold);
 }
 

@@ -1,7 +1,6 @@
 #include "transfer/push/pusher.h"
 
 #include "transfer/coding/packer.h"
-#include "transfer/fetch/source.h"
 #include "transfer/serve/transmission.h"
 
 namespace tessera::transfer {
@@ -14,17 +13,16 @@ constexpr uint32_t kMostMendedBytes = 16 * kPieceBytes;
 // About a millisecond of system calls.
 constexpr int kTrainsPerAdvance = 96;
 
-// Twice, since the stripe is of no use without it. A small object is worth joining in one train.
-void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe, uint64_t token) {
-  wire::StripeFollows follows{token, cargo.object,         stripe, cargo.holds_block,
-                              {},    cargo.signed_manifest};
+// With a small object it is worth joining in one train.
+void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
+  wire::StripeFollows follows{cargo.object, stripe, cargo.holds_block, {}, cargo.signed_manifest};
   wire::DatagramBuffer buffer;
   Writer bare(buffer);
   wire::encode(bare, follows);
   const size_t size = sizeof(wire::Envelope) + bare.written().size() + wire::kMacBytes;
   if (cargo.layout.needed == 1)
     follows.padding.bytes = static_cast<uint16_t>(wire::kDataBytes - size);
-  channel.send_twice(follows);
+  channel.send(follows);
 }
 
 }  // namespace
@@ -42,7 +40,7 @@ CargoPtr Pusher::find(const ledger::Hash& block, wire::Object object) const {
 }
 
 void Pusher::queue(LaneTable::Holder& holder, const Turn& turn, Push push) {
-  holder.channel.counter += 2;  // The copy uses these.
+  ++holder.channel.counter;  // The copy uses this one.
   if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
   pushes_.emplace(turn, std::move(push));
   poke();
@@ -118,11 +116,11 @@ bool Pusher::load(Push& push, Kind kind) {
 // Returns how much of the port that takes.
 size_t Pusher::send_train(Push& push, uint32_t kbit, Instant now) {
   wire::Channel& channel = push.channel;
-  const uint64_t token = (push_token(channel.session, push.block) & ~kRequestNumberMask) |
-                         static_cast<uint64_t>(push.object) << 8 | push.stripe;
+  const uint64_t token =
+      stripe_token(channel.session, push.cargo->manifest.of(push.object), push.stripe);
   TrainJoiner joiner(*channel.outbox, channel.path);
   wire::Outbox* const outbox = std::exchange(channel.outbox, &joiner);
-  if (!std::exchange(push.begun, true)) announce(channel, *push.cargo, push.stripe, token);
+  if (!std::exchange(push.begun, true)) announce(channel, *push.cargo, push.stripe);
   const double ports_burst =
       setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
   const auto pieces = static_cast<uint32_t>(

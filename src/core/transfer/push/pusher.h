@@ -41,12 +41,14 @@ class Pusher {
   struct Setup {
     Pacer& port;
     Owner& owner;
+    Duration lane_life;
     Duration lead;                   // It sends while the port is no further ahead than this.
     double part = 1;                 // of the port's rate, by which lanes are capped and priced
     wire::Outbox* outbox = nullptr;  // for stripes, if not the holder's own
   };
 
-  explicit Pusher(const Setup& setup) : setup_(setup), table_(setup.port.rate() * setup.part) {}
+  explicit Pusher(const Setup& setup)
+      : setup_(setup), table_(setup.port.rate() * setup.part, setup.lane_life) {}
 
   // Both come from a proven address.
   void on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, Instant now);

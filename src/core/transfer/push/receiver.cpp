@@ -55,27 +55,28 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
 void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows, Instant now) {
   const ParentPtr parent = lanes_.parent_at(from);
   const auto claimed = wire::peek<wire::Manifest>(follows.manifest);
-  if (!parent || parent->told_at == kLongAgo || !claimed || follows.token == 0 ||
-      follows.stripe >= wire::kCodedStripes)
-    return;
+  if (!parent || !claimed || follows.stripe >= wire::kCodedStripes) return;
+  if (parent->told.lanes.empty()) return parent->source->channel.send(parent->told);
   Entry* entry = admit(*parent, follows, now);
   if (entry != nullptr && follows.holds_block && from.neighbour &&
       std::ranges::count(entry->claims, parent->source) == 0)
     entry->claims.push_back(parent->source);
-  if ((entry != nullptr && entry->inflow.on_follows(parent, follows, now)) ||
-      std::ranges::count(declined_, follows.token) > 0)
-    return;
-  declined_.push_back(follows.token);
+  if (entry != nullptr && entry->inflow.on_follows(parent, follows, now)) return;
+  const uint64_t token =
+      stripe_token(from.channel.session, claimed->of(follows.object), follows.stripe);
+  if (std::ranges::count(declined_, token) > 0) return;
+  declined_.push_back(token);
   if (claimed->of(follows.object).bytes > StripeLayout::kBytesPerStripe) {
     parent->source->channel.send(
         wire::AskStripe{claimed->info.header.hash(), follows.object, follows.stripe});
   }
 }
 
-bool Receiver::on_data(const wire::DataHeader& header, Reader chunks, Instant arrived) {
+bool Receiver::on_data(const wire::DataHeader& header, Reader chunks, bool known_address,
+                       Instant arrived) {
   if (header.token == 0) return false;
   for (Entry& entry : entries_) {
-    if (entry.inflow.on_data(header, chunks, arrived)) return true;
+    if (entry.inflow.on_data(header, chunks, known_address, arrived)) return true;
   }
   if (std::ranges::count(declined_, header.token) == 0) return false;
   counters_.data_bytes += wire::kPieceBytes;
@@ -115,9 +116,12 @@ void Receiver::on_growth(const CargoPtr& cargo, Instant now) {
 }
 
 void Receiver::on_block(const ledger::Hash& block, Instant now) {
+  needed_a_body_ = false;
   for (Entry& entry : entries_) {
     const CargoPtr& cargo = entry.inflow.cargo();
     if (cargo->block != block) continue;
+    needed_a_body_ |=
+        cargo->object == Object::body && entry.handed_over && cargo->layout.needed > 1;
     if (host_.pusher() == nullptr || cargo->object == Object::body) entry.inflow.close();
     pass_on(cargo, now);
   }
@@ -169,7 +173,11 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
     had_body |= cargo.object == Object::body;
     if (cargo.object == Object::head) head = &cargo;
   }
-  if (had_body || !lacks_much || !lanes_.bring(body)) return kLongAgo;
+  // The sketch of a large block is a herd by itself.
+  const bool awaits_sketch = download.wants_sketch() &&
+                             download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
+                                                                     lanes_.terms().least_bytes);
+  if (had_body || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
   if (head == nullptr)
     return host_.is_new(download.hash()) ? download.started() + 2 * Inflow::kPatience : kLongAgo;
   if (lacking < body.object_bytes / 2) return kLongAgo;

@@ -42,13 +42,15 @@ class Receiver {
   Receiver(const Receiver&) = delete;
 
   void on_follows(const Source& from, const wire::StripeFollows& follows, Instant now);
-  // False if no lane has its token.
-  bool on_data(const wire::DataHeader& header, Reader chunks, Instant arrived);
+  // False if no lane has its token. A neighbour's counts only at an address that is known to it.
+  bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
   // The host has it now, by whatever way.
   void on_block(const ledger::Hash& block, Instant now);
   // Call it just before the fetcher's.
   Instant advance(Instant now);
 
+  // The last block did, so a head would probably not do for the next.
+  bool needed_a_body() const { return needed_a_body_; }
   // Lanes that moved now would lose their stripes.
   bool busy() const {
     return std::ranges::any_of(entries_, [](const Entry& each) { return each.inflow.flows(); });
@@ -74,6 +76,7 @@ class Receiver {
   Assembler& assembler_;
   Fetcher& fetcher_;
   FetchCounters counters_;
+  bool needed_a_body_ = false;
   std::list<Entry> entries_;                                     // the oldest first
   boost::circular_buffer<uint64_t> declined_{2 * wire::kLanes};  // tokens
   Pacer checks_{100};  // of signatures, a second: under 1% of a core

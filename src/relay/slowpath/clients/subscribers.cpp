@@ -59,7 +59,7 @@ Subscribers::Subscribers(Context& context, Forecast& forecast)
       followers_(context, forecast),
       to_pools_(context.port, {1, kLead}),
       to_nodes_(context.port, {kNodeShare, kLead}),
-      pusher_({context.port, *this, kLead, kLanesShare}) {}
+      pusher_({context.port, *this, wire::kSubscriptionLife, kLead, kLanesShare}) {}
 
 bool Subscribers::may_push(const wire::Channel& to, Instant now) const {
   return context_.order.place({to.session.credential, to.path.remote, {}, {}}, 0, now) <

@@ -1,0 +1,89 @@
+// Blocks that come down lanes, to a node that has lost its relays.
+#include "wire/lanes.h"
+
+#include "chain_story.h"
+
+namespace tessera::sim {
+namespace {
+
+using adversary::RogueKind;
+
+class Lanes : public ChainStory {
+ protected:
+  static constexpr size_t kBytes = 600'000;
+  static constexpr size_t kPieces = kBytes / wire::kPieceBytes;
+
+  Lanes() : ChainStory(12, {.block_bytes = kBytes}) {}
+
+  void strand(const ClientHost& client) {
+    hijacked.emplace(world.network, both_ways(cut(only(client.host()), relays())));
+    world.run_for(6s);
+  }
+  Interference without_requests() {
+    return apply({{only(node.host()), world.client_hosts(), Harm::none, [](Packet& packet) {
+                     return wire::type_of(packet.bytes) != wire::Type::request;
+                   }}});
+  }
+  // The datagrams of data that these send the client while a block spreads.
+  size_t data_for_a_block(Hosts from, const ClientHost& client) {
+    size_t count = 0;
+    const auto tap = apply({counting(from, only(client.host()), wire::Type::data, count)});
+    publish(mine({.bytes = kBytes}));
+    world.run_for(3s);
+    return count;
+  }
+  Hosts turn_half_rogue(RogueKind kind) {
+    Hosts rogues;
+    for (size_t place = 0; place < servers.size(); place += 2) {
+      servers[place]->turn_rogue(kind);
+      rogues.set(servers[place]->host());
+    }
+    return rogues;
+  }
+
+  std::optional<Interference> hijacked;
+  ClientHost& thin = world.add_client({.line = {.down_mbit = 3}});
+};
+
+TEST_F(Lanes, BringAWholeBlockWithNoRequestAndTwoStripesToSpare) {
+  strand(node);
+  const auto mute = without_requests();
+  EXPECT_LT(data_for_a_block(world.client_hosts(), node), 1.4 * kPieces);
+}
+
+TEST_F(Lanes, MakeUpForCorruptParentsAndReplaceThem) {
+  strand(node);
+  const auto mute = without_requests();
+  const Hosts rogues = turn_half_rogue(RogueKind::corrupt);
+  ASSERT_GT(data_for_a_block(rogues, node), kPieces / 4);
+  // Those that held no lane are found out when they get one.
+  for (int block = 0; block < 2; ++block) data_for_a_block(rogues, node);
+  EXPECT_LT(data_for_a_block(rogues, node), kPieces / 4);
+}
+
+TEST_F(Lanes, MakeUpForParentsThatTrickle) {
+  strand(node);
+  const auto mute = without_requests();
+  turn_half_rogue(RogueKind::stall);
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 2s));
+}
+
+TEST_F(Lanes, ThatAllFailLeaveTheBlockToRequests) {
+  strand(node);
+  const auto lost =
+      apply({{world.client_hosts(), only(node.host()), Harm::none, [](Packet& packet) {
+                return wire::type_of(packet.bytes) != wire::StripeFollows::kType;
+              }}});
+  publish(mine({.bytes = kBytes}));
+}
+
+TEST_F(Lanes, DoNotFloodALineThatHasShownItselfThin) {
+  strand(thin);
+  data_for_a_block(world.client_hosts(), thin);
+  EXPECT_LT(data_for_a_block(world.client_hosts(), thin), 1.4 * kPieces);
+}
+
+}  // namespace
+}  // namespace tessera::sim

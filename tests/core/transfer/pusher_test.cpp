@@ -1,0 +1,183 @@
+#include "transfer/push/pusher.h"
+
+#include <gmock/gmock.h>
+
+#include "transfer/coding/packer.h"
+#include "transfer/coding/parcel.h"
+#include "transfer/fixtures.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::kPieceBytes;
+using wire::Object;
+
+// A port of 16 Mbit/s, which has eleven lanes.
+class Pushing : public testing::Test, public Pusher::Owner {
+ protected:
+  bool may_push(const wire::Channel& /*to*/, Instant /*now*/) const override { return welcome; }
+  void TearDown() override { pusher.check(); }
+
+  static wire::Endpoint address(uint8_t network, uint8_t host = 1) {
+    return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, network, host}, 1000};
+  }
+
+  // Each lane has the stripe of its rank.
+  wire::LanesHeld hold(const wire::Endpoint& from, std::initializer_list<uint8_t> ranks) {
+    wire::HoldLanes message{.terms = terms};
+    for (const uint8_t rank : ranks) message.lanes.push_back({rank, rank});
+    pusher.on_hold({.outbox = &outbox, .path = {from}, .to_client = true}, message, now);
+    if (message.lanes.empty()) return {};
+    return message_in<wire::LanesHeld>(outbox.take().back().second);
+  }
+
+  CargoPtr cargo(Object object = Object::body) const {
+    const wire::Manifest manifest{.info = sample_prepared()->info(),
+                                  .head = objects.head->info(),
+                                  .body = objects.body->info()};
+    auto made = std::make_shared<Cargo>(manifest, Bytes(1), object);
+    made->whole = objects.of(object);
+    return made;
+  }
+
+  void ask(const wire::Endpoint& from, uint8_t stripe, std::initializer_list<Range> ranges) {
+    pusher.on_ask(from, {sample_prepared()->hash(), Object::body, stripe, terms.line_kbit, ranges},
+                  now);
+  }
+
+  // Where each datagram of data went.
+  std::vector<wire::Endpoint> run_for(Duration time) {
+    for (const Instant end = now + time; now < end;) now = std::min(pusher.advance(1, now), end);
+    std::vector<wire::Endpoint> receivers;
+    for (const auto& [path, datagram] : outbox.take()) {
+      if (wire::type_of(datagram) == wire::Type::data) receivers.push_back(path.remote);
+    }
+    return receivers;
+  }
+
+  const Objects objects = code_objects(*sample_prepared(), {});
+  const StripeLayout& body = objects.body->layout();
+  wire::LaneTerms terms{.object = Object::body, .line_kbit = 400'000, .most_bytes = UINT32_MAX};
+  bool welcome = true;
+  Instant now{1h};
+  Recorder outbox;
+  Pacer port{mbit_to_bytes_per_s(16)};
+  Pusher pusher{{port, *this, wire::kSubscriptionLife, 3ms}};
+};
+
+TEST_F(Pushing, UsesTwoSpareRanksAndSendsNoHolderMoreThanItNeeds) {
+  ASSERT_EQ(body.needed, 5);
+  hold(address(1), {0, 1, 2, 3, 4, 5});
+  hold(address(2), {6});
+  hold(address(3), {7});
+  pusher.add(cargo(), now);
+  const auto sent = run_for(1s);
+  EXPECT_EQ(std::ranges::count(sent, address(1)), 5 * body.pieces());
+  EXPECT_EQ(std::ranges::count(sent, address(2)), body.pieces());
+  EXPECT_EQ(std::ranges::count(sent, address(3)), 0);
+}
+
+TEST_F(Pushing, SendsNothingThatTheTermsOrTheOwnerRuleOut) {
+  const wire::LaneTerms plain = terms;
+  terms.most_bytes = body.object_bytes - 1;
+  hold(address(1), {0});
+  (terms = plain).least_bytes = body.object_bytes + 1;
+  hold(address(2), {0});
+  (terms = plain).object = Object::head;
+  hold(address(3), {0});
+  pusher.add(cargo(), now);
+  EXPECT_THAT(run_for(1s), testing::IsEmpty());
+  welcome = false;
+  pusher.add(cargo(Object::head), now);
+  EXPECT_THAT(run_for(1s), testing::IsEmpty());
+  EXPECT_EQ(hold(address(3), {0}).granted, 0);
+}
+
+TEST_F(Pushing, ASlowLaneKeepsToItsRateAndHoldsUpNoOther) {
+  hold(address(1), {1});
+  terms.line_kbit = 3500;  // 500 kbit/s for each of seven lanes, or 49 datagrams a second
+  hold(address(2), {1});
+  pusher.add(cargo(), now);
+  const auto sent = run_for(500ms);
+  EXPECT_EQ(std::ranges::count(sent, address(1)), body.pieces());
+  EXPECT_NEAR(std::ranges::count(sent, address(2)), 25, 3);
+}
+
+TEST_F(Pushing, AllLanesTogetherKeepToThePortsRate) {
+  for (uint8_t network = 0; network < 10; ++network) hold(address(network), {1});
+  pusher.add(cargo(), now);
+  EXPECT_NEAR(run_for(200ms).size(), 0.2 * port.rate() / kWireBytesPerDatagram, 20);
+}
+
+TEST_F(Pushing, AStripeLeavesBeforeItsObjectIsWhole) {
+  hold(address(1), {2, 3});
+  const CargoPtr partial = cargo();
+  partial->early[3] = std::exchange(partial->whole, nullptr)->stripe(3);
+  pusher.add(partial, now);
+  EXPECT_EQ(run_for(1s).size(), body.pieces());
+  partial->whole = objects.body;
+  pusher.poke();
+  EXPECT_EQ(run_for(1s).size(), body.pieces());
+}
+
+TEST_F(Pushing, LanesAreCappedAndDividedByNetwork) {
+  EXPECT_EQ(hold(address(1, 1), {0, 1, 2, 3, 4, 5}).granted, 6);
+  EXPECT_EQ(hold(address(1, 2), {0, 1, 2, 3, 4, 5}).granted, 5);
+  EXPECT_EQ(hold(address(1, 3), {0}).granted, 0);
+  EXPECT_EQ(hold(address(2), {0, 1, 2, 3, 4, 5, 6, 7}).granted, 5);
+  EXPECT_EQ(pusher.lanes(), 11);
+}
+
+TEST_F(Pushing, NewcomersRaiseTheLoadButNotAnEarlierHoldersPlace) {
+  EXPECT_EQ(hold(address(1), {0, 1}).place_ms, 200);
+  EXPECT_EQ(hold(address(2), {0}).place_ms, 300);
+  const wire::LanesHeld renewed = hold(address(1), {0, 1});
+  EXPECT_EQ(renewed.place_ms, 200);
+  EXPECT_EQ(renewed.load_ms, 300);
+}
+
+TEST_F(Pushing, ALaneEndsWhenItIsGivenBackOrNotRenewed) {
+  hold(address(1), {0});
+  now += wire::kSubscriptionLife - 1ns;
+  hold(address(2), {0});
+  EXPECT_EQ(pusher.lanes(), 2);
+  hold(address(2), {});
+  pusher.add(cargo(), now += 1ns);
+  EXPECT_THAT(run_for(1s), testing::IsEmpty());
+  EXPECT_EQ(pusher.lanes(), 0);
+}
+
+TEST_F(Pushing, AHolderStopsAPushAndHasLostPiecesSentAgain) {
+  hold(address(1), {0});
+  pusher.add(cargo(), now);
+  ask(address(1), 0, {});
+  EXPECT_THAT(run_for(1s), testing::IsEmpty());
+  ask(address(1), 0, {{kPieceBytes, 3 * kPieceBytes}});
+  EXPECT_EQ(run_for(1s).size(), 2);
+}
+
+TEST_F(Pushing, AsksBringAHolderAnObjectsWorthAndAStrangerNothing) {
+  pusher.add(cargo(), now);
+  hold(address(1), {0});
+  size_t sent = 0;
+  for (int round = 0; round < 20; ++round) {
+    for (const uint8_t network : {1, 2}) ask(address(network), 9, {{0, 1000 * kPieceBytes}});
+    sent += run_for(100ms).size();
+  }
+  EXPECT_EQ(sent, body.needed * body.pieces());
+}
+
+TEST_F(Pushing, MalformedAsksAndThoseForUnknownBlocksComeToNothing) {
+  pusher.add(cargo(), now);
+  hold(address(1), {0});
+  ask(address(1), wire::kCodedStripes, {{0, kPieceBytes}});
+  ask(address(1), 0, {{1, kPieceBytes}});
+  ask(address(1), 1, {{2 * kPieceBytes, kPieceBytes}});
+  ask(address(1), 2, {{body.sent_bytes(), body.sent_bytes() + kPieceBytes}});
+  pusher.on_ask(address(1), {.ranges = {{0, kPieceBytes}}}, now);
+  EXPECT_THAT(run_for(Pusher::kPushLife + 1ms), testing::IsEmpty());
+  EXPECT_TRUE(pusher.idle());
+}
+
+}  // namespace
+}  // namespace tessera::transfer
