@@ -46,7 +46,9 @@ ServingPort::ServingPort(wire::Outbox& outbox, double mbit, DailyBudget budget,
       budget_(std::move(budget)) {}
 
 double ServingPort::rate_of(Ration kind) const {
-  const double part = cap_.rate() * kParts[static_cast<size_t>(kind)];
+  // What is carried adapts to the line by its own receiver's requests.
+  const double part = (kind >= Ration::new_block ? cap_.ceiling() : cap_.rate()) *
+                      kParts[static_cast<size_t>(kind)];
   if (kind > Ration::known_greeting) return part;
   const double affordable = static_cast<double>(budget_.left()) / to_seconds(kGreetingsSpendIn);
   return std::min(part, std::max(affordable, kLeastGreetingRate));
@@ -144,7 +146,9 @@ void ServingPort::emit(DailyBudget::Use use, const wire::Path& path, ByteView tr
   if (!paced && cap_.free_at() > now_ + kMostBacklog) return;
   const size_t bytes = transfer::wire_bytes(path, train, stride);
   if (!budget_.spend(use, wire::network_of(path.remote), bytes)) return;
-  if (!paced) cap_.charge(bytes, now_);
+  // A lowered rate binds only those who have lost data.
+  const double weight = use == DailyBudget::Use::unproven ? cap_.rate() / cap_.ceiling() : 1;
+  if (!paced) cap_.charge(static_cast<size_t>(weight * static_cast<double>(bytes)), now_);
   sent_bytes_ += bytes;
   outbox_.send_train(path, train, stride);
 }
