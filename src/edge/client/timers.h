@@ -33,9 +33,9 @@
 //                                                             relay has more than it can name
 // 20  have          Watchers          have                    0.7 s doubling to 2 s, in a split
 //                                                             mesh, until it is noted
-// 22  stripe        Inflow            ask for a stripe        when one is overdue; see inflow.h
+// 21  stripe        Inflow            ask for a stripe        when one is overdue; see inflow.h
 //
-// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 20 belong to libraries
+// Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 21 belong to libraries
 // below this one, which keep their constants.
 //
 // Upkeep has no deadlines. Reviews are numbered, about one a second, and each duty is done in some.
@@ -58,7 +58,7 @@
 //
 // Pacers are not counted, since they only delay what an event or a timer above has called for:
 // Egress, Link, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
-// TransactionSender, WordDesk, and the waves of Watchers.
+// TransactionSender, WordDesk, Pusher, and the waves of Watchers.
 #pragma once
 
 #include "base/time.h"

@@ -1,5 +1,7 @@
 #include "neighbours/news.h"
 
+#include "neighbours/watchers.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -11,12 +13,12 @@ std::vector<ledger::Hash> blocks_of(const wire::Holdings& holdings) {
 
 }  // namespace
 
-// A server must learn that a relay no longer hears all, to repeat its Haves.
+// A server must learn that a relay may be alone, to repeat its Haves.
 uint64_t News::digest_of(const wire::Announcement& announcement) const {
   wire::DatagramBuffer buffer;
   Writer out(buffer);
   wire::encode(out, announcement.holdings);
-  wire::encode(out, announcement.hears_all());
+  wire::encode(out, may_be_alone(announcement));
   return wire::siphash(secret_, out.written());
 }
 
@@ -52,7 +54,7 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   const bool known = same != signed_.end();
   const bool old = holdings.height + wire::kForkWindow < tip.height && holdings.work <= tip.work;
   if (!known && !old && !neighbour.may_have_checked(now)) return std::nullopt;
-  if (have.segments == transfer::kAllSegments && !claimed->hears_all())
+  if (have.segments == transfer::kAllSegments && may_be_alone(*claimed))
     neighbour.source->channel.send(wire::Noted{mark_of(holdings)});
   std::optional<wire::Announcement> news;
   if (!known || (!old && same->signer != claimed->relay && awaits_second(*same, now) &&

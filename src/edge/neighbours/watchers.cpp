@@ -54,7 +54,7 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
   same->relays |= relay;
   same->sides.assign(holdings.sides.begin(), holdings.sides.end());
   std::erase_if(same->words, [&](const Word& each) { return each.relay == announcement.relay; });
-  same->words.push_back({announcement.relay, announcement.hears_all(),
+  same->words.push_back({announcement.relay, may_be_alone(announcement),
                          Bytes(signed_announcement.begin(), signed_announcement.end())});
   // One that no relay stands by any more is kept until its watchers have been told of all of it,
   // and of one as good. What follows it may never come.
@@ -157,7 +157,7 @@ void Watchers::on_noted(const wire::Path& path, const wire::Noted& noted) {
 Instant Watchers::repeat(Instant now) {
   std::vector<std::pair<uint64_t, wire::Have>> haves;
   for (const Item& item : items_) {
-    const auto cut_off = std::ranges::find(item.words, false, &Word::hears_all);
+    const auto cut_off = std::ranges::find(item.words, true, &Word::may_be_alone);
     if (cut_off != item.words.end() && stock_.holds(item.tip))
       haves.emplace_back(item.mark, have_of(item, cut_off - item.words.begin()));
   }

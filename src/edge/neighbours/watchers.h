@@ -2,15 +2,21 @@
 //
 // It keeps each relay's latest announcement, and passes one on at once to those who want news, and
 // to all once it can serve the whole of that announcement's tip. Watchers have Places, and what
-// they are told is rationed like any reply. While the mesh is whole a watcher also learns of
-// each block from its own relays or guide. Otherwise this port may be its only way, so word of a
-// whole block is repeated until the watcher has noted it, or its next poll is due.
-// Those who want news are also given a second relay's word of it (see News).
+// they are told is rationed like any reply. While most relays have a block, a watcher also learns
+// of it from its own relays or guide. Otherwise this port may be its only way, so word of a whole
+// block is repeated until the watcher has noted it, or its next poll is due. Those who want news
+// are also given a second relay's word of it (see News).
 #pragma once
 
 #include "neighbours/requests.h"
 
 namespace tessera::neighbours {
+
+// Whether its relay may be the only one with that block. Any relay that a client relies on hears
+// half of the roster, and so hears one that any majority hears too.
+inline bool may_be_alone(const wire::Announcement& announcement) {
+  return 2 * std::popcount(announcement.heard) <= announcement.roster_size;
+}
 
 class Watchers {
  public:
@@ -48,7 +54,7 @@ class Watchers {
   };
   struct Word {
     wire::RelayId relay = 0;
-    bool hears_all = false;
+    bool may_be_alone = false;
     Bytes announcement;
   };
   enum class Told : uint8_t { nothing, news, whole };

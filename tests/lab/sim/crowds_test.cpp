@@ -165,7 +165,7 @@ TEST_F(Crowds, ThreeHerdsAtOnceWithNeighboursKeepEveryPromise) {
 }
 
 TEST_F(Crowds, ThreeHerdsAtOnceKeepTheBusiestServerWithinItsBound) {
-  known_bug("deadline-20", [] { expect_three_herds_to_keep_every_promise(18); });
+  expect_three_herds_to_keep_every_promise(18);
 }
 
 TEST_F(Crowds, PortsStayUsefulAfterAHijack) {
