@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""One node's loss must not slow the blocks that its volunteer carries for a pool in another network.
+"""One node's loss must not slow the blocks that its volunteer carries for another network.
 
 The node loses its large datagrams for 16 s, and then recovers. --control has no loss.
 """

@@ -58,7 +58,10 @@ LaneSide::Use LaneSide::use_of(const wire::Manifest& manifest) const {
 }
 
 std::optional<wire::Manifest> LaneSide::verify(ByteView signed_manifest) {
-  return parts_.context.assembler.verify_manifest(signed_manifest, *parts_.context.options.roster);
+  const auto manifest =
+      parts_.context.assembler.verify_manifest(signed_manifest, *parts_.context.options.roster);
+  if (manifest) parts_.neighbours.bodies().on_manifest(*manifest, signed_manifest);
+  return manifest;
 }
 
 transfer::Pusher* LaneSide::pusher() const {

@@ -18,7 +18,7 @@ class LaneSide final : transfer::Receiver::Host {
     const Progress& progress;
     transfer::Fetcher& fetcher;
     const transfer::Tracker& tracker;
-    const neighbours::Neighbours& neighbours;
+    neighbours::Neighbours& neighbours;
   };
 
   explicit LaneSide(const Parts& parts) : parts_(parts) {}

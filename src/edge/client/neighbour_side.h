@@ -60,6 +60,7 @@ class NeighbourSide final : neighbours::Host {
   Instant advance(Instant now, WallTime wall);
   void review(uint64_t turn, Instant now) { neighbours_.review(turn, now); }
 
+  neighbours::Neighbours& all() { return neighbours_; }
   const neighbours::Neighbours& all() const { return neighbours_; }
   neighbours::RelaysTip relays_tip() const override;
   std::vector<NeighbourView> views() const;

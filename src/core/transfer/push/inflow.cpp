@@ -254,7 +254,6 @@ bool Inflow::flows() const {
 // The spares of a single stripe have come before a stop could arrive. They are still judged.
 void Inflow::close() {
   if (!std::exchange(decoder_, nullptr) || layout().needed == 1) return;
-  if (cargo_->whole) lanes_.on_object(false);
   for (Flow& flow : flows_) {
     if (flow.state != State::awaited && flow.state != State::late) continue;
     if (cargo_->whole && flow.state == State::awaited && !flow.asked && flow.pieces == 0)
@@ -271,7 +270,9 @@ Instant Inflow::advance(Instant now) {
     if (flow.state == State::awaited && now >= flow.due) on_due(flow, now);
   }
   if (open() && is_flooded()) {
-    lanes_.on_object(true);
+    double pieces = 0;
+    for (const Flow& flow : flows_) pieces += flow.pieces;
+    lanes_.on_flood(pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst));
     close();
   }
   if (open() && layout().needed > 1) ask_for_more(now);

@@ -20,7 +20,8 @@ constexpr size_t kFirstRanks = 1 + wire::kSpareLanes;
 constexpr double kLineGain = 1.1;
 // The usual block then takes 35 ms. What is measured above this says more of the senders.
 constexpr double kMostRate = mbit_to_bytes_per_s(400);
-constexpr double kLeastShare = 1.0 / 64;
+// In each review, so it doubles in two minutes.
+constexpr double kCeilingGrowth = 1.006;
 
 // Terms go to every parent, so they follow only large changes.
 void follow(uint32_t& stated, double actual) {
@@ -60,8 +61,8 @@ void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
   parent->unanswered = 0;
 }
 
-void Lanes::on_object(bool flooded) {
-  share_ = std::clamp(share_ * (flooded ? 0.25 : 1.25), kLeastShare, 1.0);
+void Lanes::on_flood(double bytes_per_s) {
+  ceiling_ = std::min(bytes_per_s, kbit_to_bytes_per_s(terms_.line_kbit) / 2);
 }
 
 void Lanes::update_parents(const Needs& needs, Instant now) {
@@ -174,9 +175,9 @@ void Lanes::promote_nearest(size_t first_rank) {
 void Lanes::update_terms(const Needs& needs) {
   terms_.object = needs.object;
   terms_.passed_on = !needs.owned ? 0 : needs.relay ? 1 : wire::kLanes;
+  ceiling_ = std::min(ceiling_ * kCeilingGrowth, kMostRate);
   const double line =
-      share_ *
-      std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), kMostRate);
+      std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);
   follow(terms_.least_bytes, needs.least_bytes);
   const auto lanes =

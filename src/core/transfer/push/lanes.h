@@ -60,8 +60,8 @@ class Lanes {
   // Call it about once a second. While they are `busy`, the lanes stay as they are.
   void review(const Needs& needs, bool busy, Instant now);
   void on_held(const Source& from, const wire::LanesHeld& held);
-  // An object of several stripes has come, or has been given up for heavy loss on most lanes.
-  void on_object(bool flooded);
+  // Most lanes have lost heavily, while so much came.
+  void on_flood(double bytes_per_s);
 
   const wire::LaneTerms& terms() const { return terms_; }
   // With all who were parents or may become ones.
@@ -89,7 +89,7 @@ class Lanes {
   std::vector<ParentPtr> parents_;
   std::array<Choice, wire::kLanes> lanes_;
   wire::LaneTerms terms_;
-  double share_ = 1;  // of the line's measured rate
+  double ceiling_ = HUGE_VAL;  // of the line's rate
 };
 
 }  // namespace tessera::transfer
