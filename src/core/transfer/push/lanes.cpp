@@ -53,6 +53,13 @@ bool Lanes::bring(const StripeLayout& layout) const {
   return takes(terms_, layout) && lanes >= layout.needed;
 }
 
+Duration Lanes::load(const StripeLayout& layout) const {
+  Duration sum{};
+  for (const Choice& lane : lanes_) sum += lane.parent ? lane.parent->said.load_ms * 1ms : 0ms;
+  return std::min<Duration>(sum / wire::kLanes * layout.sent_bytes() / kUsualStripeBytes,
+                            LaneTable::kMostLoad);
+}
+
 void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
   const ParentPtr parent = parent_at(from);
   if (!parent || held.serial != parent->told.serial) return;

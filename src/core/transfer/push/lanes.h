@@ -69,6 +69,8 @@ class Lanes {
   ParentPtr parent_at(const Source& source) const;
   // Whether such an object would be pushed, on enough lanes to restore it.
   bool bring(const StripeLayout& layout) const;
+  // How long the average parent would need if all of its lanes took such an object.
+  Duration load(const StripeLayout& layout) const;
   void check() const;
 
  private:

@@ -54,20 +54,28 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
   if (stored_.size() == kMostCargoes) stored_.pop_front();
   stored_.push_back({cargo});
   poke();
+  // The two objects of a block take their turns together.
+  Instant since = now;
+  for (const auto& [turn, push] : pushes_) {
+    if (turn.kind == Kind::lane && push.block == cargo->block) since = turn.since;
+  }
   const StripeLayout& layout = cargo->layout;
+  const bool is_head = cargo->object == wire::Object::head;
   for (LaneTable::Holder& holder : table_.holders(now)) {
     const auto& [serial, terms, lanes] = holder.held;
     if (cargo->manifest.object_for(terms.object) != cargo->object || !takes(terms, layout) ||
         !setup_.owner.may_push(holder.channel, now))
       continue;
     for (const wire::Lane& lane : lanes_in_use({lanes.data(), lanes.size()}, layout)) {
-      // A body waits for the head that was added with it.
-      const Instant since = now + Duration(cargo->object == wire::Object::body ? 1 : 0);
+      // A server can send no body and no missing transaction until it has all of a head.
+      const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
+      const uint32_t kbit = lane_kbit(terms, lane, layout);
       queue(holder,
-            {Kind::lane, since, !setup_.owner.goes_first(holder.channel),
-             lane.rank >= terms.passed_on, lane_kbit(terms, lane, layout)},
+            {layout.needed == 1 ? Kind::small : Kind::lane, since,
+             !setup_.owner.goes_first(holder.channel), !waited_for,
+             static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
-             RangeSet({0, layout.sent_bytes()}), cargo});
+             RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, cargo});
     }
   }
 }
@@ -75,11 +83,11 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
 void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now) {
   ptrdiff_t waiting = 0;
   std::erase_if(pushes_, [&](const auto& entry) {
-    const auto& [turn, push] = entry;
+    const Push& push = entry.second;
     if (push.channel.path.remote != from) return false;
     const bool same =
         push.block == ask.block && push.object == ask.object && push.stripe == ask.stripe;
-    waiting += same || turn.kind == Kind::lane ? 0 : 1;
+    waiting += push.asked && !same ? 1 : 0;
     return same;
   });
   RangeSet ranges;
@@ -92,14 +100,15 @@ void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Inst
   if (ranges.empty() || holder == nullptr || ask.stripe >= wire::kCodedStripes ||
       waiting >= kMostAsked || !setup_.owner.may_push(holder->channel, now))
     return;
-  const Kind kind = ranges.bytes() <= kMostMendedBytes ? Kind::mend : Kind::asked;
-  queue(*holder, {.kind = kind, .since = now, .kbit = ask.kbit},
-        {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges)});
+  const Kind kind = ranges.bytes() <= kMostMendedBytes ? Kind::small : Kind::asked;
+  queue(*holder, {.kind = kind, .since = now},
+        {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
+         now + kPushLife, true});
 }
 
 // Whether its bytes are at hand. An ask may come before its cargo, and is only then judged.
-bool Pusher::load(Push& push, Kind kind) {
-  if (!push.cargo && kind != Kind::lane) {
+bool Pusher::load(Push& push) {
+  if (!push.cargo) {
     push.cargo = find(push.block, push.object);
     if (!push.cargo) return false;
     const StripeLayout& layout = push.cargo->layout;
@@ -114,7 +123,7 @@ bool Pusher::load(Push& push, Kind kind) {
 }
 
 // Returns how much of the port that takes.
-size_t Pusher::send_train(Push& push, uint32_t kbit, Instant now) {
+size_t Pusher::send_train(Push& push, Instant now) {
   wire::Channel& channel = push.channel;
   const uint64_t token =
       stripe_token(channel.session, push.cargo->manifest.of(push.object), push.stripe);
@@ -124,7 +133,7 @@ size_t Pusher::send_train(Push& push, uint32_t kbit, Instant now) {
   const double ports_burst =
       setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
   const auto pieces = static_cast<uint32_t>(
-      std::min<double>(train_pieces(kbit), std::max<double>(ports_burst, Link::kLeastTrain)));
+      std::min<double>(train_pieces(push.kbit), std::max<double>(ports_burst, Link::kLeastTrain)));
   const std::vector<Range> ranges = push.rest.take_front(pieces * kPieceBytes, SIZE_MAX);
   thread_local TrainBuffer buffer;
   Packer packer({.token = token}, *push.bytes, ranges, push.rest.bytes() / kPieceBytes);
@@ -138,14 +147,14 @@ Instant Pusher::advance(double part, Instant now) {
   due_ = kNever;
   int trains = 0;
   for (auto next = pushes_.begin(); next != pushes_.end();) {
-    auto& [turn, push] = *next;
-    const bool at_hand = load(push, turn.kind);
-    if (push.rest.empty() || now >= turn.since + kPushLife) {
+    Push& push = next->second;
+    const bool at_hand = load(push);
+    if (push.rest.empty() || now >= push.expires) {
       next = pushes_.erase(next);
       continue;
     }
     if (!at_hand || now < push.ready_at) {
-      due_ = std::min(due_, at_hand ? push.ready_at : turn.since + kPushLife);
+      due_ = std::min(due_, at_hand ? push.ready_at : push.expires);
       ++next;
       continue;
     }
@@ -154,12 +163,12 @@ Instant Pusher::advance(double part, Instant now) {
     if (room_at > now) return due_ = room_at + Transmission::kBurst / 2;
     if (++trains > kTrainsPerAdvance) return due_ = now;
 
-    const size_t bytes = send_train(push, turn.kbit, now);
+    const size_t bytes = send_train(push, now);
     const auto time_at = [&](double rate) {
       return from_seconds(static_cast<double>(bytes) / rate);
     };
     push.ready_at = std::max(push.ready_at, now - Transmission::kBurst) +
-                    time_at(kbit_to_bytes_per_s(turn.kbit));
+                    time_at(kbit_to_bytes_per_s(push.kbit));
     free_at_ = std::max(free_at_, now) + time_at(setup_.port.rate() * part);
     setup_.port.charge(bytes, now);
   }

@@ -1,9 +1,10 @@
 // Pushes stripes down the lanes that clients hold at one parent: a relay or a serving client.
 //
 // 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
-// 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go
-//    mends, then lanes, and then stripes that were asked for. Among lanes, the earlier block goes
-//    first, then a relay's pools, those that others wait for, and the slowest, which take longest.
+// 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go mends
+//    and small objects, then lanes, and then stripes that were asked for. Among lanes, the earlier
+//    block goes first, then a relay's pools, those that others wait for, and those that take
+//    longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, and with kMostAsked stripes waiting. It may stop any push.
 // 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.
@@ -69,13 +70,13 @@ class Pusher {
   void check() const;
 
  private:
-  enum class Kind : uint8_t { mend, lane, asked };
+  enum class Kind : uint8_t { small, lane, asked };
   struct Turn {
     Kind kind = Kind::lane;
     Instant since;
     bool node = false;
     bool leaf = false;
-    uint32_t kbit = 0;
+    double speed = 0;
 
     auto operator<=>(const Turn&) const = default;
   };
@@ -85,6 +86,9 @@ class Pusher {
     wire::Object object = wire::Object::head;
     uint8_t stripe = 0;
     RangeSet rest;
+    uint32_t kbit = 0;
+    Instant expires;
+    bool asked = false;
     CargoPtr cargo{};  // These two are null until they are at hand.
     StripePtr bytes{};
     bool begun = false;
@@ -96,8 +100,8 @@ class Pusher {
   };
 
   void queue(LaneTable::Holder& holder, const Turn& turn, Push push);
-  bool load(Push& push, Kind kind);
-  size_t send_train(Push& push, uint32_t kbit, Instant now);
+  bool load(Push& push);
+  size_t send_train(Push& push, Instant now);
 
   Setup setup_;
   LaneTable table_;

@@ -179,7 +179,9 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
                                                                      lanes_.terms().least_bytes);
   if (had_body || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
   if (head == nullptr)
-    return host_.is_new(download.hash()) ? download.started() + 2 * Inflow::kPatience : kLongAgo;
+    return host_.is_new(download.hash())
+               ? download.started() + Inflow::kPatience + lanes_.load(body)
+               : kLongAgo;
   if (lacking < body.object_bytes / 2) return kLongAgo;
   const auto cargo = std::make_shared<Cargo>(head->manifest, head->signed_manifest, Object::body);
   Entry* entry = open(cargo, now);
