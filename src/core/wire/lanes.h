@@ -60,10 +60,11 @@ struct StripeFollows {
   static constexpr Type kType = Type{0x76};
   Object object = Object::head;
   uint8_t stripe = 0;
-  bool holds_block = false;  // The parent can be asked for any of its bytes.
-  Padding padding;           // to the size of a data datagram, so that they make one train
+  bool holds_object = false;  // The parent can be asked for any of its stripes,
+  bool holds_block = false;   // and for any bytes of the block.
+  Padding padding;            // to the size of a data datagram, so that they make one train
   ByteView manifest;
-  TESSERA_FIELDS(object, stripe, holds_block, padding, manifest)
+  TESSERA_FIELDS(object, stripe, holds_object, holds_block, padding, manifest)
 };
 
 // From one who holds a lane. It replaces what that parent still has to send it of this stripe, so

@@ -58,7 +58,9 @@ void Inflow::await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant n
   const int steps = 1 + std::min<int>(parent->said.hops, 1);
   const Instant expected = now + kPatience + steps * load_of(*parent);
   const Instant begin_by = expected + steps * kPatience + parent->source->path.margin();
-  flow = {State::awaited, parent, kbit, expected, false, begin_by, begin_by};
+  const bool may_wait_for_us = lanes_.serves() && !lanes_.is_upstream(*parent);
+  flow = {State::awaited, parent,   kbit,    may_wait_for_us ? now : expected,
+          false,          begin_by, begin_by};
   flow.token = stripe_token(parent->source->channel.session, cargo_->manifest.of(cargo_->object),
                             stripe_of(flow));
   flow.missing.add({0, layout().sent_bytes()});
@@ -74,7 +76,7 @@ void Inflow::ask(Flow& flow, RangeSet ranges) {
 void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant now) {
   await(flow, parent, kbit, now);
   flow.asked = true;
-  flow.counts_until = now + parent->source->path.rtt() + parent->source->path.margin();
+  flow.counts_until = now + parent->source->path.timeout() + load_of(*parent);
   flow.due = flow.counts_until + kPatience;
   ask(flow, flow.missing);
 }
@@ -92,7 +94,10 @@ bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& foll
     await(flow, parent, lane_kbit(parent->told.terms, *lane, layout()), now);
   if (flow.parent != parent || (!open() && layout().needed > 1)) return false;
   begin(flow, now);
-  flow.holds_block = follows.holds_block;
+  flow.holds_object = follows.holds_object;
+  for (Flow& each : flows_) {
+    if (each.parent == parent && follows.holds_object) each.counts_until = each.due;
+  }
   return true;
 }
 
@@ -192,8 +197,9 @@ ParentPtr Inflow::helper(bool any) const {
   ParentPtr best;
   Duration least = Duration::max();
   for (const Flow& shown : flows_) {
-    if (shown.pieces == 0 || shown.parent->source->lied || !(any || shown.holds_block)) continue;
-    Duration cost = shown.parent->source->path.rtt() + (shown.holds_block ? 0s : kPatience);
+    if (shown.pieces == 0 || shown.parent->source->lied) continue;
+    if (!any && !shown.holds_object && !lanes_.is_upstream(*shown.parent)) continue;
+    Duration cost = shown.parent->source->path.rtt() + (shown.holds_object ? 0s : kPatience);
     bool failed = false;
     for (const Flow& flow : flows_) {
       if (flow.parent != shown.parent) continue;

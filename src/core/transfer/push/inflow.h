@@ -4,8 +4,9 @@
 // 1. A stripe must begin within its parent's patience, and then keep half of its pace. A trickle
 //    gains nothing. A late one is still taken, and counts against its parent.
 // 2. What a stripe has lost beyond its repair data is asked of its parent, twice at most.
-// 3. While too few have begun in time, the others' lanes move to parents that hold the block. Once
-//    too many are late, stripes are asked of any parent that has sent some. An object of one stripe
+// 3. While too few have begun in time, the others' lanes move to parents that hold the object. Once
+//    too many are late, stripes are asked of any parent that has sent some. A server counts only on
+//    the parents nearest to a relay, and asks those for the rest at once. An object of one stripe
 //    is left to the download instead.
 // 4. It gives up when nobody is left to ask, when most lanes lose heavily, and at its limit. It
 //    then stops what is still to come, as it does when the object is whole.
@@ -58,7 +59,7 @@ class Inflow {
     uint32_t pieces = 0;  // that have come
     uint32_t passed = 0;  // that have been sent, as far as those show
     uint8_t mends = 0;
-    bool holds_block = false;
+    bool holds_object = false;
     Link::Train train{};
 
     bool counts(Instant now) const {

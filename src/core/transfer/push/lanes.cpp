@@ -60,6 +60,12 @@ Duration Lanes::load(const StripeLayout& layout) const {
                             LaneTable::kMostLoad);
 }
 
+bool Lanes::is_upstream(const Parent& parent) const {
+  return serves() && std::ranges::none_of(lanes_, [&](const Choice& lane) {
+           return lane.parent && lane.parent->answered && lane.parent->said.hops < parent.said.hops;
+         });
+}
+
 void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
   const ParentPtr parent = parent_at(from);
   if (!parent || held.serial != parent->told.serial) return;

@@ -71,6 +71,9 @@ class Lanes {
   bool bring(const StripeLayout& layout) const;
   // How long the average parent would need if all of its lanes took such an object.
   Duration load(const StripeLayout& layout) const;
+  // Whether the client serves, and has no parent that is nearer to a relay than this one.
+  bool is_upstream(const Parent& parent) const;
+  bool serves() const { return terms_.passed_on > 0; }
   void check() const;
 
  private:

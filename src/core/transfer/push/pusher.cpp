@@ -15,7 +15,8 @@ constexpr int kTrainsPerAdvance = 96;
 
 // With a small object it is worth joining in one train.
 void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
-  wire::StripeFollows follows{cargo.object, stripe, cargo.holds_block, {}, cargo.signed_manifest};
+  wire::StripeFollows follows{cargo.object,      stripe, cargo.whole != nullptr,
+                              cargo.holds_block, {},     cargo.signed_manifest};
   wire::DatagramBuffer buffer;
   Writer bare(buffer);
   wire::encode(bare, follows);
@@ -71,7 +72,7 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
       const uint32_t kbit = lane_kbit(terms, lane, layout);
       queue(holder,
-            {layout.needed == 1 ? Kind::small : Kind::lane, since,
+            {layout.needed == 1 ? Kind::ahead : Kind::lane, since,
              !setup_.owner.goes_first(holder.channel), !waited_for,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
@@ -100,8 +101,8 @@ void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Inst
   if (ranges.empty() || holder == nullptr || ask.stripe >= wire::kCodedStripes ||
       waiting >= kMostAsked || !setup_.owner.may_push(holder->channel, now))
     return;
-  const Kind kind = ranges.bytes() <= kMostMendedBytes ? Kind::small : Kind::asked;
-  queue(*holder, {.kind = kind, .since = now},
+  const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0;
+  queue(*holder, {.kind = goes_ahead ? Kind::ahead : Kind::asked, .since = now},
         {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
          now + kPushLife, true});
 }

@@ -1,10 +1,10 @@
 // Pushes stripes down the lanes that clients hold at one parent: a relay or a serving client.
 //
 // 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
-// 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go mends
-//    and small objects, then lanes, and then stripes that were asked for. Among lanes, the earlier
-//    block goes first, then a relay's pools, those that others wait for, and those that take
-//    longest.
+// 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go
+//    mends, small objects and what servers ask for, then lanes, and then what others ask for. Among
+//    lanes, the earlier block goes first, then a relay's pools, those that others wait for, and
+//    those that take longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, and with kMostAsked stripes waiting. It may stop any push.
 // 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.
@@ -70,7 +70,7 @@ class Pusher {
   void check() const;
 
  private:
-  enum class Kind : uint8_t { small, lane, asked };
+  enum class Kind : uint8_t { ahead, lane, asked };
   struct Turn {
     Kind kind = Kind::lane;
     Instant since;
