@@ -1,6 +1,7 @@
 // Clients that have lost the relays, and have only a chain of neighbours.
 #include "chain_story.h"
 #include "transfer/coding/prepared_block.h"
+#include "wire/catalogue.h"
 
 namespace tessera::sim {
 namespace {
@@ -91,7 +92,7 @@ TEST_F(Chains, OneNeighbourCannotHideTheLoserOfARace) {
   }
   const auto denial =
       apply({{only(servers.back()->host()), only(node.host()), Harm::impairs, [](Packet& packet) {
-                return wire::type_of(packet.bytes) != wire::Type::description;
+                return wire::type_of(packet.bytes) != wire::Descriptions::kType;
               }}});
   world.run_for(5s);
   node.stop();

@@ -45,13 +45,15 @@ struct Word {
 // A client that has this for `admitted` in its credential at a serving port takes the next message.
 inline constexpr uint32_t kTakesWords = 1;
 
-// In one datagram, so that neither is lost or overtaken alone. Of the descriptions in one answer
-// that share a word, only the first has it.
-struct WordedDescription {
-  static constexpr Type kType = Type::description;
-  Description description;
-  Word word;
-  TESSERA_FIELDS(description, word)
+// The answers to a Describe, as many as fit: a run of blocks would otherwise cost a serving port a
+// datagram for each block and asker. A word goes with the first answer that it is about, so that
+// neither is lost or overtaken alone.
+struct Descriptions {
+  static constexpr Type kType = Type{0x5f};
+  decltype(Describe::blocks) denied;
+  List<Description, 4> held;
+  Word word;  // It may be empty.
+  TESSERA_FIELDS(denied, held, word)
 };
 
 }  // namespace tessera::wire

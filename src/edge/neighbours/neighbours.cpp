@@ -62,10 +62,13 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
         if (neighbour.may_have_checked(now)) on_sizes(sizes, now);
       },
       [&](const wire::Word& word) { bodies_.on_word(neighbour.holder(), word, now); },
-      [&](const wire::WordedDescription& said) {
+      [&](const wire::Descriptions& said) {
         for (const ledger::Hash& block : bodies_.on_word(neighbour.holder(), said.word, now))
           unnamed_sides_.on_signed(neighbour, block);
-        setup_.tracker.on_description(neighbour.holder(), said.description, now);
+        for (const ledger::Hash& block : said.denied)
+          setup_.tracker.on_description(neighbour.holder(), {block}, now);
+        for (const wire::Description& each : said.held)
+          setup_.tracker.on_description(neighbour.holder(), each, now);
       },
       [&](const wire::Watching& watching) { neighbourhood_.on_watching(neighbour, watching, now); },
       [&](const wire::Attested& attested) { on_attested(&neighbour, attested, now); });

@@ -122,10 +122,7 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
   stock.add(block, entry, backorders.wants(entry));
   words.on_block(entry);
-  port.set_time(now);
-  for (wire::Channel& asker : backorders.on_block(*block, now))
-    port.ration(Ration::brief, asker.path, now,
-                [&] { words.on_describe(asker, {.blocks = {entry.hash}}); });
+  for (const wire::Channel& asker : backorders.on_block(*block, now)) words.tell(asker, entry.hash);
 }
 
 Instant Server::advance(Instant now, WallTime wall) {

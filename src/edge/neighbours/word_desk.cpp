@@ -8,6 +8,15 @@ namespace {
 constexpr Duration kLeastGap = 100ms;
 // It ends a loop.
 constexpr uint8_t kMostHops = 8;
+// Blocks that come within this share a datagram. The longest chain loses a quarter of a second.
+constexpr Duration kTellingGap = 30ms;
+
+bool fits(const wire::Descriptions& answers) {
+  std::array<uint8_t, 3 * wire::kMaxDatagram> buffer;
+  Writer out(buffer);
+  wire::encode(out, answers);
+  return sizeof(wire::Envelope) + out.written().size() + wire::kMacBytes <= wire::kMaxDatagram;
+}
 
 }  // namespace
 
@@ -46,21 +55,37 @@ std::optional<wire::Word> WordDesk::give(const ledger::Hash& block, uint8_t hops
 
 // The word on a block that has left the stock tells the asker that it is worth ordering.
 void WordDesk::on_describe(wire::Channel& asker, const wire::Describe& question) {
-  std::vector<Bodies::WordPtr> given;
-  const bool takes_words = asker.session.credential.admitted == wire::kTakesWords;
-  wire::Describe rest;
-  for (const ledger::Hash& block : question.blocks) {
-    const std::optional<wire::Word> word = takes_words ? give(block, 0, given) : std::nullopt;
-    if (!word) {
-      rest.blocks.push_back(block);
-      continue;
-    }
-    wire::Description description{block};
-    if (const auto info = stock_.describe(block))
-      description = {block, true, setup_.tree.find(block)->height, *info};
-    asker.send(wire::WordedDescription{description, *word});
+  if (asker.session.credential.admitted != wire::kTakesWords) {
+    transfer::send_descriptions(asker, setup_.tree, question,
+                                std::bind_front(&Stock::describe, &stock_));
+    return;
   }
-  transfer::send_descriptions(asker, setup_.tree, rest, std::bind_front(&Stock::describe, &stock_));
+  std::vector<Bodies::WordPtr> given;
+  wire::Descriptions answers;
+  for (const ledger::Hash& block : question.blocks) {
+    const std::optional<wire::Word> word = give(block, 0, given);
+    const std::optional<wire::BlockInfo> info = stock_.describe(block);
+    const auto with_it = [&](wire::Descriptions some) {
+      if (word) some.word = *word;
+      if (info) some.held.push_back({block, true, setup_.tree.find(block)->height, *info});
+      if (!info) some.denied.push_back(block);
+      return some;
+    };
+    const bool full =
+        answers.held.size() == answers.held.capacity() || (word && answers.word.kind != 0);
+    if (full || !fits(with_it(answers))) asker.send(std::exchange(answers, {}));
+    answers = with_it(answers);
+  }
+  if (!question.blocks.empty()) asker.send(answers);
+}
+
+void WordDesk::tell(const wire::Channel& asker, const ledger::Hash& block) {
+  auto same = std::ranges::find_if(untold_, [&](const auto& each) {
+    return each.first.path == asker.path &&
+           each.second.blocks.size() < each.second.blocks.capacity();
+  });
+  if (same == untold_.end()) same = untold_.insert(same, {asker, {}});
+  same->second.blocks.push_back(block);
 }
 
 void WordDesk::on_ask(wire::Channel& asker, const wire::AskCatalogue& ask) {
@@ -108,6 +133,16 @@ void WordDesk::on_sizes(const wire::SignedSizes& sizes, Instant now) {
 }
 
 Instant WordDesk::advance(Instant now) {
+  if (!untold_.empty() && now >= tell_at_) {
+    for (auto& each : std::exchange(untold_, {}))
+      port_.ration(Ration::brief, each.first.path, now,
+                   [&] { on_describe(each.first, each.second); });
+    tell_at_ = now + kTellingGap;
+  }
+  return std::min(untold_.empty() ? kNever : tell_at_, ask_upward(now));
+}
+
+Instant WordDesk::ask_upward(Instant now) {
   const auto asker = std::ranges::find(size_askers_, false, &SizeAsker::passed_up);
   if (needed_.empty() && asker == size_askers_.end()) return kNever;
   if (now < free_at_) return free_at_;

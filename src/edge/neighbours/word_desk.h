@@ -27,6 +27,8 @@ class WordDesk {
   // It has just been put in stock.
   void on_block(const ledger::Entry& entry);
   void on_describe(wire::Channel& asker, const wire::Describe& question);
+  // Describes it unasked, together with others that come at about the same time.
+  void tell(const wire::Channel& asker, const ledger::Hash& block);
   void on_ask(wire::Channel& asker, const wire::AskCatalogue& ask);
   void on_ask_sizes(const wire::Channel& asker, wire::AskSizes ask);
   void on_sizes(const wire::SignedSizes& sizes, Instant now);
@@ -49,6 +51,7 @@ class WordDesk {
                                  std::vector<Bodies::WordPtr>& given);
   void need(const ledger::Hash& block, uint8_t hops);
   wire::AskCatalogue take_question();
+  Instant ask_upward(Instant now);
 
   const Setup& setup_;
   ServingPort& port_;
@@ -58,6 +61,8 @@ class WordDesk {
   boost::circular_buffer_space_optimized<Need> needed_{Bodies::kMostWords};
   Places<SizeAsker> size_askers_{32};
   Instant free_at_ = kLongAgo;
+  std::vector<std::pair<wire::Channel, wire::Describe>> untold_;
+  Instant tell_at_ = kLongAgo;
 };
 
 }  // namespace tessera::neighbours

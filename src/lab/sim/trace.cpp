@@ -58,6 +58,12 @@ std::string_view as_text(ByteView bytes) {
 }
 
 std::string describe_transfer(Type type, ByteView payload) {
+  if (type == Descriptions::kType) {
+    return say<Descriptions>("descriptions", payload, [](const auto& m) {
+      return fmt::format("{} held, {} not{}", m.held.size(), m.denied.size(),
+                         m.word.kind != 0 ? ", signed" : "");
+    });
+  }
   switch (type) {
     case Type::request:
       if (const auto m = parse<UploadRequest>(payload)) {
@@ -88,10 +94,6 @@ std::string describe_transfer(Type type, ByteView payload) {
         return m.blocks.empty() ? "" : brief(m.blocks.front());
       });
     case Type::description:
-      if (const auto worded = parse<WordedDescription>(payload))
-        return describe_transfer(
-                   type, payload.first(payload.size() - 1 - worded->word.statement.size())) +
-               ", signed";
       return say<Description>("description", payload, [](const auto& m) {
         return brief(m.block) + (m.held ? " held" : " not held");
       });

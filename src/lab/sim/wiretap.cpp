@@ -83,8 +83,8 @@ void Wiretap::on_served(const Packet& packet) {
       pages_.insert(transfer::block_info(page).header.hash());
   } else if (const auto said = sealed_message<wire::Description>(packet)) {
     if (said->held) served(packet.from, said->block, "described");
-  } else if (const auto worded = sealed_message<wire::WordedDescription>(packet)) {
-    if (worded->description.held) served(packet.from, worded->description.block, "described");
+  } else if (const auto some = sealed_message<wire::Descriptions>(packet)) {
+    for (const wire::Description& each : some->held) served(packet.from, each.block, "described");
   } else if (const auto slice = sealed_message<wire::BlockSlice>(packet)) {
     for (const auto& start : slice->starts) served(packet.from, start.block, "served");
   } else if (const auto page = sealed_message<wire::Headers>(packet)) {
