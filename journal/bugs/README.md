@@ -232,7 +232,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-17](deadline-17-storm-of-greetings.md) | Replays kept two servers greeting each other |  |
 | [deadline-18](deadline-18-replay-one-block-at-a-time.md) | A relay replayed from a slow peer one block at a time |  |
 | [deadline-19](deadline-19-overtaken-tip.md) | A tip that was overtaken on its way did not end freshness |  |
-| [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | yes |
+| [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | |
 | [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled | yes |
 | [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down | yes |
 | [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |

@@ -1,6 +1,6 @@
 # deadline-20: blocks on each other's heels make a serving port send too much at once
 
-**Found by** `Crowds.ThreeHerdsAtOnceWithNeighboursKeepEveryPromise`, once the fix of [deadline-2](deadline-2-corrupt-servers.md) made its blocks come sooner. Rank 4. **Open** in part.
+**Found by** `Crowds.ThreeHerdsAtOnceWithNeighboursKeepEveryPromise`, once the fix of [deadline-2](deadline-2-corrupt-servers.md) made its blocks come sooner. Rank 4.
 
 **How it shows.** A server sent 279 small datagrams beyond its rate, where the simulator allows 250. No block is late.
 
@@ -10,7 +10,7 @@
 
 **Cost.** Watchers learn that much later that this server has the whole of such a block.
 
-**What is left.** `tessera-sim --crowd herd --serving 0.3 --load 10` keeps the bound with seeds 17, 19 and 20. Seed 18 needs 279, where it needed 323 before either fix.
-Its last datagram answers a request.
+**The rest.** `tessera-sim --crowd herd --serving 0.3 --load 10` still needed 279 with seed 18, since every owner answered each request for its stripe and the
+nearest owners had most askers. [Lanes](../lanes.md) need no request, and even out the servers' loads.
 
-**Tests.** That test, and `Crowds.ThreeHerdsAtOnceKeepTheBusiestServerWithinItsBound`, which is expected to fail.
+**Tests.** That test, and `Crowds.ThreeHerdsAtOnceKeepTheBusiestServerWithinItsBound`.
