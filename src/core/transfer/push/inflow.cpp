@@ -87,11 +87,6 @@ ptrdiff_t Inflow::coming(Instant now) const {
 
 bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& follows, Instant now) {
   Flow& flow = flows_.at(follows.stripe);
-  // Its answer to a new lane may have been lost.
-  const auto lane = std::ranges::find(parent->told.lanes, follows.stripe, &wire::Lane::stripe);
-  if (flow.state == State::free && open() && !parent->source->lied &&
-      lane != parent->told.lanes.end())
-    await(flow, parent, lane_kbit(parent->told.terms, *lane, layout()), now);
   if (flow.parent != parent || (!open() && layout().needed > 1)) return false;
   begin(flow, now);
   flow.holds_object = follows.holds_object;

@@ -18,8 +18,8 @@ constexpr size_t kFirstRanks = 1 + wire::kSpareLanes;
 
 // Lanes seldom all run at once.
 constexpr double kLineGain = 1.1;
-// The usual block then takes 35 ms. What is measured above this says more of the senders.
-constexpr double kMostRate = mbit_to_bytes_per_s(400);
+// The usual block then takes 70 ms. What is measured above this says more of the senders.
+constexpr double kMostRate = mbit_to_bytes_per_s(200);
 // In each review, so it doubles in two minutes.
 constexpr double kCeilingGrowth = 1.006;
 
@@ -49,7 +49,8 @@ ParentPtr Lanes::parent_at(const Source& source) const {
 
 bool Lanes::bring(const StripeLayout& layout) const {
   size_t lanes = 0;
-  for (const ParentPtr& parent : parents_) lanes += lanes_in_use(parent->granted(), layout).size();
+  for (const ParentPtr& parent : parents_)
+    lanes += parent->said.granted > 0 ? lanes_in_use(parent->granted(), layout).size() : 0;
   return takes(terms_, layout) && lanes >= layout.needed;
 }
 

@@ -24,9 +24,10 @@ namespace tessera::transfer {
 uint8_t owned_stripe(const wire::Endpoint& address);
 
 struct Parent {
-  // The lanes on which it will push.
+  // The lanes on which it should push. Until it has answered, that is all.
   std::span<const wire::Lane> granted() const {
-    return {told.lanes.data(), answered ? std::min<size_t>(said.granted, told.lanes.size()) : 0};
+    return {told.lanes.data(),
+            answered ? std::min<size_t>(said.granted, told.lanes.size()) : told.lanes.size()};
   }
   bool forwards(uint8_t stripe) const { return !source->neighbour || stripe == owned; }
 
