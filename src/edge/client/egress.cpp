@@ -22,7 +22,7 @@ constexpr double kLeastDepth = 28;
 // Silent relays are polled four times as often, and offered each block twice a second.
 constexpr double kSubmittersFactor = 8;
 constexpr Duration kCreditLife = 1s;
-// Longer than the least rate needs for a token.
+// The least rate brings two tokens in this time.
 constexpr Duration kRequestGap = 400ms;
 // One for each stripe.
 constexpr uint64_t kMostEarned = 8;
@@ -132,17 +132,19 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
     const bool yields = straight_poll || left_by(type) > kLeftByPolls;
     const double most = budget_.depth - (left_by(type) + (yields ? budget_.for_carriers : 0));
     const bool asks = count == 1 && (type == Type::request || type == Type::archive_request);
+    const bool of_blocks = count == 1 && (type == Type::describe || type == Type::get_headers);
     const bool insisted = std::exchange(insists_, false);
     if (asks && earned_ > 0) {
       --earned_;
     } else if (spent_ + static_cast<double>(count) <= most ||
-               (asks && now_ >= asked_ + kRequestGap)) {
+               ((asks || of_blocks) && now_ >= (asks ? asked_ : asked_of_blocks_) + kRequestGap)) {
       spent_ += static_cast<double>(count);
     } else if (!insisted) {
       dropped_ += count;
       return;
     }
     if (asks) asked_ = now_;
+    if (of_blocks) asked_of_blocks_ = now_;
   }
   (is_for_others(train, stride) ? wire_bytes_.for_others : wire_bytes_.own) +=
       transfer::wire_bytes(path, train, stride);

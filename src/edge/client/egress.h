@@ -8,14 +8,15 @@
 //    one sweep of every address. So the more is lost, the less is sent.
 // 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
-//    But a request for data may borrow a token every 400 ms, and the first eight tokens that
-//    requests earn are kept for requests. So a search for neighbours cannot starve a download.
+//    But a request for data and a question about blocks may each borrow a token every 400 ms, and
+//    the first eight tokens that requests earn are kept for requests. So a search for neighbours
+//    cannot starve a download.
 //    And a regular poll, of which each path has one in a period, leaves even if there is no token:
 //    a relay that has lost its disk may need this client's witness.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
 //    carries for others, which its Carrier rations.
 //
-// Invariant: over any time, the questions sent are at most the depth and one, plus the rate for
+// Invariant: over any time, the questions sent are at most the depth and two, plus the rate for
 // that time, plus the answers taken in it and the credit that was left from before, plus the
 // regular polls.
 #pragma once
@@ -82,6 +83,7 @@ class Egress final : public wire::Outbox {
   uint64_t earned_ = 0;  // by requests, and not in the bucket
   Instant now_ = kLongAgo;
   Instant asked_ = kLongAgo;  // for data
+  Instant asked_of_blocks_ = kLongAgo;
   bool insists_ = false;
   WireBytes wire_bytes_;
   uint64_t dropped_ = 0;

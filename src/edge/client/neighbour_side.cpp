@@ -311,11 +311,17 @@ neighbours::RelaysTip NeighbourSide::relays_tip() const {
   return {best->work, entry != nullptr ? entry : parts_.tree.find(best->header.parent)};
 }
 
-bool NeighbourSide::reaches_all_relays() const {
-  return std::ranges::all_of(parts_.contacts, [](const Contact& contact) {
+neighbours::Reach NeighbourSide::reach() const {
+  neighbours::Reach reach;
+  for (const Contact& contact : parts_.contacts) {
+    if (!contact.listed()) continue;
     const auto& said = contact.announcement();
-    return !contact.listed() || (contact.serves_directly() && said && said->hears_all());
-  });
+    const bool answers = contact.serves_directly() && said;
+    reach.relays += answers ? 1 : 0;
+    reach.all &= answers;
+    reach.hear_all &= !answers || said.value().hears_all();
+  }
+  return reach;
 }
 
 void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {

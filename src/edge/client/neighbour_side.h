@@ -90,7 +90,7 @@ class NeighbourSide final : neighbours::Host {
   const wire::Certificate& certificate() const override { return parts_.anchoring.certificate(); }
   bool lacks(const ledger::Entry& entry) const override { return parts_.progress.lacks(entry); }
   bool is_done_with(const ledger::Entry& entry) const override;
-  bool reaches_all_relays() const override;
+  neighbours::Reach reach() const override;
   void on_forwarded(const wire::Announcement& announcement, Instant now) override;
   void on_attested(const wire::Attestation& attestation, Instant asked, Instant now) override;
   void carry(const transfer::PreparedBlockPtr& block, BranchPtr branch, Instant now) override;

@@ -10,6 +10,8 @@ namespace {
 // Each hop delays a request by this at most: under a second for the longest chain.
 constexpr Duration kLeastGap = 100ms;
 constexpr Duration kRoundPeriod = 1s;
+// A better guide is found within minutes, at a tenth more questions.
+constexpr uint32_t kRoundsPerTurn = 8;
 // The least wait for an answer, and the gap between the rounds of a search.
 constexpr Duration kSearchGap = 450ms;
 // A search may run this far ahead of its rate of questions.
@@ -71,7 +73,12 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
   if (!attestation) return std::nullopt;
   setup_.host.on_attested(*attestation, request->sent, arrived);
   if (attestation->work < request->work) lagged_[attestation->relay] = arrived;
-  if (from != nullptr) from->attested = std::max(from->attested, credit);
+  if (merit.proves_work)
+    vigil_.on_attested(attestation->relay, attestation->hears_all(), request->sent);
+  if (from != nullptr) {
+    from->attested = std::max(from->attested, credit);
+    from->attester = attestation->relay;
+  }
   if (!best) return attestation;
 
   request->best = merit;
@@ -147,6 +154,15 @@ std::vector<Neighbour*> Chain::by_turns(bool only_close) {
   return order;
 }
 
+Neighbour* Chain::witness() const {
+  Neighbour* best = nullptr;
+  for (const auto& member : neighbourhood_.members()) {
+    const Instant least = best != nullptr ? best->attested : guide_->attested - wire::kWordLife;
+    if (member->attester != guide_->attester && member->attested > least) best = member.get();
+  }
+  return best;
+}
+
 void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now) {
   asked_[&neighbour] = now;
   if (neighbour.has_session(now)) neighbour.source->channel.send(wire::AskAttestation{root});
@@ -195,6 +211,12 @@ void Chain::send(bool direct, Instant now) {
   if (guide_ != nullptr) ask(*guide_, root, overdue, now);
   if (!searches && now < explored_ + kRoundPeriod) return;
   explored_ = now;
+  if (!searches) {
+    const Duration left = vigil_.seconded_until() - now;
+    if (Neighbour* other = left < 2 * kRoundPeriod ? witness() : nullptr)
+      ask(*other, root, false, now);
+    if (left > kRoundPeriod && ++rounds_ % kRoundsPerTurn != 0) return;
+  }
   for (Neighbour* neighbour : by_turns(only_close)) {
     if (questions_.free_at() >= now + kSweep) return;
     questions_.charge(1, now);
@@ -209,7 +231,11 @@ Instant Chain::advance(bool direct, Instant now) {
   if (direct && !has_askers() && now - kGivingUp >= unanswered_) unanswered_ = kNever;
   // Nor wait as long as an earlier one's answers took.
   if (direct && now - kGivingUp >= sent_) latency_ = {};
-  if (neighbourhood_.members().empty() && !has_askers()) return kNever;
+  // Polls over a slow path confirm each other too late, and an attestation needs no confirmation.
+  const auto is_slow = [](const RelayPath& path) { return path.source->path.rtt() > kRoundPeriod; };
+  if (neighbourhood_.members().empty() && !has_askers() &&
+      (direct || std::ranges::none_of(setup_.host.relay_paths(now), is_slow)))
+    return kNever;
   if (now >= send_at(direct, now)) send(direct, now);
   return send_at(direct, now);
 }

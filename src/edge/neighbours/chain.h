@@ -2,9 +2,11 @@
 // it serves. Nobody keeps routes, and a loop brings no answer, so it is left like any dead end.
 //
 // Up. Each request is the root over a fresh nonce of this client's and those that have come from
-// neighbours since the last. A client with no relay asks its *guide* once a second, and one other
-// neighbour by turns, which becomes the guide if it is quicker and no further from the relays. When
-// an answer is overdue it *searches*: it asks those that are close, and then all by turns.
+// neighbours since the last. A client with no relay asks its *guide* once a second, and every other
+// second a *witness*, who brings another relay's word (see Vigil). Others are asked by turns: one a
+// second while it lacks that word, and otherwise seldom. Any becomes the guide if it is quicker and
+// no further from the relays. When an answer is overdue it *searches*: it asks those that are
+// close, and then all by turns.
 //
 // Down. An answer counts for nothing until its branch and signature are checked. Even then it ends
 // the wait only if it is *sound*: its tip proves its work, its relay hears half of the roster, and
@@ -20,14 +22,15 @@
 #include <list>
 
 #include "neighbours/neighbourhood.h"
+#include "neighbours/vigil.h"
 #include "transfer/attestation_batch.h"
 
 namespace tessera::neighbours {
 
 class Chain {
  public:
-  Chain(const Setup& setup, Neighbourhood& neighbourhood)
-      : setup_(setup), neighbourhood_(neighbourhood) {}
+  Chain(const Setup& setup, Neighbourhood& neighbourhood, Vigil& vigil)
+      : setup_(setup), neighbourhood_(neighbourhood), vigil_(vigil) {}
 
   // It answers as many askers as half of the port's cap allows, so asking needs no other ration.
   void on_ask(const wire::Channel& asker, const wire::AskAttestation& ask, double port_bytes_per_s,
@@ -69,12 +72,14 @@ class Chain {
   Instant overdue_at() const;
   Instant send_at(bool direct, Instant now) const;
   std::vector<Neighbour*> by_turns(bool only_close);
+  Neighbour* witness() const;
   void ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now);
   const RelayPath& choose_relay(const std::vector<RelayPath>& relays, Instant now) const;
   void send(bool direct, Instant now);
 
   const Setup& setup_;
   Neighbourhood& neighbourhood_;
+  Vigil& vigil_;
   size_t places_ = 4;
   std::optional<transfer::AttestationBatch> waiting_;
   std::list<Request> requests_;  // the oldest first
@@ -84,6 +89,7 @@ class Chain {
   Instant carried_ = kLongAgo;   // when an answer last skipped an asker
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
+  uint32_t rounds_ = 0;
   std::map<const Neighbour*, Instant>
       asked_;                     // It is only looked up, so its order is of no account.
   transfer::Pacer questions_{8};  // a second: a full neighbourhood in 4 s

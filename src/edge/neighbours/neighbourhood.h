@@ -8,7 +8,7 @@
 // 4. No relay's list takes places from one that has fewer, but for failed ones until it has half.
 // 5. It always watches those that are *close*: the four that answer soonest while a relay is in
 //    reach, and otherwise eight, or twelve if it serves. Half of the first eight are from its own
-//    AS. While any other may have a block that those lack, it watches all.
+//    AS. Vigil says when it watches all.
 // 6. With no relay in reach, only one that has since shown a way to them is asked as an owner.
 #pragma once
 

@@ -134,7 +134,8 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
 // A relay signs only for blocks that it holds, and those in reach may lag or have pruned.
 std::vector<transfer::Source*> Neighbours::ways_to_words(Instant now) const {
   std::vector<transfer::Source*> ways = ways_up(now);
-  if (setup_.host.reaches_all_relays() || !upstream(now).empty()) return ways;
+  const Reach reach = setup_.host.reach();
+  if ((reach.all && reach.hear_all) || !upstream(now).empty()) return ways;
   Neighbourhood::Members answering;
   std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(answering),
                        &Neighbour::answers);
@@ -183,7 +184,7 @@ Instant Neighbours::chase(bool direct, Instant now) {
     if (Neighbour* guide = chain_.guide()) neighbourhood_.poll_within(*guide, kChasePeriod);
     poll_close();
     poll_by_turns(now);
-    chased_ = now;
+    vigil_.watch_until(now + kWariness);
   }
   return behind ? chase_at_ : kNever;
 }
@@ -224,11 +225,12 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
   setup_.fetcher.suppliers().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
-  if (!setup_.host.reaches_all_relays()) missed_a_relay_ = now;
+  const Reach reach = setup_.host.reach();
+  const bool two_in_reach = in_reach && (reach.all || reach.relays > 1);
+  if (two_in_reach) vigil_.on_two_in_reach(now);
+  if (!reach.hear_all) vigil_.watch_until(now + kLeastWatch);
   const auto set_needs = [&] {
-    // A neighbour can have a block that the client's relays lack only by way of another relay.
-    const bool watches_all =
-        follows_ && (!direct || now < missed_a_relay_ + kLeastWatch || now < chased_ + kWariness);
+    const bool watches_all = follows_ && vigil_.watches_all(now);
     neighbourhood_.set_needs({direct, server_ != nullptr, watches_all, chain_.guide(),
                               setup_.fetcher.counters().failed_checks},
                              now);
@@ -238,6 +240,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
   next = std::min(next, chain_.advance(direct && !passes_up(now), now));
   if (neighbourhood_.members().empty()) return next;
+  if (!vigil_.watches_all(now) && !two_in_reach) next = std::min(next, vigil_.seconded_until());
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();
   if (in_reach) next = std::min(next, direct_until);

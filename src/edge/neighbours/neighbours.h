@@ -71,9 +71,9 @@ class Neighbours {
   bool follows_;
   bool finds_;
   bool family_chosen_ = false;
-  Instant missed_a_relay_ = kLongAgo;
+  Vigil vigil_;
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
-  Chain chain_{setup_, neighbourhood_};
+  Chain chain_{setup_, neighbourhood_, vigil_};
   Finder finder_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
   News news_{setup_, bodies_};
@@ -84,7 +84,6 @@ class Neighbours {
   Instant wary_until_ = kLongAgo;
   Instant behind_since_ = kLongAgo;
   Instant chase_at_ = kLongAgo;
-  Instant chased_ = kLongAgo;
 };
 
 }  // namespace tessera::neighbours

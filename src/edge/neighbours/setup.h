@@ -30,6 +30,13 @@ struct RelaysTip {
   const ledger::Entry* entry = nullptr;
 };
 
+// The relays that answer directly.
+struct Reach {
+  size_t relays = 0;
+  bool all = true;       // of the roster
+  bool hear_all = true;  // Each of them does.
+};
+
 class Host {
  public:
   virtual ~Host() = default;
@@ -55,8 +62,7 @@ class Host {
   virtual bool is_done_with(const ledger::Entry& entry) const = 0;
   // The client's own, if it has no word of theirs.
   virtual RelaysTip relays_tip() const = 0;
-  // Each relay of the roster answers directly, and hears all the others.
-  virtual bool reaches_all_relays() const = 0;
+  virtual Reach reach() const = 0;
 
   // Both are validly signed. The first came by way of a neighbour; the second was signed after
   // `asked`.

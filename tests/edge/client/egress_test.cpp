@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "client/egress_model.h"
-#include "support/known_bug.h"
 
 namespace tessera::client {
 namespace {
@@ -82,7 +81,7 @@ TEST_F(Budgeting, ASearchAmongSilentNeighboursLeavesRoomForQuestionsAboutBlocks)
       if (!passes(egress, question)) ++dropped;
     }
   }
-  known_bug("deadline-34", [&] { EXPECT_EQ(dropped, 0U); });
+  EXPECT_EQ(dropped, 0U);
 }
 
 TEST(Egress, AClientThatIsServedMaySendLessThanOneThatSearchesOrSubmits) {

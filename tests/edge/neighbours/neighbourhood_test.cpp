@@ -19,7 +19,7 @@ struct NoClient : Host, transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MOCK_METHOD(bool, lacks, (const ledger::Entry&), (const, override));
   MOCK_METHOD(bool, is_done_with, (const ledger::Entry&), (const, override));
   MOCK_METHOD(RelaysTip, relays_tip, (), (const, override));
-  MOCK_METHOD(bool, reaches_all_relays, (), (const, override));
+  MOCK_METHOD(Reach, reach, (), (const, override));
   MOCK_METHOD(void, on_forwarded, (const wire::Announcement&, Instant), (override));
   MOCK_METHOD(void, on_attested, (const wire::Attestation&, Instant, Instant), (override));
   MOCK_METHOD(void, carry, (const transfer::PreparedBlockPtr&, BranchPtr, Instant), (override));
