@@ -46,6 +46,7 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   if (relay != nullptr && (server != nullptr || in_herds))
     needs.relay = *std::ranges::find(nearest->sources(), relay, &transfer::SourcePtr::get);
   lanes_.review(needs, receiver_.busy(), now);
+  for (const auto& parent : lanes_.parents()) parent->source->parent = !parent->granted().empty();
 }
 
 LaneSide::Use LaneSide::use_of(const wire::Manifest& manifest) const {

@@ -122,8 +122,6 @@ bool NeighbourSide::at_serving_port(const wire::Path& path, ByteView datagram, I
   for (const Contact& contact : parts_.contacts) {
     if (!sealed || !sealed->to_client() || !contact.authenticates(*sealed)) continue;
     return wire::dispatch(*sealed, [&](const wire::Challenge& challenge) {
-      parts_.fetcher.suppliers().stripe =
-          transfer::stripe_segments(challenge.answer % transfer::kStripes);
       server.enlister.on_challenge(contact.id(), path.remote, challenge, arrived);
     });
   }

@@ -1,5 +1,6 @@
 #include "neighbours/neighbour.h"
 
+#include "transfer/push/lanes.h"
 #include "wire/catalogue.h"
 
 namespace tessera::neighbours {
@@ -28,7 +29,7 @@ Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, c
           .path = transfer::PathEstimator(kAssumedRtt, leeway_of(path, kLeeway)),
           .neighbour = true})),
       origin(its_origin),
-      stripe(transfer::stripe_segments(transfer::stripe_of(path.remote))),
+      stripe(transfer::owned_stripe(path.remote)),
       joined(now),
       stamps_(setup.entropy.word()),
       poll_at_(now) {}

@@ -37,10 +37,7 @@ class Neighbour {
   bool has_session(Instant now) const { return now < greeted_ + wire::kGreetingLife; }
   // It has had its chance to answer.
   bool given_up() const { return unanswered_ > kQuickPolls; }
-  // It has lied, or has failed twice as an owner.
-  bool discredited() const {
-    return source->lied || source->strikes >= transfer::Source::kStrikesOut;
-  }
+  bool discredited() const { return source->lied || source->backoff.failing; }
   // When it last brought a block's bytes, a new tip or an attestation.
   Instant last_of_use() const { return std::max(source->delivered, attested); }
   Interest interest() const { return interest_; }
@@ -66,7 +63,7 @@ class Neighbour {
 
   const transfer::SourcePtr source;
   const Origin origin;
-  const transfer::Segments stripe;
+  const uint8_t stripe;  // that it owns
   const Instant joined;
   Instant attested = kLongAgo;  // when it last passed on an attestation
   wire::RelayId attester = 0;   // whose that was

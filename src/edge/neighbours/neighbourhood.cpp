@@ -1,5 +1,7 @@
 #include "neighbours/neighbourhood.h"
 
+#include "transfer/push/lanes.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -24,7 +26,7 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
     if (host_of(members_[place]->address()) == host_of(address)) return place;
   }
   std::array<size_t, wire::kMaxRelays> listed_by{};
-  std::array<size_t, transfer::kStripes> owners{};
+  std::array<size_t, wire::kCodedStripes> owners{};
   size_t of_kind = 0;
   const auto has_failed = [](const Neighbour& each) {
     return each.given_up() || each.discredited();
@@ -34,7 +36,7 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
       ++of_kind;
       ++listed_by[member->origin.relay];
     }
-    owners[transfer::stripe_index(member->stripe)] += has_failed(*member) ? 0 : 1;
+    owners[member->stripe] += has_failed(*member) ? 0 : 1;
   }
   constexpr std::array kMost{kMostNamed, kMostNear, kMostFar};
   const size_t most = kMost.at(static_cast<size_t>(origin.kind));
@@ -51,12 +53,12 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
   if (of_kind < most) return members_.size();
 
   const Instant idle_since = tips_moved_.full() ? tips_moved_.front() : kLongAgo;
-  const size_t own_owners = owners[transfer::stripe_of(address)];
+  const size_t own_owners = owners[transfer::owned_stripe(address)];
   std::optional<std::tuple<size_t, Duration, size_t>> worst;
   for (size_t place = 0; place < members_.size(); ++place) {
     const Neighbour& member = *members_[place];
     const size_t its_list = listed_by[member.origin.relay];
-    const size_t its_owners = owners[transfer::stripe_index(member.stripe)];
+    const size_t its_owners = owners[member.stripe];
     if (member.origin.kind != origin.kind ||
         (member.origin.relay != origin.relay && its_list <= listed_by[origin.relay])) {
       continue;
@@ -64,7 +66,8 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
     const bool idle = std::max(member.last_of_use(), member.joined) < idle_since;
     const bool spare = member.last_of_use() == kLongAgo && its_owners > own_owners + 1;
     const bool last_owner = its_owners == 1 && own_owners > 0;
-    if ((idle && !last_owner) || spare || its_list > listed_by[origin.relay] + 1)
+    const bool yields = !member.source->parent && ((idle && !last_owner) || spare);
+    if (yields || its_list > listed_by[origin.relay] + 1)
       worst = std::max(
           worst, std::optional(std::tuple(its_owners, member.source->path.expected_time(), place)));
   }
@@ -80,7 +83,7 @@ void Neighbourhood::add(const wire::Endpoint& address, Origin origin, Instant no
   std::shared_ptr<Neighbour>& member = members_[*place];
   if (member) {
     on_leaving_(*member);
-    member->source->usable = member->source->guide = false;
+    member->source->usable = false;
     setup_.tracker.remove_neighbour(member->holder());
     if (needs_.guide == member.get()) needs_.guide = nullptr;
   }
@@ -125,9 +128,6 @@ void Neighbourhood::set_needs(const Needs& needs, Instant now) {
   if (const ledger::Entry* tip = &setup_.host.tip(); std::exchange(tip_, tip) != tip)
     tips_moved_.push_back(now);
   if (needs == needs_) return;
-  if (needs_.direct && !needs.direct) {
-    for (const auto& member : members_) member->source->stripe = 0;
-  }
   needs_ = needs;
   choose_watched();
 }
@@ -165,13 +165,10 @@ void Neighbourhood::choose_watched() {
     neighbour->close = neighbour->answers() && (left > 0 || neighbour->origin.kind == Kind::named);
     if (neighbour->close && left > 0) --left;
     const bool watched = neighbour->close || (needs_.watches_all && neighbour->answers());
-    transfer::Source& source = *neighbour->source;
-    source.guide = neighbour == needs_.guide;
-    source.handicap = needs_.direct ? kHandicapBesideRelays : 0s;
-    if (needs_.direct) source.stripe = neighbour->stripe;
-    neighbour->set_interest(source.guide ? Interest::news
-                            : watched    ? Interest::blocks
-                                         : Interest::none);
+    neighbour->source->handicap = needs_.direct ? kHandicapBesideRelays : 0s;
+    neighbour->set_interest(neighbour == needs_.guide ? Interest::news
+                            : watched                 ? Interest::blocks
+                                                      : Interest::none);
   }
 }
 

@@ -4,12 +4,11 @@
 //    their sessions ready, and each owns a stripe.
 // 2. A listed one keeps its place by being of use. It yields to a newcomer once it has failed, or
 //    has brought nothing for four tips. So places rotate, and to be listed first gains nothing.
-// 3. One that has not been of use yet also yields to even out the stripes.
+// 3. One that has not been of use yet also yields to even out the stripes. A parent does neither.
 // 4. No relay's list takes places from one that has fewer, but for failed ones until it has half.
 // 5. It always watches those that are *close*: the four that answer soonest while a relay is in
 //    reach, and otherwise eight, or twelve if it serves. Half of the first eight are from its own
 //    AS. Vigil says when it watches all.
-// 6. With no relay in reach, only one that has since shown a way to them is asked as an owner.
 #pragma once
 
 #include <boost/circular_buffer.hpp>

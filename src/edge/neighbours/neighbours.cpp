@@ -5,8 +5,6 @@
 namespace tessera::neighbours {
 namespace {
 
-// With fewer, waiting for them in a herd is a gamble.
-constexpr size_t kEnoughForAHerd = 3;
 // Attestations tell of a tip. If nothing of that has come for this long, neighbours are polled.
 constexpr Duration kChasePeriod = 400ms;
 // In a herd a block may be a second late in starting, with nothing wrong.
@@ -32,7 +30,6 @@ void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget b
   server_ = std::make_unique<Server>(
       setup_, chain_, std::bind_front(&Neighbours::ways_to_words, this), bodies_, address, mbit,
       std::move(budget), [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
-  setup_.fetcher.suppliers().serves = true;
 }
 
 bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
@@ -80,7 +77,6 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
     heard_work_ = std::max(heard_work_, attestation->work);
     withheld_.on_attested(*attestation, now);
   }
-  if (from != nullptr && from->attested != kLongAgo) from->source->stripe = from->stripe;
 }
 
 void Neighbours::on_sizes(const wire::SignedSizes& sizes, Instant now) {
@@ -222,8 +218,6 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   const bool stalled = setup_.host.upload_stalled(now);
   if ((!in_reach && direct_until != kLongAgo) || stalled) wary_until_ = now + kWariness;
   const bool direct = this->direct(now);
-  const bool trades = in_reach && !setup_.pool && neighbourhood_.answering() >= kEnoughForAHerd;
-  setup_.fetcher.suppliers().herd_seconds_per_byte = trades ? finder_.herd_seconds_per_byte() : 0;
 
   const Reach reach = setup_.host.reach();
   const bool two_in_reach = in_reach && (reach.all || reach.relays > 1);

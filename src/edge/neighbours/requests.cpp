@@ -15,8 +15,6 @@ constexpr Duration kMemory = 10s;
 constexpr size_t kStepsBehindTip = 4;
 // A host beside a busy node wakes this late.
 constexpr Duration kMostBurst = 50ms;
-// No owner of a stripe is asked to hold a request for longer.
-constexpr Duration kUsualHold = 2s;
 
 }  // namespace
 
@@ -33,12 +31,8 @@ Requests::Requests(const Setup& setup, ServingPort& port, Stock& stock)
       asked_passed_bytes_(kMemory),
       asked_old_bytes_(kMemory) {}
 
-// An asker may hear of a block before this client does.
-bool Requests::may_come(const wire::Request& request) const {
-  const ledger::Entry* entry = setup_.tree.find(request.block);
-  return request.part <= wire::Part::sketch && !stock_.holds(request.block) &&
-         transfer::ranges_fit(request.range_span(), setup_.roster->chain.max_block_bytes) &&
-         (entry == nullptr || setup_.host.lacks(*entry) || stock_.wants(*entry));
+void Requests::drop_unstocked() {
+  queue_.cancel_if([&](transfer::Lane, const auto& reply) { return !stock_.holds(reply.block()); });
 }
 
 void Requests::on_request(wire::Channel& asker, wire::Request request, Instant now) {
@@ -58,11 +52,9 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   const auto lane = static_cast<transfer::Lane>(
       (old ? kSteps : 0) + std::min<size_t>(std::bit_width(steps) + first, kSteps - 1));
 
-  const bool held = !stock_.bytes(request.block, request.part, request.range_span());
-  if (held && !may_come(request))
+  transfer::PreparedBlockPtr block = stock_.find(request.block);
+  if (!block || !transfer::ranges_fit(request.range_span(), block->bytes(request.part).size()))
     return asker.send(wire::RequestStatus{request.token, State::uncached});
-  if (const Duration wait = queue_.backlog(lane); held && wait > request.patience_ms * 1ms / 2)
-    return asker.send(wire::RequestStatus{request.token, State::busy, wire::to_wire_ms(wait)});
 
   const double promised = to_seconds(queue_.backlog(kLanes - 1)) * cap_.rate();
   if (!port_.budget().has_data_for(network, promised, now)) {
@@ -70,48 +62,21 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
         wire::RequestStatus{request.token, State::busy, wire::to_wire_ms(wire::kRequestLife)});
   }
 
-  holds_.remove_if([](const Hold& hold) { return hold.standing.expired(); });
-  if (queue_.size() == kMostRequests) {
-    if (const auto hold = holds_.displace_for(network)) queue_.withdraw(hold->channel, hold->token);
-  }
   wire::Channel data = asker;
   data.outbox = &port_.data_outbox();
   const auto standing = std::make_shared<const wire::Request>(request);
-  const auto lookup = [this, standing] {
-    return stock_.bytes(standing->block, standing->part, standing->range_span());
-  };
-  transfer::Transmission reply(data, request, lookup);
+  transfer::Transmission reply(data, request, std::move(block));
+  reply.keepsake = standing;
   reply.bytes_per_s = uplink_.rate_for(network, now);
-  const bool entered = queue_.on_request(asker, request, lane, std::move(reply), now);
-  const double bytes = transfer::count_datagrams(request.range_span()) * wire::kPieceBytes;
-  if (entry == nullptr) {
-    const Duration hold =
-        std::clamp<Duration>(request.patience_ms * 1ms, kUsualHold, wire::kRequestLife);
-    asked_bytes.charge(network, bytes * to_seconds(hold) / to_seconds(kUsualHold), now);
-  } else if (entered) {
-    asked_bytes.charge(network, bytes, now);
-  }
-  if (!entered) return;
+  if (!queue_.on_request(asker, request, lane, std::move(reply), now)) return;
+  asked_bytes.charge(network, transfer::count_datagrams(request.range_span()) * wire::kPieceBytes,
+                     now);
   uplink_.on_request(asker, standing, now);
-  if (!held) return;
-  const wire::Range span{request.ranges.front().begin, request.ranges.back().end};
-  holds_.add({asker, request.token, request.block,
-              request.part == wire::Part::body ? std::optional(span) : std::nullopt, standing});
 }
 
 Instant Requests::advance(Instant now) {
-  Instant next = kNever;
-  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
-    transfer::Download& download = *job.download;
-    const uint32_t size = download.info().body_bytes;
-    for (Hold& hold : holds_) {
-      if (!hold.unpulled || hold.block != download.hash() || hold.standing.expired()) continue;
-      const wire::Range span = *std::exchange(hold.unpulled, std::nullopt);
-      if (span.end <= size && download.pull(transfer::segments_of(size, span), now)) next = now;
-    }
-  }
   const uint64_t sent_before = queue_.datagrams_sent();
-  next = std::min(next, queue_.advance(now));
+  const Instant next = queue_.advance(now);
   uplink_.on_sent(static_cast<uint32_t>(queue_.datagrams_sent() - sent_before), now);
   const Instant review_at = cap_.review(now);
   return queue_.idle() ? next : std::min(next, review_at);

@@ -22,7 +22,7 @@ Ration ration_for(wire::Type question) {
 Server::Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& bodies,
                const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
-      stock(setup, bodies),
+      stock(setup),
       backorders(setup, stock, port.budget().limit()),
       requests(setup, port, stock),
       watchers(setup, port, stock, requests),
@@ -121,6 +121,7 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
 
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
   stock.add(block, entry, backorders.wants(entry));
+  requests.drop_unstocked();
   words.on_block(entry);
   for (const wire::Channel& asker : backorders.on_block(*block, now)) words.tell(asker, entry.hash);
 }

@@ -1,7 +1,5 @@
 #include "neighbours/stock.h"
 
-#include "transfer/coding/packer.h"
-
 namespace tessera::neighbours {
 
 void Stock::add(const ledger::BlockPtr& block, const ledger::Entry& entry, bool ordered) {
@@ -76,42 +74,6 @@ transfer::PreparedBlockPtr Stock::find(const ledger::Hash& hash) const {
 // The description by which it was fetched may have been a lying relay's, with false digests.
 std::optional<wire::BlockInfo> Stock::describe(const ledger::Hash& hash) const {
   return holds(hash) ? std::optional(find(hash)->info()) : std::nullopt;
-}
-
-// While relays disagree about a block, a request does not show whose bytes its sender expects.
-transfer::Download* Stock::vouched_download(const ledger::Hash& hash) const {
-  transfer::Download* found = nullptr;
-  for (const transfer::Fetcher::Job& job : setup_.fetcher.jobs()) {
-    transfer::Download& download = *job.download;
-    if (download.hash() != hash || download.checked() == 0 || !bodies_.vouched(download)) continue;
-    if (std::exchange(found, &download) != nullptr) return nullptr;
-  }
-  return found;
-}
-
-transfer::Segments Stock::segments(const ledger::Hash& hash, const wire::BlockInfo& info) const {
-  if (holds(hash)) return transfer::kAllSegments;
-  const transfer::Download* download = vouched_download(hash);
-  return download != nullptr && download->info() == info ? download->checked() : 0;
-}
-
-std::optional<ByteView> Stock::bytes(const ledger::Hash& hash, wire::Part part,
-                                     std::span<const wire::Range> ranges) {
-  if (const auto found = held_.find(hash); found != held_.end()) {
-    const Held& held = found->second;
-    if (part > wire::Part::body_repair) return std::nullopt;
-    const ByteView whole = part == wire::Part::body ? held.block->bytes() : find(hash)->bytes(part);
-    return transfer::ranges_fit(ranges, whole.size()) ? std::optional(whole) : std::nullopt;
-  }
-  transfer::Download* download = part == wire::Part::body ? vouched_download(hash) : nullptr;
-  if (download == nullptr) return std::nullopt;
-  const uint32_t size = download->info().body_bytes;
-  const auto checked = [&](const wire::Range& range) {
-    return (transfer::segments_of(size, range) & ~download->checked()) == 0;
-  };
-  if (!transfer::ranges_fit(ranges, size) || !std::ranges::all_of(ranges, checked))
-    return std::nullopt;
-  return download->body();
 }
 
 }  // namespace tessera::neighbours

@@ -1,5 +1,4 @@
-// What a serving client can pass down: blocks that it has taken on a relay's word, and the segments
-// of a running download whose digests a relay stands for. Nothing else.
+// What a serving client can pass down: blocks that it has taken on a relay's word. Nothing else.
 //
 // Of the blocks that it took for its own, those with least work leave first, but never the tip and
 // the 15 below it. Those that it has fetched for others have room of their own, and leave in turn.
@@ -17,7 +16,7 @@ class Stock {
   static constexpr size_t kMostOrderedBlocks = kMostBlocks / 2;
   static constexpr size_t kMostOrderedBytes = kMostBytes / 2;
 
-  Stock(const Setup& setup, const Bodies& bodies) : setup_(setup), bodies_(bodies) {}
+  explicit Stock(const Setup& setup) : setup_(setup) {}
 
   // `ordered`: it was fetched only because a neighbour had asked for it.
   void add(const ledger::BlockPtr& block, const ledger::Entry& entry, bool ordered);
@@ -29,17 +28,12 @@ class Stock {
   // A neighbour lacks it. It is fetched if it lies just below the tip, since a server that has
   // started lately may be that neighbour's only source.
   void on_asked(const ledger::Hash& hash);
-  // These three give nothing unless it is whole.
+  // These three give nothing unless it is held.
   ledger::BlockPtr block(const ledger::Hash& hash) const {
     return holds(hash) ? held_.at(hash).block : nullptr;
   }
   transfer::PreparedBlockPtr find(const ledger::Hash& hash) const;
   std::optional<wire::BlockInfo> describe(const ledger::Hash& hash) const;
-  transfer::Segments segments(const ledger::Hash& hash, const wire::BlockInfo& info) const;
-  // The whole part, if all of these ranges of it can be served. It lasts until the client next
-  // receives or advances.
-  std::optional<ByteView> bytes(const ledger::Hash& hash, wire::Part part,
-                                std::span<const wire::Range> ranges);
 
  private:
   // So many of the largest blocks fit.
@@ -57,10 +51,8 @@ class Stock {
   bool just_below_tip(const ledger::Entry& entry) const;
   bool must_stay(const ledger::Hash& hash) const;
   void make_room(const Held& added);
-  transfer::Download* vouched_download(const ledger::Hash& hash) const;
 
   const Setup& setup_;
-  const Bodies& bodies_;
   std::map<ledger::Hash, Held> held_;
   uint64_t added_ = 0;
   ledger::Height lowest_asked_ = std::numeric_limits<ledger::Height>::max();

@@ -107,7 +107,7 @@ std::vector<wire::Endpoint> Watchers::dependents(Instant now) const {
 }
 
 wire::Have Watchers::have_of(const Item& item, uint64_t lot) const {
-  return {.segments = stock_.segments(item.tip, item.info),
+  return {.segments = stock_.holds(item.tip) ? transfer::kAllSegments : transfer::Segments{},
           .wait_ms = wire::to_wire_ms(requests_.wait()),
           .announcement = item.words[lot % item.words.size()].announcement};
 }

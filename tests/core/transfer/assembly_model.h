@@ -103,8 +103,8 @@ class AssemblyModel {
     if (assembly_.block()) return;
     const Segments good = whole & ~bad;
     require((assembly_.checked() & ~good) == 0, "checked segments are whole and true");
-    require((good & (checks_all_ ? whole : doubtful) & ~assembly_.checked()) == 0,
-            "what can be passed on is checked at once");
+    require((good & doubtful & ~assembly_.checked()) == 0,
+            "what a stranger wrote is checked at once");
     if (failure) {
       require(assembly_.revision() > revision, "a failure is a revision");
       blame(*failure, bad);
@@ -118,15 +118,15 @@ class AssemblyModel {
   }
 
   void blame(const Assembly::Failure& failure, Segments bad) {
-    Writers suspects;
+    bool by_stranger = false;
     Writers liars;
     for_each_segment(bad, [&](size_t index) {
       const Writers writers = writers_of(index);
-      suspects.insert(writers.begin(), writers.end());
+      by_stranger |= std::ranges::any_of(writers, [](auto writer) { return writer % 2 == 1; });
       if (writers.size() == 1) liars.insert(*writers.begin());
     });
     require(failure.bad == bad, "a failure names the wrong segments");
-    require(std::ranges::equal(failure.suspects, suspects), "all their writers are suspects");
+    require(failure.by_stranger == by_stranger, "it tells whether a stranger wrote to them");
     require(std::ranges::equal(failure.liars, liars), "only a segment's one writer is a liar");
     ++tally[liars.empty() ? "failed with no liar" : "named a liar"];
     forget(bad);
@@ -135,9 +135,8 @@ class AssemblyModel {
   Script script_;
   const wire::BlockInfo& info_ = sample_prepared()->info();
   ByteView body_ = sample_prepared()->bytes(wire::Part::body);
-  bool checks_all_ = script_.one_in(2);
   Assembler assembler_;
-  Assembly assembly_{info_, assembler_, checks_all_};
+  Assembly assembly_{info_, assembler_};
   std::array<Cell, wire::kSegments * kCellsPerSegment> cells_;
   bool written_ = false;  // since the last advance()
 };

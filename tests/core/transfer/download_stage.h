@@ -19,6 +19,7 @@ class DownloadStage {
     Duration rtt = 40ms;
     Duration queue{};  // It tells of it, and keeps its word.
     SourcePtr source;
+    bool claims = true;
   };
   // A request, however often it was sent.
   struct Asked {
@@ -42,12 +43,10 @@ class DownloadStage {
     suppliers.relays.push_back(relay.source);
     return relay;
   }
-  Supplier& add_owner(Manner manner, Duration rtt, size_t stripe) {
-    Supplier& owner = add(manner, rtt);
-    owner.source->neighbour = true;
-    owner.source->stripe = stripe_segments(stripe);
-    suppliers.neighbours.push_back(owner.source);
-    return owner;
+  Supplier& add_neighbour(Manner manner, Duration rtt) {
+    Supplier& neighbour = add(manner, rtt);
+    neighbour.source->neighbour = true;
+    return neighbour;
   }
   // It knows all but each so manieth of the block's transactions.
   void know_all_but_each(size_t nth) {
@@ -65,10 +64,11 @@ class DownloadStage {
     return segments;
   }
 
-  // Every relay claims the block.
+  // Every relay claims the block, and each neighbour that `claims`.
   void start() {
     download.emplace(prepared.info(), prepared.hash(), assembler_, counters, suppliers, now);
-    for (const SourcePtr& relay : suppliers.relays) download->add_claim(relay, {}, now);
+    for (const Supplier& each : all)
+      download->add_claim(each.source, {.segments = each.claims ? kAllSegments : Segments{}}, now);
   }
   // Returns whether it has the block by then.
   bool run_for(Duration span) {
@@ -142,6 +142,7 @@ class DownloadStage {
   }
 
   void check(bool running) {
+    download->check();
     const ByteView truth = prepared.bytes(wire::Part::body);
     uint32_t open = 0;
     for (const Asked& each : asked) open += each.ended ? 0 : each.bytes();
@@ -150,14 +151,7 @@ class DownloadStage {
     for (const Supplier& each : all)
       require(!each.source->lied || each.manner == Manner::tampering, "only a liar is named");
     if (const ledger::BlockPtr& block = download->block())
-      return require(std::ranges::equal(block->bytes(), truth), "the block is the header's");
-    const Segments fresh = download->checked() & ~std::exchange(checked_, download->checked());
-    for_each_segment(fresh, [&](size_t index) {
-      const Range range = segment_range(prepared.info().body_bytes, index);
-      require(std::ranges::equal(download->body().subspan(range.begin, range.size()),
-                                 truth.subspan(range.begin, range.size())),
-              "checked segments are true");
-    });
+      require(std::ranges::equal(block->bytes(), truth), "the block is the header's");
   }
 
   void on_request(size_t supplier, const wire::Request& request) {
@@ -256,7 +250,6 @@ class DownloadStage {
   Recorder requests_;
   std::multimap<Instant, Bytes> replies_;
   uint32_t datagrams_ = 0;
-  Segments checked_ = 0;
   Segments failed_ = 0;
   wire::Request last_request_;
 
@@ -306,14 +299,16 @@ class DownloadModel : DownloadStage {
     }
     for (uint32_t left = script.pick({0, 6, 20}); left > 0; --left) {
       const Manner manner = any_manner();
-      add_owner(manner, any_rtt(), left % kStripes);
+      add_neighbour(manner, any_rtt()).claims = left % 2 == 0;
     }
     for (Supplier& each : all) each.queue = script.pick({0ms, 0ms, 50ms, 700ms});
     suppliers.first_in_line = script.one_in(8);
-    suppliers.serves = script.one_in(2);
-    suppliers.stripe = suppliers.serves ? stripe_segments(script.below(kStripes)) : 0;
-    suppliers.herd_seconds_per_byte = script.pick({0.0, 1e-5, 1e-5});
     if (script.one_in(3)) know_all_but_each(script.pick({50, 2}));
+  }
+
+  void push(Range range) {
+    const ByteView bytes = prepared.bytes(wire::Part::body).subspan(range.begin, range.size());
+    download->take_checked(wire::Part::body, range.begin, bytes, now);
   }
 
   void disturb() {
@@ -323,13 +318,9 @@ class DownloadModel : DownloadStage {
         supplier.source->usable = !supplier.source->usable;
         return;
       case 2:
-        download->pull(stripe_segments(script.below(kStripes)), now);
-        return;
+        return push(segment_range(prepared.info().body_bytes, script.below(wire::kSegments)));
       case 3:
-        if (!supplier.source->neighbour) return;
-        return download->add_claim(
-            supplier.source, {.segments = script.pick({supplier.source->stripe, kAllSegments})},
-            now);
+        return download->add_claim(supplier.source, {}, now);
       case 4:
         download->withdraw_all(now);
         return require(link->in_flight() == 0, "nothing is in flight once all is withdrawn");

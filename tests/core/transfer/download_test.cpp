@@ -16,15 +16,15 @@ TEST(Assembly, KeepsAndBlamesAsItsModelDoes) {
     EXPECT_GT(met[name], 50U) << name;
 }
 
-// A server passes on what is checked, and a piece may lie across the end of a segment.
+// No segment is checked twice, and a piece may lie across the end of a segment.
 TEST(Assembly, FalseRepairDataLeavesCheckedBytesAlone) {
   const PreparedBlock& prepared = *sample_prepared();
   const ByteView truth = prepared.bytes(wire::Part::body);
   const uint32_t edge = segment_range(prepared.info().body_bytes, 0).end;
   ASSERT_NE(edge % wire::kPieceBytes, 0U);
   Assembler assembler;
-  Assembly assembly(prepared.info(), assembler, true);
-  assembly.write(0, false, wire::Part::body, 0, truth.first(edge));
+  Assembly assembly(prepared.info(), assembler);
+  assembly.write(0, true, wire::Part::body, 0, truth.first(edge));
   assembly.write(0, false, wire::Part::body, edge + 1, truth.subspan(edge + 1));
   ASSERT_FALSE(assembly.advance());
   const Bytes junk(wire::kPieceBytes, 0xee);
@@ -49,12 +49,6 @@ class Downloading : public testing::Test, protected DownloadStage {
       segments |= &all[each.supplier] == &supplier ? segments_in(each.request) : 0;
     return segments;
   }
-  // The first owner of each stripe is all[stripe].
-  Supplier& gather_a_herd() {
-    suppliers.herd_seconds_per_byte = 1e-5;
-    for (size_t stripe = 0; stripe < kStripes; ++stripe) add_owner(Manner::honest, 20ms, stripe);
-    return add_relay(Manner::honest, 40ms);
-  }
 
   const uint32_t body_bytes = prepared.info().body_bytes;
 };
@@ -74,7 +68,7 @@ TEST_F(Downloading, WithKnownTransactionsItAsksForTheSketchAndThenOnlyTheRest) {
 TEST_F(Downloading, TheHeaderAndNotTheDigestsDecidesWhetherTheBodyIsRight) {
   const auto assemble = [&](ByteView described, ByteView written) {
     Assembler assembler;
-    Assembly assembly(describe_bytes(described, 0), assembler, false);
+    Assembly assembly(describe_bytes(described, 0), assembler);
     assembly.write(0, false, wire::Part::body, 0, written);
     const auto failure = assembly.advance();
     EXPECT_NE(failure.has_value(), assembly.block() != nullptr);
@@ -197,151 +191,63 @@ TEST_F(Downloading, APoolIsNotSentBackToTheSupplierThatItHasJustLeft) {
   suppliers.first_in_line = true;
   add_relay(Manner::honest, 5ms);
   add_relay(Manner::honest, 40ms).source->note_wait(2s, now);
-  const Supplier& far = add_owner(Manner::promising, 100ms, 0);
-  start();
-  download->add_claim(far.source, {}, now);
+  add_neighbour(Manner::promising, 100ms);
   EXPECT_TRUE(run_for(200ms));
   EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::withdrawn, false)));
 }
 
-TEST_F(Downloading, ANearNeighbourIsAskedForWhatItHasClaimedAndNoMore) {
+TEST_F(Downloading, ANeighbourIsAskedOnlyIfItHasClaimedTheBlock) {
   add_relay(Manner::honest, 200ms);
-  const Supplier& neighbour = add_owner(Manner::honest, 5ms, 0);
-  start();
-  download->add_claim(neighbour.source, {.segments = 0x00f0}, now);
+  add_neighbour(Manner::honest, 5ms).claims = false;
+  add_neighbour(Manner::honest, 20ms);
   EXPECT_TRUE(run_for(1s));
-  EXPECT_EQ(all_asked_of(neighbour), 0x00f0);
+  EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::supplier, 2)));
 }
 
-TEST_F(Downloading, InAHerdEachStripeIsAskedOfItsOwnerWhoMayHoldTheRequest) {
-  const Supplier& relay = gather_a_herd();
-  all[3].queue = 400ms;
-  EXPECT_TRUE(run_for(1s));
-  for (size_t i = 0; i < kStripes; ++i) EXPECT_EQ(all_asked_of(all[i]), stripe_segments(i));
-  EXPECT_EQ(all_asked_of(relay), 0);
-  EXPECT_EQ(counters.duplicate_bytes, 0U);
-}
-
-TEST_F(Downloading, AStripeLeavesALongQueueForAnotherOwnerButOnlyTwice) {
-  const Supplier& relay = gather_a_herd();
-  all[3].queue = all[4].queue = 500ms;
-  const Supplier& idle = add_owner(Manner::honest, 90ms, 3);
-  add_owner(Manner::honest, 70ms, 4).queue = 500ms;
-  add_owner(Manner::honest, 80ms, 4).queue = 500ms;
-  const Supplier& fourth = add_owner(Manner::honest, 90ms, 4);
-  EXPECT_TRUE(run_for(2s));
-  EXPECT_EQ(all_asked_of(idle), stripe_segments(3));
-  EXPECT_EQ(all_asked_of(fourth), 0);
-  EXPECT_EQ(all_asked_of(relay), 0);
-  EXPECT_EQ(all[3].source->strikes, 0);
-}
-
-TEST_F(Downloading, WithLittleLackingNoOwnerIsAsked) {
-  gather_a_herd();
-  know_all_but_each(50);
-  EXPECT_TRUE(run_for(1s));
-  EXPECT_EQ(counters.neighbour_bytes, 0U);
-}
-
-TEST_F(Downloading, AfterTwoOwnersHaveFailedAStripeGoesUpstream) {
-  const Supplier& relay = gather_a_herd();
-  all[2].manner = all[5].manner = Manner::silent;
-  const Supplier& second = add_owner(Manner::promising, 30ms, 2);
-  const Supplier& third = add_owner(Manner::honest, 60ms, 2);
-  const Supplier& stand_in = add_owner(Manner::honest, 60ms, 5);
-  EXPECT_TRUE(run_for(kDeadline));
-  EXPECT_EQ(all_asked_of(second), stripe_segments(2));
-  EXPECT_EQ(all_asked_of(third), 0);
-  EXPECT_EQ(all_asked_of(stand_in), stripe_segments(5));
-  EXPECT_EQ(all_asked_of(relay), stripe_segments(2));
-}
-
-TEST_F(Downloading, WhenTheFirstOwnersAreSilentTheOthersAreNotTriedInTurn) {
-  gather_a_herd();
-  for (size_t i = 0; i < kStripes; ++i) all[i].manner = Manner::silent;
-  for (size_t i = 0; i < kStripes; ++i) add_owner(Manner::silent, 30ms, i);
-  EXPECT_TRUE(run_for(kDeadline));
-  const auto was_asked = [&](const Supplier& each) { return all_asked_of(each) != 0; };
-  EXPECT_LE(std::count_if(all.end() - kStripes, all.end(), was_asked), 1);
-}
-
-TEST_F(Downloading, OwnersThatWereOnlyLateDoNotSendTheNextBlockToTheRelays) {
-  const Supplier& relay = gather_a_herd();
-  for (size_t i = 0; i < 3; ++i) {
-    all[i].rtt = 400ms;
-    all[i].queue = 300ms;
-    add_owner(Manner::honest, 30ms, i).queue = 400ms;
+TEST_F(Downloading, OneFarHonestNeighbourAmongNearRoguesIsEnough) {
+  for (const Manner manner : {Manner::silent, Manner::busy, Manner::absent, Manner::promising,
+                              Manner::halting, Manner::tampering}) {
+    for (const Duration rtt : {10ms, 30ms}) add_neighbour(manner, rtt);
   }
-  ASSERT_TRUE(run_for(kDeadline));
-  ASSERT_GT(all[0].source->strikes, 0);
-  now += 1s;
-  asked.clear();
-  start();
+  add_neighbour(Manner::honest, 200ms);
   EXPECT_TRUE(run_for(kDeadline));
-  EXPECT_EQ(all_asked_of(relay), 0);
 }
 
-TEST_F(Downloading, ANeighbourThatStalledAsUpstreamIsPassedOverInTheNextBlock) {
-  const Supplier& staller = add_owner(Manner::halting, 10ms, 0);
-  const Supplier& honest = add_owner(Manner::honest, 100ms, 0);
-  const auto start_anew = [&] {
-    asked.clear();
-    start();
-    for (const Supplier& each : all) download->add_claim(each.source, {}, now);
-  };
-  start_anew();
+TEST_F(Downloading, WhatHasBeenPushedIsNotAskedFor) {
+  const Supplier& relay = add_relay(Manner::honest, 40ms);
+  start();
+  const uint32_t half = segment_range(body_bytes, wire::kSegments / 2).begin;
+  download->take_checked(wire::Part::body, 0, prepared.bytes(wire::Part::body).first(half), now);
+  EXPECT_TRUE(run_for(1s));
+  EXPECT_EQ(all_asked_of(relay), 0xff00);
+}
+
+TEST_F(Downloading, ANeighbourThatStalledIsPassedOverInTheNextBlock) {
+  const Supplier& staller = add_neighbour(Manner::halting, 10ms);
+  const Supplier& honest = add_neighbour(Manner::honest, 100ms);
   ASSERT_TRUE(run_for(kDeadline));
   EXPECT_NE(all_asked_of(staller), 0);
   now += 1s;
   // It answers polls well.
   for (int poll = 0; poll < 8; ++poll) staller.source->path.on_answer(staller.rtt);
-  start_anew();
+  asked.clear();
+  start();
   run_for(1ms);
   EXPECT_EQ(all_asked_of(staller), 0);
   EXPECT_NE(all_asked_of(honest), 0);
 }
 
-TEST_F(Downloading, OwnersWhoOnlyPromiseLeaveTheRelaysTimeHoweverLargeTheHerd) {
-  gather_a_herd();
-  suppliers.herd_seconds_per_byte = 1;
-  for (size_t i = 0; i < 4 * kStripes; ++i) add_owner(Manner::promising, 30ms, i % kStripes);
-  for (size_t i = 0; i < kStripes; ++i) all[i].manner = Manner::promising;
-  EXPECT_TRUE(run_for(kDeadline));
-}
-
-TEST_F(Downloading, AServersOwnStripeAndOneThatItIsAskedForGoUpstream) {
-  const Supplier& relay = gather_a_herd();
-  suppliers.serves = true;
-  suppliers.stripe = stripe_segments(1);
-  all[6].manner = Manner::promising;
-  run_for(200ms);
-  EXPECT_TRUE(download->pull(stripe_segments(6), now));
-  EXPECT_FALSE(download->pull(stripe_segments(6), now));
-  EXPECT_TRUE(run_for(100ms));
-  EXPECT_EQ(all_asked_of(relay), stripe_segments(1) | stripe_segments(6));
-  EXPECT_EQ(all_asked_of(all[1]), 0);
-}
-
-TEST_F(Downloading, AServersOwnStripeFindsAnIdleRelay) {
-  gather_a_herd().queue = 1500ms;
-  suppliers.serves = true;
-  suppliers.stripe = stripe_segments(1);
-  for (int i = 0; i < 7; ++i) add_relay(Manner::honest, 100ms);
+TEST_F(Downloading, ANeighbourThatLiesIsNamedAndNotAskedAgain) {
+  add_relay(Manner::honest, 40ms);
+  const Supplier& liar = add_neighbour(Manner::tampering, 20ms);
   EXPECT_TRUE(run_for(1s));
-}
-
-TEST_F(Downloading, AnOwnerThatLiesIsNamedAndNotAskedAgain) {
-  const Supplier& relay = gather_a_herd();
-  all[4].manner = Manner::tampering;
-  EXPECT_TRUE(run_for(1s));
-  EXPECT_TRUE(all[4].source->lied);
+  EXPECT_TRUE(liar.source->lied);
   EXPECT_EQ(counters.failed_checks, 1U);
-  EXPECT_EQ(all_asked_of(relay) & ~stripe_segments(4), 0);
 }
 
 TEST_F(Downloading, AFailedSegmentTakesBytesOnlyFromTheOneWhoIsAskedForIt) {
   add_relay(Manner::honest, 40ms);
-  const Supplier& liar = add_owner(Manner::silent, 500ms, 0);
+  const Supplier& liar = add_neighbour(Manner::silent, 500ms);
   const auto spoil_first_segment = [&] {
     Recorder out;
     wire::Channel channel{.outbox = &out, .to_client = true};
@@ -386,31 +292,25 @@ TEST_F(Downloading, ALostDatagramOfAWholeBodyCostsNoRoundTrip) {
 
 TEST_F(Downloading, ALostDatagramOfTheTransactionsThatANeighbourSendsCostsNoRoundTrip) {
   know_all_but_each(20);
-  const Supplier& neighbour = add_owner(Manner::honest, 200ms, 0);
-  lost_datagram = prepared.info().sketch_bytes / wire::kPieceBytes + 3;
-  start();
-  download->add_claim(neighbour.source, {}, now);
+  add_neighbour(Manner::honest, 200ms);
+  lost_datagram =
+      2 * (prepared.info().sketch_bytes / wire::kPieceBytes + 1) + 2;  // after its spare
   EXPECT_TRUE(run_for(450ms));
   EXPECT_EQ(repair_requests, 1U);
 }
 
 TEST_F(Downloading, AShortReplyThatANeighbourHasPromisedAndLostIsSoonAskedForAgain) {
   know_all_but_each(SIZE_MAX);
-  const Supplier& first = add_owner(Manner::honest, 20ms, 0);
-  Supplier& guide = add_owner(Manner::honest, 40ms, 1);
-  guide.source->guide = true;
-  guide.queue = 20ms;
+  Supplier& neighbour = add_neighbour(Manner::honest, 20ms);
+  neighbour.source->note_wait(neighbour.queue = 55ms, now);
   lost_datagram = prepared.info().sketch_bytes / wire::kPieceBytes + 1;
-  start();
-  download->add_claim(first.source, {}, now);
-  run_for(1ms);
-  first.source->usable = false;
   EXPECT_TRUE(run_for(300ms));
   EXPECT_EQ(counters.timeouts, 1U);
 }
 
 TEST_F(Downloading, WhatIsLostIsAskedOfTheSameSupplierAndReportedOnce) {
-  gather_a_herd();
+  for (int i = 0; i < 4; ++i)
+    add_neighbour(Manner::honest, 20ms).source->path.on_rate(mbit_to_bytes_per_s(20));
   lost_datagram = 3;
   EXPECT_TRUE(run_for(1s));
   const auto reports = [](const Asked& each) { return each.request.lost > 0; };

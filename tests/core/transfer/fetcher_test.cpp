@@ -279,14 +279,14 @@ TEST_F(Fetching, DataWithoutTheTokenIsIgnored) {
   EXPECT_EQ(fetcher_.counters().failed_checks, 0U);
 }
 
-// A server passes on what checked() names, so a liar's sketch must not get in among those bytes.
+// What a sketch gives is written over whatever was there.
 TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
   const PreparedBlock& prepared = *sample_prepared();
   const wire::BlockInfo& info = prepared.info();
   Mempool mempool;
   Assembler assembler{&mempool};
   FetchCounters counters;
-  const Suppliers suppliers{.serves = true};
+  const Suppliers suppliers;
   Download download(info, prepared.hash(), assembler, counters, suppliers, Instant{});
   Recorder requests;
   const auto liar = std::make_shared<Source>(Source{
@@ -307,7 +307,8 @@ TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
     download.assemble(Instant{});
   };
   push(Part::body, prepared.bytes(Part::body), segment_range(info.body_bytes, 0));
-  ASSERT_EQ(download.checked(), segment_bit(0));
+  const auto held = [&]() -> Segments { return ~segments_of(info.body_bytes, download.missing()); };
+  ASSERT_EQ(held(), segment_bit(0));
 
   const auto transactions = miner::loose_transactions(*prepared.block());
   for (size_t i = 0; i + 1 < transactions.size(); ++i) mempool.add(transactions[i]);
@@ -317,8 +318,8 @@ TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
   std::ranges::search(sketch, coinbase).back() ^= 1;
   push(Part::sketch, sketch, {0, info.sketch_bytes});
   EXPECT_EQ(counters.failed_checks, 1U);
-  EXPECT_EQ(download.checked() & segment_bit(0), 0);
-  EXPECT_NE(download.checked() & segment_bit(1), 0);
+  EXPECT_EQ(held() & segment_bit(0), 0);
+  EXPECT_NE(held() & segment_bit(1), 0);
 }
 
 // A pool that hears nothing pushes again and again under one token.

@@ -58,8 +58,7 @@ class RequestTableModel {
     const wire::Request request{.token = jobs_,
                                 .patience_ms = script_.pick<uint16_t>({UINT16_MAX, 0, 200, 2000}),
                                 .ranges = {{0, 1}}};
-    const bool ready = !script_.one_in(4);
-    const Table::Admission result = table_.admit(request, entry, pace_, ready);
+    const Table::Admission result = table_.admit(request, entry, pace_);
     require(!result.status || result.status->token == request.token, "a status has its token");
     const Duration patience = std::max<Duration>(request.patience_ms * 1ms, kAtOnce);
     const Instant expires = now_ + std::min(patience + kAtOnce, wire::kRequestLife);
@@ -78,7 +77,7 @@ class RequestTableModel {
                      "beyond its patience, or among better ones, a request is refused");
     }
     require(result.entered, "no other request is refused");
-    require(wait > kAtOnce || !ready ? said(State::queued) : !result.status,
+    require(wait > kAtOnce ? said(State::queued) : !result.status,
             "a request is acknowledged if it will wait, and only then");
     require(full ? result.removed && result.removed->job == order.back().job : !result.removed,
             "a full table evicts the last of the lowest lane");

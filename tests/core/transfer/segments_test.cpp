@@ -15,12 +15,5 @@ TEST(Segments, EachByteIsInTheSegmentWhoseRangeHoldsIt) {
   EXPECT_EQ(segments_of(1600, Range{199, 401}), 0b11110);
 }
 
-TEST(Segments, AreTakenInOrderFromTheAllowedOnes) {
-  RangeSet lacking({50, 1600});
-  const std::vector<Range> expected{{50, 100}, {200, 300}, {1400, 1530}};
-  EXPECT_EQ(take_from_segments(lacking, 1600, 0xc005, 280), expected);
-  EXPECT_EQ(lacking.ranges(), (std::vector<Range>{{100, 200}, {300, 1400}, {1530, 1600}}));
-}
-
 }  // namespace
 }  // namespace tessera::transfer

@@ -14,7 +14,6 @@ class SendQueueModel {
 
   void run() {
     while (!script_.over()) step();
-    at_hand_.fill(true);
     for (Instant next = now_; next != kNever; next = advance()) now_ = next;
     require(queue_.idle() && queue_.backlog(kLanes - 1) == 0s, "in the end nothing is left");
   }
@@ -42,9 +41,6 @@ class SendQueueModel {
       case 1:
         queue_.withdraw(channel_, token);
         return forget(token);
-      case 2:
-        at_hand_[token] = !at_hand_[token];
-        return;
       case 3:
         return push();
       case 4:
@@ -82,11 +78,8 @@ class SendQueueModel {
     Job job = draw(token);
     job.expires = now_ + wire::kRequestLife;
     const wire::Request request{.token = token, .patience_ms = UINT16_MAX, .ranges = {job.rest}};
-    const auto lookup = [this, token] {
-      return at_hand_[token] ? std::optional(body_) : std::nullopt;
-    };
-    const bool entered =
-        queue_.on_request(channel_, request, job.lane, {channel_, request, lookup}, now_);
+    const bool entered = queue_.on_request(channel_, request, job.lane,
+                                           {channel_, request, sample_prepared()}, now_);
     std::map<uint64_t, State> told;
     for (const auto& [path, datagram] : outbox_.take()) {
       const auto status = message_in<wire::RequestStatus>(datagram);
@@ -107,7 +100,6 @@ class SendQueueModel {
       ++tally["evicted"];
     }
     require(entered, "a request enters where there is room");
-    require(at_hand_[token] || heard(token, State::queued), "a held request is acknowledged");
     enter(job);
   }
 
@@ -120,7 +112,7 @@ class SendQueueModel {
       take(datagram);
     }
     const auto first = due();
-    require((first == jobs_.end()) == (next == kNever), "it wakes again if something is ready");
+    require((first == jobs_.end()) == (next == kNever), "it wakes again if something is left");
     require(queue_.size() == jobs_.size(), "it holds what has entered and not left");
     const Duration charged = std::max(port_.free_at(), now_) - free_before;
     require(std::chrono::abs(charged - port_.time_for(bytes)) < 1us, "the port is charged for all");
@@ -141,9 +133,8 @@ class SendQueueModel {
     const auto job = due();
     const auto [header, chunks] = data_in(datagram);
     require(job != jobs_.end() && job->token == header.token,
-            "a reply that has begun goes first, and then the first that is ready");
-    tally["passed one that is held"] += !ready(jobs_.front()) ? 1 : 0;
-    tally["finished before a better one"] += ready(jobs_.front()) && job != jobs_.begin() ? 1 : 0;
+            "a reply that has begun goes first, and then the first in line");
+    tally["finished before a better one"] += job != jobs_.begin() ? 1 : 0;
     for_each_chunk(chunks, [&](uint32_t offset, ByteView bytes) {
       require(offset == job->rest.begin && bytes.size() <= job->rest.size() &&
                   std::ranges::equal(bytes, body_.subspan(offset, bytes.size())),
@@ -156,19 +147,14 @@ class SendQueueModel {
 
   // Those before it that have expired are dropped.
   std::vector<Job>::iterator due() {
-    if (begun_ && ready(*find(*begun_))) return find(*begun_);
-    for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
-      if (now_ >= job->expires) {
-        ++tally["expired"];
-        forget(job->token);
-        return due();
-      }
-      if (ready(*job)) return job;
+    if (begun_) return find(*begun_);
+    while (!jobs_.empty() && now_ >= jobs_.front().expires) {
+      ++tally["expired"];
+      forget(jobs_.front().token);
     }
-    return jobs_.end();
+    return jobs_.begin();
   }
 
-  bool ready(const Job& job) const { return job.token >= kTokens || at_hand_[job.token]; }
   std::vector<Job>::iterator find(uint64_t token) {
     return std::ranges::find(jobs_, token, &Job::token);
   }
@@ -191,7 +177,6 @@ class SendQueueModel {
   std::vector<Job> jobs_;  // by lane, and then by arrival
   std::optional<uint64_t> begun_;
   std::vector<uint64_t> push_keys_;
-  std::array<bool, kTokens> at_hand_{true, true, true, true, true, true};
   Instant now_;
   Instant busy_until_;
 };

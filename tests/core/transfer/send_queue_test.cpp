@@ -30,8 +30,7 @@ TEST(SendQueue, ACancelledJobSendsNothingAndLeavesTheOthersInOrder) {
 
 TEST(SendQueue, SendsWhatItsModelDoesAtItsRate) {
   Tally met = play_seeds<SendQueueModel>(200, 1000);
-  for (const char* name :
-       {"evicted", "expired", "passed one that is held", "finished before a better one"})
+  for (const char* name : {"evicted", "expired", "finished before a better one"})
     EXPECT_GT(met[name], 100U) << name;
 }
 

@@ -39,31 +39,17 @@ TEST_F(Serving, AProofOfAnAddressRunsOut) {
   EXPECT_EQ(bytes_to(asker, run_for(1s)), 0);
 }
 
-TEST_F(Serving, ASegmentIsPassedOnOnceItMatchesItsDigestAndNotOtherwise) {
+TEST_F(Serving, NothingOfABlockIsServedUntilAllOfItIsChecked) {
   wire::Channel channel = greet(asker);
   Bytes damaged = mined.bytes;
   damaged[segment(3).begin] ^= 1;
-  supply(announcement, 0b1100, damaged);
+  supply(announcement, transfer::kAllSegments, damaged);
 
-  for (const size_t index : {3, 4}) channel.send(request(segment(index)));
-  const Sent held = run_for(10ms);
-  const auto statuses = messages_to<wire::RequestStatus>(asker, held);
-  EXPECT_EQ(std::ranges::count(statuses, State::queued, &wire::RequestStatus::state), 2);
-  EXPECT_EQ(data_to(asker, held), Bytes{});
-  channel.send(request(segment(2)));
-  EXPECT_EQ(data_to(asker, run_for(10ms)), true_bytes(segment(2)));
-}
-
-TEST_F(Serving, AHeldRequestIsServedOnceItsBytesHaveComeUnlessItIsWithdrawn) {
-  wire::Channel channel = greet(asker);
-  supply(announcement, 0b0001, mined.bytes);
-  const wire::Request withdrawn = request(segment(5));
-  channel.send(withdrawn);
-  channel.send(request(segment(6)));
-  EXPECT_EQ(data_to(asker, run_for(10ms)), Bytes{});
-  channel.send(wire::Request{mined.hash, withdrawn.token});
-  EXPECT_EQ(data_to(asker, supply(announcement, transfer::kAllSegments, mined.bytes)),
-            true_bytes(segment(6)));
+  for (const size_t index : {2, 3}) channel.send(request(segment(index)));
+  const Sent early = run_for(1s);
+  const auto statuses = messages_to<wire::RequestStatus>(asker, early);
+  EXPECT_EQ(std::ranges::count(statuses, State::uncached, &wire::RequestStatus::state), 2);
+  EXPECT_EQ(data_to(asker, early), Bytes{});
 }
 
 TEST_F(Serving, ABlockThatNoRelayHasSignedForIsNeitherFetchedNorPassedOn) {

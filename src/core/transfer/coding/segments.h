@@ -20,16 +20,6 @@ void for_each_segment(Segments segments, Visit visit) {
   for (; segments != 0; segments &= segments - 1) visit(std::countr_zero(segments));
 }
 
-// A stripe is two neighbouring segments. Each serving client owns one.
-inline constexpr size_t kStripes = wire::kSegments / 2;
-constexpr Segments stripe_segments(size_t index) {
-  return static_cast<Segments>(3U << (2 * index));
-}
-constexpr size_t stripe_index(Segments stripe) { return std::countr_zero(stripe) / 2; }
-
-// The one that a server at this address owns. Those that share a network own consecutive ones.
-size_t stripe_of(const wire::Endpoint& address);
-
 // The bytes that BlockInfo::digests[index] covers. The last ones of a tiny block are empty.
 Range segment_range(uint32_t body_bytes, size_t index);
 uint64_t segment_digest(ByteView body, size_t index);
@@ -37,10 +27,5 @@ uint64_t segment_digest(ByteView body, size_t index);
 // The segments that hold any of these bytes, which lie within the body.
 Segments segments_of(uint32_t body_bytes, Range range);
 Segments segments_of(uint32_t body_bytes, const RangeSet& ranges);
-
-// Removes and returns at most `bytes` of `from`, as one request can name them. They come from the
-// `allowed` segments, the lowest first.
-std::vector<Range> take_from_segments(RangeSet& from, uint32_t body_bytes, Segments allowed,
-                                      uint32_t bytes);
 
 }  // namespace tessera::transfer

@@ -11,10 +11,9 @@ constexpr uint8_t kMostSketches = 4;
 
 }  // namespace
 
-Assembly::Assembly(const wire::BlockInfo& info, Assembler& assembler, bool checks_all)
+Assembly::Assembly(const wire::BlockInfo& info, Assembler& assembler)
     : info_(info),
       assembler_(assembler),
-      checks_all_(checks_all),
       body_(assembler, info, Part::body),
       novel_({0, info.body_bytes}) {
   reconsider_sketch();
@@ -107,11 +106,9 @@ Segments Assembly::check_segments() {
 }
 
 Assembly::Failure Assembly::fail(Segments bad) {
-  Failure failure{bad};
+  Failure failure{bad, (written_by_strangers() & bad) != 0};
   for (Writer writer = 0; writer < writers_.size(); ++writer) {
     Segments alone = writers_[writer].wrote & bad;
-    if (alone == 0) continue;
-    failure.suspects.push_back(writer);
     for (Writer other = 0; other < writers_.size(); ++other)
       alone &= other != writer ? ~writers_[other].wrote : kAllSegments;
     // A true sketch may fill a body wrongly by chance, which must not cost a client its relay.
@@ -119,7 +116,6 @@ Assembly::Failure Assembly::fail(Segments bad) {
   }
   // Without a sketch, the segments that are not whole yet are in no more doubt than before.
   const Segments again = filled_ ? static_cast<Segments>(~checked_) : bad;
-  const bool by_stranger = (written_by_strangers() & bad) != 0;
   for_each_segment(again,
                    [&](size_t index) { body_.reopen(segment_range(info_.body_bytes, index)); });
   for (Contribution& each : writers_) each.wrote &= ~(again | checked_);
@@ -128,7 +124,7 @@ Assembly::Failure Assembly::fail(Segments bad) {
   sketch_.reset();
   recipe_.reset();
   followed_.reset();
-  if (std::exchange(filled_, false) && by_stranger && failures_ < kMostSketches &&
+  if (std::exchange(filled_, false) && failure.by_stranger && failures_ < kMostSketches &&
       info_.sketch_bytes > 0)
     sketch_.emplace(assembler_, info_, Part::sketch);
   ++revision_;
@@ -167,7 +163,7 @@ std::optional<Assembly::Failure> Assembly::advance() {
     return fail(check_segments());
   }
   const Segments doubtful = written_by_strangers();
-  if (!checks_all_ && doubtful == 0) return std::nullopt;
+  if (doubtful == 0) return std::nullopt;
   const Segments bad = check_segments();
   return (bad & doubtful) != 0 ? std::optional(fail(bad)) : std::nullopt;
 }

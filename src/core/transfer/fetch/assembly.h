@@ -21,13 +21,12 @@ class Assembly {
  public:
   using Writer = uint32_t;
   struct Failure {
-    Segments bad = 0;  // If none is, the description itself is of a bad body.
-    std::vector<Writer> suspects;
-    std::vector<Writer> liars;  // of those
+    Segments bad = 0;          // If none is, the description itself is of a bad body.
+    bool by_stranger = false;  // One had a part in it.
+    std::vector<Writer> liars;
   };
 
-  // `checks_all`: every segment is checked as soon as it is whole, so that it can be passed on.
-  Assembly(const wire::BlockInfo& info, Assembler& assembler, bool checks_all);
+  Assembly(const wire::BlockInfo& info, Assembler& assembler);
 
   // The assembler may know more transactions than it did, so a recipe is followed again. Returns
   // whether a sketch is now wanted.
@@ -74,7 +73,6 @@ class Assembly {
 
   wire::BlockInfo info_;
   Assembler& assembler_;
-  bool checks_all_;
   std::optional<PartialPart> sketch_;    // until it has been used
   std::optional<PartialPart> recipe_;    // likewise
   std::optional<PartialPart> followed_;  // the recipe after that

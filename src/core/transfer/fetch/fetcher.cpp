@@ -53,7 +53,7 @@ Fetcher::Job& Fetcher::job_for(const wire::BlockInfo& info, const ledger::Hash& 
   }
   const auto place = urgent ? std::ranges::find(jobs_, false, &Job::urgent) : jobs_.end();
   auto download = std::make_unique<Download>(info, hash, assembler_, counters_,
-                                             offerer ? offerer_alone_ : suppliers_, now);
+                                             offerer ? offerer_alone_ : suppliers_, now, urgent);
   Job& job = *jobs_.insert(place, {nullptr, offerer, urgent});
   job.download = std::move(download);
   return job;
@@ -179,9 +179,6 @@ Instant Fetcher::advance(Instant now) {
     }
     return advance(now);  // It may have filled a rival's gaps.
   }
-  uint32_t parked = 0;
-  for (const Job& job : jobs_) parked += job.urgent ? 0 : job.download->parked_bytes();
-  for (const Job& job : jobs_) job.download->pass_parked(job.urgent ? parked : 0);
   demote_disputed();
   Instant next = kNever;
   Download::FullLinks full;

@@ -6,15 +6,25 @@
 #include "transfer/coding/segments.h"
 #include "transfer/fetch/path_estimator.h"
 #include "transfer/fetch/window.h"
+#include "transfer/tracking/retry.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
 
-struct Source {
-  static constexpr uint8_t kStrikesOfAFailure = 2;  // A refusal is one.
-  static constexpr uint8_t kStrikesOut = 2 * kStrikesOfAFailure;
-  static constexpr uint8_t kMostStrikes = 2 * kStrikesOut;
+// All that is remembered of a supplier's failures, whatever their kind and block. Feeds weighs it.
+struct Backoff {
+  Instant failed = kLongAgo;  // unless it has delivered since
+  bool failing = false;       // Twice in a row. Once may be bad luck.
+  Duration wasted{};          // Each delivery halves it.
 
+  // One stall ends all that was asked before it, and counts once.
+  void on_failure(Instant asked, Instant now) {
+    if (asked >= failed) *this = {now, failed != kLongAgo, wasted + (now - asked)};
+  }
+  void on_delivery() { *this = {.wasted = std::min(wasted, kRetryLimit) / 2}; }
+};
+
+struct Source {
   wire::Channel channel;
   std::shared_ptr<Link> link;
   bool usable = false;  // Its owner says that it can be asked now.
@@ -23,10 +33,8 @@ struct Source {
   Duration wait{};      // of its queue, as it last told
   Instant reported = kLongAgo;
   Instant delivered = kLongAgo;  // most of a reply
-  // Requests for any block that it has left unanswered since its last data, and when the latest.
-  // Answers to polls mend `path`, and say nothing of this.
-  uint32_t ignored = 0;
-  Instant ignored_at = kLongAgo;
+  uint32_t bytes_due = 0;        // of all blocks
+  Backoff backoff{};             // Answers to polls mend `path`, and say nothing of this.
 
   // Of its last replies, in bytes. Polls and a block's short last piece hardly mend this.
   double asked = 0;
@@ -35,17 +43,10 @@ struct Source {
 
   // Another client. It holds only what it claims, and its uplink may be the bottleneck.
   bool neighbour = false;
-  bool guide = false;   // With no relay in reach, it is the way to one.
-  Segments stripe = 0;  // that it owns and is fit to be asked for
-  uint8_t strikes = 0;  // Each delivery halves them.
+  bool parent = false;  // It has granted lanes.
   bool lied = false;    // It alone supplied a bad segment.
 
-  void strike(uint8_t count) {
-    if (neighbour) strikes = std::min<uint8_t>(strikes + count, kMostStrikes);
-  }
   bool delivers(Instant now) const { return now < delivered + 1500ms; }
-  // Its last requests have brought next to nothing.
-  bool barren(Instant now) const { return !delivers(now) && path.delivery() < 0.25; }
   void note_reply(uint32_t bytes, uint32_t lacking, Instant now) {
     constexpr double kMemory = 15.0 / 16;
     asked = asked * kMemory + bytes;

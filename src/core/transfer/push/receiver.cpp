@@ -9,6 +9,9 @@ using wire::Object;
 Receiver::Receiver(Host& host, Lanes& lanes, Assembler& assembler, Fetcher& fetcher)
     : host_(host), lanes_(lanes), assembler_(assembler), fetcher_(fetcher) {
   fetcher.suppliers().pushed_until = std::bind_front(&Receiver::pushed_until, this);
+  fetcher.suppliers().is_pushed = [&lanes](uint32_t bytes) {
+    return lanes.bring(StripeLayout(bytes));
+  };
 }
 
 // Null if there is no room.

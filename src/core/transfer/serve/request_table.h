@@ -78,8 +78,8 @@ class RequestTable {
   }
   void set_pools(const Pools& pools) { pools_ = pools; }
 
-  // `entry` has all but its expiry. `ready`: its bytes are at hand.
-  Admission admit(const wire::Request& request, Entry entry, const Pace& pace, bool ready = true) {
+  // `entry` has all but its expiry.
+  Admission admit(const wire::Request& request, Entry entry, const Pace& pace) {
     using State = wire::RequestStatus::State;
     Admission result;
     Entry* held = find(entry.key);
@@ -102,7 +102,7 @@ class RequestTable {
       if (full()) result.removed = remove(last());
       push(std::move(entry));
       result.entered = true;
-      if (wait > kAtOnce || !ready) say(State::queued);
+      if (wait > kAtOnce) say(State::queued);
     }
     return result;
   }

@@ -21,13 +21,12 @@ uint64_t SendQueue::push(Transmission transmission, Lane lane) {
 
 bool SendQueue::on_request(wire::Channel& asker, const wire::Request& request, Lane lane,
                            Transmission reply, Instant now) {
-  const bool ready = reply.ready();
   const uint32_t datagrams = reply.datagrams_left();
   Pace current = pace();
   current.lead = std::max({free_at_, port_.free_at() - terms_.lead, now}) - now;
   const uint64_t key = key_of(asker.session, asker.path.remote, request.token);
   Table::Admission admission =
-      table_.admit(request, {key, lane, datagrams, now, {}, std::move(reply)}, current, ready);
+      table_.admit(request, {key, lane, datagrams, now, {}, std::move(reply)}, current);
   if (admission.entered && begun_ == key) begun_ = 0;
   if (admission.status) asker.send(*admission.status);
   if (admission.entered && admission.removed) admission.removed->job->refuse();
@@ -38,13 +37,12 @@ void SendQueue::cancel(uint64_t key) {
   if (Entry* entry = table_.find(key)) table_.remove(*entry);
 }
 
-// Null if none is.
-SendQueue::Entry* SendQueue::next_ready(Instant now) {
+// Null if there is none.
+SendQueue::Entry* SendQueue::next(Instant now) {
   // A reply that paused would be taken for lost.
-  if (Entry* begun = table_.find(begun_); begun != nullptr && begun->job->ready()) return begun;
+  if (Entry* begun = table_.find(begun_); begun != nullptr) return begun;
   for (;;) {
-    Entry* entry =
-        table_.find_if([&](const Entry& each) { return now >= each.expires || each.job->ready(); });
+    Entry* entry = table_.first();
     if (entry == nullptr || now < entry->expires) return entry;
     table_.remove(*entry);
   }
@@ -70,7 +68,7 @@ Instant SendQueue::advance(Instant now) {
   const Duration burst = std::max(burst_, Transmission::kBurst);
   const Duration lead = terms_.lead + burst - Transmission::kBurst;
   for (int sends = 0; sends < kSendsPerAdvance; ++sends) {
-    Entry* entry = next_ready(now);
+    Entry* entry = next(now);
     if (entry == nullptr) return kNever;
     if (const Instant ready = std::max(free_at_ - burst, port_.free_at() - lead); ready > now)
       return wake_at_ = ready + burst / 2;

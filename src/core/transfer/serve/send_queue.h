@@ -5,8 +5,7 @@
 // 1. It takes at most its part of the port's rate, and charges the port for all that it sends.
 // 2. It sends only while the port is no further ahead than its lead, so of two queues on one port
 //    the one with the longer lead goes first.
-// 3. A request for bytes that are not at hand is held, and those behind it pass. A reply that has
-//    begun is finished first.
+// 3. A reply that has begun is finished first.
 // 4. One call sends a bounded amount, so that its caller keeps reading.
 #pragma once
 
@@ -71,7 +70,7 @@ class SendQueue {
 
   double rate() const { return port_.rate() * terms_.part; }
   Pace pace() const { return {.seconds_per_datagram = kWireBytesPerDatagram / rate()}; }
-  Entry* next_ready(Instant now);
+  Entry* next(Instant now);
   void send_train(Entry& entry, Instant now);
 
   Pacer& port_;

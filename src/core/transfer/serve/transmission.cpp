@@ -62,17 +62,12 @@ Transmission::Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t to
   open_with_split(channel, plan_->prepared());
 }
 
-Transmission::Transmission(wire::Channel& channel, const wire::Request& request, Lookup lookup)
-    : Transmission(channel, request.token, std::make_shared<SendPlan>(request)) {
-  block_ = request.block;
-  lookup_ = std::move(lookup);
-}
-
 Transmission::Transmission(wire::Channel& channel, const wire::Request& request,
                            const PreparedBlockPtr& prepared)
-    : Transmission(channel, request, [prepared, part = request.part] {
-        return std::optional(prepared->bytes(part));
-      }) {
+    : Transmission(channel, request.token,
+                   std::make_shared<SendPlan>(SendPlan(prepared).add(
+                       request.part, {request.ranges.begin(), request.ranges.end()}))) {
+  block_ = request.block;
   if (!request.withdraws() && request.ranges.front().begin == 0)
     open_with_split(channel, *prepared);
 }
@@ -103,7 +98,6 @@ size_t Transmission::send_train(double rate, Duration wait) {
       const wire::DataHeader header{stretch.part, 0, wire::to_wire_ms(wait), token_};
       packer_.emplace(header, stretch.bytes, stretch.ranges, datagrams_left_ - stretch.datagrams);
     }
-    if (lookup_) packer_->set_part(lookup_().value());
     const uint32_t sent = packer_->send_train(channel_, buffer, room);
     room -= sent;
     datagrams_left_ -= sent;

@@ -20,10 +20,6 @@ class SendPlan {
   };
 
   explicit SendPlan(PreparedBlockPtr prepared) : prepared_(std::move(prepared)) {}
-  // Of a request's ranges, with no bytes yet.
-  explicit SendPlan(const wire::Request& request) {
-    add_stretch(request.part, {}, {request.ranges.begin(), request.ranges.end()});
-  }
 
   SendPlan& add(wire::Part part, std::vector<Range> ranges);
   // Adds repair symbols for the body or the sketch.
@@ -59,20 +55,16 @@ class Transmission {
  public:
   // Sends what must go just before the data.
   using Opening = std::function<void(wire::Channel&)>;
-  // The whole part, while all that was asked of it is at hand. It need last only for the moment.
-  using Lookup = std::function<std::optional<ByteView>()>;
 
   // A push. `plan` and `opening` may be null.
   Transmission(wire::Channel& channel, SendPlanPtr plan, uint64_t token, Opening opening);
-  // The reply to a request, whose ranges fit whatever `lookup` gives.
-  Transmission(wire::Channel& channel, const wire::Request& request, Lookup lookup);
+  // The reply to a request, whose ranges fit their part.
   Transmission(wire::Channel& channel, const wire::Request& request,
                const PreparedBlockPtr& prepared);
 
-  bool ready() const { return !lookup_ || lookup_(); }
   // Sends what this rate carries between two wakings of a host: at least a train that measures a
   // link, and at most a full one. `wait` is the sender's queue. Returns how much of the port that
-  // takes. It must be ready.
+  // takes.
   size_t send_train(double rate, Duration wait = {});
   // Tells the asker that the rest will not come.
   void refuse();
@@ -84,8 +76,9 @@ class Transmission {
   // Hosts wake about once a millisecond, so a sender runs this far ahead of its rate.
   static constexpr Duration kBurst = 3ms;
 
-  std::optional<double> bytes_per_s;  // in place of its queue's rate
-  const void* owner = nullptr;        // for whoever queues it, to know it by
+  std::optional<double> bytes_per_s;     // in place of its queue's rate
+  const void* owner = nullptr;           // for whoever queues it, to know it by
+  std::shared_ptr<const void> keepsake;  // and to learn of its end
 
  private:
   Transmission(wire::Channel& channel, uint64_t token, SendPlanPtr plan);
@@ -96,7 +89,6 @@ class Transmission {
   ledger::Hash block_;
   uint64_t token_;
   Opening opening_;
-  Lookup lookup_;
   uint32_t datagrams_left_;
   size_t next_stretch_ = 0;
   std::optional<Packer> packer_;

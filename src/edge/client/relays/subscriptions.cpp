@@ -53,8 +53,9 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool) const {
   // A slow link that needs the whole block should not stand idle for the first round trip.
   if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)
     wanted = std::max(wanted, datagrams_in(rtt));
-  // A whole block will come from neighbours, so only a tiny one is worth the relay's port.
-  if (!terms.sketch && suppliers_.is_herd(kTypicalBlockBytes)) wanted = transfer::Link::kLeastTrain;
+  // A whole block will come down lanes, so only a tiny one is worth the relay's port.
+  if (!terms.sketch && suppliers_.is_pushed(kTypicalBlockBytes))
+    wanted = transfer::Link::kLeastTrain;
   terms.body_datagrams = static_cast<uint16_t>(std::min(wanted, datagrams_in(kLongestBurst)));
   if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
   // Repair data is several times the size of what it restores: worth it for a pool, if it comes

@@ -1,0 +1,101 @@
+#include "transfer/fetch/feeds.h"
+
+namespace tessera::transfer {
+namespace {
+
+using State = Feed::State;
+
+// Relays get a block within about this of each other.
+constexpr Duration kMeshSpread = 150ms;
+// The path may have been at fault and not the supplier, which may be the only one in reach.
+constexpr Duration kGrudge = 1s;
+// A failure counts for as long as a block may take.
+constexpr Duration kMemory = 5s;
+
+bool may_have(const Feed& feed) {
+  return feed.source->usable &&
+         (!feed.source->neighbour || feed.state != State::unknown || feed.denied != kLongAgo);
+}
+
+}  // namespace
+
+Feed& Feeds::of(const SourcePtr& source) {
+  const auto found = std::ranges::find(feeds_, source, &Feed::source);
+  if (found != feeds_.end()) return *found;
+  const uint64_t lot = wire::siphash(source->channel.session.secret, block_.bytes) >> 56;
+  return feeds_.emplace_back(Feed{.source = source,
+                                  .id = static_cast<uint32_t>(feeds_.size()),
+                                  .state = source->lied ? State::lied : State::unknown,
+                                  .lot = static_cast<uint8_t>(lot)});
+}
+
+uint64_t Feeds::next_token(Feed& feed) {
+  if (const wire::Channel& channel = feed.source->channel; feed.token == 0) {
+    const std::array<uint64_t, 3> salt{Reader(block_.bytes).get<uint64_t>(), channel.counter,
+                                       feeds_.size() << 32 | feed.id};
+    feed.token = wire::siphash(channel.session.secret, bytes_of(salt)) & ~kRequestNumberMask;
+  }
+  return feed.token | (requests_++ % kRequestNumberMask);
+}
+
+void Feeds::on_denial(Feed& feed, bool uncached, Instant now) const {
+  // A relay that has not claimed a new block is probably still validating it.
+  feed.archive = uncached && !feed.source->neighbour &&
+                 (feed.state == State::holds || feed.denied > started_ + kMeshSpread);
+  if (feed.archive) return;
+  feed.state = State::unknown;
+  feed.denied = now;
+  feed.rested = now + std::clamp(now - started_, kMeshSpread / 4, kRetryLimit);
+}
+
+// No herd is after an old block.
+std::optional<Duration> Feeds::last_wait(const Feed* but) const {
+  const Source* latest = nullptr;
+  for (const Feed& feed : feeds_) {
+    const Source& source = *feed.source;
+    if (&feed == but || source.neighbour || (source.reported < started_ && !feed.archive)) continue;
+    if (latest == nullptr || source.reported > latest->reported) latest = &source;
+  }
+  return latest != nullptr ? std::optional(latest->wait) : std::nullopt;
+}
+
+bool Feeds::has_other_than(const Feed& feed) const {
+  return std::ranges::any_of(feeds_, [&](auto& each) { return &each != &feed && may_have(each); });
+}
+
+Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
+  const Source& source = *feed.source;
+  const Instant now = terms.now;
+  const bool guessed = !source.neighbour && source.reported < terms.since;
+  const Duration guess = terms.by_lot ? terms.guess * feed.lot / 256 : terms.guess;
+  Duration cost = std::min(source.path.expected_time(), kMemory / 2) +
+                  std::max(source.expected_wait(now), guessed ? guess : 0s) +
+                  source.time_for(source.bytes_due);
+  if (terms.futile == 0) cost += source.handicap;
+  // Blocks are minutes apart, and there are other neighbours to try.
+  if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);
+  const Instant denied = feed.state == State::unknown ? feed.denied : kLongAgo;
+  // A try that comes to nothing costs a round trip, and a moment before the next.
+  if (feed.state == State::unknown && (denied != kLongAgo || now < started_ + kMeshSpread))
+    cost += source.path.rtt() + source.path.margin();
+  const Duration most = terms.futile > 1         ? kMemory
+                        : source.backoff.failing ? kGrudge
+                                                 : std::max(denied - started_, Duration{});
+  return cost + std::clamp(std::max(denied, source.backoff.failed) + kMemory - now, {}, most);
+}
+
+Feeds::Choice Feeds::choose(const Terms& terms) {
+  Choice best;
+  for (Feed& feed : feeds_) {
+    if (&feed == terms.but || !may_have(feed)) continue;
+    const Instant ready = feed.state == State::lied ? terms.progress + kGrudge : feed.rested;
+    if (terms.now < ready) {
+      best.next_ready = std::min(best.next_ready, ready);
+    } else if (const Duration cost = cost_of(feed, terms); cost < best.cost) {
+      std::tie(best.feed, best.cost) = std::pair(&feed, cost);
+    }
+  }
+  return best;
+}
+
+}  // namespace tessera::transfer

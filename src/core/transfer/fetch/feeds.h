@@ -1,0 +1,87 @@
+// The suppliers of one download, and which of them should answer soonest.
+//
+//   unknown  It has not claimed the block, and is asked only if it is a relay. Or it has denied it
+//            since, and rests.
+//   holds    It has claimed the block.
+//   lied     It alone sent wrong bytes. It is asked again only when nothing has come for a second.
+//
+// A supplier's cost is its round trip, its queue and a bounded charge for its failures. Once two
+// requests have come to nothing, those that have not failed go first, and then the others in turn.
+// So each bad supplier costs about one timeout, and one honest holder is enough.
+#pragma once
+
+#include "transfer/fetch/source.h"
+
+namespace tessera::transfer {
+
+struct Feed {
+  enum class State : uint8_t { unknown, holds, lied };
+
+  SourcePtr source;
+  uint32_t id = 0;  // its place among the Feeds
+  State state = State::unknown;
+  uint64_t token = 0;
+  uint64_t push_token = 0;
+  Instant denied = kLongAgo;
+  Instant rested = kLongAgo;  // It is not asked before then.
+  uint32_t lost = 0;          // datagrams, not yet reported
+  uint8_t lot = 0;            // differs between receivers, sources and blocks
+  bool archive = false;
+
+  bool has_token(uint64_t other) const {
+    return is_push_token(other) ? other == push_token
+                                : token != 0 && (other & ~kRequestNumberMask) == token;
+  }
+  void send(const wire::Request& request) const {
+    source->channel.send(request, archive ? wire::Type::archive_request : wire::Type::request);
+  }
+};
+
+class Feeds {
+ public:
+  // How a choice is made.
+  struct Terms {
+    Instant now;
+    Instant progress;     // the download's last
+    uint32_t futile = 0;  // requests since then
+    // A relay that has not told its queue `since` is taken to have `guess`, or with `by_lot` some
+    // part of that.
+    Instant since = kLongAgo;
+    Duration guess{};
+    bool by_lot = false;
+    const Feed* but = nullptr;
+  };
+  struct Choice {
+    Feed* feed = nullptr;
+    Duration cost = Duration::max();
+    Instant next_ready = kNever;  // of those that rest
+  };
+
+  Feeds(const ledger::Hash& block, Instant started) : block_(block), started_(started) {}
+
+  // Adds it if it is new.
+  Feed& of(const SourcePtr& source);
+  Feed& operator[](uint32_t id) { return feeds_[id]; }
+  auto begin() { return feeds_.begin(); }
+  auto end() { return feeds_.end(); }
+  auto begin() const { return feeds_.begin(); }
+  auto end() const { return feeds_.end(); }
+
+  uint64_t next_token(Feed& feed);
+  // `uncached`: a relay may still have the block in its store.
+  void on_denial(Feed& feed, bool uncached, Instant now) const;
+
+  // What a relay has last told of its queue since the download began.
+  std::optional<Duration> last_wait(const Feed* but = nullptr) const;
+  bool has_other_than(const Feed& feed) const;
+  Duration cost_of(const Feed& feed, const Terms& terms) const;
+  Choice choose(const Terms& terms);
+
+ private:
+  ledger::Hash block_;
+  Instant started_;
+  std::vector<Feed> feeds_;
+  uint16_t requests_ = 0;
+};
+
+}  // namespace tessera::transfer
