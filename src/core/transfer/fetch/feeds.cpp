@@ -78,9 +78,10 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
   // A try that comes to nothing costs a round trip, and a moment before the next.
   if (feed.state == State::unknown && (denied != kLongAgo || now < started_ + kMeshSpread))
     cost += source.path.rtt() + source.path.margin();
-  const Duration most = terms.futile > 1         ? kMemory
-                        : source.backoff.failing ? kGrudge
-                                                 : std::max(denied - started_, Duration{});
+  const Duration most = terms.futile > 1 ? kMemory
+                        : source.backoff.failing
+                            ? kGrudge
+                            : std::max(denied - started_, source.path.margin());
   return cost + std::clamp(std::max(denied, source.backoff.failed) + kMemory - now, {}, most);
 }
 
