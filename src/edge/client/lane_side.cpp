@@ -28,8 +28,10 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   if (direct && turn < kFirstReview) return;
   const bool fills = parts_.context.assembler.knows_transactions() ||
                      (direct && has_pages && !receiver_.needed_a_body());
-  transfer::Lanes::Needs needs{.object = fills ? wire::Object::head : wire::Object::body,
-                               .neighbours = parts_.fetcher.suppliers().neighbours};
+  transfer::Lanes::Needs needs{
+      .object = fills ? wire::Object::head : wire::Object::body,
+      .neighbours = parts_.fetcher.suppliers().neighbours,
+      .may_send = [this] { return parts_.context.outbox.has_spare_tokens(); }};
   const double herd_bytes =
       to_seconds(kDetour) / std::max(parts_.neighbours.herd_seconds_per_byte(), 1e-12);
   neighbours::Server* server = parts_.neighbours.server();

@@ -101,12 +101,14 @@ TEST_F(Pushing, ASlowLaneKeepsToItsRateAndHoldsUpNoOther) {
   const auto sent = run_for(500ms);
   EXPECT_EQ(std::ranges::count(sent, address(1)), body.pieces());
   EXPECT_NEAR(std::ranges::count(sent, address(2)), 25, 3);
+  EXPECT_FALSE(pusher.backlogged());
 }
 
 TEST_F(Pushing, AllLanesTogetherKeepToThePortsRate) {
   for (uint8_t network = 0; network < 10; ++network) hold(address(network), {1});
   pusher.add(cargo(), now);
   EXPECT_NEAR(run_for(200ms).size(), 0.2 * port.rate() / kWireBytesPerDatagram, 20);
+  EXPECT_TRUE(pusher.backlogged());
 }
 
 TEST_F(Pushing, AStripeLeavesBeforeItsObjectIsWhole) {
@@ -165,6 +167,22 @@ TEST_F(Pushing, AsksBringAHolderAnObjectsWorthAndAStrangerNothing) {
     sent += run_for(100ms).size();
   }
   EXPECT_EQ(sent, body.needed * body.pieces());
+}
+
+TEST_F(Pushing, AFalseManifestWithTrueDigestsHasOtherTokens) {
+  const auto token = [](const wire::Manifest& manifest) {
+    return stripe_token({}, manifest, Object::body, 0);
+  };
+  const wire::Manifest real = cargo()->manifest;
+  wire::Manifest resized = real;
+  ++resized.body.bytes;
+  wire::Manifest misdescribed = real;
+  ++misdescribed.info.sketch_bytes;
+  wire::Manifest seconded = real;
+  ++seconded.relay;
+  EXPECT_NE(token(resized), token(real));
+  EXPECT_NE(token(misdescribed), token(real));
+  EXPECT_EQ(token(seconded), token(real));
 }
 
 TEST_F(Pushing, MalformedAsksAndThoseForUnknownBlocksComeToNothing) {

@@ -29,10 +29,14 @@ struct Cargo {
 };
 using CargoPtr = std::shared_ptr<Cargo>;
 
-// That of a stripe's data datagrams. It is secret from anyone off the path, and never 0.
-inline uint64_t stripe_token(const wire::Session& session, const wire::ObjectInfo& object,
-                             uint8_t stripe) {
-  return wire::siphash(session.secret, bytes_of(object.digests.at(stripe))) << 16 | (stripe + 1U);
+// That of a stripe's data datagrams. It is secret from anyone off the path, and never 0. It covers
+// all that makes objects differ, so a false manifest cannot claim a true one's data.
+inline uint64_t stripe_token(const wire::Session& session, const wire::Manifest& manifest,
+                             wire::Object object, uint8_t stripe) {
+  const wire::ObjectInfo& its = manifest.of(object);
+  const wire::Secret key{wire::siphash(session.secret, bytes_of(manifest.info)),
+                         uint64_t{its.bytes} << 8 | static_cast<uint8_t>(object)};
+  return wire::siphash(key, bytes_of(its.digests)) << 16 | (stripe + 1U);
 }
 
 // An eighth of a block of 1.5 MB, with its repair data and framing. Lanes are priced by it.

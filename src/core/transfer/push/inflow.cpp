@@ -11,7 +11,7 @@ using wire::kPieceBytes;
 constexpr uint8_t kMostMends = 2;
 constexpr uint8_t kMostStrikes = 4;
 // An overflowing queue loses more than a third of so many. A poor line loses less.
-constexpr uint32_t kLeastFloodedPieces = 48;
+constexpr uint32_t kLeastFloodedPieces = 16;
 
 Duration time_for(uint32_t bytes, uint32_t kbit) {
   return from_seconds(bytes / kbit_to_bytes_per_s(kbit));
@@ -34,7 +34,7 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
       Flow& flow = flows_.at(lane.stripe);
       const bool unasked = cargo_->manifest.object_for(terms.object) == cargo_->object;
       const uint32_t kbit = lane_kbit(terms, lane, layout());
-      unasked ? await(flow, parent, kbit, now) : call(flow, parent, kbit, now);
+      unasked ? await(flow, parent, kbit, now) : call(flow, parent, kbit, true, now);
     }
   }
 }
@@ -61,7 +61,7 @@ void Inflow::await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant n
   const bool may_wait_for_us = lanes_.serves() && !lanes_.is_upstream(*parent);
   flow = {State::awaited, parent,   kbit,    may_wait_for_us ? now : expected,
           false,          begin_by, begin_by};
-  flow.token = stripe_token(parent->source->channel.session, cargo_->manifest.of(cargo_->object),
+  flow.token = stripe_token(parent->source->channel.session, cargo_->manifest, cargo_->object,
                             stripe_of(flow));
   flow.missing.add({0, layout().sent_bytes()});
 }
@@ -73,16 +73,12 @@ void Inflow::ask(Flow& flow, RangeSet ranges) {
   flow.parent->source->channel.send(ask);
 }
 
-void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant now) {
+void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool at_hand, Instant now) {
   await(flow, parent, kbit, now);
   flow.asked = true;
-  flow.counts_until = now + parent->source->path.timeout() + load_of(*parent);
-  flow.due = flow.counts_until + kPatience;
+  flow.counts_until = now + parent->source->path.timeout() + load_of(*parent) / 2;
+  flow.due = at_hand ? flow.counts_until + kPatience : flow.due + kPatience;
   ask(flow, flow.missing);
-}
-
-ptrdiff_t Inflow::coming(Instant now) const {
-  return std::ranges::count_if(flows_, [&](const Flow& flow) { return flow.counts(now); });
 }
 
 bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& follows, Instant now) {
@@ -188,12 +184,15 @@ void Inflow::on_due(Flow& flow, Instant now) {
 }
 
 // The parent that should bring one more stripe soonest; null if none has shown that it can.
-ParentPtr Inflow::helper(bool any) const {
+ParentPtr Inflow::helper(Helper least) const {
   ParentPtr best;
-  Duration least = Duration::max();
+  Duration lowest = Duration::max();
   for (const Flow& shown : flows_) {
     if (shown.pieces == 0 || shown.parent->source->lied) continue;
-    if (!any && !shown.holds_object && !lanes_.is_upstream(*shown.parent)) continue;
+    const Helper its = shown.holds_object                  ? Helper::whole
+                       : lanes_.is_upstream(*shown.parent) ? Helper::upstream
+                                                           : Helper::any;
+    if (its < least) continue;
     Duration cost = shown.parent->source->path.rtt() + (shown.holds_object ? 0s : kPatience);
     bool failed = false;
     for (const Flow& flow : flows_) {
@@ -201,24 +200,30 @@ ParentPtr Inflow::helper(bool any) const {
       failed |= flow.state == State::late;
       cost += flow.state == State::awaited ? kLaneBurst : 0s;
     }
-    if (!failed && cost < least) std::tie(best, least) = std::pair(shown.parent, cost);
+    if (!failed && cost < lowest) std::tie(best, lowest) = std::pair(shown.parent, cost);
   }
   return best;
 }
 
 void Inflow::ask_for_more(Instant now) {
-  ptrdiff_t more = layout().needed - coming(now);
-  if (more++ <= 0) return;
-  const bool any = starves();
-  const ParentPtr first = helper(any);
-  if (!first) return;
-  // The new ones share the line with what is left of the others. One that is sure to come takes the
-  // place of those that are not, which could else overflow the line by beginning after all.
+  const auto counts = [&](const Flow& flow) { return flow.counts(now); };
+  if (std::ranges::count_if(flows_, counts) >= layout().needed) return;
+  const bool moves = helper(Helper::whole) != nullptr;
+  const Helper least = moves ? Helper::whole : starves() ? Helper::any : Helper::upstream;
+  const auto stays = [&](const Flow& flow) {
+    return flow.counts(now) || (!moves && flow.state == State::awaited && flow.asked);
+  };
+  ptrdiff_t more = layout().needed - std::ranges::count_if(flows_, stays);
+  const ParentPtr first = helper(least);
+  if (!first || more++ <= 0) return;
+
+  // The new ones share the line with what is left of the others. A lane that has moved is stopped,
+  // or it could overflow the line by beginning after all.
   auto stripes = static_cast<double>(more);
   for (Flow& flow : flows_) {
-    if (flow.counts(now)) {
+    if (stays(flow)) {
       stripes += static_cast<double>(flow.missing.bytes()) / layout().sent_bytes();
-    } else if (flow.state == State::awaited && helper(false)) {
+    } else if (flow.state == State::awaited && moves) {
       ask(flow, {});
       end(flow, State::late, now);
     }
@@ -227,23 +232,20 @@ void Inflow::ask_for_more(Instant now) {
   for (const State state : {State::free, State::late}) {
     for (Flow& flow : flows_) {
       if (flow.state != state || flow.asked) continue;
-      const ParentPtr parent = helper(any);
+      const ParentPtr parent = helper(least);
       if (more-- == 0) return;
       if (flow.begun) ask(flow, {});
       decoder_->forget(stripe_of(flow));
-      call(flow, parent ? parent : first, kbit, now);
+      call(flow, parent ? parent : first, kbit, moves, now);
     }
   }
 }
 
 bool Inflow::is_flooded() const {
-  int lead = 0;
-  uint32_t passed = 0;
-  for (const Flow& flow : flows_) {
-    if (flow.passed > 0) lead += 3 * flow.pieces < 2 * flow.passed ? 1 : -1;
-    passed += std::min(flow.passed, kLeastFloodedPieces / 2);
-  }
-  return lead > 0 && passed >= kLeastFloodedPieces;
+  const auto lossy = std::ranges::count_if(flows_, [](const Flow& flow) {
+    return flow.passed >= kLeastFloodedPieces && 3 * flow.pieces < 2 * flow.passed;
+  });
+  return 2 * lossy > layout().needed + 1;
 }
 
 bool Inflow::flows() const {

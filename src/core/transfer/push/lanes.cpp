@@ -62,9 +62,9 @@ Duration Lanes::load(const StripeLayout& layout) const {
 }
 
 bool Lanes::is_upstream(const Parent& parent) const {
-  return serves() && std::ranges::none_of(lanes_, [&](const Choice& lane) {
-           return lane.parent && lane.parent->answered && lane.parent->said.hops < parent.said.hops;
-         });
+  return std::ranges::none_of(lanes_, [&](const Choice& lane) {
+    return lane.parent && lane.parent->answered && lane.parent->said.hops < parent.said.hops;
+  });
 }
 
 void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
@@ -87,10 +87,15 @@ void Lanes::update_parents(const Needs& needs, Instant now) {
   for (Choice& lane : lanes_) {
     if (lane.parent && !is_offered(lane.parent->source)) lane = {};
   }
-  // What is known against a former parent lasts as long as a lane would have.
+  // What is known against a former parent lasts as long as a lane would have. Others wait for a
+  // server's lane at its relay, so that is tried again sooner.
   std::erase_if(parents_, [&](const ParentPtr& parent) {
+    const Source& source = *parent->source;
+    const bool is_back =
+        parent->unanswered >= kMostUnanswered && source.delivered > parent->told_at;
+    const Duration memory = source.neighbour ? wire::kWatchLife : wire::kSubscriptionLife / 3;
     return (parent->told_at == kLongAgo ? !is_offered(parent->source)
-                                        : now >= parent->told_at + wire::kWatchLife) &&
+                                        : is_back || now >= parent->told_at + memory) &&
            std::ranges::count(lanes_, parent, &Choice::parent) == 0;
   });
   const auto add = [&](const SourcePtr& source) {
@@ -234,7 +239,9 @@ void Lanes::review(const Needs& needs, bool busy, Instant now) {
     promote_nearest(needs.owned || needs.relay ? 1 : 0);
     update_terms(needs);
   }
-  for (const ParentPtr& parent : parents_) tell(*parent, now);
+  for (const ParentPtr& parent : parents_) {
+    if (needs.may_send()) tell(*parent, now);
+  }
 }
 
 void Lanes::check() const {

@@ -15,6 +15,8 @@
 // what the client now wants, and to renew it.
 #pragma once
 
+#include <functional>
+
 #include "transfer/fetch/source.h"
 #include "transfer/push/cargo.h"
 
@@ -50,7 +52,8 @@ class Lanes {
     uint32_t least_bytes = 0;  // Of an object of several stripes. Less is quicker asked of a relay.
     std::optional<uint8_t> owned;  // if it serves
     std::span<const SourcePtr> neighbours;
-    SourcePtr relay;  // for a server or a pool
+    SourcePtr relay;                 // for a server or a pool
+    std::function<bool()> may_send;  // A message that is held back must not count as unanswered.
   };
 
   // It pushes no object that would take the line longer. Requests adapt to a line as they go.
@@ -72,7 +75,7 @@ class Lanes {
   bool bring(const StripeLayout& layout) const;
   // How long the average parent would need if all of its lanes took such an object.
   Duration load(const StripeLayout& layout) const;
-  // Whether the client serves, and has no parent that is nearer to a relay than this one.
+  // Whether no parent is nearer to a relay than this one.
   bool is_upstream(const Parent& parent) const;
   bool serves() const { return terms_.passed_on > 0; }
   void check() const;

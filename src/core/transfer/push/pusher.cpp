@@ -99,7 +99,8 @@ void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Inst
   }
   LaneTable::Holder* holder = table_.find(from);
   if (ranges.empty() || holder == nullptr || ask.stripe >= wire::kCodedStripes ||
-      waiting >= kMostAsked || !setup_.owner.may_push(holder->channel, now))
+      waiting >= kMostAsked || pushes_.size() > kMostCargoes * table_.lanes() / 2 + kMostAsked ||
+      !setup_.owner.may_push(holder->channel, now))
     return;
   const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0;
   queue(*holder, {.kind = goes_ahead ? Kind::ahead : Kind::asked, .since = now},
@@ -127,7 +128,7 @@ bool Pusher::load(Push& push) {
 size_t Pusher::send_train(Push& push, Instant now) {
   wire::Channel& channel = push.channel;
   const uint64_t token =
-      stripe_token(channel.session, push.cargo->manifest.of(push.object), push.stripe);
+      stripe_token(channel.session, push.cargo->manifest, push.object, push.stripe);
   TrainJoiner joiner(*channel.outbox, channel.path);
   wire::Outbox* const outbox = std::exchange(channel.outbox, &joiner);
   if (!std::exchange(push.begun, true)) announce(channel, *push.cargo, push.stripe);
@@ -146,6 +147,7 @@ size_t Pusher::send_train(Push& push, Instant now) {
 Instant Pusher::advance(double part, Instant now) {
   if (now < due_) return due_;
   due_ = kNever;
+  backlogged_ = true;
   int trains = 0;
   for (auto next = pushes_.begin(); next != pushes_.end();) {
     Push& push = next->second;
@@ -173,6 +175,7 @@ Instant Pusher::advance(double part, Instant now) {
     free_at_ = std::max(free_at_, now) + time_at(setup_.port.rate() * part);
     setup_.port.charge(bytes, now);
   }
+  backlogged_ = false;
   return due_;
 }
 

@@ -66,6 +66,8 @@ class Pusher {
   Instant advance(double part, Instant now);
 
   bool idle() const { return pushes_.empty(); }
+  // More could be sent if the port had room.
+  bool backlogged() const { return backlogged_; }
   size_t lanes() const { return table_.lanes(); }
   void check() const;
 
@@ -109,6 +111,7 @@ class Pusher {
   std::multimap<Turn, Push> pushes_;
   Instant free_at_ = kLongAgo;  // of its part of the port
   Instant due_ = kNever;
+  bool backlogged_ = false;
 };
 
 }  // namespace tessera::transfer

@@ -66,7 +66,7 @@ void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows
     entry->claims.push_back(parent->source);
   if (entry != nullptr && entry->inflow.on_follows(parent, follows, now)) return;
   const uint64_t token =
-      stripe_token(from.channel.session, claimed->of(follows.object), follows.stripe);
+      stripe_token(from.channel.session, *claimed, follows.object, follows.stripe);
   if (std::ranges::count(declined_, token) > 0) return;
   declined_.push_back(token);
   if (claimed->of(follows.object).bytes > StripeLayout::kBytesPerStripe) {

@@ -16,6 +16,9 @@ constexpr uint16_t kMostPoolDatagrams = 1296;
 constexpr double kNodeShare = 0.85;
 // Lanes are capped by this much of the port, and have no more while nodes are being told.
 constexpr double kLanesShare = 0.5;
+// Anyone may hold lanes, so they go ahead of requests only for as long as a full table needs with a
+// usual block.
+constexpr Duration kLanesTurn = transfer::LaneTable::kMostLoad * 6 / 10;
 // Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
 // takes 5 ms.
 constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
@@ -189,6 +192,7 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
     cargo->whole = parcel.objects.of(object);
     cargo->holds_block = true;
     pusher_.add(cargo, now);
+    pushed_at_ = now;
   }
   if (tip) news_->plans.emplace(std::move(*tip), forecast_);
   tell_pools(now);
@@ -285,7 +289,10 @@ Instant Subscribers::advance(Instant now) {
     sweep(now);
   }
   const bool was_pushing = pushing();
-  Instant next = pusher_.advance(to_nodes_.idle() ? kNodeShare : kLanesShare, now);
+  Instant next = pusher_.advance(now >= pushed_at_ + kLanesTurn ? Order::kBackgroundPart
+                                 : to_nodes_.idle()             ? kNodeShare
+                                                                : kLanesShare,
+                                 now);
   next = std::min({next, to_nodes_.advance(now), backups_at_});
   recipes_wait_ &= !to_nodes_.idle();
   if (was_pushing) return pushing() ? next : now;

@@ -27,7 +27,7 @@ class Subscribers final : transfer::Pusher::Owner {
   // Whether a new block is being told of.
   bool pushing() const {
     return (news_ && !news_->nodes_told) || !to_pools_.idle() || !to_nodes_.idle() ||
-           !pusher_.idle();
+           pusher_.backlogged();
   }
   transfer::Pusher& pusher() { return pusher_; }
   size_t followers() const { return followers_.size(); }
@@ -78,7 +78,8 @@ class Subscribers final : transfer::Pusher::Owner {
   transfer::SendQueue to_nodes_;
   transfer::Pusher pusher_;
   std::optional<News> news_;
-  bool recipes_wait_ = false;  // in `to_nodes_`
+  bool recipes_wait_ = false;     // in `to_nodes_`
+  Instant pushed_at_ = kLongAgo;  // when the last block went to the lanes
   Instant backups_at_ = kNever;
   Instant sweep_at_ = kLongAgo;
 };
