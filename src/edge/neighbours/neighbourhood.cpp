@@ -66,7 +66,7 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
     const bool idle = std::max(member.last_of_use(), member.joined) < idle_since;
     const bool spare = member.last_of_use() == kLongAgo && its_owners > own_owners + 1;
     const bool last_owner = its_owners == 1 && own_owners > 0;
-    const bool yields = !member.source->parent && ((idle && !last_owner) || spare);
+    const bool yields = (idle && !last_owner) || (spare && !member.source->parent);
     if (yields || its_list > listed_by[origin.relay] + 1)
       worst = std::max(
           worst, std::optional(std::tuple(its_owners, member.source->path.expected_time(), place)));

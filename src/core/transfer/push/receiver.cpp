@@ -69,6 +69,7 @@ void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows
       stripe_token(from.channel.session, *claimed, follows.object, follows.stripe);
   if (std::ranges::count(declined_, token) > 0) return;
   declined_.push_back(token);
+  if (host_.is_new(claimed->info.header.hash())) parent->source->delivered = now;
   if (claimed->of(follows.object).bytes > StripeLayout::kBytesPerStripe) {
     parent->source->channel.send(
         wire::AskStripe{claimed->info.header.hash(), follows.object, follows.stripe});
