@@ -250,7 +250,8 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   poke();
   const Entry* entry = tree_.find(description.block);
   if (entry == nullptr) return;
-  if (held && !table_.contains(*entry) && on_best_chain(*entry))
+  if (held && !table_.contains(*entry) && on_best_chain(*entry) &&
+      standing_of(id, now) != Standing::discredited)
     verdicts_.on_described(id, entry->height);
   // A holder that has denied a block may answer again when it gets it.
   const bool pushed = push.path && !table_.described(*entry, id);
