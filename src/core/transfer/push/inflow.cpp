@@ -58,8 +58,7 @@ void Inflow::await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant n
   const int steps = 1 + std::min<int>(parent->said.hops, 1);
   const Instant expected = now + kPatience + steps * load_of(*parent);
   const Instant begin_by = expected + steps * kPatience + parent->source->path.margin();
-  const bool may_wait_for_us = lanes_.serves() && !lanes_.is_upstream(*parent);
-  flow = {State::awaited, parent,   kbit,    may_wait_for_us ? now : expected,
+  flow = {State::awaited, parent,   kbit,    lanes_.counts_on(*parent) ? expected : now,
           false,          begin_by, begin_by};
   flow.token = stripe_token(parent->source->channel.session, cargo_->manifest, cargo_->object,
                             stripe_of(flow));

@@ -67,6 +67,12 @@ bool Lanes::is_upstream(const Parent& parent) const {
   });
 }
 
+bool Lanes::counts_on(const Parent& parent) const {
+  if (terms_.passed_on > 0) return is_upstream(parent);
+  const ParentPtr& first = lanes_.front().parent;
+  return !first || first->source->neighbour || !parent.source->neighbour;
+}
+
 void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
   const ParentPtr parent = parent_at(from);
   if (!parent || held.serial != parent->told.serial) return;

@@ -77,7 +77,8 @@ class Lanes {
   Duration load(const StripeLayout& layout) const;
   // Whether no parent is nearer to a relay than this one.
   bool is_upstream(const Parent& parent) const;
-  bool serves() const { return terms_.passed_on > 0; }
+  // A server cannot count on one that may be waiting for it, and a pool need count on no neighbour.
+  bool counts_on(const Parent& parent) const;
   void check() const;
 
  private:

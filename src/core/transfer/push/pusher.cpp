@@ -102,7 +102,8 @@ void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Inst
       waiting >= kMostAsked || pushes_.size() > kMostCargoes * table_.lanes() / 2 + kMostAsked ||
       !setup_.owner.may_push(holder->channel, now))
     return;
-  const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0;
+  const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0 ||
+                          setup_.owner.goes_first(holder->channel);
   queue(*holder, {.kind = goes_ahead ? Kind::ahead : Kind::asked, .since = now},
         {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
          now + kPushLife, true});

@@ -2,9 +2,9 @@
 //
 // 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
 // 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go
-//    mends, small objects and what servers ask for, then lanes, and then what others ask for. Among
-//    lanes, the earlier block goes first, then a relay's pools, those that others wait for, and
-//    those that take longest.
+//    mends, small objects and what servers and pools ask for, then lanes, and then what others ask
+//    for. Among lanes, the earlier block goes first, then a relay's pools, those that others wait
+//    for, and those that take longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, and with kMostAsked stripes waiting. It may stop any push.
 // 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.

@@ -182,8 +182,13 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
                              download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
                                                                      lanes_.terms().least_bytes);
   if (had_body || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
+  // A parent pushes before it tells of a block, if it can at all.
+  const auto has_told = [&](const ParentPtr& parent) {
+    return parent->source->neighbour && !parent->granted().empty() &&
+           parent->source->delivered >= download.started();
+  };
   if (head == nullptr)
-    return host_.is_new(download.hash())
+    return host_.is_new(download.hash()) && std::ranges::none_of(lanes_.parents(), has_told)
                ? download.started() + Inflow::kPatience + lanes_.load(body)
                : kLongAgo;
   if (lacking < body.object_bytes / 2) return kLongAgo;
