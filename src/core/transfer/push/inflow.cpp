@@ -34,7 +34,7 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
       Flow& flow = flows_.at(lane.stripe);
       const bool unasked = cargo_->manifest.object_for(terms.object) == cargo_->object;
       const uint32_t kbit = lane_kbit(terms, lane, layout());
-      unasked ? await(flow, parent, kbit, now) : call(flow, parent, kbit, true, now);
+      unasked ? await(flow, parent, kbit, now) : call(flow, parent, kbit, false, now);
     }
   }
 }
@@ -72,11 +72,12 @@ void Inflow::ask(Flow& flow, RangeSet ranges) {
   flow.parent->source->channel.send(ask);
 }
 
-void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool at_hand, Instant now) {
+void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool proven, Instant now) {
   await(flow, parent, kbit, now);
   flow.asked = true;
   flow.counts_until = now + parent->source->path.timeout() + load_of(*parent) / 2;
-  flow.due = at_hand ? flow.counts_until + kPatience : flow.due + kPatience;
+  // To give up on one that has sent some would waste that, and turn a herd on the relays.
+  flow.due = proven ? began_ + kLimit : flow.counts_until + kPatience;
   ask(flow, flow.missing);
 }
 
@@ -86,7 +87,7 @@ bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& foll
   begin(flow, now);
   flow.holds_object = follows.holds_object;
   for (Flow& each : flows_) {
-    if (each.parent == parent && follows.holds_object) each.counts_until = each.due;
+    if (each.parent == parent && follows.holds_object) each.counts_until = each.begin_by;
   }
   return true;
 }
@@ -191,12 +192,12 @@ ParentPtr Inflow::helper(Helper least) const {
     const Helper its = shown.holds_object                  ? Helper::whole
                        : lanes_.is_upstream(*shown.parent) ? Helper::upstream
                                                            : Helper::any;
-    if (its < least) continue;
+    if (its < least || (least == Helper::guess && !shown.parent->source->neighbour)) continue;
     Duration cost = shown.parent->source->path.rtt() + (shown.holds_object ? 0s : kPatience);
     bool failed = false;
     for (const Flow& flow : flows_) {
       if (flow.parent != shown.parent) continue;
-      failed |= flow.state == State::late;
+      failed |= flow.state == State::late && flow.begun;
       cost += flow.state == State::awaited ? kLaneBurst : 0s;
     }
     if (!failed && cost < lowest) std::tie(best, lowest) = std::pair(shown.parent, cost);
@@ -209,20 +210,21 @@ void Inflow::ask_for_more(Instant now) {
   if (std::ranges::count_if(flows_, counts) >= layout().needed) return;
   const bool moves = helper(Helper::whole) != nullptr;
   const Helper least = moves ? Helper::whole : starves() ? Helper::any : Helper::upstream;
+  const ParentPtr first = helper(least);
   const auto stays = [&](const Flow& flow) {
-    return flow.counts(now) || (!moves && flow.state == State::awaited && flow.asked);
+    return flow.counts(now) ||
+           (flow.state == State::awaited && flow.asked && (!moves || flow.parent == first));
   };
   ptrdiff_t more = layout().needed - std::ranges::count_if(flows_, stays);
-  const ParentPtr first = helper(least);
   if (!first || more++ <= 0) return;
 
   // The new ones share the line with what is left of the others. A lane that has moved is stopped,
-  // or it could overflow the line by beginning after all.
+  // or it could overflow the line by beginning after all. A server takes that risk.
   auto stripes = static_cast<double>(more);
   for (Flow& flow : flows_) {
     if (stays(flow)) {
       stripes += static_cast<double>(flow.missing.bytes()) / layout().sent_bytes();
-    } else if (flow.state == State::awaited && moves) {
+    } else if (flow.state == State::awaited && moves && lanes_.terms().passed_on == 0) {
       ask(flow, {});
       end(flow, State::late, now);
     }
@@ -230,12 +232,14 @@ void Inflow::ask_for_more(Instant now) {
   const auto kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / stripes);
   for (const State state : {State::free, State::late}) {
     for (Flow& flow : flows_) {
-      if (flow.state != state || flow.asked) continue;
-      const ParentPtr parent = helper(least);
-      if (more-- == 0) return;
+      if (flow.state != state) continue;
+      // Each of a server's parents has some other stripes by now, and nobody knows which.
+      const bool guesses = more-- <= 0;
+      const ParentPtr parent = helper(guesses ? Helper::guess : least);
+      if (guesses && (!parent || lanes_.terms().passed_on == 0)) return;
       if (flow.begun) ask(flow, {});
       decoder_->forget(stripe_of(flow));
-      call(flow, parent ? parent : first, kbit, moves, now);
+      call(flow, parent ? parent : first, kbit, true, now);
     }
   }
 }

@@ -6,8 +6,8 @@
 // 2. What a stripe has lost beyond its repair data is asked of its parent, twice at most.
 // 3. While too few have begun in time, the others' lanes move to parents that hold the object. With
 //    no such parent they stay, and further stripes are asked of those nearest to a relay, or at
-//    last of any that has sent some. A server counts only on the nearest from the start. An object
-//    of one stripe is left to the download instead.
+//    last of any that has sent some. A server counts only on the nearest from the start, and tries
+//    all free stripes. An object of one stripe is left to the download instead.
 // 4. It gives up when nobody is left to ask, when most lanes lose heavily, and at its limit. It
 //    then stops what is still to come, as it does when the object is whole.
 #pragma once
@@ -45,7 +45,7 @@ class Inflow {
 
  private:
   enum class State : uint8_t { free, awaited, late, done };
-  enum class Helper : uint8_t { any, upstream, whole };
+  enum class Helper : uint8_t { guess, any, upstream, whole };
   struct Flow {
     State state = State::free;
     ParentPtr parent{};
@@ -79,7 +79,7 @@ class Inflow {
   void take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arrived);
   void end(Flow& flow, State state, Instant now);
   void on_due(Flow& flow, Instant now);
-  void call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool at_hand, Instant now);
+  void call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool proven, Instant now);
   ParentPtr helper(Helper least) const;
   void ask_for_more(Instant now);
   bool is_flooded() const;

@@ -2,6 +2,7 @@
 
 #include "transfer/coding/packer.h"
 #include "transfer/fetch/source.h"
+#include "transfer/push/inflow.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -16,9 +17,8 @@ constexpr uint16_t kMostPoolDatagrams = 1296;
 constexpr double kNodeShare = 0.85;
 // Lanes are capped by this much of the port, and have no more while nodes are being told.
 constexpr double kLanesShare = 0.5;
-// Anyone may hold lanes, so they go ahead of requests only for as long as a full table needs with a
-// usual block.
-constexpr Duration kLanesTurn = transfer::LaneTable::kMostLoad * 6 / 10;
+// Anyone may hold lanes, so they go ahead of requests only while an honest holder waits for them.
+constexpr Duration kLanesTurn = transfer::Inflow::kLimit;
 // Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
 // takes 5 ms.
 constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
