@@ -59,6 +59,35 @@ groups:
         annotations:
           summary: The relay drops over 50,000 datagrams a second.
 
+      # Every relay sees the whole network, and has waited for the loss to last.
+      - alert: TesseraIncident
+        expr: max by (job) (tessera_network_incidents) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Clients have lost the relays together. `tessera-relay incidents` says where.
+
+      - record: job_at:tessera_deliveries:late_ratio
+        expr: >
+          1 - sum by (job, at) (
+            rate(tessera_network_block_wait_seconds_bucket{at="relay",le=~"2|2.0"}[10m])
+            or rate(tessera_network_block_wait_seconds_bucket{at="client",le=~"5|5.0"}[10m]))
+          / sum by (job, at) (rate(tessera_network_block_wait_seconds_count[10m]) > 0)
+
+      - alert: TesseraBlocksLate
+        expr: job_at:tessera_deliveries:late_ratio > 0.01
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the deliveries to {{ $labels.at }}s miss their deadline.
+            `tessera-relay report --since 15m` names the blocks.
+
+      # Deadlines hold while the load stays under half.
+      - alert: TesseraPortFilling
+        expr: avg_over_time(tessera_relay_port_load_ratio[5m]) > 0.4
+        labels: {severity: warning}
+        annotations:
+          summary: The relay's port is {{ $value | humanizePercentage }} full. Add capacity before it is half.
+
       # A loss of clients is remembered for as long as it lasts. If they have left for good, put the
       # Unix time of six hours from now here, and the alert ends then.
       - record: tessera:losses_accepted_until

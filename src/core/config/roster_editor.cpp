@@ -10,6 +10,7 @@
 
 #include "config/addresses.h"
 #include "config/key_file.h"
+#include "config/roster_diff.h"
 #include "config/roster_file.h"
 #include "config/roster_signing.h"
 
@@ -47,6 +48,11 @@ RosterEditor::RosterEditor(const fs::path& file) : file_(fs::weakly_canonical(ab
   roster_ = parse_roster(content, file_);
   lines_ = split_lines(content);
   if (content.find("\r\n") != std::string::npos) line_end_ = "\r\n";
+  signed_pools_ = signed_pools(roster_, lines_);
+}
+
+std::vector<std::string> RosterEditor::unsigned_changes() const {
+  return config::unsigned_changes(roster_, lines_);
 }
 
 void RosterEditor::add(const wire::RosterRelay& relay) {
@@ -244,7 +250,18 @@ std::string RosterEditor::text() const {
   return fmt::format("{}{}", fmt::join(lines_, line_end_), line_end_);
 }
 
-void RosterEditor::save() const {
+// The comment is there only for as long as it is needed.
+void RosterEditor::note_signed_pools() {
+  std::erase_if(lines_,
+                [](const std::string& line) { return line.starts_with(kSignedPoolsComment); });
+  if (!signed_pools_ || signed_pools(roster_, {})) return;
+  const Bytes list = wire::encode_pools(*signed_pools_);
+  if (wire::is_signed_pool_list(roster_, list))
+    lines_.push_back(fmt::format("{}{}", kSignedPoolsComment, to_hex(list)));
+}
+
+void RosterEditor::save() {
+  note_signed_pools();
   const std::string edited = text();
   try {
     if (to_text(parse_roster(edited, file_)) != to_text(roster_)) {

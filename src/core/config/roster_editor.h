@@ -22,6 +22,9 @@ class RosterEditor {
 
   const wire::Roster& roster() const { return roster_; }
 
+  // What sign() would sign. See roster_diff.h.
+  std::vector<std::string> unsigned_changes() const;
+
   void add(const wire::RosterRelay& relay);
   void add(const wire::RosterPool& pool);
   void remove(const Member& member);
@@ -53,13 +56,15 @@ class RosterEditor {
   void erase_but_comments(uint32_t first_line, uint32_t last_line);
   void erase(uint32_t first_line, uint32_t last_line);
   std::string text() const;
-  void save() const;
+  void note_signed_pools();
+  void save();
 
   std::filesystem::path file_;
   Descriptor lock_;
   std::vector<std::string> lines_;  // Without their ends.
   std::string line_end_ = "\n";
-  wire::Roster roster_;  // What the lines should mean.
+  wire::Roster roster_;                                        // What the lines should mean.
+  std::optional<std::vector<wire::RosterPool>> signed_pools_;  // as the file first showed them
 };
 
 }  // namespace tessera::config

@@ -59,7 +59,7 @@ class Server {
 };
 
 // Blocks. A body is sent as JSON. Throws std::system_error unless a complete answer, of 8 MB at
-// most, comes in time.
+// most or 64 MB from a Unix socket, comes in time.
 Response ask(const Address& address, const Request& request, Duration timeout = 10s);
 
 }  // namespace tessera::monitor

@@ -70,13 +70,14 @@ asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host,
 }
 
 asio::awaitable<Response> ask_at(const SocketAddress& address, Request request, Duration timeout) {
-  constexpr size_t kMostBytes = size_t{8} << 20;
+  // A Unix socket is the asker's own.
+  const size_t most_bytes = size_t{address.folder.get() < 0 ? 8U : 64U} << 20;
   Stream stream(co_await asio::this_coro::executor);
   stream.expires_after(timeout);
   co_await stream.async_connect(address.endpoint, use_awaitable);
   const std::string host = address.folder.get() < 0 ? address.name : "localhost";
   bool keep_alive = true;
-  co_return co_await exchange(stream, host, request, kMostBytes, keep_alive);
+  co_return co_await exchange(stream, host, request, most_bytes, keep_alive);
 }
 
 // The side that closes first cannot use its port again for a minute, unless it resets.

@@ -13,6 +13,7 @@
 #include "client/neighbour_side.h"
 #include "client/relays/relay_list.h"
 #include "client/relays/subscriptions.h"
+#include "client/self_report.h"
 #include "client/submit/catch_up_offers.h"
 #include "client/submit/submitter.h"
 #include "client/submit/transaction_sender.h"
@@ -173,6 +174,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool found_a_relay_ = false;
   NeighbourSide neighbours_;
   LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
+  SelfReport self_report_;
 };
 
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -190,7 +192,8 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       catch_up_offers_(context_, tree_, uploads_),
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, lanes_, contacts_due_},
-                  now) {
+                  now),
+      self_report_(context_, now) {
   require_a_way(*options_.roster);
   relay_list_.follow_roster(now);
 }
@@ -422,6 +425,7 @@ void Client::Impl::take_block(const ledger::BlockPtr& block, const Entry& entry,
   lanes_.receiver().on_block(entry.hash, now);
   const bool requested = requested_.erase(entry.hash) > 0;
   if (!requested && !progress_.lacks(entry) && !progress_.seeks(entry)) return;
+  if (progress_.lacks(entry)) self_report_.on_block(entry.hash, now);
   context_.listener.on_block(block, entry);
   if (entry.work >= progress_.tip().work) context_.assembler.stock().add_block(block);
   progress_.on_held(entry, now);
@@ -504,6 +508,7 @@ void Client::Impl::review(Instant now) {
                   now);
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
+  self_report_.review(route_watch_.route(), contacts_, neighbours_.all().chain(), now);
   neighbours_.review(turn_++, now);
 }
 
@@ -590,9 +595,16 @@ void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived)
 
 Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
 
+void Client::leave(Instant now) {
+  impl_->egress_.set_time(now);
+  impl_->self_report_.leave(impl_->contacts_, now);
+}
+
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   impl_->contacts_due_ = kLongAgo;
   const transfer::RangeSet unconfirmed = impl_->transactions_.unconfirmed(*block);
+  if (impl_->options_.pool_key && impl_->tree_.find(block->hash()) == nullptr)
+    impl_->self_report_.on_block(block->hash(), now);
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
   impl_->update_budget(now);
 }

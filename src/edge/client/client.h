@@ -178,6 +178,8 @@ struct Options {
   // It fetches the transactions that its relay expects before their block exists, into at most
   // 20 MiB. False saves those bytes that are never mined, and costs a round trip for each block.
   bool forecasts = true;
+  // Tells apart, for the relays' operators, the clients that share a pool's key. 32 bytes at most.
+  std::string site;
 };
 
 // Headers, parents first.
@@ -264,6 +266,9 @@ class Client {
   void receive(const wire::Path& path, ByteView datagram, Instant arrived);
   // Does what is due, and returns when it next must be called.
   Instant advance(Instant now, WallTime wall);
+
+  // Tells the relays that it stops on purpose, so that their operators take it for no victim.
+  void leave(Instant now);
 
   // Offers a block until it is saved, rejected or timed out. Several may be under way. A following
   // client also takes it as its own once a relay has validated it.

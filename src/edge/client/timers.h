@@ -46,6 +46,7 @@
 //     Choose relays; offer a block to one that lags   Client         1
 //     Renew the subscriptions                         Subscriptions  kReviewsPerRenewal
 //     Ask for the next roster                         RosterWatch    3; 1 with no relay in reach
+//     Report by a detour                              SelfReport     7; 4 for a pool
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
 //     Ask the size of a body that no word covers      Neighbours     1

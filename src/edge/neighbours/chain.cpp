@@ -89,6 +89,7 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
   if (merit.hears_half) attested_ = std::max(attested_, request->sent);
   if (request->sent < settled_) return attestation;
   choose_guide(from, merit, hops, request->sent, arrived);
+  if (from == guide_) guides_relay_ = attestation->relay;
   if (!merit.sound()) return attestation;
 
   latency_ = std::max(arrived - request->sent, latency_ * 3 / 4);

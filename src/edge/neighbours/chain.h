@@ -43,6 +43,8 @@ class Chain {
 
   // Null while a relay is in reach, or no chain is known.
   Neighbour* guide() const { return guide_; }
+  // Whose answer last came through the guide.
+  wire::RelayId guides_relay() const { return guides_relay_; }
   // The serving clients on the way to a relay, while an attestation holds.
   std::optional<uint32_t> hops(Instant now) const;
   // A search has had its time, and found nothing.
@@ -99,6 +101,7 @@ class Chain {
   Duration latency_{};
   Neighbour* guide_ = nullptr;
   Merit guides_merit_;  // of its last answer
+  wire::RelayId guides_relay_ = 0;
   uint8_t hops_ = 0;
 };
 

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/hook.h"
 #include "client/client.h"
-#include "notify/hook.h"
 #include "runner/troubles.h"
 
 namespace tessera::notify {

@@ -64,6 +64,9 @@ class Runner::Impl : public Reporter {
       finish_all();  // The writing threads use the client's entries.
       throw;
     }
+    // Not the hidden addresses: leaving at the same instant would show whose they are.
+    client_.own().leave(monotonic_now());
+    sockets_.flush();
     keep_house();
     finish_all();
   }

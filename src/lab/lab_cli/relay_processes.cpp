@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "daemon/overview_desk.h"
 #include "lab_cli/output/console.h"
 #include "lab_cli/process.h"
 #include "lab_cli/relay_records.h"
@@ -195,6 +196,17 @@ void RelayProcesses::reap(uint32_t id) {
 std::string RelayProcesses::metrics_page(uint32_t id) const {
   try {
     return monitor::ask(monitor_address(id), {.target = "/metrics"}, 2s).body;
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+Bytes RelayProcesses::findings_page(uint32_t id) const {
+  try {
+    const std::string body = monitor::ask(settings::control_socket_of(deployment().relay_file(id)),
+                                          {.target = std::string(daemon::kFindingsPage)}, 2s)
+                                 .body;
+    return {body.begin(), body.end()};
   } catch (const std::system_error&) {
     return {};
   }

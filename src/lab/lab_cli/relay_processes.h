@@ -32,6 +32,7 @@ class RelayProcesses final : public Relays {
   void reload(uint32_t id, const Condition& condition) override;
   double slow_path_load() const override;
   std::string metrics_page(uint32_t id) const override;
+  Bytes findings_page(uint32_t id) const override;
   check::History end(uint32_t id) override;
 
   void apply_part_faults(uint32_t id, const Condition& before, const Condition& wanted);

@@ -1,6 +1,7 @@
 #include "lab_cli/relays.h"
 
 #include <future>
+#include <random>
 #include <sstream>
 
 #include "base/error.h"
@@ -9,6 +10,7 @@
 #include "lab_cli/network.h"
 #include "lab_cli/relay_records.h"
 #include "miner/long_chain.h"
+#include "overview/block_log.h"
 #include "slowpath/intake/inventory.h"
 #include "transfer/coding/prepared_block.h"
 
@@ -26,8 +28,26 @@ constexpr double kCalmLoad = 0.4;
 constexpr Duration kCalmPeriod = 200ms;
 constexpr Duration kCalmPatience = 10s;
 
-deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOptions threads,
-                                   bool has_map, const swarm::Venue& venue) {
+// A run has too few blocks to weigh its pools by. So the relays are told the shares of a day of
+// blocks drawn by hash power, which are as rough as what they would have seen by then.
+std::string pool_percent_setting(const scenario::Plan& plan) {
+  std::vector<double> powers;
+  for (uint32_t pool = 0; pool < plan.scenario.pools; ++pool)
+    powers.push_back(plan.clients[plan.scenario.client_of_pool(pool)].hash_percent);
+  std::mt19937_64 random(plan.scenario.seed);
+  std::discrete_distribution<uint32_t> miner(powers.begin(), powers.end());
+  std::map<uint32_t, double> percent;
+  for (size_t block = 0; block < overview::BlockLog::kRecent; ++block)
+    percent[miner(random)] += 100.0 / overview::BlockLog::kRecent;
+  std::string lines;
+  for (const auto& [pool, share] : percent)
+    lines += fmt::format("pool_percent.pool-{} = {:.4f}\n", pool, share);
+  return lines;
+}
+
+deployment::DeploymentSpec specify(const scenario::Plan& plan, RelayOptions threads, bool has_map,
+                                   const swarm::Venue& venue) {
+  const scenario::Scenario& scenario = plan.scenario;
   deployment::DeploymentSpec spec{.pools = scenario.pools,
                                   .signed_roster = !scenario.during<scenario::Revoke>().empty()};
   spec.new_secret = [&venue, dice = std::make_shared<model::SmallDice>(scenario.seed, UINT64_MAX)] {
@@ -42,9 +62,10 @@ deployment::DeploymentSpec specify(const scenario::Scenario& scenario, RelayOpti
         {addresses,
          {mesh_roster_address(id)},
          monitor_address(id),
-         fmt::format("{}mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
+         fmt::format("{}{}mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
                      "validation_threads = {}\nxdp_interfaces = [{}]\n[lab]\ntrace = "
                      "\"trace.jsonl\"\nallow_no_gate = {}\n",
+                     pool_percent_setting(plan),
                      has_map ? "prefix_to_as = \"../pfx2as.txt\"\n" : "",
                      config::to_text({mesh_listen_address(id)}), scenario.relay_uplink_mbit[id],
                      threads.serving, threads.validation, threads.xdp ? "'port'" : "",
@@ -82,7 +103,7 @@ Relays::Relays(const scenario::Plan& plan, const RunClock& clock, const fs::path
       clock_(clock),
       threads_(threads),
       deployment_(deployment::create_deployment(
-          scratch, specify(plan.scenario, threads_, !prefix_to_as.empty(), clock.venue()))),
+          scratch, specify(plan, threads_, !prefix_to_as.empty(), clock.venue()))),
       relays_(plan.scenario.relays) {
   if (!prefix_to_as.empty()) write_file(scratch / "pfx2as.txt", bytes_of_text(prefix_to_as));
   for (uint32_t id = 0; id < relays_.size(); ++id)
@@ -110,6 +131,13 @@ void Relays::wait_until_advertising() {
     check_running();
     venue.sleep_for(kCalmPeriod);
   }
+}
+
+std::vector<std::optional<overview::Record>> Relays::findings() const {
+  std::vector<std::optional<overview::Record>> records(relays_.size());
+  for (uint32_t id = 0; id < relays_.size(); ++id)
+    records[id] = overview::parse_record(findings_page(id));
+  return records;
 }
 
 void Relays::wait_until_calm() const {

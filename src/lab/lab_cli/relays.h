@@ -4,6 +4,7 @@
 
 #include "deployment/deployment.h"
 #include "lab_cli/timeline.h"
+#include "overview/record.h"
 #include "scenario/plan.h"
 #include "scenario/relay_condition.h"
 
@@ -37,6 +38,8 @@ class Relays {
   void schedule(Timeline& timeline);
   // Each relay's Prometheus counters and gauges. Empty for one that does not answer.
   std::vector<std::map<std::string, double>> metrics() const;
+  // What each would tell its operator. Nothing for one that does not answer.
+  std::vector<std::optional<overview::Record>> findings() const;
   // Ends them all, and returns their crashes, their traces and the contents of their disks.
   check::History stop();
 
@@ -56,8 +59,9 @@ class Relays {
   virtual void reload(uint32_t id, const Condition& condition) = 0;
   // Processor seconds of the slow paths so far, over the number of them that can run at once.
   virtual double slow_path_load() const = 0;
-  // Empty if it does not answer.
+  // Both are empty if it does not answer.
   virtual std::string metrics_page(uint32_t id) const = 0;
+  virtual Bytes findings_page(uint32_t id) const = 0;
   // Ends one, and returns its crashes and its trace. It is called for all of them at once.
   virtual check::History end(uint32_t id) = 0;
 

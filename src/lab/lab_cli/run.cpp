@@ -116,13 +116,14 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   relays.notice_crashes(plan.run.end);
   step("played");
   stage->stop_meters(attacks.stop(measured), history, measured);
+  const OperatorsView operators{relays.findings(), clock.instant(0s), addresses.by_client};
   clients.stop(history, measured);
   measured.details["host"] = {{"cores", usable_cores()},
                               {"serving_threads", relays.threads().serving},
                               {"validation_threads", relays.threads().validation}};
   measured.details["relay_metrics"] = relays.metrics();
   std::ranges::move(relays.stop(), std::back_inserter(history));
-  return publish_results(options.out, plan, std::move(history), measured);
+  return publish_results(options.out, plan, std::move(history), measured, &operators);
 }
 
 }  // namespace

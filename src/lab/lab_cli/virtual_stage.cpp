@@ -121,6 +121,7 @@ class VirtualRelays final : public Relays {
     return to_seconds(busy) / static_cast<double>(relays_.size());
   }
   std::string metrics_page(uint32_t id) const override { return relays_[id].machine->metrics(); }
+  Bytes findings_page(uint32_t id) const override { return relays_[id].machine->findings(); }
 
   check::History end(uint32_t id) override {
     Relay& relay = relays_[id];

@@ -11,30 +11,13 @@
 #include "daemon/host_check.h"
 #include "daemon/status.h"
 #include "monitor/logging.h"
+#include "overview/views/document.h"
 #include "supervisor/supervisor.h"
 
 namespace tessera::daemon {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Passes the body of the relay's answer to `use`, whose result is the exit code.
-int ask_relay(const fs::path& config_file, const monitor::Request& request, Duration timeout,
-              const std::function<int(const std::string&)>& use) {
-  const fs::path socket = settings::control_socket_of(config_file);
-  monitor::Response response;
-  try {
-    response = monitor::ask(socket, request, timeout);
-  } catch (const std::system_error& error) {
-    if (error.code() == std::errc::permission_denied) {
-      throw InputError("only the relay's own user, or root, may use {}", socket.string());
-    }
-    log_line("The relay is not running, or is still starting ({}).", error.what());
-    return kExitNotRunning;
-  }
-  if (response.status != 200) throw InputError("{}", response.body);
-  return use(response.body);
-}
 
 // A relay that is starting, or busy, or of an earlier release, does not say which it holds.
 MayHold addresses_held(const fs::path& socket) try {
@@ -73,6 +56,23 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 
 }  // namespace
 
+int ask_relay(const fs::path& config_file, const monitor::Request& request, Duration timeout,
+              const std::function<int(const std::string&)>& use) {
+  const fs::path socket = settings::control_socket_of(config_file);
+  monitor::Response response;
+  try {
+    response = monitor::ask(socket, request, timeout);
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::permission_denied) {
+      throw InputError("only the relay's own user, or root, may use {}", socket.string());
+    }
+    log_line("The relay is not running, or is still starting ({}).", error.what());
+    return kExitNotRunning;
+  }
+  if (response.status != 200) throw InputError("{}", response.body);
+  return use(response.body);
+}
+
 int run_relay(const fs::path& config_file) {
   monitor::start_logging("supervisor");
   // At a reload, the supervisor goes on to bind whichever are new.
@@ -105,7 +105,7 @@ int check(const fs::path& config_file) {
   return EXIT_SUCCESS;
 }
 
-int show_status(const fs::path& config_file, bool as_json, Duration wait) {
+int show_status(const fs::path& config_file, bool as_json, bool all, Duration wait) {
   const fs::path socket = settings::control_socket_of(config_file);
   for (const Instant end = monotonic_now() + wait; monotonic_now() < end && !is_ready(socket);) {
     std::this_thread::sleep_for(100ms);
@@ -114,7 +114,17 @@ int show_status(const fs::path& config_file, bool as_json, Duration wait) {
     const Status status = Status::parse(body);
     // Between an upgrade and the restart, the relay's document has other fields.
     const bool readable = status.value("version", "") == TESSERA_VERSION;
-    fmt::print("{}", as_json || !readable ? body : describe(status));
+    if (all && !status.contains("network")) {
+      throw InputError(
+          "the relay has no view of the network: it is starting, or of an earlier release");
+    }
+    if (all) {
+      const Status& network = status["network"];
+      fmt::print("{}", as_json ? overview::to_text(network) + '\n'
+                               : for_terminal(overview::describe_network(network)));
+    } else {
+      fmt::print("{}", as_json || !readable ? body : describe(status));
+    }
     return status.value("ready", status.value("advertising", false)) ? EXIT_SUCCESS : kExitSilent;
   });
 }

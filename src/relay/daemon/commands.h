@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "monitor/http.h"
 #include "wire/roster.h"
 
 namespace tessera::daemon {
@@ -18,8 +19,13 @@ int run_relay(const std::filesystem::path& config_file);
 // Reads every file that `run` would, tries the host, and changes nothing.
 int check(const std::filesystem::path& config_file);
 
+// Passes the body of the relay's answer to `use`, whose result is the exit code.
+int ask_relay(const std::filesystem::path& config_file, const monitor::Request& request,
+              Duration timeout, const std::function<int(const std::string&)>& use);
+
 // These ask the running relay through its control socket. The first gives it `wait` to get ready.
-int show_status(const std::filesystem::path& config_file, bool as_json, Duration wait);
+// With `all` it shows every relay.
+int show_status(const std::filesystem::path& config_file, bool as_json, bool all, Duration wait);
 int reload(const std::filesystem::path& config_file);
 int export_roster(const std::filesystem::path& config_file);
 

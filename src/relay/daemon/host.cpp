@@ -10,9 +10,22 @@
 #include "base/error.h"
 #include "config/kept_roster.h"
 #include "daemon/signed_roster.h"
+#include "overview/record.h"
 #include "settings/shared_file.h"
 
 namespace tessera::daemon {
+namespace {
+
+constexpr auto kOverviewFile = "overview";
+
+// Without it, the peers give theirs.
+Bytes read_overview(const std::filesystem::path& data_dir) try {
+  return read_file(data_dir / kOverviewFile, overview::kMostRecordBytes);
+} catch (const std::exception&) {
+  return {};
+}
+
+}  // namespace
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
            int editions_file, Opening& opening)
@@ -27,6 +40,7 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
                  sizeof(ledger::Work) + config.roster->chain.max_block_bytes),
       memos_{{{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"},
               {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches"}}},
+      overview_(read_overview(data_dir_)),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
@@ -63,7 +77,20 @@ void Host::keep_candidate(const std::function<Bytes()>& record,
                         [done, durable](Instant) { done(*durable); });
 }
 
+ByteView Host::kept(Memo memo) const {
+  return memo == Memo::overview ? overview_ : memos_.at(static_cast<size_t>(memo)).found();
+}
+
+void Host::write_overview(ByteView record) try {
+  write_file(data_dir_ / kOverviewFile, record, 0600);
+  overview_fails_ = false;
+} catch (const std::exception& error) {
+  if (!std::exchange(overview_fails_, true))
+    spdlog::warn("the history of blocks and incidents is not kept: {}", error.what());
+}
+
 void Host::keep(Memo memo, const Bytes& record, const Callback& done) {
+  if (memo == Memo::overview) return witness_.run([this, record] { write_overview(record); }, done);
   witness_.run([this, memo, record] { memos_.at(static_cast<size_t>(memo)).write(record); }, done);
 }
 

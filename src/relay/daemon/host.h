@@ -40,8 +40,10 @@ class Host final : public slowpath::Host {
   ByteView candidate() const override { return candidate_.found(); }
   void keep_candidate(const std::function<Bytes()>& record,
                       const std::function<void(bool)>& done) override;
-  ByteView kept(Memo memo) const override { return memos_.at(static_cast<size_t>(memo)).found(); }
+  ByteView kept(Memo memo) const override;
   void keep(Memo memo, const Bytes& record, const Callback& done) override;
+  // It waits for the disk. A failure is only logged.
+  void write_overview(ByteView record);
   // Empty if there is none, or it cannot be read: the peers then give another.
   Bytes stored_certificate() const;
 
@@ -62,6 +64,8 @@ class Host final : public slowpath::Host {
   KeptRecord floor_;
   KeptRecord candidate_;
   std::array<KeptRecord, 2> memos_;
+  Bytes overview_;  // as it was at the start
+  bool overview_fails_ = false;
   std::array<daemon::Worker, 3> workers_;
   daemon::Worker witness_;
   daemon::Worker candidate_writer_;

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "monitor/metrics.h"
+#include "daemon/network_metrics.h"
 
 namespace tessera::daemon {
 namespace {
@@ -123,6 +123,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
           peer["roster"] == status["roster"]["digest"], labels);
   }
   add_pools(metrics, status["pools"]);
+  add_network(metrics, status);
   metrics.include({family_of(times)});
   for (const auto& [part, count] : status["restarts"].items()) {
     metrics.counter("tessera_relay_restarts_total", "Times that a child process died.",

@@ -4,10 +4,12 @@
 #include "base/command_line.h"
 #include "base/hangup.h"
 #include "config/key_file.h"
+#include "config/roster_diff.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
 #include "config/roster_signing.h"
 #include "daemon/commands.h"
+#include "daemon/overview_commands.h"
 #include "wire/statements.h"
 
 namespace tessera::daemon {
@@ -21,6 +23,7 @@ constexpr auto kDefaultConfig = "/etc/tessera/relay.toml";
 struct Arguments {
   std::string config = kDefaultConfig;
   std::string file;
+  std::string old_file;
   std::string chain = "tessera";
   unsigned id = 0;
   std::string pool;
@@ -32,6 +35,11 @@ struct Arguments {
   std::string block;
   SnapshotOrder snapshot{.depth = wire::kForkWindow};
   bool json = false;
+  bool all = false;
+  bool dry_run = false;
+  std::string since = "30d";
+  std::string page;
+  uint32_t node_prefixes = 1000;
   uint32_t wait_s = 0;
   int exit_code = EXIT_SUCCESS;
 
@@ -70,9 +78,10 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
   command("check", "Check the settings, the roster and the keys",
           [&] { return check(args.config); });
   CLI::App* status = command("status", "Show a running relay's tip, peers, clients and drops", [&] {
-    return show_status(args.config, args.json, std::chrono::seconds(args.wait_s));
+    return show_status(args.config, args.json, args.all, std::chrono::seconds(args.wait_s));
   });
   status->add_flag("--json", args.json, "Print everything, as JSON");
+  status->add_flag("--all", args.all, "Show every relay, with its port's load");
   status->add_option("--wait", args.wait_s, "First wait this many seconds for it to get ready");
   command("reload", "Make a running relay read its roster and keys again",
           [&] { return reload(args.config); });
@@ -89,6 +98,37 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
   snapshot->add_option("--block", args.block, "At this block")
       ->excludes(depth->capture_default_str());
   snapshot->add_flag("--update-roster", args.snapshot.update_roster, "Name it in the roster file");
+}
+
+void add_overview_commands(CLI::App& app, Arguments& args) {
+  const auto command = [&](const char* name, const char* help, auto action) {
+    CLI::App* added = add_relay_command(
+        app, args, name, help, [&args, action] { return action(Looking{args.config, args.json}); });
+    added->add_flag("--json", args.json, "Print everything, as JSON");
+    return added;
+  };
+  const auto with_since = [&](CLI::App* added) {
+    added->add_option("--since", args.since, "How far back, as 15m, 12h or 7d")
+        ->capture_default_str();
+    return added;
+  };
+  with_since(command(
+      "incidents", "Show who has lost the relays, in the whole network",
+      [&](const Looking& looking) { return show_incidents(looking, parse_since(args.since)); }));
+  command("block", "Show how a block reached the relays and the clients",
+          [&](const Looking& looking) { return show_block(looking, args.block); })
+      ->add_option("HASH", args.block)
+      ->required();
+  with_since(command("report", "Show how well the deadlines were met, and the incidents",
+                     [&](const Looking& looking) {
+                       return show_report(looking, parse_since(args.since), args.page);
+                     }))
+      ->add_option("--html", args.page, "Also draw it as a page, in this file");
+  add_relay_command(app, args, "watchlist", "Print the prefixes to watch, for BGPalerter",
+                    [&] { return show_watchlist(args.config, args.node_prefixes); })
+      ->add_option("--node-prefixes", args.node_prefixes,
+                   "How many, besides the relays' and the pools'")
+      ->capture_default_str();
 }
 
 void add_key_commands(CLI::App& app, Arguments& args) {
@@ -181,6 +221,12 @@ void add_member_commands(CLI::App& roster, Arguments& args) {
   address_options(move->add_option_group("To")->require_option(1, 2), false);
 }
 
+void print_changes(const std::vector<std::string>& changes) {
+  for (const std::string& change : changes) fmt::print("{}\n", change);
+  if (changes.empty()) fmt::print("Nothing changes.\n");
+  std::fflush(stdout);
+}
+
 void add_signing_commands(CLI::App& roster, Arguments& args) {
   const auto command = std::bind_front(add_roster_command, std::ref(roster), std::ref(args));
   const auto signer_command = [&](const char* name, const char* help, auto change) {
@@ -197,14 +243,24 @@ void add_signing_commands(CLI::App& roster, Arguments& args) {
           [&] { RosterEditor(args.file).set_quorum(args.quorum); })
       ->add_option("--signers", args.quorum, "How many")
       ->required();
-  command("sign", "Sign the roster, so that relays and clients hand it on",
-          [&] {
-            RosterEditor editor(args.file);
-            editor.sign(config::load_key(args.key_file));
-            fmt::print("{}\n", config::signing_state(editor.roster()));
-          })
-      ->add_option("--key-file", args.key_file, "A signer's secret key")
-      ->required();
+  CLI::App* diff =
+      roster.add_subcommand("diff", "Show what one roster file changes against another")
+          ->callback([&] {
+            print_changes(config::roster_changes(*config::load_roster(args.old_file),
+                                                 *config::load_roster(args.file)));
+          });
+  diff->add_option("OLD", args.old_file)->required();
+  diff->add_option("NEW", args.file)->required();
+  CLI::App* sign = command(
+      "sign", "Show what has changed and sign it, so that relays and clients hand it on", [&] {
+        RosterEditor editor(args.file);
+        const wire::SecretKey key = config::load_key(args.key_file);
+        print_changes(editor.unsigned_changes());
+        if (!args.dry_run) editor.sign(key);
+        fmt::print("{}\n", config::signing_state(editor.roster()));
+      });
+  sign->add_option("--key-file", args.key_file, "A signer's secret key")->required();
+  sign->add_flag("--dry-run", args.dry_run, "Only show it");
   command("unsigned", "Print the roster without signers and editions, to start again", [&] {
     fmt::print("{}", config::to_text(config::without_signing(*config::load_roster(args.file))));
   });
@@ -220,6 +276,7 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", TESSERA_VERSION);
   app.require_subcommand(1);
   add_relay_commands(app, args);
+  add_overview_commands(app, args);
   add_key_commands(app, args);
   CLI::App& roster =
       *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1);

@@ -16,6 +16,7 @@
 #include "daemon/change_log.h"
 #include "daemon/edition_search.h"
 #include "daemon/opening.h"
+#include "daemon/overview_desk.h"
 #include "daemon/pages.h"
 #include "daemon/readers.h"
 #include "daemon/scrub.h"
@@ -24,6 +25,7 @@
 #include "daemon/status.h"
 #include "monitor/logging.h"
 #include "net/send_crew.h"
+#include "overview/views/summary.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "validator/rpc_validator.h"
 
@@ -86,6 +88,9 @@ class SlowDaemon {
     pages_.close();
     chain_.begin_closing();
     host_.stop_workers();
+    if (!logic_) return;
+    host_.write_overview(to_bytes(
+        logic_->overview().record(overview::Overview::Part::all, monotonic_now(), wall_now())));
   }
 
   // Returns the exit code.
@@ -196,7 +201,7 @@ class SlowDaemon {
     return [this, config = config_](const monitor::Request& request, const Reply& reply) {
       const std::string doing = opening_.doing();
       if (request.target == "/reload" || request.target == "/snapshot" ||
-          request.target == "/roster")
+          request.target == "/roster" || OverviewDesk::has_page(request.target))
         return reply({400, "the relay cannot do that yet: " + doing});
       const Status status = make_status(config, {.silent_because = doing}, shared_, nullptr, 0, {},
                                         disk_of(config.data_dir));
@@ -231,6 +236,7 @@ class SlowDaemon {
                         uint64_t{random()} << 32 | random(), config_.validator.has_value(),
                         witnesses_.witnessed(), host_.stored_certificate(), shared_.limits},
         monotonic_now());
+    logic_->overview().set_pool_percent(config_.pool_percent);
     load_as_map();
   }
 
@@ -269,6 +275,7 @@ class SlowDaemon {
     changes_.log(now, monotonic_now());
     snapshots_.observe(now, monotonic_now());
     host_.block_lines().advance(monotonic_now());
+    if (logic_) desk_.watch(logic_->overview());
     answer_refused_reloads();
     note_dismissals(now, monotonic_now());
     if (monotonic_now() >= keep_roster_at_) keep_roster_again();
@@ -319,6 +326,7 @@ class SlowDaemon {
           editions_.reload();
           up_to_date_at_ = kNever;
           if (logic_) logic_->reload(identity(), now);
+          if (logic_) logic_->overview().set_pool_percent(config_.pool_percent);
           load_as_map();
           answer_refused_reloads();
           answer_reloads(applied, {.body = shared_.reloads.applied.text.data()});
@@ -353,6 +361,7 @@ class SlowDaemon {
         make_status(config_, report(), shared_, &chain_, mesh_.failures() + clients_.failures(),
                     host_.stage_times(), disk_use_);
     status["addresses"] = addresses();
+    if (logic_) add_summary(status, summary_of(logic_->overview(), monotonic_now()));
     reply(page(request.target, status, host_.stage_times()));
   }
 
@@ -369,7 +378,9 @@ class SlowDaemon {
     if (request.target == "/reload") return reload(reply);
     if (request.target == "/roster") return export_roster(reply);
     if (request.target == "/snapshot") return make_snapshot(request.body, reply);
-    show(request, reply);
+    if (!OverviewDesk::has_page(request.target)) return show(request, reply);
+    if (!logic_) return reply({400, "the relay cannot do that yet: " + report().silent_because});
+    reply(OverviewDesk::page(request.target, logic_->overview()));
   }
 
   void export_roster(const Reply& reply) const {
@@ -433,6 +444,7 @@ class SlowDaemon {
   Scrub scrub_{chain_};
   std::optional<slowpath::SlowPath> logic_;
 
+  OverviewDesk desk_{config_.on_incident};
   ChangeLog changes_;
   Status disk_use_;  // for the request at hand
   Instant next_watch_ = kLongAgo;

@@ -148,6 +148,12 @@ std::string describe_pool(const Status& pool) {
                      pool["blocks"].dump());
 }
 
+std::string describe_site(const Status& site) {
+  return fmt::format("{:?} in {}: heard {:.0f} s ago; route: {}", site["name"].get<std::string>(),
+                     site["prefix"].get<std::string>(), site["silent_s"].get<double>(),
+                     site["route"].get<std::string>());
+}
+
 std::string describe_stages(const Status& seconds) {
   std::vector<std::string> parts;
   for (const auto& [stage, time] : seconds.items()) {
@@ -243,6 +249,18 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
       {"events", {{"fast", events_of(shared.fast)}, {"slow", counts_of(report.events)}}}};
 }
 
+void add_summary(Status& status, Status summary) {
+  std::map<std::string, Status*> pools;
+  for (Status& pool : status["pools"]) pools[pool["name"]] = &(pool["sites"] = Status::array());
+  for (Status& site : summary["sites"]) {
+    const auto pool = pools.find(site["pool"]);
+    site.erase("pool");
+    if (pool != pools.end()) pool->second->push_back(std::move(site));
+  }
+  summary.erase("sites");
+  status["network"] = std::move(summary);
+}
+
 monitor::Response page(std::string_view target, const Status& status, const StageTimes& times) {
   if (target == "/metrics") return metrics_page(status, times);
   if (target == "/status") {
@@ -286,7 +304,13 @@ std::string describe(const Status& status) {
     row("carried", fmt::format("nodes {}, pools {}: they reach this relay only through neighbours",
                                carried["node"].dump(), carried["pool"].dump()));
   }
-  for (const Status& pool : status["pools"]) row("pool", describe_pool(pool));
+  for (const Status& pool : status["pools"]) {
+    row("pool", describe_pool(pool));
+    const Status sites = pool.value("sites", Status::array());
+    for (const Status& site : sites) {
+      if (sites.size() > 1 || site["name"] != "") row("  site", describe_site(site));
+    }
+  }
   if (status.value("crowded", false))
     row("load", "crowded: its port or its polls are at their limit");
   const Status limits = status.value("limits", Status::object());

@@ -24,6 +24,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
                    const supervisor::SharedState& shared, const store::Chain* chain,
                    uint64_t send_failures, const StageTimes& times, const Status& disk);
 
+// Adds overview::summary_of() as "network", and moves each site to its pool.
+void add_summary(Status& status, Status summary);
+
 // Answers /metrics, /status, /healthz and /readyz.
 monitor::Response page(std::string_view target, const Status& status, const StageTimes& times);
 

@@ -12,7 +12,7 @@ namespace {
 struct Prefix {
   wire::Network begin = 0;
   wire::Network end = 0;  // the same as `begin` if it is too long to matter
-  uint32_t as = 0;
+  AsMap::Origin origin;
 };
 
 // Removes the first word from `rest`.
@@ -41,7 +41,7 @@ std::optional<Prefix> parse_line(std::string_view line) {
   if (*length > (ipv4 ? 24U : 48U)) return Prefix{};
   const wire::Network size = wire::Network{1} << (wire::kNetworkBits - *length);
   const wire::Network begin = network_of(*address) & ~(size - 1);
-  return Prefix{begin, begin + size, *as};
+  return Prefix{begin, begin + size, {*as, static_cast<uint8_t>(*length)}};
 }
 
 void read_prefixes(const std::filesystem::path& file, std::vector<Prefix>& prefixes) {
@@ -78,13 +78,13 @@ AsMap AsMap::read(std::span<const std::filesystem::path> files) {
     while (!open.empty() && open.back().end <= network) {
       const wire::Network end = open.back().end;
       open.pop_back();
-      map.runs_.emplace_back(end, open.empty() ? 0 : open.back().as);
+      map.runs_.emplace_back(end, open.empty() ? Origin{} : open.back().origin);
     }
   };
   for (const Prefix& prefix : prefixes) {
     close_before(prefix.begin);
     if (!map.runs_.empty() && map.runs_.back().first == prefix.begin) map.runs_.pop_back();
-    map.runs_.emplace_back(prefix.begin, prefix.as);
+    map.runs_.emplace_back(prefix.begin, prefix.origin);
     open.push_back(prefix);
   }
   close_before(UINT64_MAX);
@@ -92,11 +92,16 @@ AsMap AsMap::read(std::span<const std::filesystem::path> files) {
   return map;
 }
 
-std::optional<uint32_t> AsMap::find(wire::Network network) const {
+std::optional<AsMap::Origin> AsMap::origin_of(wire::Network network) const {
   const auto after =
-      std::ranges::upper_bound(runs_, network, {}, &std::pair<wire::Network, uint32_t>::first);
-  if (after == runs_.begin() || std::prev(after)->second == 0) return std::nullopt;
+      std::ranges::upper_bound(runs_, network, {}, &std::pair<wire::Network, Origin>::first);
+  if (after == runs_.begin() || std::prev(after)->second.as == 0) return std::nullopt;
   return std::prev(after)->second;
+}
+
+std::optional<uint32_t> AsMap::find(wire::Network network) const {
+  const std::optional<Origin> origin = origin_of(network);
+  return origin ? std::optional(origin->as) : std::nullopt;
 }
 
 }  // namespace tessera::directory

@@ -19,12 +19,17 @@ class AsMap {
   // The files may be compressed. Throws InputError, naming the file and the line.
   static AsMap read(std::span<const std::filesystem::path> files);
 
+  struct Origin {
+    uint32_t as = 0;
+    uint8_t length = 0;  // of the prefix
+  };
+  std::optional<Origin> origin_of(wire::Network network) const;
   std::optional<uint32_t> find(wire::Network network) const;
   size_t prefixes() const { return prefixes_; }
 
  private:
   // Each holds until the next begins. AS 0 is none.
-  std::vector<std::pair<wire::Network, uint32_t>> runs_;
+  std::vector<std::pair<wire::Network, Origin>> runs_;
   size_t prefixes_ = 0;
 };
 

@@ -207,7 +207,7 @@ class FastPath::Impl {
     UpkeepQueue& queue = state_.upkeep[state_.cohorts.of(credential.admitted) == 0 ? 0 : 1];
     if (!riders.empty()) {
       const std::scoped_lock lock(upkeep_mutex_);
-      queue.push(visit.path, sealed.whole);
+      queue.push(visit.path, sealed.whole, visit.now);
     }
     send(visit, sender.session, reply,
          queue.has_room() ? std::optional(wire::inviting_counter(poll.nonce)) : std::nullopt);

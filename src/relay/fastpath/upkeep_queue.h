@@ -14,6 +14,7 @@ class UpkeepQueue {
  public:
   struct Item {
     wire::Path path;
+    Instant arrived;
     uint16_t size;
     std::array<uint8_t, sizeof(wire::Envelope) + sizeof(wire::Poll) + wire::kMostRiderBytes +
                             wire::kMacBytes>
@@ -27,8 +28,8 @@ class UpkeepQueue {
   static constexpr size_t kCapacity = 8192;
 
   // What finds it full is lost.
-  void push(const wire::Path& path, ByteView poll) {
-    Item item{path, static_cast<uint16_t>(poll.size())};
+  void push(const wire::Path& path, ByteView poll, Instant arrived) {
+    Item item{path, arrived, static_cast<uint16_t>(poll.size())};
     copy_bytes(poll, item.bytes);
     items_.push(item);
   }

@@ -182,6 +182,21 @@ void choose_roster(RelayConfig& config, const wire::Roster& own) {
   config.file_serial = own.serial();
 }
 
+// A signed edition may remove a pool at any time, so a name that is not listed is no error.
+void read_pool_percent(const Table& top, RelayConfig& config) {
+  const std::optional<Value> value = top.find("pool_percent");
+  if (!value) return;
+  const Table table = value->table();
+  for (const wire::RosterPool& pool : config.roster->pools) {
+    if (const auto percent = table.find(pool.name))
+      config.pool_percent[pool.name] = percent->between(0.0, 100.0);
+  }
+  if (const size_t others = table.values().size() - config.pool_percent.size(); others > 0) {
+    config.warnings.push_back(
+        fmt::format("`pool_percent` names {} pool(s) that the roster does not list", others));
+  }
+}
+
 // Takes settings that have their file's name, and perhaps their sources.
 RelayConfig complete(RelayConfig config, Reading reading) {
   const fs::path file = config.file;
@@ -189,7 +204,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
       source(config, file), file,
       {"id", "roster", "keys", "data_dir", "floor_dir", "control_socket", "listen", "mesh_listen",
        "monitor", "uplink_mbit", "expected_clients", "serving_threads", "validation_threads",
-       "retain_blocks", "xdp_interfaces", "prefix_to_as", "validator", "lab"});
+       "retain_blocks", "xdp_interfaces", "prefix_to_as", "on_incident", "pool_percent", "validator", "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
@@ -200,6 +215,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
       config.prefix_to_as.push_back(each.as<fs::path>());
     }
   }
+  config.on_incident = top.get("on_incident", std::string());
   if (const auto validator = top.table("validator", {"url", "credentials_file"})) {
     config.validator = {validator->get<std::string>("url"),
                         validator->get("credentials_file", fs::path())};
@@ -216,6 +232,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   config.floor_dir = read_floor_dir(top);
   const bool from_copy = reading.starts && take_copy(config, own);
   choose_roster(config, own);
+  read_pool_percent(top, config);
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     const std::string roster =
@@ -289,6 +306,7 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("uplink_mbit", running.uplink_mbit, fresh.uplink_mbit);
   keep("xdp_interfaces", running.xdp_interfaces, fresh.xdp_interfaces);
   keep("retain_blocks", running.retain_blocks, fresh.retain_blocks);
+  keep("on_incident", running.on_incident, fresh.on_incident);
   keep("[validator]", running.validator, fresh.validator);
   keep("lab.trace", running.lab.trace, fresh.lab.trace);
   // Their defaults follow the cores and the keys, which may change under a running relay.

@@ -65,6 +65,9 @@ struct RelayConfig {
   uint32_t retain_blocks = 0;  // 0: every block.
   // CAIDA prefix-to-AS files, for the directory. They are too large to be among `sources`.
   std::vector<std::filesystem::path> prefix_to_as;
+  std::string on_incident;  // A command for /bin/sh. Empty: none.
+  // Percent of the mining power by pool, which counts until the relays have seen a day of blocks.
+  std::map<std::string, double> pool_percent;
   std::optional<ValidatorSettings> validator;
   LabSettings lab;
 

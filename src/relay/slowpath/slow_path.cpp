@@ -13,6 +13,7 @@
 #include "slowpath/intake/early_checks.h"
 #include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
+#include "slowpath/mesh/lookout.h"
 #include "slowpath/mesh/right_of_way.h"
 #include "slowpath/mesh/roster_watch.h"
 #include "slowpath/mesh/usage_exchange.h"
@@ -34,9 +35,9 @@ constexpr size_t kUpkeepBatch = 256;
 
 // A copy of such a question must not be answered again.
 bool draws_many(Type type) {
-  constexpr std::array kDrawMany{Type::request,       Type::archive_request, Type::get_headers,
-                                 Type::get_chain,     Type::describe,        Type::ask_blocks,
-                                 Type::ask_checkpoint};
+  constexpr std::array kDrawMany{
+      Type::request,  Type::archive_request, Type::get_headers,    Type::get_chain,
+      Type::describe, Type::ask_blocks,      Type::ask_checkpoint, overview::AskRecord::kType};
   return std::ranges::count(kDrawMany, type) > 0;
 }
 
@@ -77,6 +78,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
     return held->hash;
   }
   Listing& listing() { return listing_; }
+  Lookout& lookout() { return lookout_; }
   void count_drop(std::string_view reason) {
     if (!reason.empty()) ++drops_[reason];
   }
@@ -88,8 +90,10 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Instant take_upkeep(Instant now);
   void refetch_damaged();
   std::string floor_obstacle() const;
+  overview::Vitals vitals() const;
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override {
+    lookout_.on_download_ended(*job.download);
     intake_.on_download_ended(job, now);
     tracker_.poke();
   }
@@ -173,6 +177,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Certifier certifier_{context_, inventory_, mesh_};
   RosterWatch roster_watch_{context_, mesh_};
   RosterCensus census_{context_.roster(), context_.limits.subscribers};
+  Lookout lookout_;
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -186,6 +191,7 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
       inventory_(context_.chain),
       resync_(context_, inventory_, mesh_, detours_, floor_, now),
       pools_(context_, now),
+      lookout_(context_, mesh_, now),
       last_advance_(now),
       tip_moved_(now) {
   announcer_.advance(now);  // Withdraws whatever the last run left in the cache.
@@ -217,6 +223,10 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   transactions_.on_accepted(arrival.prepared->block(), now);
   intake_.on_accepted(arrival, now);
   forecast_.on_accepted(arrival.prepared->block());
+  if (resync_.done()) {
+    lookout_.on_accepted(entry, arrival.prepared->info().body_bytes, pools_.offerer_of(entry.hash),
+                         now);
+  }
   on_held(entry, now);
   announcer_.make_parcel(arrival, entry);
   if (&entry == &inventory_.tip()) {
@@ -272,6 +282,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
     sealed->envelope.type = static_cast<uint8_t>(rider->type);
     sealed->payload = rider->message;
   }
+  if (lookout_.from_client(*sealed, *sender, delivery, now)) return "";
   const bool pool = sender->kind == SenderKind::pool;
   if (!sender->proven && !wire::may_be_blind(sealed->type(), pool)) return "unproven";
   if (is_costly_repeat(*sealed, path)) return "repeated";
@@ -342,7 +353,7 @@ Instant SlowPath::Impl::take_upkeep(Instant now) {
     size_t left = kUpkeepBatch;
     for (fastpath::UpkeepQueue::Item poll; left > 0 && queue.pop(poll); --left) {
       for (const wire::Rider& rider : wire::riders_of(poll.datagram()))
-        count_drop(from_client({poll.path, poll.datagram()}, now, &rider));
+        count_drop(from_client({poll.path, poll.datagram()}, poll.arrived, &rider));
     }
     if (left == 0) next = now;
   }
@@ -373,6 +384,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   if (sealed->type() == Type::request) peer.requested = now;
   const bool taken =
       from_anyone(*sealed, *sender, peer.channel(), now) ||
+      lookout_.from_peer(peer, *sealed, now) ||
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) {
@@ -461,8 +473,19 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   roster_watch_.advance(now);
   census_.advance(now);
   load_.advance({subscribers_.nodes(), listing_.servers()}, now);
+  next = std::min(
+      next, lookout_.advance(vitals(), subscribers_.pushing() || quarantine_.validating(), now));
   return std::min({next, tracker_.advance(now, context_.block_clock), archive_.advance(now),
                    transactions_.advance(now)});
+}
+
+overview::Vitals SlowPath::Impl::vitals() const {
+  return {.advertising = announcer_.advertising(),
+          .behind = lag_.behind(),
+          .peers_heard = static_cast<uint8_t>(mesh_.peers_heard()),
+          .height = inventory_.tip().height,
+          .nodes = static_cast<uint32_t>(subscribers_.nodes()),
+          .pools = static_cast<uint32_t>(subscribers_.pools())};
 }
 
 void SlowPath::Impl::reload(Identity identity, Instant now) {
@@ -472,6 +495,7 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   certifier_.reload();
   roster_watch_.reload();
   census_.reload(context_.roster());
+  lookout_.overview().set_roster(context_.identity.roster);
   announcer_.on_reload();
 }
 
@@ -534,9 +558,11 @@ void SlowPath::receive_from_peer(const wire::Path& path, ByteView datagram, Inst
 Instant SlowPath::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }
 void SlowPath::reload(Identity identity, Instant now) { impl_->reload(std::move(identity), now); }
 void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
+  overview().set_map(map);
   impl_->listing().set_map(std::move(map));
 }
 
+overview::Overview& SlowPath::overview() const { return impl_->lookout().overview(); }
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
 std::optional<ledger::Height> SlowPath::height_on_best_chain(const Hash& block) const {
   return impl_->height_on_best_chain(block);

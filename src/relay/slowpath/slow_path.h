@@ -18,6 +18,10 @@
 #include "wire/about.h"
 #include "wire/channel.h"
 
+namespace tessera::overview {
+class Overview;
+}
+
 namespace tessera::slowpath {
 
 // A block, or one body for it, that the relay has turned down.
@@ -66,9 +70,9 @@ class Host {
                               const std::function<void(bool durable)>& done) {
     done(false);
   }
-  // Likewise the peers' announcements and the rejected branches, but nothing waits. `done` is
-  // called as run()'s is.
-  enum class Memo : uint8_t { testimony, rejected };
+  // Likewise the peers' announcements, the rejected branches and the overview, but nothing waits.
+  // `done` is called as run()'s is.
+  enum class Memo : uint8_t { testimony, rejected, overview };
   virtual ByteView kept(Memo /*memo*/) const { return {}; }
   virtual void keep(Memo /*memo*/, const Bytes& /*record*/,
                     const std::function<void(Instant)>& /*done*/) {}
@@ -186,6 +190,8 @@ class SlowPath {
   // Null: there is none.
   void set_as_map(std::shared_ptr<const directory::AsMap> map);
   Report report(Instant now) const;
+  // Of the whole network.
+  overview::Overview& overview() const;
   std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const;
   // Of that peer's best chain, the highest block that is held. The tip, if that chain is unknown.
   ledger::Hash last_held_of(wire::RelayId peer) const;

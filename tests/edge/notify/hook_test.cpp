@@ -1,4 +1,4 @@
-#include "notify/hook.h"
+#include "base/hook.h"
 
 #include "e2e/process.h"
 

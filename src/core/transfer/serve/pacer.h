@@ -22,7 +22,11 @@ class Pacer {
   // When all that has been charged will have left. Senders wait while this is far ahead.
   Instant free_at() const { return free_at_.load(std::memory_order_relaxed); }
 
+  // The bytes of all charges so far.
+  uint64_t charged() const { return charged_.load(std::memory_order_relaxed); }
+
   void charge(size_t bytes, Instant now) {
+    charged_.fetch_add(bytes, std::memory_order_relaxed);
     const Duration cost = time_for(bytes);
     Instant seen = free_at();
     while (!free_at_.compare_exchange_weak(seen, std::max(seen, now) + cost,
@@ -44,6 +48,7 @@ class Pacer {
  private:
   std::atomic<double> bytes_per_s_;
   std::atomic<Instant> free_at_{kLongAgo};
+  std::atomic<uint64_t> charged_{0};
 };
 
 constexpr double mbit_to_bytes_per_s(double mbit) { return mbit * 1e6 / 8; }

@@ -456,6 +456,8 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   wire::DatagramBuffer buffer;
   wire::WaitingRiders& riders = polling_[path].riders;
   const bool ride = polling_[path].invited && unanswered == 0;
+  if (unanswered == 0 && context_.before_poll)
+    context_.before_poll(*this, *sources_[path], riders, stamped);
   context_.outbox.send(
       remote, channel.seal(buffer, wire::Upkeep{message, ride ? riders.bytes() : ByteView()}));
   ride ? riders.clear() : riders.send_apart(channel);

@@ -25,6 +25,8 @@
 
 namespace tessera::client {
 
+class Contact;
+
 // What all of a client's contacts share.
 struct Context {
   const Options& options;
@@ -35,6 +37,8 @@ struct Context {
   wire::Stamps stamps;
   std::shared_ptr<transfer::Link> downlink;
   Instant beat;  // a moment in the past, of this client's own choosing
+  // A poll is about to leave by a path that works. It is for upkeep that must not grow old.
+  std::function<void(const Contact&, transfer::Source&, wire::WaitingRiders&, Instant)> before_poll;
 };
 
 class Contact {

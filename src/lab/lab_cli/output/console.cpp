@@ -139,6 +139,9 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
     rows.emplace_back("Clients inside the attacker's AS", grouped(summary["attacker_clients"]));
   rows.emplace_back("Mining power cut off",
                     fmt::format("{:g}%", summary["cut_off_mining_percent"].get<double>()));
+  if (summary.contains("overview"))
+    rows.emplace_back("Incidents that the relays raised",
+                      grouped(summary["overview"]["incidents"]));
   rows.emplace_back("Clock", summary.value("clock", "real"));
   return rows;
 }

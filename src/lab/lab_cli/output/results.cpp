@@ -17,11 +17,12 @@ void prepare_results(const fs::path& out) {
 }
 
 int publish_results(const fs::path& out, const scenario::Plan& plan, check::History history,
-                    const check::Measurements& measured) {
+                    const check::Measurements& measured, const OperatorsView* operators) {
   check::tidy(history);
   auto writing =
       std::async(std::launch::async, [&] { check::write_history(out / "history.jsonl", history); });
-  const check::Verdict verdict(plan, history, measured);
+  check::Verdict verdict(plan, history, measured);
+  if (operators != nullptr) verdict.summary["overview"] = operators->compare(verdict);
   const std::string summary =
       verdict.summary.dump(2, ' ', false, check::Json::error_handler_t::replace);
   write_file(out / "summary.json", bytes_of_text(summary + "\n"));

@@ -1,7 +1,7 @@
 // The three files that a run leaves.
 #pragma once
 
-#include "check/verdict.h"
+#include "lab_cli/operators_view.h"
 
 namespace tessera::lab {
 
@@ -9,6 +9,7 @@ namespace tessera::lab {
 void prepare_results(const std::filesystem::path& out);
 // Judges the history, writes the files, prints the closing table, and returns the exit code.
 int publish_results(const std::filesystem::path& out, const scenario::Plan& plan,
-                    check::History history, const check::Measurements& measured = {});
+                    check::History history, const check::Measurements& measured = {},
+                    const OperatorsView* operators = nullptr);
 
 }  // namespace tessera::lab

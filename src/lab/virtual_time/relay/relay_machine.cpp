@@ -73,6 +73,10 @@ std::string RelayMachine::metrics() const {
   return slow_ && !slow_->threads.paused ? slow_->metrics(engine_.now()) : "";
 }
 
+Bytes RelayMachine::findings() const {
+  return slow_ && !slow_->threads.paused ? slow_->findings(engine_.now()) : Bytes();
+}
+
 uint64_t RelayMachine::kernel_drops() const {
   return kernel_drops_ + (supervisor_ ? supervisor_->socket_drops : 0);
 }

@@ -37,8 +37,9 @@ class RelayMachine final : public Part {
   // As SIGHUP to the supervisor.
   void reload();
 
-  // Its page /metrics, if it can answer.
+  // Its pages /metrics and /findings, if it can answer.
   std::string metrics() const;
+  Bytes findings() const;
   const BusyTimes& busy() const { return hardware_.busy; }
   // Datagrams that its kernel had no time or no room for.
   uint64_t kernel_drops() const;

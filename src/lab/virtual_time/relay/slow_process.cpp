@@ -3,6 +3,7 @@
 #include "daemon/readers.h"
 #include "daemon/signed_roster.h"
 #include "daemon/status.h"
+#include "overview/views/summary.h"
 #include "virtual_time/simulation.h"
 
 namespace tessera::virtual_time {
@@ -122,6 +123,7 @@ Instant SlowProcess::advance(Instant now) {
                                      .limits = supervisor_.shared.limits},
                      now);
     }
+    logic_->overview().set_pool_percent(config.pool_percent);
     logic_->set_as_map(
         std::make_shared<directory::AsMap>(directory::AsMap::read(config.prefix_to_as)));
   }
@@ -132,11 +134,18 @@ Instant SlowProcess::advance(Instant now) {
 std::string SlowProcess::metrics(Instant now) const {
   if (!logic_) return {};
   const settings::RelayConfig& config = supervisor_.config;
-  const daemon::Status status =
+  daemon::Status status =
       daemon::make_status(config, logic_->report(now), supervisor_.shared, chain_,
                           clients_.buffer().failures + mesh_.buffer().failures, host_.stage_times(),
                           daemon::disk_of(config.data_dir));
+  daemon::add_summary(status, summary_of(logic_->overview(), now));
   return daemon::page("/metrics", status, host_.stage_times()).body;
+}
+
+Bytes SlowProcess::findings(Instant now) const {
+  if (!logic_) return {};
+  return to_bytes(
+      logic_->overview().record(overview::Overview::Part::findings, now, Simulation::wall_at(now)));
 }
 
 }  // namespace tessera::virtual_time

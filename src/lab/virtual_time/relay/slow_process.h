@@ -13,8 +13,9 @@ class SlowProcess {
   SlowProcess(Supervisor& supervisor, Instant start);
   ~SlowProcess();
 
-  // Its page /metrics. Empty while its store opens.
+  // Its pages /metrics and /findings. Empty while its store opens.
   std::string metrics(Instant now) const;
+  Bytes findings(Instant now) const;
 
   Threads threads;
 

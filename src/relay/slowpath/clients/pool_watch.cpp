@@ -51,6 +51,13 @@ void PoolWatch::on_accepted(const ledger::Hash& block) {
   for (const auto& [offered, pool] : offers_) pools_[pool].shown.blocks += offered == block;
 }
 
+std::string_view PoolWatch::offerer_of(const ledger::Hash& block) const {
+  for (const auto& [offered, pool] : offers_) {
+    if (offered == block) return pools_[pool].shown.name;
+  }
+  return {};
+}
+
 std::vector<Report::Pool> PoolWatch::report(Instant now) const {
   std::vector<Report::Pool> shown;
   for (const Pool& pool : pools_) {

@@ -24,6 +24,8 @@ class PoolWatch {
   // A block is credited to the first pool that offered it before this relay held it.
   void on_offer(size_t pool, const ledger::Hash& block);
   void on_accepted(const ledger::Hash& block);
+  // Empty if none has offered it.
+  std::string_view offerer_of(const ledger::Hash& block) const;
 
   std::vector<Report::Pool> report(Instant now) const;
 

@@ -11,7 +11,7 @@
 
 #include "base/time.h"
 
-namespace tessera::notify {
+namespace tessera {
 
 class Hook {
  public:
@@ -23,8 +23,8 @@ class Hook {
   // More than a day of tips.
   static constexpr size_t kMaxWaiting = 4096;
 
-  // `name` is for messages. An empty command is never run.
-  Hook(std::string name, std::string command, Runs runs);
+  // `name` and `program` are for messages. An empty command is never run.
+  Hook(std::string name, std::string command, Runs runs, std::string program = "tessera-client");
   // Says how many runs are unfinished, and starts no more. A running command is left to itself.
   ~Hook();
 
@@ -42,4 +42,4 @@ class Hook {
   std::shared_ptr<Shared> shared_;
 };
 
-}  // namespace tessera::notify
+}  // namespace tessera

@@ -1,4 +1,4 @@
-#include "notify/hook.h"
+#include "base/hook.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -16,7 +16,7 @@
 
 #include "base/log.h"
 
-namespace tessera::notify {
+namespace tessera {
 namespace {
 
 // Returns what went wrong, or nothing.
@@ -35,7 +35,7 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
-  // A command that outlives the client must not keep its ports.
+  // A command that outlives the program must not keep its ports.
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   // It would inherit the signals that are blocked or ignored, as SIGPIPE is under systemd.
   posix_spawnattr_t attributes;
@@ -64,6 +64,7 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
 }  // namespace
 
 struct Hook::Shared {
+  std::string program;
   std::string name;
   std::string command;
   std::mutex mutex;
@@ -74,7 +75,7 @@ struct Hook::Shared {
 
   size_t unfinished() const { return waiting.size() + (running ? 1 : 0); }
   void warn(std::string_view problem) const {
-    log_line("tessera-client: the {} command {}", name, problem);
+    log_line("{}: the {} command {}", program, name, problem);
   }
 
   void work() {
@@ -95,9 +96,10 @@ struct Hook::Shared {
   }
 };
 
-Hook::Hook(std::string name, std::string command, Runs runs)
+Hook::Hook(std::string name, std::string command, Runs runs, std::string program)
     : runs_(runs), shared_(std::make_shared<Shared>()) {
   if (command.empty()) return;
+  shared_->program = std::move(program);
   shared_->name = std::move(name);
   shared_->command = std::move(command);
   std::thread([shared = shared_] { shared->work(); }).detach();
@@ -137,4 +139,4 @@ void Hook::trigger(Variables variables) {
   shared_->changed.notify_all();
 }
 
-}  // namespace tessera::notify
+}  // namespace tessera

@@ -1,0 +1,106 @@
+#include "client/self_report.h"
+
+#include "client/timers.h"
+
+namespace tessera::client {
+
+using Said = wire::Report::Route;
+
+SelfReport::SelfReport(Context& context, Instant now)
+    : context_(context),
+      tag_(Reader(ledger::sha256({context.options.randomness, bytes_of_text("tag")}).bytes)
+               .get<uint64_t>()),
+      started_(now) {
+  context.before_poll = std::bind_front(&SelfReport::ride, this);
+}
+
+// It then waits for the next poll or review.
+Duration SelfReport::period() const {
+  return context_.options.pool_key ? wire::kReportPeriod / 2 - kPollPeriod
+                                   : wire::kReportPeriod - kPollPeriod * 3 / 2;
+}
+
+void SelfReport::on_block(const ledger::Hash& block, Instant now) {
+  const uint32_t name = wire::short_name(block);
+  if (std::ranges::any_of(blocks_, [&](const auto& each) { return each.first == name; })) return;
+  if (blocks_.size() == decltype(wire::Report::blocks)::static_capacity)
+    blocks_.erase(blocks_.begin());
+  blocks_.emplace_back(name, now);
+}
+
+wire::Report SelfReport::report(Said route, const wire::Session& session, Duration rtt,
+                                Instant now) const {
+  const std::string_view site =
+      std::string_view(context_.options.site).substr(0, wire::kMostSiteBytes);
+  wire::Report report{.tag = wire::toggle_tag(tag_, session),
+                      .uptime_ds = static_cast<uint32_t>((now - started_) / 100ms + 1),
+                      .route = route,
+                      .site = {site.begin(), site.end()}};
+  for (const auto& [block, held] : blocks_) {
+    if (now < held + kMemory)
+      report.blocks.push_back({block, wire::to_wire_ms(std::max(now, held) - held + rtt / 2)});
+  }
+  return report;
+}
+
+void SelfReport::ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
+                      Instant now) {
+  if (!contact.subscribed() || contact.carrier_of(path)) return;
+  Instant& reported = reported_.try_emplace(contact.id(), kLongAgo).first->second;
+  if (now < reported + period()) return;
+  reported = now;
+  const wire::Report rider = report(Said::relay, path.channel.session, path.path.rtt(), now);
+  if (!riders.add(rider)) path.channel.send(rider);
+}
+
+bool SelfReport::send_one_way(const std::deque<Contact>& contacts, Instant now) const {
+  size_t sent = 0;
+  for (const Contact& contact : contacts) {
+    transfer::Source* path = contact.best_source(now);
+    if (path == nullptr || !contact.subscribed() || !contact.carrier_of(*path)) continue;
+    path->channel.send(report(Said::one_way, path->channel.session, path->path.rtt(), now));
+    ++sent;
+  }
+  return sent > 0;
+}
+
+bool SelfReport::send_by_guide(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
+                               Instant now) const {
+  const auto contact = std::ranges::find(contacts, chain.guides_relay(), &Contact::id);
+  if (chain.guide() == nullptr || contact == contacts.end() || !contact->has_session())
+    return false;
+  const wire::Path& to_guide = chain.guide()->source->channel.path;
+  for (const transfer::SourcePtr& path : contact->sources()) {
+    const OneWay* one_way = contact->one_way_of(*path);
+    if (path->channel.path.local != to_guide.local || one_way == nullptr || one_way->voucher() == 0)
+      continue;
+    Detour detour(context_.outbox, contact->id());
+    detour.carrier = to_guide;
+    detour.voucher = one_way->voucher();
+    wire::Channel channel = path->channel;
+    channel.outbox = &detour;
+    // The way by a neighbour is no shorter than the straight one was, nor than its first hop.
+    const Duration rtt = std::max(path->path.rtt(), chain.guide()->source->path.rtt());
+    channel.send(report(Said::neighbours, channel.session, rtt, now));
+    return true;
+  }
+  return false;
+}
+
+void SelfReport::review(std::optional<Route> route, const std::deque<Contact>& contacts,
+                        const neighbours::Chain& chain, Instant now) {
+  if (!context_.options.follow || now < reported_detour_ + period()) return;
+  if ((route == Route::one_way && send_one_way(contacts, now)) ||
+      (route == Route::neighbours && send_by_guide(contacts, chain, now)))
+    reported_detour_ = now;
+}
+
+void SelfReport::leave(const std::deque<Contact>& contacts, Instant now) const {
+  for (const Contact& contact : contacts) {
+    transfer::Source* path = contact.best_source(now);
+    if (path != nullptr && contact.subscribed())
+      path->channel.send(report(Said::leaving, path->channel.session, path->path.rtt(), now));
+  }
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,53 @@
+// Tells the relays' operators that this client is there, by which route, and when it had each
+// block. wire/report.h has the message.
+//
+// 1. It has no timer. A report rides on a poll to each relay at which the client subscribes, so an
+//    idle client sends no datagram for it.
+// 2. With no relay in reach, one goes at a review instead: by the one-way path, or carried by the
+//    guide to the relay that last answered through it.
+// 3. A block is in every report for kMemory, so one lost report loses nothing.
+// 4. A hidden address has a client of its own, and so reports as any node does.
+#pragma once
+
+#include <deque>
+
+#include "client/relays/contact.h"
+#include "neighbours/chain.h"
+#include "wire/report.h"
+
+namespace tessera::client {
+
+class SelfReport {
+ public:
+  static constexpr Duration kMemory = 2 * wire::kReportPeriod + 2s;
+
+  SelfReport(Context& context, Instant now);
+  SelfReport(const SelfReport&) = delete;
+
+  // A pool's own block counts from when it is submitted.
+  void on_block(const ledger::Hash& block, Instant now);
+  void review(std::optional<Route> route, const std::deque<Contact>& contacts,
+              const neighbours::Chain& chain, Instant now);
+  // Its silence from now on is no loss.
+  void leave(const std::deque<Contact>& contacts, Instant now) const;
+
+ private:
+  Duration period() const;
+  void ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
+            Instant now);
+  // `rtt` is that of the way to the relay.
+  wire::Report report(wire::Report::Route route, const wire::Session& session, Duration rtt,
+                      Instant now) const;
+  bool send_one_way(const std::deque<Contact>& contacts, Instant now) const;
+  bool send_by_guide(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
+                     Instant now) const;
+
+  Context& context_;
+  uint64_t tag_;
+  Instant started_;
+  std::vector<std::pair<uint32_t, Instant>> blocks_;  // the oldest first
+  std::map<wire::RelayId, Instant> reported_;
+  Instant reported_detour_ = kLongAgo;
+};
+
+}  // namespace tessera::client

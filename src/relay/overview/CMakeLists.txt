@@ -1,0 +1,1 @@
+tessera_library(overview tessera_directory tessera_wire nlohmann_json::nlohmann_json)

@@ -1,0 +1,204 @@
+#include "overview/block_log.h"
+
+#include <cmath>
+
+#include "wire/report.h"
+
+namespace tessera::overview {
+namespace {
+
+// A wait is counted once the relay by which the block entered has had two chances to say so.
+constexpr Duration kNewsTime = 2200ms;
+constexpr uint32_t kBlocksRemembered = 8 * sizeof(Client::blocks);
+
+// False if that relay's is known.
+bool add_passage(Block& block, const Passage& passage) {
+  if (std::ranges::count(block.passages, passage.relay, &Passage::relay) > 0) return false;
+  block.passages.insert(
+      std::ranges::upper_bound(block.passages, passage.given, {}, &Passage::given), passage);
+  block.began = std::min(block.began, passage.offered);
+  return true;
+}
+
+// False if the client has reported that block before, or may have.
+bool note(Client& client, uint32_t number) {
+  if (number > client.last_block) {
+    const uint32_t ahead = number - std::exchange(client.last_block, number);
+    client.blocks = ahead < kBlocksRemembered ? client.blocks << ahead : 0;
+  }
+  const uint32_t behind = client.last_block - number;
+  if (behind >= kBlocksRemembered || (client.blocks >> behind & 1) != 0) return false;
+  client.blocks |= uint32_t{1} << behind;
+  return true;
+}
+
+// A full list keeps the slowest.
+void add_late(std::vector<Block::Late>& late, const Prefix& prefix, Duration delay) {
+  auto entry = std::ranges::find(late, prefix, &Block::Late::prefix);
+  if (entry == late.end() && late.size() < BlockLog::kMostLate) {
+    entry = late.insert(entry, {prefix});
+  } else if (entry == late.end()) {
+    entry = std::ranges::min_element(late, {}, &Block::Late::longest);
+    if (entry->longest >= delay) return;
+    *entry = {prefix};
+  }
+  ++entry->clients;
+  entry->longest = std::max(entry->longest, delay);
+}
+
+uint64_t blocks_summed(const History& history) {
+  uint64_t blocks = 0;
+  for (const Period& hour : history.hours) blocks += hour.blocks;
+  return blocks;
+}
+
+}  // namespace
+
+void BlockLog::Totals::Waits::add(Duration wait) {
+  ++counts.at(std::ranges::lower_bound(kBounds, wait) - kBounds.begin());
+  seconds += std::max(to_seconds(wait), 0.0);
+}
+
+Block* BlockLog::find(uint32_t short_name) {
+  const auto number = numbers_.find(short_name);
+  if (number == numbers_.end()) return nullptr;
+  // Nearly all that are asked for are among the newest.
+  return &*std::ranges::find(history_.blocks.rbegin(), history_.blocks.rend(), number->second,
+                             &Block::number);
+}
+
+void BlockLog::add(Block block) {
+  block.number = ++last_number_;
+  numbers_[wire::short_name(block.hash)] = block.number;
+  const auto before =
+      std::ranges::find_if(history_.blocks.rbegin(), history_.blocks.rend(),
+                           [&](const Block& each) { return each.began <= block.began; });
+  history_.blocks.insert(before.base(), std::move(block));
+}
+
+void BlockLog::on_passage(const Block& block) {
+  const Passage& passage = block.passages.front();
+  Block* known = find(wire::short_name(block.hash));
+  if (known == nullptr) {
+    Block first = block;
+    first.began = first.base = passage.offered;
+    add(std::move(first));
+  } else {
+    if (known->hash != block.hash || !add_passage(*known, passage)) return;
+    if (known->pool.empty() || (!block.pool.empty() && known->given() == passage.given))
+      known->pool = block.pool;
+  }
+  waits_.push_back({wire::short_name(block.hash), passage.held});
+}
+
+void BlockLog::on_held(Client& client, std::string_view pool, uint32_t block, Instant started,
+                       Instant held) {
+  Block* known = find(block);
+  if (known == nullptr || started > known->given() || !note(client, known->number)) return;
+  // A pool that had it before any relay is its miner, also if only neighbours offered it.
+  if (!pool.empty() && held < known->given() && known->pool.empty()) known->pool = pool;
+  if (!pool.empty() && known->pool == pool && held < known->given()) {
+    known->began = std::min(known->began, held);
+  } else if (held > known->counted_to) {
+    waits_.push_back({block, held, client.prefix});
+  }
+}
+
+void BlockLog::count(const Wait& wait) {
+  Block* block = find(wait.block);
+  if (block == nullptr) return;
+  const Duration waited = wait.until - block->given();
+  (wait.client ? totals_.clients : totals_.relays).add(waited);
+  if (!wait.client) return;
+  if (block->delays.bins.empty()) block->base = block->began;
+  block->delays.add(wait.until - block->base);
+  if (waited <= kClientDeadline) return;
+  ++block->late_clients;
+  add_late(block->late, *wait.client, wait.until - block->base);
+}
+
+void BlockLog::sum_oldest() {
+  const Block& block = history_.blocks.front();
+  std::deque<Period>& hours = history_.hours;
+  if (hours.empty() || block.began >= hours.back().from + 1h) hours.push_back({block.began});
+  hours.back().add(block, kWorstOfHour);
+  history_.summed_to = std::max(history_.summed_to, block.began);
+  numbers_.erase(wire::short_name(block.hash));
+  history_.blocks.pop_front();
+}
+
+void BlockLog::advance(Instant now) {
+  std::erase_if(waits_, [&](const Wait& wait) {
+    if (now < wait.until + kNewsTime) return false;
+    count(wait);
+    return true;
+  });
+  while (history_.blocks.size() > kRecent ||
+         (!history_.blocks.empty() && history_.blocks.front().began < now - kHistory)) {
+    sum_oldest();
+  }
+  while (!history_.hours.empty() && (history_.hours.front().from + 1h < now - kHistory ||
+                                     history_.hours.size() > kHistory / 1h + 2)) {
+    history_.hours.pop_front();
+  }
+}
+
+void BlockLog::merge(const History& history, Instant made) {
+  if (blocks_summed(history) > blocks_summed(history_)) {
+    history_.hours = history.hours;
+    history_.summed_to = history.summed_to;
+    std::erase_if(history_.blocks, [&](const Block& block) {
+      return block.began <= history.summed_to && numbers_.erase(wire::short_name(block.hash)) > 0;
+    });
+  }
+  for (Block theirs : history.blocks) {
+    theirs.counted_to = made;
+    Block* own = find(wire::short_name(theirs.hash));
+    if (own == nullptr && theirs.began > history_.summed_to) add(theirs);
+    if (own == nullptr || own->hash != theirs.hash) continue;
+    // Who counted from a later start has not heard of the relay by which it entered.
+    const bool saw_more = std::chrono::abs(theirs.base - own->base) > kNewsTime
+                              ? theirs.base < own->base
+                              : theirs.delays.count() > own->delays.count();
+    if (saw_more) {
+      theirs.number = own->number;
+      std::swap(*own, theirs);
+    }
+    for (const Passage& passage : theirs.passages) add_passage(*own, passage);
+    if (own->pool.empty()) own->pool = theirs.pool;
+  }
+}
+
+std::map<std::string, uint32_t> BlockLog::shares(const wire::Roster& roster,
+                                                 const PoolPercent& stated, Instant until) const {
+  std::map<std::string, double> blocks;
+  double seen = 0;
+  for (const Block& block : history_.blocks) {
+    if (block.pool.empty() || block.began > until) continue;
+    ++blocks[block.pool];
+    ++seen;
+  }
+  double all_percent = 0;
+  for (const auto& [pool, percent] : stated) all_percent += percent;
+  double total = seen;
+  if (all_percent > 0) {
+    total = std::max<double>(kRecent, seen);
+    for (const auto& [pool, percent] : stated)
+      blocks[pool] += percent / std::max(all_percent, 100.0) * (total - seen);
+  } else if (seen == 0) {
+    for (const wire::RosterPool& pool : roster.pools) total += ++blocks[pool.name];
+  }
+  std::map<std::string, uint32_t> shares;
+  for (const auto& [pool, count] : blocks) shares[pool] = std::lround(1e6 * count / total);
+  return shares;
+}
+
+void BlockLog::check() const {
+  assert(numbers_.size() == history_.blocks.size());
+  for (const Block& block : history_.blocks) {
+    assert(numbers_.at(wire::short_name(block.hash)) == block.number);
+    assert(!block.passages.empty());
+  }
+}
+
+}  // namespace tessera::overview

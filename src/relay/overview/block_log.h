@@ -1,0 +1,80 @@
+// How each block fared at the relays and the clients, and which pool it came from.
+//
+// Only a block that some relay has validated is entered. Each client counts once for each block,
+// and only for one that came while it was running.
+//
+// The last kRecent blocks are kept whole. Older ones are summed by the hour for 30 days, and only
+// each hour's slowest stay whole. With eight relays that is 3 MB, or 12 MB if every block is late
+// in kMostLate prefixes.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "overview/record.h"
+#include "wire/roster.h"
+
+namespace tessera::overview {
+
+// Of the mining power, by the pool's name.
+using PoolPercent = std::map<std::string, double>;
+
+class BlockLog {
+ public:
+  // A day of blocks. It gives a share of 40% to within a twentieth, 97 times in 100.
+  static constexpr size_t kRecent = 2880;
+  static constexpr size_t kWorstOfHour = 3;
+  static constexpr size_t kMostLate = 64;
+
+  // Since the start, for metrics.
+  struct Totals {
+    static constexpr std::array<Duration, 9> kBounds{50ms, 100ms, 250ms, 500ms, 1s,
+                                                     2s,   5s,    10s,   30s};
+    struct Waits {
+      std::array<uint64_t, kBounds.size() + 1> counts{};
+      double seconds = 0;
+
+      void add(Duration wait);
+    };
+    // Both count as the deadlines do.
+    Waits relays;
+    Waits clients;
+  };
+
+  // `block` has one passage, and nothing of clients.
+  void on_passage(const Block& block);
+  // That client, which has run since `started`, came to hold the block at `held`. `pool` is empty
+  // for a node.
+  void on_held(Client& client, std::string_view pool, uint32_t block, Instant started,
+               Instant held);
+  void advance(Instant now);
+  void merge(const History& history, Instant made);
+
+  // In parts per million, by the blocks up to `until`. `stated` makes up for those that the log
+  // does not have yet. With neither, all pools are alike.
+  std::map<std::string, uint32_t> shares(const wire::Roster& roster, const PoolPercent& stated,
+                                         Instant until) const;
+  const History& history() const { return history_; }
+  const Totals& totals() const { return totals_; }
+  void check() const;
+
+ private:
+  struct Wait {
+    uint32_t block = 0;
+    Instant until;
+    std::optional<Prefix> client;  // Without one, it is a relay's.
+  };
+
+  Block* find(uint32_t short_name);
+  void add(Block block);
+  void count(const Wait& wait);
+  void sum_oldest();
+
+  History history_;
+  boost::unordered_flat_map<uint32_t, uint32_t> numbers_;  // by short name
+  uint32_t last_number_ = 0;
+  std::vector<Wait> waits_;  // not counted yet
+  Totals totals_;
+};
+
+}  // namespace tessera::overview

@@ -1,0 +1,212 @@
+#include "overview/census.h"
+
+namespace tessera::overview {
+namespace {
+
+// A newcomer may turn out to be an heir for this long: until its forerunner counts as silent.
+constexpr Duration kNewcomer = 2 * kSilence;
+
+}  // namespace
+
+std::vector<Group> groups_of(std::span<const Client* const> clients, Instant now) {
+  struct Tally {
+    Group group;
+    std::array<uint32_t, kRouteNames.size()> routes{};
+  };
+  boost::unordered_flat_map<uint64_t, Tally> tallies;
+  for (const Client* client : clients) {
+    Tally& tally = tallies[client->prefix.key()];
+    tally.group.prefix = client->prefix;
+    ++(client->is_pool ? tally.group.pools : tally.group.nodes);
+    ++tally.routes.at(static_cast<size_t>(route_of(*client, now)));
+  }
+  std::vector<Group> groups;
+  groups.reserve(tallies.size());
+  for (const auto& [key, tally] : tallies) {
+    groups.emplace_back(tally.group).route =
+        static_cast<Route>(std::ranges::max_element(tally.routes) - tally.routes.begin());
+  }
+  std::ranges::sort(groups, {}, [](const Group& group) {
+    return std::tuple(~group.pools, ~group.nodes, group.prefix.key());
+  });
+  return groups;
+}
+
+uint32_t Census::Counts::of(uint64_t key) const {
+  const auto found = counts.find(key);
+  return found != counts.end() ? found->second : 0;
+}
+
+void Census::Counts::add(uint64_t key, int change) {
+  uint32_t& count = counts[key];
+  count += change;
+  if (count == 0) counts.erase(key);
+}
+
+Prefix Census::prefix_of(wire::Network network) const {
+  const auto origin = map_ ? map_->origin_of(network) : std::nullopt;
+  if (!origin) return {network, 0, static_cast<uint8_t>(network >= wire::kIpv4Network ? 24 : 48)};
+  const int rest = wire::kNetworkBits - origin->length;
+  return {network >> rest << rest, origin->as, origin->length};
+}
+
+bool Census::has_room(const Client& client, const Site* site) const {
+  if (site != nullptr) return by_pool_.of(mark_of(site->pool)) < kMostPerPool;
+  return size() < kMostClients && by_network_.of(client.network) < kMostPerNetwork &&
+         in_as(client.prefix) < kMostClients / 4;
+}
+
+void Census::count(const Client& client, int change) {
+  by_network_.add(client.network, change);
+  by_prefix_.add(client.prefix.key(), change);
+  by_owner_.add(client.prefix.owner(), change);
+  if (client.is_pool) by_pool_.add(mark_of(site_of(client).pool), change);
+}
+
+Client* Census::add(const Client& client, const Site* site) {
+  if (!has_room(client, site)) return nullptr;
+  Client& added = clients_.emplace(client.tag, client).first->second;
+  added.is_pool = site != nullptr;
+  added.last_block = added.blocks = 0;
+  if (site != nullptr) sites_.emplace(client.tag, *site);
+  count(added, 1);
+  return &added;
+}
+
+void Census::forget(uint64_t tag) {
+  count(clients_.at(tag), -1);
+  clients_.erase(tag);
+  sites_.erase(tag);
+}
+
+// The map may have changed, too.
+void Census::move(Client& client, wire::Network network) {
+  Client moved = client;
+  moved.network = network;
+  moved.prefix = prefix_of(network);
+  if (moved.network == client.network && moved.prefix == client.prefix) return;
+  count(client, -1);
+  if (client.is_pool || has_room(moved, nullptr)) client = moved;
+  count(client, 1);
+}
+
+Client* Census::on_sighting(const Sighting& sighting, std::string_view pool, uint8_t witness,
+                            Instant at) {
+  const wire::Report& report = sighting.report;
+  const auto found = clients_.find(report.tag);
+  Client* client = found != clients_.end() ? &found->second : nullptr;
+  if (client == nullptr) {
+    const Site site{report.tag, std::string(pool), {report.site.begin(), report.site.end()}};
+    client = add({.tag = report.tag,
+                  .network = sighting.network,
+                  .prefix = prefix_of(sighting.network),
+                  .first = at,
+                  .direct = at,
+                  .heard = at,
+                  .witnesses = {witness, witness}},
+                 pool.empty() ? nullptr : &site);
+    if (client == nullptr) return nullptr;
+  }
+  const bool direct = report.route == wire::Report::Route::relay;
+  if (direct && client->witnesses[0] != witness)
+    client->witnesses = {witness, client->witnesses[0]};
+  client->has_left |= report.route >= wire::Report::Route::leaving;
+  if (client->has_left || (report.uptime_ds != 0 && report.uptime_ds <= client->uptime_ds))
+    return client;
+
+  client->uptime_ds = report.uptime_ds;
+  client->route = static_cast<Route>(report.route);
+  client->heard = std::max(client->heard, at);
+  if (direct) {
+    client->direct = client->heard;
+    client->incident = 0;
+    move(*client, sighting.network);
+  }
+  return client;
+}
+
+void Census::adopt(const Client& client, const Site* site) {
+  const auto found = clients_.find(client.tag);
+  if (found == clients_.end()) {
+    add(client, site);
+    return;
+  }
+  Client& own = found->second;
+  const bool same_absence = own.direct < client.direct + kOverdue;
+  const bool never_direct = own.direct == own.first && own.route != Route::relay;
+  if (client.direct >= own.direct + kOverdue) {
+    own.incident = client.incident;
+  } else if (own.incident == 0 && (same_absence || never_direct)) {
+    own.incident = client.incident;
+  }
+  if (never_direct || client.direct > own.direct) {
+    own.direct = client.direct;
+    own.witnesses = client.witnesses;
+  }
+  if (client.heard > own.heard) own.route = client.route;
+  own.heard = std::max(own.heard, client.heard);
+  own.first = std::min(own.first, client.first);
+  own.is_heir |= client.is_heir;
+  own.has_left |= client.has_left;
+}
+
+uint64_t Census::estate_of(const Client& client) const {
+  return client.is_pool ? mark_of(sites_.at(client.tag).pool) : client.network;
+}
+
+void Census::find_heirs(Instant now) {
+  std::vector<const Client*> silent;
+  boost::unordered_flat_map<uint64_t, std::vector<Client*>> newcomers;
+  for (const Client& client : clients()) {
+    if (client.has_left || route_of(client, now) != Route::none) continue;
+    silent.push_back(&client);
+    newcomers.try_emplace(estate_of(client));
+  }
+  if (silent.empty()) return;
+  for (Client& client : clients()) {
+    if (client.is_heir || now >= client.first + kNewcomer) continue;
+    if (const auto estate = newcomers.find(estate_of(client)); estate != newcomers.end())
+      estate->second.push_back(&client);
+  }
+  std::vector<uint64_t> replaced;
+  for (const Client* gone : silent) {
+    const auto succeeds = [&](const Client* heir) {
+      if (heir->is_heir || heir->first <= gone->heard) return false;
+      return heir->network == gone->network || site_of(*heir).name == site_of(*gone).name;
+    };
+    const std::vector<Client*>& candidates = newcomers.at(estate_of(*gone));
+    const auto found = std::ranges::find_if(candidates, succeeds);
+    if (found == candidates.end()) continue;
+    Client& heir = **found;
+    heir.is_heir = true;
+    if (heir.route != Route::relay && heir.incident == 0) {
+      heir.incident = gone->incident;
+      if (heir.is_pool) site_of(heir).mining_ppm = site_of(*gone).mining_ppm;
+    }
+    replaced.push_back(gone->tag);
+  }
+  for (const uint64_t tag : replaced) forget(tag);
+}
+
+uint32_t Census::mining_ppm_of(const Client& client) const {
+  const Site& site = sites_.at(client.tag);
+  return site.mining_ppm / std::max(by_pool_.of(mark_of(site.pool)), 1U);
+}
+
+uint32_t Census::in_largest_as() const {
+  uint32_t largest = 0;
+  for (const auto& [owner, count] : by_owner_.counts) largest = std::max(largest, count);
+  return largest;
+}
+
+void Census::check() const {
+  Counts networks;
+  for (const Client& client : clients()) {
+    assert(client.is_pool == sites_.contains(client.tag));
+    networks.add(client.network, 1);
+  }
+  assert(networks.counts == by_network_.counts);
+  assert(size() <= kMostClients + sites_.size());
+}
+
+}  // namespace tessera::overview

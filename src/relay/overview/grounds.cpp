@@ -1,0 +1,59 @@
+#include "overview/grounds.h"
+
+#include <cmath>
+
+namespace tessera::overview {
+namespace {
+
+constexpr uint32_t kMuchMiningPpm = 50'000;
+
+uint32_t few_among(size_t clients) {
+  return clients < 8 ? 2 : std::max(static_cast<int>(std::bit_width(clients)) - 3, 3);
+}
+
+}  // namespace
+
+Grounds::Grounds(const Census& census, std::span<const Client* const> lost, size_t least_wide,
+                 Instant now)
+    : census_(census), now_(now) {
+  const size_t others = census.size() - census.in_largest_as();
+  few_ = few_among(std::min(census.size(), 2 * others + 32));
+  size_t detours = 0;
+  uint64_t silent_ppm = 0;
+  uint32_t worst_as = 0;
+  for (const Client* client : lost) {
+    worst_as = std::max(worst_as, ++by_owner_[client->prefix.owner()]);
+    if (route_of(*client, now) != Route::none) {
+      ++detours;
+    } else if (client->is_pool) {
+      silent_ppm += census.mining_ppm_of(*client);
+    }
+  }
+  many_detours_ = detours >= std::clamp<size_t>(others / 100, 1, few_);
+  much_mining_ = silent_ppm >= kMuchMiningPpm;
+  const size_t wide = others / 50 + static_cast<size_t>(std::sqrt(others));
+  wide_ = lost.size() >= least_wide && lost.size() - worst_as >= std::max<size_t>(wide, few_);
+  if (wide_) return;
+  for (const Client* client : lost) {
+    ++by_prefix_[client->prefix.key()];
+    if (stands_out(*client)) marked_prefixes_.insert(client->prefix.key());
+  }
+}
+
+bool Grounds::stands_out(const Client& client) const {
+  if (route_of(client, now_) != Route::none) return client.is_pool || many_detours_;
+  return client.is_pool && much_mining_;
+}
+
+bool Grounds::is_much(uint32_t lost, uint32_t known) const {
+  return lost >= std::max(few_, std::min((known + 1) / 2, few_ + known / 8));
+}
+
+bool Grounds::cover(const Client& client) const {
+  const Prefix& prefix = client.prefix;
+  return wide_ || marked_prefixes_.contains(prefix.key()) ||
+         is_much(by_prefix_.at(prefix.key()), census_.in_prefix(prefix)) ||
+         is_much(by_owner_.at(prefix.owner()), census_.in_as(prefix));
+}
+
+}  // namespace tessera::overview

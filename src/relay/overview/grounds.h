@@ -1,0 +1,47 @@
+// Which of the clients that have lost the relays together are more than churn.
+//
+// *A few* is 3 among dozens of clients and 14 among 70,000: more than one user's machines.
+//
+// 1. A pool on a detour; or nodes on detours, if they are a few or a hundredth of all. They are
+//    alive, so they have not just gone away.
+// 2. Silent pools with a twentieth of the mining power.
+// 3. Whoever shares a prefix with any of those.
+// 4. A few in one prefix or AS, if they are half of its clients, or a few more than an eighth.
+// 5. All of them, if the loss is *wide*: 2% of all clients and their square root, each counted
+//    without the AS that has most.
+//
+// So whatever one AS does with clients of its own, it neither gives grounds for a silent client
+// elsewhere nor takes them away.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "overview/census.h"
+
+namespace tessera::overview {
+
+class Grounds {
+ public:
+  // The sites of `lost` must have their pools' shares. A wide loss takes `least_wide` clients.
+  Grounds(const Census& census, std::span<const Client* const> lost, size_t least_wide,
+          Instant now);
+
+  // It must be one of `lost`.
+  bool cover(const Client& client) const;
+
+ private:
+  bool stands_out(const Client& client) const;
+  bool is_much(uint32_t lost, uint32_t known) const;
+
+  const Census& census_;
+  Instant now_;
+  uint32_t few_ = 0;
+  bool wide_ = false;
+  bool many_detours_ = false;
+  bool much_mining_ = false;
+  boost::unordered_flat_map<uint64_t, uint32_t> by_prefix_;
+  boost::unordered_flat_map<uint64_t, uint32_t> by_owner_;
+  boost::unordered_flat_set<uint64_t> marked_prefixes_;
+};
+
+}  // namespace tessera::overview

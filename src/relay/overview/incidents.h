@@ -1,0 +1,62 @@
+// When clients' loss of the relays is an incident, and when that is over.
+//
+// 1. An incident begins when there are Grounds among the clients that have lately been missed for
+//    kSilence. By then all victims of the same cause are overdue, so those are judged with them,
+//    and the incident has its full size from the start.
+// 2. Whoever is lost within a minute of its beginning joins it. Later losses are another incident,
+//    so one that lasts hides no new one.
+// 3. A client leaves it when it is heard directly, or when those that remain give no grounds for
+//    it. Those that went away meanwhile so do not keep it open. After a day of silence it is
+//    taken to have gone.
+// 4. It ends with its last client.
+//
+// Limits. Beyond kMostLasting, losses join the newest. Of kMostKept incidents the smallest that has
+// ended gives way, and older ones keep only their largest networks.
+#pragma once
+
+#include <functional>
+
+#include "overview/census.h"
+#include "overview/witnesses.h"
+
+namespace tessera::overview {
+
+class Incidents {
+ public:
+  static constexpr size_t kMostLasting = 16;
+  static constexpr size_t kMostKept = 256;
+  // Each pool's share in parts per million, by the blocks up to that time.
+  using Shares = std::function<std::map<std::string, uint32_t>(Instant)>;
+
+  Incidents(Census& census, const Witnesses& witnesses, Shares shares)
+      : census_(census), witnesses_(witnesses), shares_(std::move(shares)) {}
+
+  // Call it once a second. It also forgets the clients that have gone. Returns the incidents that
+  // have begun or ended.
+  std::vector<Incident> review(wire::RelayId own, Instant now);
+  // Takes a record's incidents and clients.
+  void merge(const Record& record);
+
+  const std::deque<Incident>& all() const { return incidents_; }
+  // Whom it holds at present.
+  Extent extent_of(const Incident& incident, Instant now) const;
+  void check() const;
+
+ private:
+  using Clients = std::vector<Client*>;
+
+  void weigh_pools(const Clients& clients, Instant at);
+  void strike(const Clients& lost, const Clients& overdue, Instant now);
+  Incident& incident_for(Instant since, Instant now);
+  void release(const Incident& incident, Clients& members, Instant now);
+  Extent extent_of(std::span<const Client* const> members, Instant now) const;
+  void trim(Instant now);
+
+  Census& census_;
+  const Witnesses& witnesses_;
+  Shares shares_;
+  std::deque<Incident> incidents_;
+  uint32_t last_id_ = 0;
+};
+
+}  // namespace tessera::overview

@@ -1,0 +1,83 @@
+// What relays tell each other so that each has the overview of the whole network. Times are ages,
+// so no wall clock matters.
+#pragma once
+
+#include "wire/networks.h"
+#include "wire/report.h"
+
+namespace tessera::overview {
+
+// Stands for a pool's name, whatever its place on each relay's roster. 0 is none.
+using PoolMark = uint64_t;
+inline PoolMark mark_of(std::string_view pool) {
+  return wire::siphash({}, bytes_of_text(pool)) | 1;
+}
+
+// A relay's own state.
+struct Vitals {
+  bool advertising = false;
+  bool behind = false;
+  uint8_t peers_heard = 0;
+  uint32_t height = 0;
+  uint32_t nodes = 0;  // that subscribe
+  uint32_t pools = 0;
+  uint32_t port_mbit = 0;
+  uint32_t load_ppm = 0;  // of its port, over about a minute
+  uint32_t uptime_s = 0;
+
+  TESSERA_FIELDS(advertising, behind, peers_heard, height, nodes, pools, port_mbit, load_ppm,
+                 uptime_s)
+};
+
+// A report as a relay has taken it, with the tag revealed.
+struct Sighting {
+  uint16_t ago_ms = 0;
+  wire::Network network = 0;
+  wire::List<PoolMark, 1> pool;
+  wire::Report report;
+
+  TESSERA_FIELDS(ago_ms, network, pool, report)
+};
+
+struct PassageNews {
+  ledger::Hash block;
+  uint32_t height = 0;
+  uint32_t bytes = 0;
+  PoolMark pool = 0;
+  // How long ago it was offered, given, held and announced.
+  std::array<Duration, 4> ago{};
+
+  TESSERA_FIELDS(block, height, bytes, pool, ago)
+};
+
+// Goes to every peer once a second, and whenever it is full.
+struct News {
+  static constexpr wire::Type kType = wire::Type{0x4d};
+  uint32_t run = 0;  // new at every start
+  uint32_t serial = 0;
+  Vitals vitals;
+  wire::List<PassageNews, 12> passages;
+  wire::List<Sighting, 48> sightings;
+
+  TESSERA_FIELDS(run, serial, vitals, passages, sightings)
+};
+
+struct AskRecord {
+  static constexpr wire::Type kType = wire::Type{0x4e};
+  uint32_t offset = 0;
+
+  TESSERA_FIELDS(offset)
+};
+
+struct RecordPiece {
+  static constexpr wire::Type kType = wire::Type{0x4f};
+  uint64_t checksum = 0;  // of the whole, which tells one copy from the next
+  uint32_t age_ms = 0;
+  uint32_t size = 0;
+  uint32_t offset = 0;
+  ByteView bytes;
+
+  TESSERA_FIELDS(checksum, age_ms, size, offset, bytes)
+};
+
+}  // namespace tessera::overview

@@ -1,0 +1,187 @@
+#include "overview/overview.h"
+
+namespace tessera::overview {
+namespace {
+
+template <class Message>
+size_t size_of(const Message& message) {
+  wire::DatagramBuffer buffer;
+  Writer out(buffer);
+  wire::encode(out, message);
+  return out.written().size();
+}
+
+size_t room_in_news() {
+  static const size_t room = wire::kMaxPayload - size_of(News{});
+  return room;
+}
+
+PassageNews news_of(const Block& block, Instant now) {
+  const Passage& own = block.passages.front();
+  return {block.hash,
+          block.height,
+          block.bytes,
+          block.pool.empty() ? 0 : mark_of(block.pool),
+          {now - own.offered, now - own.given, now - own.held, now - own.announced}};
+}
+
+}  // namespace
+
+Overview::Overview(wire::RelayId id, wire::RosterPtr roster, uint64_t seed, Broadcast broadcast)
+    : id_(id),
+      broadcast_(std::move(broadcast)),
+      incidents_(census_, witnesses_,
+                 [this](Instant until) { return blocks_.shares(*roster_, stated_shares_, until); }),
+      news_{.run = static_cast<uint32_t>(wire::siphash({seed, 0}, {}))} {
+  set_roster(std::move(roster));
+}
+
+void Overview::set_roster(wire::RosterPtr roster) {
+  roster_ = std::move(roster);
+  witnesses_.set_roster(*roster_);
+  pools_.clear();
+  for (const wire::RosterPool& pool : roster_->pools) pools_[mark_of(pool.name)] = pool.name;
+  std::vector<uint64_t> dismissed;
+  for (const auto& [tag, site] : census_.sites()) {
+    if (!pools_.contains(mark_of(site.pool))) dismissed.push_back(tag);
+  }
+  for (const uint64_t tag : dismissed) census_.forget(tag);
+}
+
+std::string_view Overview::pool_named(PoolMark mark) const {
+  const auto found = pools_.find(mark);
+  return found != pools_.end() ? found->second : "";
+}
+
+bool Overview::take(const Sighting& sighting, wire::RelayId witness, Instant at) {
+  const std::string_view pool = sighting.pool.empty() ? "" : pool_named(sighting.pool.front());
+  if (pool.empty() != sighting.pool.empty()) return false;
+  Client* client = census_.on_sighting(sighting, pool, witness, at);
+  if (client == nullptr) {
+    ++uncounted_;
+    return false;
+  }
+  const Instant started = at - sighting.report.uptime_ds * 100ms;
+  for (const wire::Report::Held& held : sighting.report.blocks)
+    blocks_.on_held(*client, pool, held.block, started, at - held.ago_ms * 1ms);
+  return true;
+}
+
+void Overview::on_report(const wire::Report& report, wire::Network network, std::string_view pool,
+                         Instant now) {
+  Sighting sighting{.network = network, .report = report};
+  if (!pool.empty()) sighting.pool = {mark_of(pool)};
+  if (pool.empty()) sighting.report.site.clear();
+  if (!take(sighting, id_, now)) return;
+  const size_t bytes = size_of(sighting);
+  if (news_bytes_ + bytes > room_in_news() || news_.sightings.size() == news_.sightings.capacity())
+    send_news(now);
+  news_.sightings.push_back(sighting);
+  sighted_.push_back(now);
+  news_bytes_ += bytes;
+}
+
+void Overview::on_passage(const Block& block) {
+  blocks_.on_passage(block);
+  passages_.push_back(block);
+  repeats_.push_back(block);
+}
+
+// Passages go first, since a peer drops what is reported of a block that it does not know.
+void Overview::send_news(Instant now) {
+  const auto send = [&](News& news) {
+    news.serial = ++news_.serial;
+    witnesses_.on_news(id_, news, now);
+    broadcast_(news);
+    news.passages.clear();
+    news.sightings.clear();
+  };
+  News of_blocks{.run = news_.run, .vitals = news_.vitals};
+  for (const Block& block : passages_) {
+    of_blocks.passages.push_back(news_of(block, now));
+    if (of_blocks.passages.size() == of_blocks.passages.capacity() || &block == &passages_.back())
+      send(of_blocks);
+  }
+  for (size_t i = 0; i < sighted_.size(); ++i)
+    news_.sightings[i].ago_ms = std::clamp<int64_t>((now - sighted_[i]) / 1ms, 0, UINT16_MAX);
+  if (passages_.empty() || !sighted_.empty()) send(news_);
+  passages_.clear();
+  sighted_.clear();
+  news_bytes_ = 0;
+}
+
+void Overview::on_news(wire::RelayId from, const News& news, Instant sent) {
+  if (!witnesses_.on_news(from, news, sent)) return;
+  for (const PassageNews& told : news.passages) {
+    const auto at = [&](size_t stage) {
+      return sent - std::clamp<Duration>(told.ago.at(stage), 0s, kHistory);
+    };
+    blocks_.on_passage({.hash = told.block,
+                        .height = told.height,
+                        .bytes = told.bytes,
+                        .pool = std::string(pool_named(told.pool)),
+                        .passages = {{from, at(0), at(1), at(2), at(3)}}});
+  }
+  for (const Sighting& sighting : news.sightings)
+    take(sighting, from, sent - sighting.ago_ms * 1ms);
+}
+
+void Overview::tick(const Vitals& vitals, Instant now) {
+  news_.vitals = vitals;
+  send_news(now);
+  passages_ = std::exchange(repeats_, {});
+  witnesses_.review(now);
+  blocks_.advance(now);
+  for (Incident& changed : incidents_.review(id_, now)) {
+    ++change_count_;
+    if (changes_.size() < 2 * Incidents::kMostLasting) changes_.push_back(std::move(changed));
+  }
+}
+
+void Overview::merge(const Record& record) {
+  incidents_.merge(record);
+  blocks_.merge(record.history, record.now);
+  set_roster(roster_);
+}
+
+Record Overview::record(Part part, Instant now, WallTime wall) const {
+  Record record{.now = now, .wall_ms = wall.time_since_epoch().count()};
+  if (part == Part::prefixes) {
+    for (const wire::RosterRelay& relay : roster_->relays) {
+      for (const auto& addresses : {relay.addresses, relay.mesh_addresses}) {
+        for (const wire::Endpoint& address : addresses)
+          record.groups.push_back({census_.prefix_of(wire::network_of(address))});
+      }
+    }
+    std::vector<const Client*> clients;
+    for (const Client& client : census_.clients()) {
+      if (!client.has_left) clients.push_back(&client);
+    }
+    std::ranges::copy(groups_of(clients, now), std::back_inserter(record.groups));
+    return record;
+  }
+  record.incidents = incidents_.all();
+  record.history = blocks_.history();
+  if (part == Part::findings) {
+    for (Incident& incident : record.incidents) {
+      if (!incident.lasts()) continue;
+      // With nobody left, it ends at the next tick.
+      Extent present = incidents_.extent_of(incident, now);
+      if (present.clients() > 0) incident.worst = std::move(present);
+    }
+    return record;
+  }
+  record.clients.reserve(census_.size());
+  std::ranges::copy(census_.clients(), std::back_inserter(record.clients));
+  for (const auto& [tag, site] : census_.sites()) record.sites.push_back(site);
+  return record;
+}
+
+void Overview::check() const {
+  census_.check();
+  incidents_.check();
+  blocks_.check();
+  assert(sighted_.size() == news_.sightings.size() && news_bytes_ <= room_in_news());
+}
+
+}  // namespace tessera::overview

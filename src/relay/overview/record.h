@@ -1,0 +1,209 @@
+// All that a relay knows of the network's health, as plain data. The same bytes go to its disk, to
+// a peer that has been away, and to the operator's commands.
+#pragma once
+
+#include <deque>
+
+#include "ledger/hash.h"
+#include "overview/delays.h"
+#include "wire/networks.h"
+
+namespace tessera::overview {
+
+// P1 and P2. Both count from when the first relay has every byte.
+inline constexpr Duration kRelayDeadline = 2s;
+inline constexpr Duration kClientDeadline = 5s;
+inline constexpr Duration kHistory = 30 * 24h;
+
+// The best first. The first three are wire::Report's.
+enum class Route : uint8_t { relay, neighbours, one_way, none };
+inline constexpr std::array<std::string_view, 4> kRouteNames{"relay", "neighbours", "one_way",
+                                                             "none"};
+inline std::string_view to_string(Route route) {
+  return kRouteNames.at(static_cast<size_t>(route));
+}
+
+// As the AS map has it. Where that says nothing, it is a /24 or a /48 of AS 0.
+struct Prefix {
+  wire::Network first = 0;
+  uint32_t as = 0;
+  uint8_t length = 0;
+
+  uint64_t key() const { return first << 8 | length; }
+  // Its AS, or the /16 or /32 that stands in for one.
+  uint64_t owner() const;
+  auto operator<=>(const Prefix&) const = default;
+
+  TESSERA_FIELDS(first, as, length)
+};
+std::string to_string(const Prefix& prefix);
+
+// One run of a client's program.
+struct Client {
+  uint64_t tag = 0;
+  wire::Network network = 0;
+  Prefix prefix;
+  Instant first;   // when it was first heard
+  Instant direct;  // when last without a neighbour's help, or else `first`
+  Instant heard;   // when last in any way
+  uint32_t uptime_ds = 0;
+  uint32_t incident = 0;  // 0: none
+  Route route = Route::relay;
+  std::array<uint8_t, 2> witnesses{};  // the last two relays to hear it
+  bool is_pool = false;
+  bool has_left = false;    // It said so.
+  bool is_heir = false;     // It stands for a client that has fallen silent.
+  uint32_t last_block = 0;  // the highest Block::number that it has reported
+  uint32_t blocks = 0;      // Bit I: it has reported the one I below that.
+
+  TESSERA_FIELDS(tag, network, prefix, first, direct, heard, uptime_ds, incident, route, witnesses,
+                 is_pool, has_left, is_heir, last_block, blocks)
+};
+
+// What is known besides of a client with a pool's key.
+struct Site {
+  uint64_t tag = 0;
+  std::string pool;
+  std::string name;
+  uint32_t mining_ppm = 0;  // while it is in an incident: its pool's share when that began
+
+  TESSERA_FIELDS(tag, pool, name, mining_ppm)
+};
+
+// The clients in one prefix.
+struct Group {
+  Prefix prefix;
+  uint32_t nodes = 0;
+  uint32_t pools = 0;
+  Route route = Route::none;  // of most of them
+
+  TESSERA_FIELDS(prefix, nodes, pools, route)
+};
+
+// Whom an incident has struck.
+struct Extent {
+  struct StruckSite {
+    std::string pool;
+    std::string name;
+    Prefix prefix;
+    Route route = Route::none;
+    uint32_t mining_ppm = 0;
+
+    TESSERA_FIELDS(pool, name, prefix, route, mining_ppm)
+  };
+  uint32_t nodes = 0;
+  uint32_t mining_ppm = 0;
+  // Of those, what is not heard in any way.
+  uint32_t silent_nodes = 0;
+  uint32_t silent_mining_ppm = 0;
+  std::vector<StruckSite> sites;
+  std::vector<Group> groups;  // the largest first
+  uint32_t groups_left_out = 0;
+
+  size_t clients() const { return nodes + sites.size(); }
+  void keep_groups(size_t most);
+
+  TESSERA_FIELDS(nodes, mining_ppm, silent_nodes, silent_mining_ppm, sites, groups, groups_left_out)
+};
+
+struct Incident {
+  uint32_t id = 0;  // Each relay has its own.
+  Instant since;
+  Instant noticed;
+  Instant until = kNever;
+  Extent worst;
+
+  bool lasts() const { return until == kNever; }
+
+  TESSERA_FIELDS(id, since, noticed, until, worst)
+};
+
+// A block's way through one relay.
+struct Passage {
+  uint8_t relay = 0;
+  Instant offered;
+  Instant given;  // It had every byte.
+  Instant held;
+  Instant announced;
+
+  TESSERA_FIELDS(relay, offered, given, held, announced)
+};
+
+struct Block {
+  struct Late {
+    Prefix prefix;
+    uint32_t clients = 0;
+    Duration longest{};  // from `base`
+
+    TESSERA_FIELDS(prefix, clients, longest)
+  };
+  ledger::Hash hash;
+  uint32_t height = 0;
+  uint32_t bytes = 0;
+  uint32_t number = 0;            // in the order in which this relay learnt of them
+  std::string pool;               // empty if unknown
+  Instant began;                  // the pool's first byte, as nearly as is known
+  Instant base;                   // `began` as it was known when the first client was counted
+  Instant counted_to = kLongAgo;  // Whoever had it by then may be in `delays` already.
+  std::vector<Passage> passages;  // never empty; the first to be given it comes first
+  Delays delays;                  // of clients, from `base`
+  uint32_t late_clients = 0;
+  std::vector<Late> late;
+
+  Instant given() const { return passages.front().given; }
+  uint32_t late_relays() const;
+  Duration clients_within(double share) const { return delays.quantile(share) + (base - began); }
+  // Until the last relay or client had it.
+  Duration time_to_all() const;
+
+  TESSERA_FIELDS(hash, height, bytes, number, pool, began, base, counted_to, passages, delays,
+                 late_clients, late)
+};
+
+// The sum of some blocks.
+struct Period {
+  Instant from;
+  uint32_t blocks = 0;
+  uint64_t passages = 0;
+  uint64_t late_relays = 0;
+  uint64_t late_clients = 0;
+  Delays delays;
+  std::vector<Block> worst;  // the slowest first
+
+  void add(const Block& block, size_t most_worst);
+  void add(const Period& other, size_t most_worst);
+
+  TESSERA_FIELDS(from, blocks, passages, late_relays, late_clients, delays, worst)
+};
+
+struct History {
+  std::deque<Period> hours;  // of the blocks that began up to `summed_to`
+  Instant summed_to = kLongAgo;
+  std::deque<Block> blocks;  // the later ones
+
+  TESSERA_FIELDS(hours, summed_to, blocks)
+};
+
+struct Record {
+  Instant now;
+  int64_t wall_ms = 0;  // the same moment
+  std::vector<Client> clients;
+  std::vector<Site> sites;
+  std::vector<Group> groups;       // of all clients; only for the list of prefixes to watch
+  std::deque<Incident> incidents;  // the oldest first
+  History history;
+
+  int64_t wall_ms_at(Instant time) const { return wall_ms + (time - now) / 1ms; }
+
+  TESSERA_FIELDS(now, wall_ms, clients, sites, groups, incidents, history)
+};
+
+// Above what the fullest tables take.
+inline constexpr size_t kMostRecordBytes = size_t{64} << 20;
+
+Bytes to_bytes(const Record& record);
+// Nothing if the bytes are damaged, or of another layout. With `made`, all its instants are moved
+// to a clock on which it was made then.
+std::optional<Record> parse_record(ByteView bytes, std::optional<Instant> made = {});
+
+}  // namespace tessera::overview

@@ -1,0 +1,59 @@
+#include "overview/witnesses.h"
+
+namespace tessera::overview {
+namespace {
+
+// A watch breaks when over a fifth of about the last twenty news are lost. Below that, under 1% of
+// the clients that have no other witness lose three reports in a row.
+constexpr double kFading = 0.95;
+constexpr double kMostLost = 4;
+
+}  // namespace
+
+void Witnesses::set_roster(const wire::Roster& roster) {
+  std::erase_if(relays_, [&](const auto& entry) { return roster.find(entry.first) == nullptr; });
+  for (const wire::RosterRelay& relay : roster.relays) relays_.try_emplace(relay.id);
+}
+
+bool Witnesses::on_news(wire::RelayId from, const News& news, Instant now) {
+  const auto found = relays_.find(from);
+  if (found == relays_.end()) return false;
+  Relay& relay = found->second;
+  const bool same_run = news.run == relay.run;
+  if (same_run && news.serial <= relay.serial) return false;
+  relay.lost = relay.lost * kFading + (news.serial - relay.serial - 1);
+  if (!same_run || now > relay.heard + kBreak || relay.lost > kMostLost) {
+    relay.watching_since = kNever;
+    relay.lost = 0;
+  }
+  const bool serves = news.vitals.advertising && !news.vitals.behind;
+  relay.watching_since = serves ? std::min(relay.watching_since, now) : kNever;
+  relay.vitals = news.vitals;
+  relay.heard = now;
+  relay.run = news.run;
+  relay.serial = news.serial;
+  return true;
+}
+
+void Witnesses::review(Instant now) {
+  all_watching_since_ = kLongAgo;
+  for (auto& [id, relay] : relays_) {
+    if (now > relay.heard + kBreak) relay.watching_since = kNever;
+    all_watching_since_ = std::max(all_watching_since_, relay.watching_since);
+  }
+}
+
+Instant Witnesses::watching_since(wire::RelayId relay) const {
+  const auto found = relays_.find(relay);
+  return found != relays_.end() ? found->second.watching_since : kNever;
+}
+
+// After a break the client may have moved to any other relay.
+Instant Witnesses::missed_since(const Client& client) const {
+  const bool watched = std::ranges::any_of(client.witnesses, [&](wire::RelayId relay) {
+    return watching_since(relay) <= client.direct;
+  });
+  return watched ? client.direct : std::max(client.direct, all_watching_since_);
+}
+
+}  // namespace tessera::overview

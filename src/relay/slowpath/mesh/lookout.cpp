@@ -1,0 +1,215 @@
+#include "slowpath/mesh/lookout.h"
+
+#include "wire/dispatch.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using overview::Overview;
+using Route = wire::Report::Route;
+
+constexpr uint32_t kRenewalsWithoutReport = 2;
+constexpr Duration kLoadMemory = 1min;
+// A peer that was not heard for so long may have seen blocks and clients that this relay has not.
+constexpr Duration kAway = wire::kReportPeriod;
+constexpr Duration kSecondFetch = 2 * overview::kSilence;
+// A fetch takes 14 Mbit/s, or a twentieth of the port.
+constexpr Duration kLeastPause = 20ms;
+constexpr size_t kPortShares = 20;
+// The record is written whole, so a large one waits longer: 2 GB a day at most. After a crash the
+// peers have the rest. The start or the end of an incident is written at once.
+constexpr double kKeptBytesPerS = 23'000;
+constexpr Duration kLeastKeepPeriod = 10s;
+
+}  // namespace
+
+Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
+    : context_(context),
+      mesh_(mesh),
+      overview_(context.identity.id, context.identity.roster, context.seed,
+                [this](const overview::News& news) {
+                  for (auto& [id, peer] : mesh_.peers()) {
+                    if (peer.heard()) peer.channel().send(news);
+                  }
+                }),
+      started_(now),
+      keep_at_(now + kLeastKeepPeriod) {}
+
+// A client of an earlier release sends no reports, and shows itself by its renewals. One that only
+// changes its relays has no such rhythm.
+bool Lookout::renews_without_reports(uint64_t socket, Instant now) {
+  if (renewals_.size() >= overview::Census::kMostClients && !renewals_.contains(socket))
+    return false;
+  Renewals& renewals = renewals_.try_emplace(socket, Renewals{now}).first->second;
+  if (now - std::exchange(renewals.last, now) >= wire::kReportPeriod / 2) ++renewals.regular;
+  return renewals.regular >= kRenewalsWithoutReport;
+}
+
+bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& sender,
+                          const wire::Delivery& delivery, Instant now) {
+  const bool carried = delivery.voucher.has_value();
+  const bool is_report = sealed.type() == wire::Report::kType;
+  if (is_report ? !(carried ? sender.vouched : sender.proven)
+                : sealed.type() != wire::Type::subscribe || !sender.proven)
+    return false;
+  // The keyring takes a new roster a moment before the slow path does.
+  const std::vector<wire::RosterPool>& pools = context_.roster().pools;
+  const bool is_pool = sender.kind == fastpath::SenderKind::pool;
+  if (is_pool && sender.member >= pools.size()) return is_report;
+  const std::string_view pool = is_pool ? pools[sender.member].name : std::string_view();
+  const wire::Endpoint& from = delivery.path.remote;
+  const uint64_t socket = wire::siphash({}, bytes_of(from));
+  if (!is_report) {
+    if (renews_without_reports(socket, now)) {
+      overview_.on_report({.tag = socket, .route = carried ? Route::one_way : Route::relay},
+                          wire::network_of(from), pool, now);
+    }
+    return false;
+  }
+  return wire::dispatch(sealed, [&](wire::Report report) {
+    if (const auto found = renewals_.find(socket); found != renewals_.end()) {
+      if (found->second.regular >= kRenewalsWithoutReport)
+        overview_.on_report({.tag = socket, .route = Route::leaving}, wire::network_of(from), pool,
+                            now);
+      renewals_.erase(found);
+    }
+    // No client can choose the tag that stands for another's socket.
+    report.tag = wire::siphash({}, bytes_of(wire::toggle_tag(report.tag, sender.session)));
+    if (carried && report.route == Route::relay) report.route = Route::one_way;
+    overview_.on_report(report, wire::network_of(from), pool, now);
+  });
+}
+
+void Lookout::on_news(const Peer& peer, const overview::News& news, Instant sent) {
+  const auto& relays = overview_.witnesses().relays();
+  const Duration away = sent - relays.at(peer.id).heard;
+  // One that has restarted meanwhile knows no more than this relay, unless that has too.
+  const bool knows_more = sent < started_ + kSecondFetch || news.vitals.uptime_s * 1s > kAway;
+  if (away > kAway && knows_more) {
+    const auto chosen = fetch_ ? relays.find(fetch_->peer) : relays.end();
+    if (!fetch_ || !fetch_->again || chosen == relays.end() ||
+        news.vitals.uptime_s > chosen->second.vitals.uptime_s)
+      fetch_ = {peer.id, sent + Overview::kTick};
+  }
+  overview_.on_news(peer.id, news, sent);
+}
+
+bool Lookout::from_peer(Peer& peer, const wire::Sealed& sealed, Instant now) {
+  const auto is_new = [&] { return !mesh_.is_old(peer, sealed.envelope.pass, now); };
+  const Instant sent = now - peer.source->path.rtt() / 2;
+  return wire::dispatch(
+      sealed,
+      [&](const overview::News& news) {
+        if (peer.heard() && is_new()) on_news(peer, news, sent);
+      },
+      [&](const overview::AskRecord& ask) {
+        const auto copy = [&] {
+          return to_bytes(overview_.record(Overview::Part::all, now, context_.wall));
+        };
+        giver_.on_ask(peer.channel(), ask, copy, now);
+      },
+      [&](const overview::RecordPiece& piece) {
+        if (!fetch_ || fetch_->peer != peer.id || !fetch_->pieces || !is_new()) return;
+        const std::optional<overview::Record> record = fetch_->pieces->on_piece(piece, sent);
+        if (!record) return;
+        overview_.merge(*record);
+        fetch_ =
+            fetch_->again ? std::optional(Fetch{peer.id, now + kSecondFetch, false}) : std::nullopt;
+      });
+}
+
+void Lookout::on_download_ended(const transfer::Download& download) {
+  if (!download.block()) return;
+  given_.push_front(
+      {download.hash(), {context_.identity.id, download.started(), download.last_progress()}});
+}
+
+void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, std::string_view pool,
+                          Instant now) {
+  const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
+  overview::Passage passage =
+      given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
+  passage.held = now;
+  if (unannounced_.size() == overview::BlockLog::kRecent) return;
+  unannounced_.push_back({.hash = entry.hash,
+                          .height = entry.height,
+                          .bytes = static_cast<uint32_t>(bytes),
+                          .pool = std::string(pool),
+                          .passages = {passage}});
+}
+
+// Only the wall clock can say how long the relay was down.
+void Lookout::restore(Instant now) {
+  const ByteView bytes = context_.host.kept(Host::Memo::overview);
+  std::optional<overview::Record> record = overview::parse_record(bytes);
+  if (!record) return;
+  const int64_t wall_ms = context_.wall.time_since_epoch().count();
+  const int64_t down_ms =
+      std::clamp<int64_t>(wall_ms - record->wall_ms, 0, overview::kHistory / 1ms);
+  record = overview::parse_record(bytes, now - down_ms * 1ms);
+  if (record) overview_.merge(*record);
+}
+
+void Lookout::measure_port(overview::Vitals& vitals, Instant now) {
+  const transfer::Port& port = context_.port;
+  const uint64_t before = std::exchange(port_bytes_, port.charged());
+  const double seconds = to_seconds(now - ticked_);
+  const double lately = static_cast<double>(port_bytes_ - before) / port.ceiling() / seconds;
+  load_ = std::lerp(lately, load_, std::exp(-seconds / to_seconds(kLoadMemory)));
+  vitals.load_ppm = static_cast<uint32_t>(1e6 * std::min(load_, 1.0));
+  vitals.port_mbit = static_cast<uint32_t>(port.ceiling() / transfer::mbit_to_bytes_per_s(1));
+}
+
+void Lookout::keep(Instant now) {
+  if (keep_at_ == kNever || (now < keep_at_ && overview_.changes() == changes_kept_)) return;
+  changes_kept_ = overview_.changes();
+  keep_at_ = kNever;
+  const Bytes bytes = to_bytes(overview_.record(Overview::Part::all, now, context_.wall));
+  const Duration pause = from_seconds(static_cast<double>(bytes.size()) / kKeptBytesPerS);
+  context_.host.keep(Host::Memo::overview, bytes, [this, pause](Instant done) {
+    keep_at_ = done + std::max(pause, kLeastKeepPeriod);
+  });
+}
+
+Instant Lookout::advance_fetch(Instant now) {
+  if (!fetch_ || now < fetch_->at) return kNever;
+  const auto peer = mesh_.peers().find(fetch_->peer);
+  overview::RecordFetch& pieces = fetch_->pieces ? *fetch_->pieces : fetch_->pieces.emplace(now);
+  if (peer != mesh_.peers().end() && peer->second.heard() && !pieces.has_failed(now)) {
+    const Duration pause = context_.port.time_for(kPortShares * overview::kWindowBytes);
+    return pieces.advance(peer->second.channel(), std::max(pause, kLeastPause), now);
+  }
+  auto next = mesh_.peers().upper_bound(fetch_->peer);
+  if (next == mesh_.peers().end()) next = mesh_.peers().begin();
+  fetch_ = next != mesh_.peers().end()
+               ? std::optional(Fetch{next->first, now + Overview::kTick, fetch_->again})
+               : std::nullopt;
+  return kNever;
+}
+
+Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
+  if (ticked_ == kLongAgo) restore(now);
+  if (vitals.advertising) {
+    for (overview::Block& block : std::exchange(unannounced_, {})) {
+      block.passages.front().announced = now;
+      overview_.on_passage(block);
+    }
+  }
+  const auto due = [&] { return ticked_ + Overview::kTick * (busy ? 3 : 2) / 2; };
+  if (now >= due()) {
+    measure_port(vitals, now);
+    vitals.uptime_s = (now - started_) / 1s;
+    ticked_ = now;
+    overview_.tick(vitals, now);
+    giver_.advance(now);
+    erase_if(renewals_, [&](const auto& each) {
+      return now >= each.second.last + (each.second.regular < kRenewalsWithoutReport
+                                            ? overview::kOverdue
+                                            : overview::kSilence);
+    });
+    if (!busy || now - kLoadMemory >= keep_at_) keep(now);
+  }
+  return std::min(due(), advance_fetch(now));
+}
+
+}  // namespace tessera::slowpath
