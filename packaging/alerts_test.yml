@@ -127,3 +127,24 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 630m
         exp_samples: [{labels: '{alertname="TesseraClientLoss"}', value: 1}]
+
+  # From minute 10 to 20 there is an incident, a tenth of the clients are late, and a port is 45% full.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_network_incidents{job="tessera",instance="a"}', values: 0x9 1x10 0x20}
+      - {series: 'tessera_network_incidents{job="tessera",instance="b"}', values: 0x9 1x10 0x20}
+      - {series: tessera_relay_port_load_ratio, values: 0.3x9 0.45x10 0.3x20}
+      - {series: 'tessera_network_block_wait_seconds_count{at="client"}', values: 0+100x41}
+      - series: 'tessera_network_block_wait_seconds_bucket{at="client",le="5"}'
+        values: 0+100x9 990+90x10 1990+100x20
+      - {series: 'tessera_network_block_wait_seconds_count{at="relay"}', values: 0+16x41}
+      - {series: 'tessera_network_block_wait_seconds_bucket{at="relay",le="2.0"}', values: 0+16x41}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m35s, exp_samples: []}
+      - expr: count by (alertname, at) (ALERTS{alertstate="firing"})
+        eval_time: 18m45s
+        exp_samples:
+          - {labels: '{alertname="TesseraIncident"}', value: 1}
+          - {labels: '{alertname="TesseraBlocksLate", at="client"}', value: 1}
+          - {labels: '{alertname="TesseraPortFilling"}', value: 1}
+      - {expr: ALERTS, eval_time: 35m, exp_samples: []}

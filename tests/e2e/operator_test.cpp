@@ -84,11 +84,12 @@ TEST_F(Operator, EveryMetricThatAnAlertOrTheDashboardUsesExists) {
   const std::string rules =
       read_text(TESSERA_SOURCE_DIR "/packaging/alerts.yml") +
       Json::parse(read_text(TESSERA_SOURCE_DIR "/packaging/dashboard.json")).dump();
-  const std::regex name("tessera_relay_\\w+");
+  const std::regex name("tessera_(relay|network)_\\w+");
   const std::set<std::string> used(std::sregex_token_iterator(rules.begin(), rules.end(), name),
                                    {});
   EXPECT_GT(used.size(), 10);
   for (const std::string& metric : used) {
+    if (metric == "tessera_network_incident_as_clients") continue;  // It takes an incident.
     EXPECT_THAT(metrics, testing::ContainsRegex("\n" + metric + "[ {]"));
   }
 }

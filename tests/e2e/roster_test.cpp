@@ -283,9 +283,6 @@ TEST_F(SignedRoster, AClientRefusesAtSighupWhatWouldStopItsNextStart) {
     EXPECT_THAT(run(command), Exits(2, why));
   };
   wire::Roster roster = *files_.roster;
-  roster.pools.clear();
-  refuses(roster, "belongs to no pool");
-  roster = *files_.roster;
   roster.relays.resize(1);
   roster.relays[0].addresses = {*wire::parse_endpoint("[::1]:8400")};
   refuses(roster, "an address of the family");

@@ -5,6 +5,8 @@
 namespace tessera::overview {
 namespace {
 
+using Told = Incident::Told;
+
 // Losses within this count as together. Routes converge in less.
 constexpr Duration kWave = 30s;
 constexpr Duration kJoining = 1min;
@@ -69,7 +71,7 @@ void Incidents::release(const Incident& incident, Clients& members, Instant now)
   });
 }
 
-std::vector<Incident> Incidents::review(wire::RelayId own, Instant now) {
+std::vector<Incident> Incidents::review(Instant now) {
   census_.find_heirs(now);
   Clients lost;
   Clients overdue;
@@ -79,7 +81,7 @@ std::vector<Incident> Incidents::review(wire::RelayId own, Instant now) {
     if (now < client.direct + kOverdue) continue;
     const bool silent = route_of(client, now) == Route::none;
     const Instant since = silent ? witnesses_.missed_since(client)
-                                 : std::max(client.direct, witnesses_.watching_since(own));
+                                 : std::max(client.direct, witnesses_.watching_since(own_));
     const Duration missed = now - std::min(since, now);
     const bool in_wave = missed < kSilence + kWave;
     if (silent && client.incident == 0 &&
@@ -93,7 +95,6 @@ std::vector<Incident> Incidents::review(wire::RelayId own, Instant now) {
   strike(lost, overdue, now);
   for (const uint64_t tag : gone) census_.forget(tag);
 
-  std::vector<Incident> changed;
   std::map<uint32_t, Clients> members;
   if (std::ranges::any_of(incidents_, &Incident::lasts)) {
     for (Client& client : census_.clients()) {
@@ -103,11 +104,14 @@ std::vector<Incident> Incidents::review(wire::RelayId own, Instant now) {
   for (Incident& incident : incidents_) {
     if (!incident.lasts()) continue;
     Clients& its = members[incident.id];
-    const bool begins = incident.worst.clients() == 0;
-    if (!begins) release(incident, its, now);
+    if (incident.worst.clients() > 0) release(incident, its, now);
     if (its.size() > incident.worst.clients()) incident.worst = extent_of(its, now);
     if (its.empty()) incident.until = now;
-    if (begins || its.empty()) changed.push_back(incident);
+  }
+  std::vector<Incident> changed;
+  for (Incident& incident : incidents_) {
+    const Told due = incident.lasts() ? Told::beginning : Told::end;
+    if (std::exchange(incident.told, due) != due) changed.push_back(incident);
   }
   trim(now);
   return changed;
@@ -168,11 +172,12 @@ void Incidents::merge(const Record& record) {
       own = incidents_.insert(
           std::ranges::upper_bound(incidents_, theirs.since, {}, &Incident::since), theirs);
       own->id = ++last_id_;
+      if (record.relay != own_) own->told = theirs.lasts() ? Told::nothing : Told::end;
     } else if (theirs.worst.clients() > own->worst.clients()) {
       own->worst = theirs.worst;
     }
     if (own->lasts() && theirs.lasts()) lasting[theirs.id] = own->id;
-    if (own->lasts() && !theirs.lasts()) {  // It ended while this relay was away.
+    if (own->lasts() && theirs.until < witnesses_.watching_since(own_)) {
       own->until = theirs.until;
       std::vector<uint64_t> members;
       for (const Client& client : census_.clients()) {

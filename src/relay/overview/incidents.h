@@ -28,12 +28,12 @@ class Incidents {
   // Each pool's share in parts per million, by the blocks up to that time.
   using Shares = std::function<std::map<std::string, uint32_t>(Instant)>;
 
-  Incidents(Census& census, const Witnesses& witnesses, Shares shares)
-      : census_(census), witnesses_(witnesses), shares_(std::move(shares)) {}
+  Incidents(wire::RelayId own, Census& census, const Witnesses& witnesses, Shares shares)
+      : own_(own), census_(census), witnesses_(witnesses), shares_(std::move(shares)) {}
 
   // Call it once a second. It also forgets the clients that have gone. Returns the incidents that
   // have begun or ended.
-  std::vector<Incident> review(wire::RelayId own, Instant now);
+  std::vector<Incident> review(Instant now);
   // Takes a record's incidents and clients.
   void merge(const Record& record);
 
@@ -52,6 +52,7 @@ class Incidents {
   Extent extent_of(std::span<const Client* const> members, Instant now) const;
   void trim(Instant now);
 
+  wire::RelayId own_;
   Census& census_;
   const Witnesses& witnesses_;
   Shares shares_;

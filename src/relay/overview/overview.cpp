@@ -30,7 +30,7 @@ PassageNews news_of(const Block& block, Instant now) {
 Overview::Overview(wire::RelayId id, wire::RosterPtr roster, uint64_t seed, Broadcast broadcast)
     : id_(id),
       broadcast_(std::move(broadcast)),
-      incidents_(census_, witnesses_,
+      incidents_(id, census_, witnesses_,
                  [this](Instant until) { return blocks_.shares(*roster_, stated_shares_, until); }),
       news_{.run = static_cast<uint32_t>(wire::siphash({seed, 0}, {}))} {
   set_roster(std::move(roster));
@@ -132,7 +132,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
   passages_ = std::exchange(repeats_, {});
   witnesses_.review(now);
   blocks_.advance(now);
-  for (Incident& changed : incidents_.review(id_, now)) {
+  for (Incident& changed : incidents_.review(now)) {
     ++change_count_;
     if (changes_.size() < 2 * Incidents::kMostLasting) changes_.push_back(std::move(changed));
   }
@@ -145,7 +145,7 @@ void Overview::merge(const Record& record) {
 }
 
 Record Overview::record(Part part, Instant now, WallTime wall) const {
-  Record record{.now = now, .wall_ms = wall.time_since_epoch().count()};
+  Record record{.now = now, .wall_ms = wall.time_since_epoch().count(), .relay = id_};
   if (part == Part::prefixes) {
     for (const wire::RosterRelay& relay : roster_->relays) {
       for (const auto& addresses : {relay.addresses, relay.mesh_addresses}) {

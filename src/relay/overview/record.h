@@ -107,7 +107,9 @@ struct Extent {
 };
 
 struct Incident {
-  uint32_t id = 0;  // Each relay has its own.
+  enum class Told : uint8_t { nothing, beginning, end };
+  uint32_t id = 0;            // Each relay has its own.
+  Told told = Told::nothing;  // to its operator
   Instant since;
   Instant noticed;
   Instant until = kNever;
@@ -115,7 +117,7 @@ struct Incident {
 
   bool lasts() const { return until == kNever; }
 
-  TESSERA_FIELDS(id, since, noticed, until, worst)
+  TESSERA_FIELDS(id, told, since, noticed, until, worst)
 };
 
 // A block's way through one relay.
@@ -187,6 +189,7 @@ struct History {
 struct Record {
   Instant now;
   int64_t wall_ms = 0;  // the same moment
+  uint8_t relay = 0;
   std::vector<Client> clients;
   std::vector<Site> sites;
   std::vector<Group> groups;       // of all clients; only for the list of prefixes to watch
@@ -195,7 +198,7 @@ struct Record {
 
   int64_t wall_ms_at(Instant time) const { return wall_ms + (time - now) / 1ms; }
 
-  TESSERA_FIELDS(now, wall_ms, clients, sites, groups, incidents, history)
+  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history)
 };
 
 // Above what the fullest tables take.

@@ -11,6 +11,7 @@
 #include "fastpath/rig.h"
 #include "gate/xdp_port.h"
 #include "net/udp.h"
+#include "wire/report.h"
 
 namespace tessera::gate {
 namespace {
@@ -204,6 +205,9 @@ TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
       {carried_from(afar.address, afar.seal(request), 1), {Verdict::unproven}},
       {carried_from(afar.address, afar.seal(subscribe), 1), {Verdict::unproven}},
       {carried_from(afar.address, afar.seal(Upload{}), 1), into(Queue::slow_crowd)},
+      {carried(without_pass(afar).seal(wire::Report{})), into(Queue::slow_crowd)},
+      {carried_from(afar.address, afar.seal(wire::Report{}), 1), {Verdict::unproven}},
+      {without_pass(senior).seal(wire::Report{}), {Verdict::unproven}},
       {carried(hello), {Verdict::misdirected}},
       {carried(join), {Verdict::misdirected}},
       {without_pass(senior).seal(Upload{}), into(Queue::slow_crowd)},

@@ -1,6 +1,7 @@
 #include "client_cli/commands/common_flags.h"
 
 #include "base/error.h"
+#include "base/log.h"
 #include "client_cli/commands/addresses.h"
 #include "client_cli/commands/config_file.h"
 #include "config/key_file.h"
@@ -40,6 +41,7 @@ void CommonFlags::add_to(CLI::App& command) {
 }
 
 void CommonFlags::add_following_to(CLI::App& command) {
+  follows_ = true;
   command.add_flag("--no-forecasts", no_forecasts_, "Fetch no transaction before its block exists");
   command
       .add_option("--hidden-bind", hidden_bind_,
@@ -132,8 +134,11 @@ wire::SecretKey CommonFlags::load_pool_key(const wire::Roster& roster) const {
   for (const wire::RosterPool& pool : roster.pools) {
     if (std::ranges::count(pool.keys.all(), key.public_key()) > 0) return key;
   }
-  throw InputError("{} holds the key {}, which belongs to no pool in {}", key_,
-                   config::to_text(key.public_key()), roster_);
+  const std::string problem = fmt::format("{} holds the key {}, which belongs to no pool in {}",
+                                          key_, config::to_text(key.public_key()), roster_);
+  if (!follows_) throw InputError("{}", problem);
+  log_line("warning: {}; the client follows as a node until the relays list it", problem);
+  return key;
 }
 
 void add_notify_flags(CLI::App& flags, notify::Options& options) {

@@ -33,6 +33,7 @@ class CommonFlags {
   bool relays_only_ = false;
   bool no_forecasts_ = false;
   std::optional<std::string> proxy_;
+  bool follows_ = false;
   std::optional<std::string> serve_;
   std::optional<std::string> serve_tcp_;
   double serve_mbit_ = client::Serving{}.mbit;

@@ -83,7 +83,10 @@ Json incident_of(const Record& record, const Incident& incident) {
   Json sites = Json::array();
   for (const Extent::StruckSite& site : extent.sites) {
     pools.insert(site.pool);
-    sites.push_back({{"pool", site.pool}, {"site", site.name}, {"route", to_string(site.route)}});
+    sites.push_back({{"pool", site.pool},
+                     {"site", site.name},
+                     {"mining_percent", percent_of(site.mining_ppm)},
+                     {"route", to_string(site.route)}});
     sites.back().update(place_of(site.prefix));
   }
   Json networks = Json::array();

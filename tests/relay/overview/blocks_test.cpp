@@ -1,0 +1,189 @@
+#include <random>
+
+#include "overview/network.h"
+#include "overview/record_exchange.h"
+#include "overview/views/document.h"
+#include "overview/views/page.h"
+#include "wire/dispatch.h"
+
+namespace tessera::overview {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class Blocks : public testing::Test, public Network {
+ protected:
+  Blocks() {
+    add_nodes(200);
+    run(10s);
+  }
+  // Node I has it after 100 + I ms, but the last two after 18 s.
+  ledger::Hash deliver(const std::string& pool) {
+    const ledger::Hash block = mine(pool);
+    for (int i = 0; i < 200; ++i)
+      members[i].blocks.emplace_back(block, now + (i < 198 ? 100ms + i * 1ms : 18s));
+    return block;
+  }
+};
+
+TEST_F(Blocks, EveryRelayKnowsABlocksWayAndWhoWasLate) {
+  const ledger::Hash hash = deliver("north");
+  run(40s);
+  for (wire::RelayId id = 0; id < kRelays; ++id) {
+    const Json block = block_of(record(id), hash).value();
+    EXPECT_EQ(block["pool"], "north");
+    EXPECT_EQ(block["entry_relay"], 0);
+    EXPECT_EQ(block["relays"][2],
+              (Json{{"id", 2}, {"given_ms", 20}, {"held_ms", 25}, {"announced_ms", 26}}));
+    EXPECT_EQ(block["clients"]["reports"], 200);
+    EXPECT_NEAR(block["clients"]["p50_ms"], 200, 10);
+    EXPECT_NEAR(block["clients"]["p99_ms"], 297, 15);
+    EXPECT_EQ(block["clients"]["max_ms"], 18'000);
+    ASSERT_EQ(block["late_networks"].size(), 1);
+    EXPECT_EQ(block["late_networks"][0]["prefix"], "10.3.12.0/24");
+    const Json report = report_of(record(id), 1h);
+    EXPECT_EQ(report["p1_percent"], 100);
+    EXPECT_EQ(report["p2_percent"], 99);
+  }
+  EXPECT_EQ(report_of(record(), 10s)["blocks"], 0);
+}
+
+TEST_F(Blocks, ALateRelayCountsAgainstP1) {
+  const auto slow = std::move(relays[3]);
+  const ledger::Hash hash = mine("");
+  run(3s);
+  slow->on_passage({.hash = hash, .passages = {{3, now, now, now, now}}});
+  slow->tick({}, now);
+  EXPECT_EQ(report_of(record(), 1h)["p1_percent"], 75);
+}
+
+TEST_F(Blocks, AClientThatCatchesUpAtItsStartIsNotLate) {
+  const ledger::Hash hash = mine("");
+  run(20s);
+  add(network(9)).blocks.emplace_back(hash, now);
+  run(20s);
+  EXPECT_EQ(block_of(record(), hash).value()["clients"]["reports"], 0);
+}
+
+TEST_F(Blocks, ACarriedBlockIsItsMinersAndCountsFromItsFirstByte) {
+  Member& miner = add(network(9), "south");
+  run(2s);
+  const ledger::Hash hash = deliver("");
+  miner.blocks.emplace_back(hash, now - 800ms);
+  run(15s);
+  const Json block = block_of(record(), hash).value();
+  EXPECT_EQ(block["pool"], "south");
+  EXPECT_NEAR(block["clients"]["p50_ms"], 1000, 10);
+}
+
+TEST(History, ThirtyDaysAreKeptInBoundedSpace) {
+  BlockLog log;
+  Instant now{1h};
+  ledger::Hash slowest;
+  for (uint32_t height = 0; height < 40 * 24 * 12; ++height, now += 5min) {
+    const bool slow = height == 35 * 24 * 12 - 2 * BlockLog::kRecent;
+    const ledger::Hash hash = ledger::sha256(bytes_of(height));
+    if (slow) slowest = hash;
+    log.on_passage({.hash = hash, .passages = {{0, now, now, now + (slow ? 3s : 9ms), now}}});
+    log.advance(now);
+  }
+  log.check();
+  const Record record{.now = now, .history = log.history()};
+  EXPECT_LT(to_bytes(record).size(), 1 << 20);
+  EXPECT_NEAR(report_of(record, kHistory)["blocks"], 30 * 24 * 12, 12);
+  EXPECT_EQ(report_of(record, 24h)["blocks"], 24 * 12);
+  EXPECT_EQ(report_of(record, kHistory)["worst_blocks"][0]["hash"], slowest.hex());
+  EXPECT_LT(report_of(record, kHistory)["p1_percent"], 100);
+  EXPECT_TRUE(block_of(record, slowest));
+
+  BlockLog other;
+  for (int twice = 0; twice < 2; ++twice) other.merge(log.history(), now);
+  EXPECT_EQ(report_of({.now = now, .history = other.history()}, kHistory),
+            report_of(record, kHistory));
+}
+
+TEST_F(Blocks, NamesStayTextAndThePageLoadsNothing) {
+  Member& pool = add(network(9), "<b>west</b>", "<script>\x1b[2J\xff");
+  deliver("<b>west</b>");
+  run(10s);
+  pool.route = Said::one_way;
+  run(30s);
+  const Json report = report_of(record(), 1h);
+  const std::string page = page_of(report);
+  EXPECT_THAT(page, HasSubstr("&lt;b&gt;west"));
+  EXPECT_THAT(page, HasSubstr("&lt;script&gt;"));
+  for (const char* part : {"<b>", "<script", "src=", "href=", "url("})
+    EXPECT_THAT(page, Not(HasSubstr(part)));
+  EXPECT_THAT(for_terminal(describe_report(report)), Not(HasSubstr("\x1b")));
+  EXPECT_TRUE(Json::accept(to_text(report)));
+}
+
+TEST_F(Blocks, NoRecordWithATrueChecksumDoesHarm) {
+  add(network(9), "south").route = Said::one_way;
+  members.erase(members.begin() + 5, members.end() - 1);
+  members[0].blocks.emplace_back(mine("north"), now + 6s);
+  run(30s);
+  Record small = record(0, Overview::Part::all);
+  std::erase_if(small.clients, [](const Client& each) { return !each.is_pool && each.tag > 12; });
+  small.incidents.at(0).worst.keep_groups(2);
+  const Bytes whole = to_bytes(small);
+  std::mt19937 random(1);
+  size_t taken = 0;
+  for (int round = 0; round < 1000; ++round) {
+    Bytes bytes = whole;
+    const size_t at = random() % (bytes.size() - 8);
+    bytes[at] ^= 1 + random() % 255;
+    EXPECT_FALSE(parse_record(bytes));
+    bytes.resize(bytes.size() - 8);
+    append_plain(bytes, wire::siphash({1, 0}, bytes));
+    const std::optional<Record> forged = parse_record(bytes, now);
+    if (!forged) continue;
+    ++taken;
+    start(0);
+    relays[0]->merge(*forged);
+    relays[0]->tick({.advertising = true}, now);
+    relays[0]->check();
+    page_of(report_of(record(), kHistory));
+  }
+  EXPECT_GT(taken, 500);
+}
+
+TEST_F(Blocks, ARecordCrossesALossyLink) {
+  struct Link : wire::Outbox {
+    void send_train(const wire::Path& /*path*/, ByteView train, size_t /*stride*/) override {
+      if (random() % 10 != 0) datagrams.emplace_back(train.begin(), train.end());
+    }
+    std::mt19937 random{1};
+    std::deque<Bytes> datagrams;
+  } link;
+  add_nodes(3000);
+  run(10s);
+  const Bytes whole = to_bytes(record(0, Overview::Part::all));
+  wire::Channel channel{&link};
+  RecordGiver giver;
+  RecordFetch fetch(now);
+  std::optional<Record> got;
+  const Instant made = now;
+  for (; !got && !fetch.has_failed(now); now += 10ms) {
+    fetch.advance(channel, 20ms, now);
+    for (; !link.datagrams.empty(); link.datagrams.pop_front()) {
+      wire::dispatch(
+          wire::Sealed::split(link.datagrams.front()).value(),
+          [&](const AskRecord& ask) {
+            giver.on_ask(channel, ask, [&] { return Bytes(whole); }, now);
+          },
+          [&](const RecordPiece& piece) { got = fetch.on_piece(piece, now); });
+    }
+  }
+  EXPECT_EQ(got.value().now, made);
+  EXPECT_EQ(to_bytes(got.value()), whole);
+}
+
+TEST(Prefixes, AreWrittenAsRoutersDo) {
+  EXPECT_EQ(to_string(Prefix{network(3), 0, 16}), "10.3.0.0/16");
+  EXPECT_EQ(to_string(Prefix{0x2001'0db8'0001, 0, 48}), "2001:db8:1::/48");
+}
+
+}  // namespace
+}  // namespace tessera::overview
