@@ -164,10 +164,7 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
   record.history = blocks_.history();
   if (part == Part::findings) {
     for (Incident& incident : record.incidents) {
-      if (!incident.lasts()) continue;
-      // With nobody left, it ends at the next tick.
-      Extent present = incidents_.extent_of(incident, now);
-      if (present.clients() > 0) incident.worst = std::move(present);
+      if (incident.lasts()) incident.present = incidents_.extent_of(incident, now);
     }
     return record;
   }

@@ -48,7 +48,7 @@ class Overview {
 
   enum class Part : uint8_t {
     all,       // for a disk or a peer
-    findings,  // Blocks and incidents. One that lasts is as it is now, and not at its worst.
+    findings,  // blocks and incidents
     prefixes,  // only `groups`, led by the relays' own
   };
   Record record(Part part, Instant now, WallTime wall) const;

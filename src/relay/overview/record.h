@@ -114,10 +114,11 @@ struct Incident {
   Instant noticed;
   Instant until = kNever;
   Extent worst;
+  Extent present;  // only among findings, and while it lasts
 
   bool lasts() const { return until == kNever; }
 
-  TESSERA_FIELDS(id, told, since, noticed, until, worst)
+  TESSERA_FIELDS(id, told, since, noticed, until, worst, present)
 };
 
 // A block's way through one relay.

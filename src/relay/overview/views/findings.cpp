@@ -78,7 +78,7 @@ Json figures_of(const Period& period) {
 }  // namespace
 
 Json incident_of(const Record& record, const Incident& incident) {
-  const Extent& extent = incident.worst;
+  const Extent& extent = incident.present.clients() > 0 ? incident.present : incident.worst;
   std::set<std::string> pools;
   Json sites = Json::array();
   for (const Extent::StruckSite& site : extent.sites) {
@@ -99,6 +99,8 @@ Json incident_of(const Record& record, const Incident& incident) {
           {"until_ms", incident.lasts() ? Json() : Json(record.wall_ms_at(incident.until))},
           {"nodes", extent.nodes},
           {"mining_percent", percent_of(extent.mining_ppm)},
+          {"worst_nodes", incident.worst.nodes},
+          {"worst_mining_percent", percent_of(incident.worst.mining_ppm)},
           {"silent_nodes", extent.silent_nodes},
           {"silent_mining_percent", percent_of(extent.silent_mining_ppm)},
           {"pools", pools},

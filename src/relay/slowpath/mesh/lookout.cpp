@@ -36,12 +36,13 @@ Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
       keep_at_(now + kLeastKeepPeriod) {}
 
 // A client of an earlier release sends no reports, and shows itself by its renewals. One that only
-// changes its relays has no such rhythm.
-bool Lookout::renews_without_reports(uint64_t socket, Instant now) {
+// changes its relays has no such rhythm. A carrier may pass renewals and drop reports.
+bool Lookout::renews_without_reports(uint64_t socket, bool carried, Instant now) {
   if (renewals_.size() >= overview::Census::kMostClients && !renewals_.contains(socket))
     return false;
   Renewals& renewals = renewals_.try_emplace(socket, Renewals{now}).first->second;
-  if (now - std::exchange(renewals.last, now) >= wire::kReportPeriod / 2) ++renewals.regular;
+  if (now - std::exchange(renewals.last, now) >= wire::kReportPeriod / 2 && !carried)
+    ++renewals.regular;
   return renewals.regular >= kRenewalsWithoutReport;
 }
 
@@ -60,7 +61,7 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
   const wire::Endpoint& from = delivery.path.remote;
   const uint64_t socket = wire::siphash({}, bytes_of(from));
   if (!is_report) {
-    if (renews_without_reports(socket, now)) {
+    if (renews_without_reports(socket, carried, now)) {
       overview_.on_report({.tag = socket, .route = carried ? Route::one_way : Route::relay},
                           wire::network_of(from), pool, now);
     }

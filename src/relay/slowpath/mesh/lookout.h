@@ -46,7 +46,7 @@ class Lookout {
     std::optional<overview::RecordFetch> pieces;
   };
 
-  bool renews_without_reports(uint64_t socket, Instant now);
+  bool renews_without_reports(uint64_t socket, bool carried, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
   void restore(Instant now);
   void measure_port(overview::Vitals& vitals, Instant now);
