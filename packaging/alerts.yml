@@ -81,6 +81,16 @@ groups:
             {{ $value | humanizePercentage }} of the deliveries to {{ $labels.at }}s miss their deadline.
             `tessera-relay report --since 15m` names the blocks.
 
+      - alert: TesseraClientsStarved
+        expr: >
+          max by (job) (tessera_network_overdue_clients / sum without (kind, route) (tessera_network_clients)) > 0.01
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the clients are heard, and get no blocks.
+            `tessera-relay block HASH` of the tip says where.
+
       # Deadlines hold while the load stays under half.
       - alert: TesseraPortFilling
         expr: avg_over_time(tessera_relay_port_load_ratio[5m]) > 0.4

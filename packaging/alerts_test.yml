@@ -133,6 +133,8 @@ tests:
     input_series:
       - {series: 'tessera_network_incidents{job="tessera",instance="a"}', values: 0x9 1x10 0x20}
       - {series: 'tessera_network_incidents{job="tessera",instance="b"}', values: 0x9 1x10 0x20}
+      - {series: tessera_network_overdue_clients, values: 5x9 50x10 5x20}
+      - {series: 'tessera_network_clients{kind="node",route="relay"}', values: 1000x41}
       - {series: tessera_relay_port_load_ratio, values: 0.3x9 0.45x10 0.3x20}
       - {series: 'tessera_network_block_wait_seconds_count{at="client"}', values: 0+100x41}
       - series: 'tessera_network_block_wait_seconds_bucket{at="client",le="5"}'
@@ -146,5 +148,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="TesseraIncident"}', value: 1}
           - {labels: '{alertname="TesseraBlocksLate", at="client"}', value: 1}
+          - {labels: '{alertname="TesseraClientsStarved"}', value: 1}
           - {labels: '{alertname="TesseraPortFilling"}', value: 1}
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}

@@ -34,8 +34,9 @@ struct Report {
   Route route = Route::relay;
   List<Held, 32> blocks;            // that it has lately come to hold, or has submitted
   List<char, kMostSiteBytes> site;  // of a pool
+  uint32_t height = 0;              // of its tip
 
-  TESSERA_FIELDS(tag, uptime_ds, route, blocks, site)
+  TESSERA_FIELDS(tag, uptime_ds, route, blocks, site, height)
 };
 
 // Hides a tag from all but the relay of that session, or reveals it again.

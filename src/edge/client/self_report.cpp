@@ -6,8 +6,9 @@ namespace tessera::client {
 
 using Said = wire::Report::Route;
 
-SelfReport::SelfReport(Context& context, Instant now)
+SelfReport::SelfReport(Context& context, const Progress& progress, Instant now)
     : context_(context),
+      progress_(progress),
       tag_(Reader(ledger::sha256({context.options.randomness, bytes_of_text("tag")}).bytes)
                .get<uint64_t>()),
       started_(now) {
@@ -35,7 +36,8 @@ wire::Report SelfReport::report(Said route, const wire::Session& session, Durati
   wire::Report report{.tag = wire::toggle_tag(tag_, session),
                       .uptime_ds = static_cast<uint32_t>((now - started_) / 100ms + 1),
                       .route = route,
-                      .site = {site.begin(), site.end()}};
+                      .site = {site.begin(), site.end()},
+                      .height = progress_.tip().height};
   for (const auto& [block, held] : blocks_) {
     if (now < held + kMemory)
       report.blocks.push_back({block, wire::to_wire_ms(std::max(now, held) - held + rtt / 2)});

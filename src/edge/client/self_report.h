@@ -11,6 +11,7 @@
 
 #include <deque>
 
+#include "client/chain/progress.h"
 #include "client/relays/contact.h"
 #include "neighbours/chain.h"
 #include "wire/report.h"
@@ -21,7 +22,7 @@ class SelfReport {
  public:
   static constexpr Duration kMemory = 2 * wire::kReportPeriod + 2s;
 
-  SelfReport(Context& context, Instant now);
+  SelfReport(Context& context, const Progress& progress, Instant now);
   SelfReport(const SelfReport&) = delete;
 
   // A pool's own block counts from when it is submitted.
@@ -43,6 +44,7 @@ class SelfReport {
                      Instant now) const;
 
   Context& context_;
+  const Progress& progress_;
   uint64_t tag_;
   Instant started_;
   std::vector<std::pair<uint32_t, Instant>> blocks_;  // the oldest first

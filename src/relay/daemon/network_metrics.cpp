@@ -41,6 +41,8 @@ void add_network(monitor::Metrics& metrics, const Status& status) {
   metrics.counter("tessera_network_uncounted_reports_total",
                   "Reports of clients beyond what one network, or the table, may have.",
                   network["uncounted_reports"].get<double>());
+  metrics.gauge("tessera_network_overdue_clients", "Clients that still lack a block after 5 s.",
+                network["overdue_clients"].get<double>());
   metrics.gauge("tessera_network_incidents", "Incidents that last.",
                 network["incidents"].get<double>());
   each("tessera_network_incident_nodes", "Nodes in them.", network["incident_nodes"], "route");

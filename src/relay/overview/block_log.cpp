@@ -46,6 +46,16 @@ void add_late(std::vector<Block::Late>& late, const Prefix& prefix, Duration del
   entry->longest = std::max(entry->longest, delay);
 }
 
+// A client that never gets a block reports only its lower tip. The first few tell which networks
+// suffer.
+constexpr size_t kBlocksAwaited = 32;
+constexpr size_t kMostNamedOverdue = 1024;
+
+bool awaits(const Client& client, const Block& block) {
+  return client.uptime_ds != 0 && client.height < block.height && client.first <= block.given() &&
+         client.heard - kClientDeadline > block.given();
+}
+
 uint64_t blocks_summed(const History& history) {
   uint64_t blocks = 0;
   for (const Period& hour : history.hours) blocks += hour.blocks;
@@ -115,6 +125,28 @@ void BlockLog::count(const Wait& wait) {
   if (waited <= kClientDeadline) return;
   ++block->late_clients;
   add_late(block->late, *wait.client, wait.until - block->base);
+}
+
+bool BlockLog::is_overdue(const Client& client) const {
+  if (history_.blocks.empty() || client.height >= history_.blocks.back().height) return false;
+  const auto due = std::ranges::find_if(
+      history_.blocks.rbegin(), history_.blocks.rend(),
+      [&](const Block& block) { return client.heard - kClientDeadline > block.given(); });
+  return due != history_.blocks.rend() && awaits(client, *due);
+}
+
+History BlockLog::history_with(std::span<const Client* const> overdue) const {
+  History history = history_;
+  for (size_t age = 1; age <= std::min(kBlocksAwaited, history.blocks.size()); ++age) {
+    Block& block = history.blocks[history.blocks.size() - age];
+    for (const Client* client : overdue) {
+      if (!awaits(*client, block)) continue;
+      block.delays.add(client->heard - block.base);
+      if (++block.late_clients <= kMostNamedOverdue)
+        add_late(block.late, client->prefix, client->heard - block.base);
+    }
+  }
+  return history;
 }
 
 void BlockLog::sum_oldest() {

@@ -54,6 +54,10 @@ class BlockLog {
   // does not have yet. With neither, all pools are alike.
   std::map<std::string, uint32_t> shares(const wire::Roster& roster, const PoolPercent& stated,
                                          Instant until) const;
+  // Whether its last report lacked a block that was overdue by then.
+  bool is_overdue(const Client& client) const;
+  // With such clients counted as late for the newest blocks, by as much as they had waited.
+  History history_with(std::span<const Client* const> overdue) const;
   const History& history() const { return history_; }
   const Totals& totals() const { return totals_; }
   void check() const;

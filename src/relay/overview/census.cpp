@@ -115,6 +115,7 @@ Client* Census::on_sighting(const Sighting& sighting, std::string_view pool, uin
     return client;
 
   client->uptime_ds = report.uptime_ds;
+  client->height = report.height;
   client->route = static_cast<Route>(report.route);
   client->heard = std::max(client->heard, at);
   if (direct) {
@@ -143,6 +144,7 @@ void Census::adopt(const Client& client, const Site* site) {
     own.direct = client.direct;
     own.witnesses = client.witnesses;
   }
+  own.height = std::max(own.height, client.height);
   if (client.heard > own.heard) own.route = client.route;
   own.heard = std::max(own.heard, client.heard);
   own.first = std::min(own.first, client.first);

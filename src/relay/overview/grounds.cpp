@@ -13,16 +13,20 @@ uint32_t few_among(size_t clients) {
 
 }  // namespace
 
-Grounds::Grounds(const Census& census, std::span<const Client* const> lost, size_t least_wide,
-                 Instant now)
+Grounds::Grounds(const Census& census, std::span<const Client* const> lost,
+                 std::optional<size_t> least_wide, Instant now)
     : census_(census), now_(now) {
   const size_t others = census.size() - census.in_largest_as();
   few_ = few_among(std::min(census.size(), 2 * others + 32));
   size_t detours = 0;
   uint64_t silent_ppm = 0;
   uint32_t worst_as = 0;
+  uint64_t worst_owner = 0;
   for (const Client* client : lost) {
-    worst_as = std::max(worst_as, ++by_owner_[client->prefix.owner()]);
+    if (++by_owner_[client->prefix.owner()] > worst_as) {
+      ++worst_as;
+      worst_owner = client->prefix.owner();
+    }
     if (route_of(*client, now) != Route::none) {
       ++detours;
     } else if (client->is_pool) {
@@ -32,8 +36,19 @@ Grounds::Grounds(const Census& census, std::span<const Client* const> lost, size
   many_detours_ = detours >= std::clamp<size_t>(others / 100, 1, few_);
   much_mining_ = silent_ppm >= kMuchMiningPpm;
   const size_t wide = others / 50 + static_cast<size_t>(std::sqrt(others));
-  wide_ = lost.size() >= least_wide && lost.size() - worst_as >= std::max<size_t>(wide, few_);
-  if (wide_) return;
+  if (lost.size() >= least_wide && lost.size() - worst_as >= std::max<size_t>(wide, few_)) {
+    if (least_wide) {
+      wide_since_ = Instant::min();
+      return;
+    }
+    std::vector<Instant> times;
+    for (const Client* client : lost) {
+      if (client->prefix.owner() != worst_owner) times.push_back(client->direct);
+    }
+    const auto quarter = times.begin() + std::ssize(times) / 4;
+    std::ranges::nth_element(times, quarter);
+    wide_since_ = *quarter - wire::kReportPeriod;
+  }
   for (const Client* client : lost) {
     ++by_prefix_[client->prefix.key()];
     if (stands_out(*client)) marked_prefixes_.insert(client->prefix.key());
@@ -51,7 +66,7 @@ bool Grounds::is_much(uint32_t lost, uint32_t known) const {
 
 bool Grounds::cover(const Client& client) const {
   const Prefix& prefix = client.prefix;
-  return wide_ || marked_prefixes_.contains(prefix.key()) ||
+  return client.direct >= wide_since_ || marked_prefixes_.contains(prefix.key()) ||
          is_much(by_prefix_.at(prefix.key()), census_.in_prefix(prefix)) ||
          is_much(by_owner_.at(prefix.owner()), census_.in_as(prefix));
 }

@@ -8,7 +8,7 @@
 // 3. Whoever shares a prefix with any of those.
 // 4. A few in one prefix or AS, if they are half of its clients, or a few more than an eighth.
 // 5. All of them, if the loss is *wide*: 2% of all clients and their square root, each counted
-//    without the AS that has most.
+//    without the AS that has most. Those that fell silent before the first quarter did are churn.
 //
 // So whatever one AS does with clients of its own, it neither gives grounds for a silent client
 // elsewhere nor takes them away.
@@ -22,9 +22,10 @@ namespace tessera::overview {
 
 class Grounds {
  public:
-  // The sites of `lost` must have their pools' shares. A wide loss takes `least_wide` clients.
-  Grounds(const Census& census, std::span<const Client* const> lost, size_t least_wide,
-          Instant now);
+  // The sites of `lost` must have their pools' shares. If they are in an incident already,
+  // its loss stays wide while `least_wide` are left.
+  Grounds(const Census& census, std::span<const Client* const> lost,
+          std::optional<size_t> least_wide, Instant now);
 
   // It must be one of `lost`.
   bool cover(const Client& client) const;
@@ -36,7 +37,7 @@ class Grounds {
   const Census& census_;
   Instant now_;
   uint32_t few_ = 0;
-  bool wide_ = false;
+  Instant wide_since_ = kNever;
   bool many_detours_ = false;
   bool much_mining_ = false;
   boost::unordered_flat_map<uint64_t, uint32_t> by_prefix_;

@@ -41,15 +41,15 @@ Incident& Incidents::incident_for(Instant since, Instant now) {
   for (Incident& incident : incidents_ | std::views::reverse) {
     if (incident.lasts() && (full || since < incident.since + kJoining)) return incident;
   }
-  return incidents_.emplace_back(Incident{++last_id_, since, now});
+  return incidents_.emplace_back(Incident{.id = ++last_id_, .since = since, .noticed = now});
 }
 
 void Incidents::strike(const Clients& lost, const Clients& overdue, Instant now) {
   if (lost.empty() || std::ranges::all_of(overdue, &Client::incident)) return;
   weigh_pools(overdue, last_direct(overdue) + wire::kReportPeriod / 2);
-  const Grounds firm(census_, lost, 0, now);
+  const Grounds firm(census_, lost, std::nullopt, now);
   if (std::ranges::none_of(lost, [&](const Client* each) { return firm.cover(*each); })) return;
-  const Grounds grounds(census_, overdue, 0, now);
+  const Grounds grounds(census_, overdue, std::nullopt, now);
   Clients struck;
   std::ranges::copy_if(overdue, std::back_inserter(struck), [&](const Client* each) {
     return each->incident == 0 && grounds.cover(*each);

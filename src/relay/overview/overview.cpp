@@ -161,13 +161,18 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
     return record;
   }
   record.incidents = incidents_.all();
-  record.history = blocks_.history();
   if (part == Part::findings) {
+    std::vector<const Client*> overdue;
+    for (const Client& client : census_.clients()) {
+      if (blocks_.is_overdue(client)) overdue.push_back(&client);
+    }
+    record.history = blocks_.history_with(overdue);
     for (Incident& incident : record.incidents) {
       if (incident.lasts()) incident.present = incidents_.extent_of(incident, now);
     }
     return record;
   }
+  record.history = blocks_.history();
   record.clients.reserve(census_.size());
   std::ranges::copy(census_.clients(), std::back_inserter(record.clients));
   for (const auto& [tag, site] : census_.sites()) record.sites.push_back(site);

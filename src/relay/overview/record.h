@@ -47,6 +47,7 @@ struct Client {
   Instant direct;  // when last without a neighbour's help, or else `first`
   Instant heard;   // when last in any way
   uint32_t uptime_ds = 0;
+  uint32_t height = 0;
   uint32_t incident = 0;  // 0: none
   Route route = Route::relay;
   std::array<uint8_t, 2> witnesses{};  // the last two relays to hear it
@@ -56,8 +57,8 @@ struct Client {
   uint32_t last_block = 0;  // the highest Block::number that it has reported
   uint32_t blocks = 0;      // Bit I: it has reported the one I below that.
 
-  TESSERA_FIELDS(tag, network, prefix, first, direct, heard, uptime_ds, incident, route, witnesses,
-                 is_pool, has_left, is_heir, last_block, blocks)
+  TESSERA_FIELDS(tag, network, prefix, first, direct, heard, uptime_ds, height, incident, route,
+                 witnesses, is_pool, has_left, is_heir, last_block, blocks)
 };
 
 // What is known besides of a client with a pool's key.

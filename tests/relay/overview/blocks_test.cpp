@@ -49,6 +49,19 @@ TEST_F(Blocks, EveryRelayKnowsABlocksWayAndWhoWasLate) {
   EXPECT_EQ(report_of(record(), 10s)["blocks"], 0);
 }
 
+TEST_F(Blocks, AClientThatNeverGetsItIsLateToo) {
+  const ledger::Hash hash{{1}};
+  relays[0]->on_passage({.hash = hash, .height = 1, .passages = {{0, now, now, now, now}}});
+  for (size_t i = 1; i < members.size(); ++i) {
+    members[i].blocks.emplace_back(hash, now + 100ms);
+    members[i].height = 1;
+  }
+  run(15s);
+  EXPECT_EQ(block_of(record(2), hash).value()["late_networks"][0]["prefix"], "10.0.0.0/24");
+  EXPECT_EQ(report_of(record(2), 1h)["p2_percent"], 99.5);
+  EXPECT_EQ(summary_of(*relays[2], now)["overdue_clients"], 1);
+}
+
 TEST_F(Blocks, ALateRelayCountsAgainstP1) {
   const auto slow = std::move(relays[3]);
   const ledger::Hash hash = mine("");

@@ -45,6 +45,14 @@ TEST_F(Incidence, AHijackShowsWholeAtEveryRelayAndEndsWithIt) {
   EXPECT_THAT(relays[0]->take_changes(), SizeIs(2));
 }
 
+TEST_F(Incidence, WhoLeftJustBeforeIsNoVictim) {
+  set_route(500, 10, std::nullopt, 50);
+  run(20s);
+  set_route(0, 400, std::nullopt);
+  run(25s);
+  EXPECT_EQ(incidents()[0]["nodes"], 400);
+}
+
 TEST_F(Incidence, ThoseThatLeftMeanwhileDoNotKeepItOpen) {
   set_route(0, 800, Said::neighbours);
   run(1min);

@@ -23,6 +23,7 @@ struct Member {
   Instant started;
   std::optional<Said> route = Said::relay;  // Nothing: it is silent.
   std::vector<std::pair<ledger::Hash, Instant>> blocks;
+  uint32_t height = 0;
 };
 
 class Network {
@@ -91,7 +92,8 @@ class Network {
                         static_cast<uint32_t>((now - member.started) / 100ms + 1),
                         *member.route,
                         {},
-                        {member.site.begin(), member.site.end()}};
+                        {member.site.begin(), member.site.end()},
+                        member.height};
     for (const auto& [block, held] : member.blocks) {
       if (held <= now && now < held + 16s)
         report.blocks.push_back({wire::short_name(block), wire::to_wire_ms(now - held)});

@@ -182,7 +182,8 @@ Document describe_network(const Json& summary) {
     routes.table.push_back({route, nodes.dump(), summary["clients"]["pool"][route].dump()});
   return {relays,
           routes,
-          {.text = counted(summary["incidents"], "ongoing incident.", "ongoing incidents.")}};
+          {.text = fmt::format("Ongoing incidents: {}. Clients that lack an overdue block: {}.",
+                               summary["incidents"].dump(), summary["overdue_clients"].dump())}};
 }
 
 std::string for_terminal(const Document& document) {

@@ -62,6 +62,7 @@ Json summary_of(const Overview& overview, Instant now) {
   const Census& census = overview.census();
   ByRoute nodes{};
   ByRoute pools{};
+  size_t overdue = 0;
   ByRoute struck_nodes{};
   ByRoute struck_ppm{};
   boost::unordered_flat_map<uint32_t, uint32_t> by_as;
@@ -69,6 +70,7 @@ Json summary_of(const Overview& overview, Instant now) {
     if (client.has_left) continue;
     const auto route = static_cast<size_t>(route_of(client, now));
     ++(client.is_pool ? pools : nodes).at(route);
+    overdue += overview.blocks().is_overdue(client) ? 1 : 0;
     if (client.incident == 0) continue;
     ++by_as[client.prefix.as];
     if (client.is_pool) struck_ppm.at(route) += census.mining_ppm_of(client);
@@ -85,6 +87,7 @@ Json summary_of(const Overview& overview, Instant now) {
   for (const Duration bound : BlockLog::Totals::kBounds) bounds.push_back(to_seconds(bound));
   return {
       {"clients", {{"node", json_of(nodes, Route::relay)}, {"pool", json_of(pools, Route::relay)}}},
+      {"overdue_clients", overdue},
       {"uncounted_reports", overview.uncounted()},
       {"incidents", std::ranges::count_if(overview.incidents().all(), &Incident::lasts)},
       {"incident_nodes", json_of(struck_nodes, Route::neighbours)},

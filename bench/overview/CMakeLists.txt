@@ -1,0 +1,2 @@
+add_executable(overview_bench overview_bench.cpp)
+target_link_libraries(overview_bench PRIVATE tessera_overview)
