@@ -248,3 +248,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-7](test-7-silent-servers-on-a-busy-core.md) | `silent_servers` ended a run whose relays were slow to start |  |
 | [test-8](test-8-answered-by-deaf-carriers.md) | The lab's checker took a client for cut off that relays were answering |  |
 | [test-9](test-9-tampered-path-stayed-open.md) | A tampered path stayed open, and the lab called P8 broken |  |
+| [test-11](test-11-stale-gate.md) | A build embedded the gate of an earlier build |  |

@@ -12,10 +12,14 @@ add_custom_command(OUTPUT ${object}
     -c ${CMAKE_CURRENT_SOURCE_DIR}/gate.bpf.cpp -o ${object}.bc
   COMMAND ${compile} -g -Xclang -mlink-builtin-bitcode -Xclang ${object}.bc
     -x c -c ${CMAKE_CURRENT_SOURCE_DIR}/entries.bpf.c -o ${object}
+  # ccache does not look into what is embedded, so gate.cpp includes its digest.
+  COMMAND sha256sum < ${object} | sed "s,^,//," > ${CMAKE_CURRENT_BINARY_DIR}/object_digest.h
+  BYPRODUCTS object_digest.h
   DEPENDS gate.bpf.cpp entries.bpf.c
   DEPFILE ${object}.d)
 
 tessera_library(gate tessera_fastpath tessera_net PkgConfig::bpf)
+target_include_directories(tessera_gate PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_sources(tessera_gate PRIVATE ${object})
 set_source_files_properties(${object} PROPERTIES HEADER_FILE_ONLY ON EXTERNAL_OBJECT OFF)
 set_source_files_properties(gate.cpp PROPERTIES

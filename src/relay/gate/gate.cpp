@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "net/udp.h"
+#include "object_digest.h"
 
 asm(".pushsection .rodata\n"
     ".balign 8\n"
