@@ -80,6 +80,12 @@ if CONTROL:
 if not soon(lambda: routes(0) == routes(1) == expected, 30):
     verdict(False, f"after their restart the relays show {routes(0)} and {routes(1)}")
 
+# The restart has ended the dependant's pass, so its report of this block has only a voucher.
+later = padded(block, 10_000)
+save([later], *key)
+if not soon(lambda: ask(0, "block", later.hash).get("clients", {}).get("reports") == 4, 30):
+    verdict(False, f"not four reports: {ask(0, 'block', later.hash)}")
+
 heal()
 ended = soon(lambda: not routes(0) and not routes(1), 60)
 soon(lambda: ask(1, "block", block.hash).get("late_networks"), 20)

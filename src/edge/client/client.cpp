@@ -597,7 +597,7 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 
 void Client::leave(Instant now) {
   impl_->egress_.set_time(now);
-  impl_->self_report_.leave(impl_->contacts_, now);
+  impl_->self_report_.leave(impl_->contacts_, impl_->neighbours_.all().chain(), now);
 }
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {

@@ -66,8 +66,8 @@ bool SelfReport::send_one_way(const std::deque<Contact>& contacts, Instant now) 
   return sent > 0;
 }
 
-bool SelfReport::send_by_guide(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
-                               Instant now) const {
+bool SelfReport::send_by_guide(Said route, const std::deque<Contact>& contacts,
+                               const neighbours::Chain& chain, Instant now) const {
   const auto contact = std::ranges::find(contacts, chain.guides_relay(), &Contact::id);
   if (chain.guide() == nullptr || contact == contacts.end() || !contact->has_session())
     return false;
@@ -83,7 +83,7 @@ bool SelfReport::send_by_guide(const std::deque<Contact>& contacts, const neighb
     channel.outbox = &detour;
     // The way by a neighbour is no shorter than the straight one was, nor than its first hop.
     const Duration rtt = std::max(path->path.rtt(), chain.guide()->source->path.rtt());
-    channel.send(report(Said::neighbours, channel.session, rtt, now));
+    channel.send(report(route, channel.session, rtt, now));
     return true;
   }
   return false;
@@ -93,11 +93,13 @@ void SelfReport::review(std::optional<Route> route, const std::deque<Contact>& c
                         const neighbours::Chain& chain, Instant now) {
   if (!context_.options.follow || now < reported_detour_ + period()) return;
   if ((route == Route::one_way && send_one_way(contacts, now)) ||
-      (route == Route::neighbours && send_by_guide(contacts, chain, now)))
+      (route == Route::neighbours && send_by_guide(Said::neighbours, contacts, chain, now)))
     reported_detour_ = now;
 }
 
-void SelfReport::leave(const std::deque<Contact>& contacts, Instant now) const {
+void SelfReport::leave(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
+                       Instant now) const {
+  if (context_.options.follow) send_by_guide(Said::leaving, contacts, chain, now);
   for (const Contact& contact : contacts) {
     transfer::Source* path = contact.best_source(now);
     if (path != nullptr && contact.subscribed())

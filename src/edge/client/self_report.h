@@ -30,7 +30,8 @@ class SelfReport {
   void review(std::optional<Route> route, const std::deque<Contact>& contacts,
               const neighbours::Chain& chain, Instant now);
   // Its silence from now on is no loss.
-  void leave(const std::deque<Contact>& contacts, Instant now) const;
+  void leave(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
+             Instant now) const;
 
  private:
   Duration period() const;
@@ -40,8 +41,8 @@ class SelfReport {
   wire::Report report(wire::Report::Route route, const wire::Session& session, Duration rtt,
                       Instant now) const;
   bool send_one_way(const std::deque<Contact>& contacts, Instant now) const;
-  bool send_by_guide(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
-                     Instant now) const;
+  bool send_by_guide(wire::Report::Route route, const std::deque<Contact>& contacts,
+                     const neighbours::Chain& chain, Instant now) const;
 
   Context& context_;
   const Progress& progress_;

@@ -361,7 +361,8 @@ class SlowDaemon {
         make_status(config_, report(), shared_, &chain_, mesh_.failures() + clients_.failures(),
                     host_.stage_times(), disk_use_);
     status["addresses"] = addresses();
-    if (logic_) add_summary(status, summary_of(logic_->overview(), monotonic_now()));
+    if (logic_ && (request.target == "/status" || request.target == "/metrics"))
+      add_summary(status, summary_of(logic_->overview(), monotonic_now()));
     reply(page(request.target, status, host_.stage_times()));
   }
 

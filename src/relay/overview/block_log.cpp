@@ -9,6 +9,8 @@ namespace {
 
 // A wait is counted once the relay by which the block entered has had two chances to say so.
 constexpr Duration kNewsTime = 2200ms;
+// Until then, two relays' counts differ by the reports that are on their way.
+constexpr Duration kReportsTime = 2 * wire::kReportPeriod;
 constexpr uint32_t kBlocksRemembered = 8 * sizeof(Client::blocks);
 
 // False if that relay's is known.
@@ -188,10 +190,11 @@ void BlockLog::merge(const History& history, Instant made) {
     Block* own = find(wire::short_name(theirs.hash));
     if (own == nullptr && theirs.began > history_.summed_to) add(theirs);
     if (own == nullptr || own->hash != theirs.hash) continue;
+    const bool settled = made - kReportsTime > theirs.base + theirs.delays.longest;
     // Who counted from a later start has not heard of the relay by which it entered.
     const bool saw_more = std::chrono::abs(theirs.base - own->base) > kNewsTime
                               ? theirs.base < own->base
-                              : theirs.delays.count() > own->delays.count();
+                              : settled && theirs.delays.count() > own->delays.count();
     if (saw_more) {
       theirs.number = own->number;
       std::swap(*own, theirs);

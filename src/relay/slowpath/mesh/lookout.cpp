@@ -74,8 +74,9 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
                             now);
       renewals_.erase(found);
     }
-    // No client can choose the tag that stands for another's socket.
-    report.tag = wire::siphash({}, bytes_of(wire::toggle_tag(report.tag, sender.session)));
+    // No client can choose the tag that stands for another's socket, or for a pool.
+    report.tag = wire::siphash({overview::mark_of(pool), 0},
+                               bytes_of(wire::toggle_tag(report.tag, sender.session)));
     if (carried && report.route == Route::relay) report.route = Route::one_way;
     overview_.on_report(report, wire::network_of(from), pool, now);
   });
@@ -83,6 +84,7 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
 
 void Lookout::on_news(const Peer& peer, const overview::News& news, Instant sent) {
   const auto& relays = overview_.witnesses().relays();
+  if (!relays.contains(peer.id)) return;
   const Duration away = sent - relays.at(peer.id).heard;
   // One that has restarted meanwhile knows no more than this relay, unless that has too.
   const bool knows_more = sent < started_ + kSecondFetch || news.vitals.uptime_s * 1s > kAway;
