@@ -90,6 +90,14 @@ void Census::move(Client& client, wire::Network network) {
   count(client, 1);
 }
 
+bool Census::is_old(const wire::Report& report) const {
+  const auto found = clients_.find(report.tag);
+  if (found == clients_.end()) return false;
+  return found->second.has_left ||
+         (report.route < wire::Report::Route::leaving && report.uptime_ds != 0 &&
+          report.uptime_ds <= found->second.uptime_ds);
+}
+
 Client* Census::on_sighting(const Sighting& sighting, std::string_view pool, uint8_t witness,
                             Instant at) {
   const wire::Report& report = sighting.report;
@@ -111,8 +119,7 @@ Client* Census::on_sighting(const Sighting& sighting, std::string_view pool, uin
   if (direct && client->witnesses[0] != witness)
     client->witnesses = {witness, client->witnesses[0]};
   client->has_left |= report.route >= wire::Report::Route::leaving;
-  if (client->has_left || (report.uptime_ds != 0 && report.uptime_ds <= client->uptime_ds))
-    return client;
+  if (is_old(report)) return client;
 
   client->uptime_ds = report.uptime_ds;
   client->height = report.height;
@@ -173,7 +180,9 @@ void Census::find_heirs(Instant now) {
   std::vector<uint64_t> replaced;
   for (const Client* gone : silent) {
     const auto succeeds = [&](const Client* heir) {
-      if (heir->is_heir || heir->first <= gone->heard) return false;
+      if (heir->is_heir || heir->first <= gone->heard ||
+          heir->heard < gone->heard + wire::kReportPeriod)
+        return false;
       return heir->network == gone->network || site_of(*heir).name == site_of(*gone).name;
     };
     const std::vector<Client*>& candidates = newcomers.at(estate_of(*gone));

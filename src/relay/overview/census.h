@@ -3,7 +3,8 @@
 // 1. A client speaks only for itself. Its network is that of an address which it has proven, and
 //    only relays ever see its tag.
 // 2. A newcomer is the *heir* of a client that fell silent in the same network, or under the same
-//    pool's key and site, and replaces it. So a restart is no loss.
+//    pool's key and site, and replaces it once it has outlived it.
+//    So a restart is no loss.
 // 3. A network counts for kMostPerNetwork nodes, and an AS for a quarter of the table. Nobody is
 //    pushed out to make room, so a crowd cannot make the relays forget others.
 //
@@ -45,6 +46,8 @@ class Census {
 
   // `pool` is empty for a node. Null if there is no room. The pointer lasts until the next change.
   Client* on_sighting(const Sighting& sighting, std::string_view pool, uint8_t witness, Instant at);
+  // It is no later than a report that has been taken.
+  bool is_old(const wire::Report& report) const;
   // From a record. What is known here stands if it is newer. `site` is null for a node.
   void adopt(const Client& client, const Site* site);
   // Applies the second rule.

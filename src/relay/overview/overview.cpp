@@ -72,7 +72,8 @@ void Overview::on_report(const wire::Report& report, wire::Network network, std:
   Sighting sighting{.network = network, .report = report};
   if (!pool.empty()) sighting.pool = {mark_of(pool)};
   if (pool.empty()) sighting.report.site.clear();
-  if (!take(sighting, id_, now)) return;
+  const bool is_old = census_.is_old(report);
+  if (!take(sighting, id_, now) || is_old) return;
   const size_t bytes = size_of(sighting);
   if (news_bytes_ + bytes > room_in_news() || news_.sightings.size() == news_.sightings.capacity())
     send_news(now);

@@ -129,7 +129,9 @@ class GateTest : public testing::TestWithParam<const char*>, protected fastpath:
     if (!sender) return Verdict::forged;
     if (sender->kind == fastpath::SenderKind::peer) return Verdict::misdirected;
     const bool blind = may_be_blind(sealed->type(), sender->kind == fastpath::SenderKind::pool);
-    return sender->proven || blind ? Verdict::accepted : Verdict::unproven;
+    const bool vouched =
+        sealed->type() == wire::Report::kType && delivery.voucher && sender->vouched;
+    return sender->proven || blind || vouched ? Verdict::accepted : Verdict::unproven;
   }
 
   Port door{GetParam()};

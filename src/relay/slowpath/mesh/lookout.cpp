@@ -41,8 +41,8 @@ bool Lookout::renews_without_reports(uint64_t socket, bool carried, Instant now)
   if (renewals_.size() >= overview::Census::kMostClients && !renewals_.contains(socket))
     return false;
   Renewals& renewals = renewals_.try_emplace(socket, Renewals{now}).first->second;
-  if (now - std::exchange(renewals.last, now) >= wire::kReportPeriod / 2 && !carried)
-    ++renewals.regular;
+  if (now - std::exchange(renewals.last, now) < wire::kReportPeriod / 2) return false;
+  if (!carried) ++renewals.regular;
   return renewals.regular >= kRenewalsWithoutReport;
 }
 
@@ -77,6 +77,7 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
     // No client can choose the tag that stands for another's socket, or for a pool.
     report.tag = wire::siphash({overview::mark_of(pool), 0},
                                bytes_of(wire::toggle_tag(report.tag, sender.session)));
+    report.uptime_ds = std::max(report.uptime_ds, 1U);
     if (carried && report.route == Route::relay) report.route = Route::one_way;
     overview_.on_report(report, wire::network_of(from), pool, now);
   });
