@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: The relay's port is {{ $value | humanizePercentage }} full. Add capacity before it is half.
 
+      - alert: TesseraLimitReached
+        expr: tessera_relay_limit_used >= (tessera_relay_limit > 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The relay is at its limit of {{ $labels.limit }}.
+
       # A loss of clients is remembered for as long as it lasts. If they have left for good, put the
       # Unix time of six hours from now here, and the alert ends then.
       - record: tessera:losses_accepted_until

@@ -135,6 +135,8 @@ tests:
       - {series: 'tessera_network_incidents{job="tessera",instance="b"}', values: 0x9 1x10 0x20}
       - {series: tessera_network_overdue_clients, values: 5x9 50x10 5x20}
       - {series: 'tessera_network_clients{kind="node",route="relay"}', values: 1000x41}
+      - {series: tessera_relay_limit, values: 100x41}
+      - {series: tessera_relay_limit_used, values: 99x9 100x10 99x20}
       - {series: tessera_relay_port_load_ratio, values: 0.3x9 0.45x10 0.3x20}
       - {series: 'tessera_network_block_wait_seconds_count{at="client"}', values: 0+100x41}
       - series: 'tessera_network_block_wait_seconds_bucket{at="client",le="5"}'
@@ -149,5 +151,6 @@ tests:
           - {labels: '{alertname="TesseraIncident"}', value: 1}
           - {labels: '{alertname="TesseraBlocksLate", at="client"}', value: 1}
           - {labels: '{alertname="TesseraClientsStarved"}', value: 1}
+          - {labels: '{alertname="TesseraLimitReached"}', value: 1}
           - {labels: '{alertname="TesseraPortFilling"}', value: 1}
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}

@@ -41,12 +41,13 @@ key = "--key", DIR / "net/pool.key"
 old = chain.empty_chain(3)
 save(old, *key)
 follow("server", "--bind", "127.1.0.1", "--serve", "127.1.0.1:8405")
+site = *key, "--site", "fra"
 named = "--neighbour", "127.1.0.1:8405"
 clients = {
     "dependant": ("--bind", "127.2.0.1", *named),
     "one-way": ("--bind", "127.3.0.1", *named),
     "silent": ("--bind", "127.4.0.2", "--relays-only"),
-    "pool": ("--bind", "127.4.0.1", "--relays-only", "--hidden-bind", "127.8.0.1", *key),
+    "pool": ("--bind", "127.4.0.1", "--relays-only", "--hidden-bind", "127.8.0.1", *site),
     "leaver": ("--bind", "127.4.0.3"),
 }
 started = {label: follow(label, *flags) for label, flags in clients.items()}
@@ -95,6 +96,7 @@ found = {
     "ended": ended,
     "incidents": [(e["nodes"], e["pools"], e["mining_percent"]) for e in report["incidents"]],
     "hook": soon(lambda: (DIR / "hook-0").read_text().split()[::2] == ["begin", "end"], 10),
+    "site": [each["site"] for each in report["incidents"][0]["sites"]] == ["fra"],
     "miner": told["pool"],
     "late": "127.4.0.0/16" in [each["prefix"] for each in told["late_networks"]],
     "P2 missed": report["p2_percent"] < 100,

@@ -156,7 +156,8 @@ class Runner::Impl : public Reporter {
                                     : std::nullopt,
             .neighbours = options_.neighbours,
             .relays_only = options_.relays_only,
-            .forecasts = options_.forecasts};
+            .forecasts = options_.forecasts,
+            .site = options_.site};
   }
 
   void report_remembered_tip() {

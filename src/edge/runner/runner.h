@@ -75,6 +75,7 @@ struct Options {
   tcp::Options tcp;
   // Every block of the best chain from this height up is delivered, whatever earlier runs have had.
   std::optional<ledger::Height> from;
+  std::string site;  // as in client::Options
 };
 
 // Every datagram of every socket, with its IP and UDP headers.

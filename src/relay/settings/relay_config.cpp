@@ -200,11 +200,27 @@ void read_pool_percent(const Table& top, RelayConfig& config) {
 // Takes settings that have their file's name, and perhaps their sources.
 RelayConfig complete(RelayConfig config, Reading reading) {
   const fs::path file = config.file;
-  const Table top = Table::parse(
-      source(config, file), file,
-      {"id", "roster", "keys", "data_dir", "floor_dir", "control_socket", "listen", "mesh_listen",
-       "monitor", "uplink_mbit", "expected_clients", "serving_threads", "validation_threads",
-       "retain_blocks", "xdp_interfaces", "prefix_to_as", "on_incident", "pool_percent", "validator", "lab"});
+  const Table top = Table::parse(source(config, file), file,
+                                 {"id",
+                                  "roster",
+                                  "keys",
+                                  "data_dir",
+                                  "floor_dir",
+                                  "control_socket",
+                                  "listen",
+                                  "mesh_listen",
+                                  "monitor",
+                                  "uplink_mbit",
+                                  "expected_clients",
+                                  "serving_threads",
+                                  "validation_threads",
+                                  "retain_blocks",
+                                  "xdp_interfaces",
+                                  "prefix_to_as",
+                                  "on_incident",
+                                  "pool_percent",
+                                  "validator",
+                                  "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);

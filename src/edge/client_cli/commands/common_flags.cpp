@@ -8,6 +8,7 @@
 #include "config/roster_servers.h"
 #include "runner/tcp_side.h"
 #include "wire/networks.h"
+#include "wire/report.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -16,6 +17,16 @@ constexpr double kLeastServeMbit = 0.25;
 constexpr double kMostServeMbit = 1'000'000;
 
 bool is_url(const std::string& text) { return text.find("://") != std::string::npos; }
+
+std::string checked_site(const std::string& name) {
+  const auto is_plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '_' || c == '-';
+  };
+  if (!name.empty() && name.size() <= wire::kMostSiteBytes && std::ranges::all_of(name, is_plain))
+    return name;
+  throw InputError("--site must be 1 to {} letters, digits, dots, dashes or underscores, not {:?}",
+                   wire::kMostSiteBytes, name);
+}
 
 }  // namespace
 
@@ -42,6 +53,11 @@ void CommonFlags::add_to(CLI::App& command) {
 
 void CommonFlags::add_following_to(CLI::App& command) {
   follows_ = true;
+  command
+      .add_option("--site", site_,
+                  "Tells this client from others with its key, for the relays' operators")
+      ->type_name("NAME")
+      ->needs("--key");
   command.add_flag("--no-forecasts", no_forecasts_, "Fetch no transaction before its block exists");
   command
       .add_option("--hidden-bind", hidden_bind_,
@@ -114,6 +130,7 @@ runner::Options CommonFlags::load() const {
       throw InputError("--neighbour must name one host, not {:?}", text);
     }
   }
+  if (site_) options.site = checked_site(*site_);
   options.relays_only = relays_only_;
   options.forecasts = !no_forecasts_;
   if (serve_) options.serve = address_and_port("--serve", *serve_);

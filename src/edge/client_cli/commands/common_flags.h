@@ -26,6 +26,7 @@ class CommonFlags {
 
   std::string roster_;
   std::string key_;
+  std::optional<std::string> site_;
   std::string state_;
   std::vector<std::string> bind_;
   std::vector<std::string> hidden_bind_;
