@@ -15,7 +15,7 @@ uint32_t few_among(size_t clients) {
 
 Grounds::Grounds(const Census& census, std::span<const Client* const> lost,
                  std::optional<size_t> least_wide, Instant now)
-    : census_(census), now_(now) {
+    : census_(census), now_(now), together_(least_wide ? kHistory : wire::kReportPeriod) {
   const size_t others = census.size() - census.in_largest_as();
   few_ = few_among(std::min(census.size(), 2 * others + 32));
   size_t detours = 0;
@@ -35,24 +35,24 @@ Grounds::Grounds(const Census& census, std::span<const Client* const> lost,
   }
   many_detours_ = detours >= std::clamp<size_t>(others / 100, 1, few_);
   much_mining_ = silent_ppm >= kMuchMiningPpm;
-  const size_t wide = others / 50 + static_cast<size_t>(std::sqrt(others));
-  if (lost.size() >= least_wide && lost.size() - worst_as >= std::max<size_t>(wide, few_)) {
-    if (least_wide) {
-      wide_since_ = Instant::min();
-      return;
-    }
-    std::vector<Instant> times;
-    for (const Client* client : lost) {
-      if (client->prefix.owner() != worst_owner) times.push_back(client->direct);
-    }
-    const auto quarter = times.begin() + std::ssize(times) / 4;
-    std::ranges::nth_element(times, quarter);
-    wide_since_ = *quarter - wire::kReportPeriod;
-  }
+  bool has_pools = false;
+  std::vector<Instant> times;  // of those outside the worst AS
   for (const Client* client : lost) {
     ++by_prefix_[client->prefix.key()];
-    if (stands_out(*client)) marked_prefixes_.insert(client->prefix.key());
+    if (client->prefix.owner() != worst_owner) times.push_back(client->direct);
+    if (!stands_out(*client)) continue;
+    has_pools |= client->is_pool;
+    Instant& latest =
+        marked_owners_.try_emplace(client->prefix.owner(), client->direct).first->second;
+    latest = std::max(latest, client->direct);
   }
+  const size_t wide = others / 50 + static_cast<size_t>(std::sqrt(others));
+  if (times.size() < few_ || (times.size() < wide && !has_pools) || lost.size() < least_wide)
+    return;
+  const auto quarter = times.begin() + std::ssize(times) / 4;
+  std::ranges::nth_element(times, quarter);
+  wide_since_ = *quarter - together_;
+  if (times.size() < wide) wide_until_ = *quarter + together_;
 }
 
 bool Grounds::stands_out(const Client& client) const {
@@ -66,7 +66,11 @@ bool Grounds::is_much(uint32_t lost, uint32_t known) const {
 
 bool Grounds::cover(const Client& client) const {
   const Prefix& prefix = client.prefix;
-  return client.direct >= wide_since_ || marked_prefixes_.contains(prefix.key()) ||
+  const auto marked = marked_owners_.find(prefix.owner());
+  if (marked != marked_owners_.end() &&
+      std::chrono::abs(client.direct - marked->second) <= together_)
+    return true;
+  return stands_out(client) || (client.direct >= wide_since_ && client.direct <= wide_until_) ||
          is_much(by_prefix_.at(prefix.key()), census_.in_prefix(prefix)) ||
          is_much(by_owner_.at(prefix.owner()), census_.in_as(prefix));
 }

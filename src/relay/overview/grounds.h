@@ -5,16 +5,15 @@
 // 1. A pool on a detour; or nodes on detours, if they are a few or a hundredth of all. They are
 //    alive, so they have not just gone away.
 // 2. Silent pools with a twentieth of the mining power.
-// 3. Whoever shares a prefix with any of those.
+// 3. Whoever was lost at the same time as one of those, in the same AS.
 // 4. A few in one prefix or AS, if they are half of its clients, or a few more than an eighth.
 // 5. All of them, if the loss is *wide*: 2% of all clients and their square root, each counted
-//    without the AS that has most. Those that fell silent before the first quarter did are churn.
+//    without the AS that has most. Beside such pools, a few at the same time are enough.
+//    Those that fell silent before the first quarter did are churn.
 //
 // So whatever one AS does with clients of its own, it neither gives grounds for a silent client
 // elsewhere nor takes them away.
 #pragma once
-
-#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "overview/census.h"
 
@@ -36,13 +35,15 @@ class Grounds {
 
   const Census& census_;
   Instant now_;
+  Duration together_;  // Clients that one cause has struck were last heard within this.
   uint32_t few_ = 0;
   Instant wide_since_ = kNever;
+  Instant wide_until_ = kNever;
   bool many_detours_ = false;
   bool much_mining_ = false;
   boost::unordered_flat_map<uint64_t, uint32_t> by_prefix_;
   boost::unordered_flat_map<uint64_t, uint32_t> by_owner_;
-  boost::unordered_flat_set<uint64_t> marked_prefixes_;
+  boost::unordered_flat_map<uint64_t, Instant> marked_owners_;
 };
 
 }  // namespace tessera::overview

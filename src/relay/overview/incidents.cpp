@@ -17,6 +17,16 @@ constexpr Duration kGone = 24h;
 constexpr size_t kMostGroups = 1 << 16;
 constexpr size_t kLeastGroups = 32;
 
+// Pools may be back while nodes still come to light.
+void grow(Extent& worst, Extent larger) {
+  if (larger.mining_ppm < worst.mining_ppm) {
+    larger.sites = std::move(worst.sites);
+    larger.mining_ppm = worst.mining_ppm;
+    larger.silent_mining_ppm = worst.silent_mining_ppm;
+  }
+  worst = std::move(larger);
+}
+
 Instant last_direct(std::span<Client* const> clients) {
   return std::ranges::max(clients, {}, &Client::direct)->direct;
 }
@@ -105,7 +115,7 @@ std::vector<Incident> Incidents::review(Instant now) {
     if (!incident.lasts()) continue;
     Clients& its = members[incident.id];
     if (incident.worst.clients() > 0) release(incident, its, now);
-    if (its.size() > incident.worst.clients()) incident.worst = extent_of(its, now);
+    if (its.size() > incident.worst.clients()) grow(incident.worst, extent_of(its, now));
     if (its.empty()) incident.until = now;
   }
   std::vector<Incident> changed;

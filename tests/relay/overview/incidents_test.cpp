@@ -211,6 +211,15 @@ TEST_F(Incidence, PoolsWeighByTheirBlocksAndSitesCountApart) {
   EXPECT_EQ(incident["nodes"], 0);
 }
 
+TEST_F(Incidence, ScatteredNodesThatAreLostWithAPoolCount) {
+  Member& pool = add(network(52), "south");
+  run(10s);
+  pool.route.reset();
+  set_route(0, 19, std::nullopt, 50);
+  run(5min);
+  EXPECT_EQ(incidents()[0]["nodes"], 19);
+}
+
 TEST_F(Incidence, ASmallPoolThatFallsSilentIsChurn) {
   relays[0]->set_pool_percent({{"north", 60}, {"south", 2}});
   Member& south = add(network(52), "south");
