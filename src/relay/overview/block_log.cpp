@@ -106,12 +106,15 @@ void BlockLog::on_passage(const Block& block) {
 void BlockLog::on_held(Client& client, std::string_view pool, uint32_t block, Instant started,
                        Instant held) {
   Block* known = find(block);
-  if (known == nullptr || started > known->given() || !note(client, known->number)) return;
+  if (known == nullptr || started > known->given()) return;
   // A pool that had it before any relay is its miner, also if only neighbours offered it.
   if (!pool.empty() && held < known->given() && known->pool.empty()) known->pool = pool;
-  if (!pool.empty() && known->pool == pool && held < known->given()) {
-    known->began = std::min(known->began, held);
-  } else if (held > known->counted_to) {
+  if (!pool.empty() && known->pool == pool) {
+    // On a detour a pool can only guess how long a report takes, so the least lead counts.
+    known->submitted = std::max(known->submitted, held);
+    known->began = std::min(known->submitted,
+                            std::ranges::min(known->passages, {}, &Passage::offered).offered);
+  } else if (note(client, known->number) && held > known->counted_to) {
     waits_.push_back({block, held, client.prefix});
   }
 }

@@ -148,6 +148,7 @@ struct Block {
   std::string pool;               // empty if unknown
   Instant began;                  // the pool's first byte, as nearly as is known
   Instant base;                   // `began` as it was known when the first client was counted
+  Instant submitted = kLongAgo;   // by its pool's reports
   Instant counted_to = kLongAgo;  // Whoever had it by then may be in `delays` already.
   std::vector<Passage> passages;  // never empty; the first to be given it comes first
   Delays delays;                  // of clients, from `base`
@@ -160,8 +161,8 @@ struct Block {
   // Until the last relay or client had it.
   Duration time_to_all() const;
 
-  TESSERA_FIELDS(hash, height, bytes, number, pool, began, base, counted_to, passages, delays,
-                 late_clients, late)
+  TESSERA_FIELDS(hash, height, bytes, number, pool, began, base, submitted, counted_to, passages,
+                 delays, late_clients, late)
 };
 
 // The sum of some blocks.
