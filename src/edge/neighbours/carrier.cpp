@@ -121,6 +121,11 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
 
   wire::DatagramBuffer buffer;
   const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);
+  // It cannot check the seal, so only what is the same in every byte is a copy.
+  if (!upload &&
+      recent_.repeats(
+          wire::siphash({wire::network_of(hop->path.remote), hop->path.remote.port}, datagram), {}))
+    return false;
   const size_t bytes = datagram.size() + transfer::framing_bytes(path);
   port_.charge(ration, network, bytes, now);
   if (room != nullptr) room->bytes -= static_cast<int64_t>(bytes);

@@ -2,7 +2,8 @@
 //
 // 1. It sends only to a relay of the roster or to a neighbour of its own, never back, and no more
 //    bytes than came. It keeps no session, and cannot tell whether a seal is genuine. The relay
-//    can, and charges whoever sealed it, never the carrier.
+//    can, and charges whoever sealed it, never the carrier. A copy of a question stops here, or
+//    it would draw a datagram at each hop.
 // 2. Questions and uploads each have a ration of the port's. What a neighbour only passes on is not
 //    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
@@ -64,6 +65,7 @@ class Carrier {
 
   const Setup& setup_;
   ServingPort& port_;
+  wire::RecentSeals recent_{1 << 10, {setup_.entropy.word(), setup_.entropy.word()}};
   Usage offers_{kMemory};
   boost::circular_buffer<Room> rooms_{wire::kForkWindow};  // the newest first
   Places<Sender> senders_{kMostSenders};
