@@ -29,5 +29,6 @@ fetch_everything() {
   fetch_once prometheus unpack_prometheus
   ln -sfn "$cache/prometheus" build-promtool
   fetch_once zeromq from_debian deb-src source zeromq3
+  scripts/static-libraries "$(dpkg --print-architecture)" >/dev/null
   tests/bcoin/run-node build/bcoin # Which fills npm's own cache for the other builds.
 }
