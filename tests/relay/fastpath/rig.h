@@ -95,6 +95,8 @@ class Mint {
 };
 
 // Relay 0 of two, with one pool.
+// Name it last among base classes: UBSan takes a base that lies a megabyte into its object for
+// damage.
 struct Rig {
   static constexpr WallTime kWall{std::chrono::sys_days{std::chrono::year{2027} / 1 / 1}};
   const wire::SecretKey relay_key = key_number(1);

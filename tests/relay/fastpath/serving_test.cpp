@@ -20,7 +20,7 @@ const store::ValidBlock& the_block() {
 }
 
 // Callers ask for the whole block, and this notes what they hear, and when.
-class Serving : public testing::Test, protected Rig, public wire::Outbox {
+class Serving : public testing::Test, public wire::Outbox, protected Rig {
  protected:
   explicit Serving(Sizes chosen = {.waiting_requests = 512,
                                    .share_lines = 4096,

@@ -24,7 +24,7 @@ constexpr uint32_t kElder = 1000;
 constexpr uint32_t kNextCohort = 2000;
 constexpr uint32_t kJunior = 3000;
 
-class Precedence : public testing::TestWithParam<uint32_t>, protected fastpath::Rig, Host {
+class Precedence : public testing::TestWithParam<uint32_t>, Host, protected fastpath::Rig {
  protected:
   Precedence()
       : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 4096, .ticket_slots = 65'536}) {
