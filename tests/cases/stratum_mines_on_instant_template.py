@@ -47,7 +47,8 @@ def rivals_block():
 def grow_to(height):
     blocks = [rivals_block() for _ in range(call(9001, "getblockcount"), height)]
     assert save(blocks).returncode == 0
-    assert until(lambda: server.templates[-1]["height"] == height + 1, 60), output("bridge")
+    # Only bcoin's own id starts so. An instant template would not show that it has the block.
+    assert until(lambda: server.templates[-1]["longpollid"].startswith(blocks[-1].hash), 60)
 
 
 def mine_at(height):

@@ -62,8 +62,10 @@ std::optional<Handover::EndedLoan> Handover::advance(const std::vector<NodeTip>&
   const NewTip& tip = awaited_->tip;
   const auto is_there = [&](const NodeTip& node) { return reaches(node, tip); };
   awaited_->reached |= is_there(mined_on_) || std::ranges::any_of(nodes, is_there);
-  awaited_->may_lend = lends_ && fresh && !awaited_->reached && !awaited_->contested &&
-                       std::ranges::count(nodes, tip.header.parent, &NodeTip::hash) > 0;
+  // A node may be too busy to name its tip by the time that it has given a template on it.
+  const bool has_parent = mined_on_.hash == tip.header.parent ||
+                          std::ranges::count(nodes, tip.header.parent, &NodeTip::hash) > 0;
+  awaited_->may_lend = lends_ && fresh && has_parent && !awaited_->reached && !awaited_->contested;
   return ended;
 }
 
@@ -79,9 +81,11 @@ std::optional<nlohmann::json> Handover::lend_template(const std::string& terms, 
   if (parent == nullptr) return std::nullopt;
   EmptyTemplate empty =
       empty_template(model->second.head, now - model->second.came, awaited_->tip, *parent, params_);
-  if (std::exchange(doubt_, empty.doubt) != empty.doubt && !doubt_.empty())
-    spdlog::info("no instant template on height {}: {}", awaited_->tip.height, doubt_);
-  if (!doubt_.empty()) return std::nullopt;
+  if (!empty.doubt.empty()) {
+    if (!std::exchange(awaited_->doubted, true))
+      spdlog::info("no instant template on height {}: {}", awaited_->tip.height, empty.doubt);
+    return std::nullopt;
+  }
   awaited_->lent_at = std::min(awaited_->lent_at, now);
   lent_ = awaited_;
   return std::optional<nlohmann::json>(std::in_place, std::move(empty.fields));

@@ -67,6 +67,7 @@ class Handover {
     bool refused = false;
     bool reached = false;
     bool may_lend = false;
+    bool doubted = false;  // The log says why.
     Instant lent_at = kNever;
   };
   struct Model {
@@ -85,7 +86,6 @@ class Handover {
   ledger::Header own_;
   NodeTip mined_on_;  // by the node's last template
   std::map<std::string, Model> models_;
-  std::string_view doubt_;  // as last logged
 };
 
 }  // namespace tessera::bridge

@@ -165,6 +165,14 @@ TEST_F(Templates, ASecondTipIsLentOnlyOnceANodeHasTheFirst) {
   EXPECT_EQ(handover.lend_tip(now), second.hash);
 }
 
+TEST_F(Templates, ATemplateShowsThatANodeHasTheParent) {
+  view.set_tip(child_of(view.tip()));
+  nodes = {{tree.root()->hash, 0}};
+  show();
+  announce(view.tip());
+  EXPECT_NE(lend(), nullptr);
+}
+
 TEST_F(Templates, NoTipIsLentAgainstThePoolsOwnBlockOrBelowItsWorkOrWhileNotFresh) {
   handover.on_own_block({.parent = view.tip().hash});
   EXPECT_EQ(next(), nullptr);
