@@ -80,6 +80,74 @@ TEST_F(Carrying, ItsOlderBlocksLeaveANewOneItsRoom) {
   }
 }
 
+TEST_F(Carrying, NorDoesItSendMoreThanThatRoomAndItsRationInAMinute) {
+  const auto attack = deafen();
+  world.run_for(10s);
+  const auto scales = weigh(miner(), carrier());
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block);
+  world.run_for(60s);
+  EXPECT_TRUE(node.holds(block));
+  EXPECT_LT(weight, 4 * kBytes);
+}
+
+// Another pool has sent the relays the public transactions, and the miner could not.
+class Heads : public Carrying {
+ protected:
+  Heads() : Carrying(30) {}
+
+  // How long its next block takes to the first relay.
+  Duration way_up() {
+    const Block& block = mine({.bytes = kBytes});
+    std::vector<ledger::TxPtr> known = miner::loose_transactions(*block.block);
+    known.resize(known.size() - 20);  // Those are the miner's own.
+    pool.send_ahead(known, client::Audience::everyone);
+    // That one is restored.
+    known.erase(std::ranges::min_element(known, {}, [](auto& tx) { return tx->bytes().size(); }));
+    other.send_ahead(known, client::Audience::everyone);
+    world.run_for(2300ms);
+    const Time began = world.now();
+    pool.submit(block);
+    const auto holds = [&](const RelayHost& relay) { return relay.holds(block); };
+    world.run_until([&] { return std::ranges::any_of(world.relays, holds); }, 5s);
+    return world.now() - began;
+  }
+
+  ClientHost& other = world.add_client({.pool_key = 1});
+};
+
+TEST_F(Heads, OfAPoolThatHearsNothingArriveAsSoonAsAnyBlock) {
+  const Duration usual = way_up();
+  const auto deaf = apply({cut(~miner(), miner())});
+  world.run_for(10s);
+  for (int i = 0; i < 3; ++i) EXPECT_LT(way_up(), usual + 10ms) << "block " << i;
+}
+
+TEST_F(Heads, TakeOneMoreHopByACarrier) {
+  const Duration usual = way_up();
+  const auto attack = deafen();
+  world.run_for(10s);
+  for (int i = 0; i < 3; ++i) EXPECT_LT(way_up(), 2 * usual + 10ms) << "block " << i;
+}
+
+TEST_F(Heads, AreNotHeldUpByANeighbourThatAnswers) {
+  const Duration usual = way_up();
+  const auto attack = separate(miner(), relays());
+  world.run_for(10s);
+  for (int i = 0; i < 3; ++i) EXPECT_LT(way_up(), 2 * usual + 10ms) << "block " << i;
+}
+
+TEST_F(Heads, AreNotShownToANeighbourWhileRelaysAnswer) {
+  size_t carried = 0;
+  const auto count = apply({counting(miner(), carrier(), wire::Type::carried, carried)});
+  way_up();
+  world.run_for(1s);
+  pool.stop();
+  pool.start();
+  publish(mine());
+  EXPECT_EQ(carried, 0U);
+}
+
 class CarryingToOneRelay : public Carrying, public testing::WithParamInterface<HostId> {
  protected:
   CarryingToOneRelay() : Carrying(30) {}

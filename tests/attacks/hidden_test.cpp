@@ -66,7 +66,7 @@ TEST_F(Hidden, ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce) {
   const auto cut = hijack();
   world.run_for(6s);
   const Block& first = mine();
-  EXPECT_FALSE(saves(first, 2900ms));
+  EXPECT_FALSE(saves(first, 950ms));
   EXPECT_EQ(exposed(), 0);
   EXPECT_TRUE(world.run_until([&] { return hider.result(first) != nullptr; }, 600ms));
   EXPECT_TRUE(saves(mine(), 500ms));
@@ -96,6 +96,20 @@ TEST_F(Hidden, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
   world.run_for(60s);
   EXPECT_EQ(pool.tip(), &block);
   EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, ItsBlindPushesEndOnceTheBlockHasComeThere) {
+  const auto deaf = apply({cut(others(), only(hider.host()))});
+  world.run_for(8s);
+  ASSERT_TRUE(saves(mine(), 2s));
+  world.run_for(600ms);
+  size_t large = 0;
+  const auto count = apply({{only(hider.host()), others(), Harm::none, [&](Packet& packet) {
+                               large += packet.bytes.size() > 1000;
+                               return true;
+                             }}});
+  world.run_for(20s);
+  EXPECT_EQ(large, 0U);
 }
 
 TEST_F(Hidden, NorDoesAnothersThatItHasHeardOfAndIsStillFetching) {
@@ -195,7 +209,21 @@ TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOffButOneThatIsDown) {
   world.run_for(8s);
   hider.submit(mine_on(mine()));
   world.run_for(15s);
-  known_bug("hidden-8", [this] { EXPECT_EQ(exposed(), 0); });
+  EXPECT_EQ(exposed(), 0);
+}
+
+// To the others it looks as if it were down.
+TEST_F(Hidden, ABlockLeavesForARelayApartThatAloneHasItsParent) {
+  const auto apart = separate(~only(server.host()) & ~only(pool.host()) & ~only(2), only(2));
+  const auto behind = separate(only(server.host()) | only(pool.host()),
+                               only(0) | only(1) | only(hider.host()) | only(node.host()));
+  world.run_for(8s);
+  const Block& parent = mine();
+  pool.submit(parent);
+  world.run_for(5s);
+  const Block& child = mine_on(parent);
+  hider.submit(child);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(2).holds(child); }, 9s));
 }
 
 TEST_F(Hidden, ABlockThatTheRelaysInReachPutOffLeavesForThoseBehindANeighbour) {

@@ -273,7 +273,8 @@ TEST_F(Rejections, OfAFalseDescriptionDoNotEndASubmission) {
       offer->info.body_bytes = UINT32_MAX;
       forger.reseal(packet, wire::Type::offer, encoded(*offer));
     }
-    return true;
+    // It cannot alter what the pool has sealed for a relay, and drops that.
+    return wire::type_of(packet.bytes) != wire::Type::carried;
   };
   auto lie = apply({{only(servers.front()->host()), relays(), Harm::impairs, inflate},
                     counting(stranded() | only(servers.front()->host()), only(pool.host()),

@@ -520,7 +520,6 @@ Instant Client::Impl::advance_uplink(Instant now) {
     next = std::min(next, uplink_.advance(contacts_, context_, now));
   }
   next = std::min(next, submitter_.advance(now));
-  next = std::min(next, uploads_.advance(now));
   if (!options_.pool_key) return next;
   const bool busy = now < uploads_.busy_until();
   next = std::min(next, busy ? uploads_.busy_until() : uplink_.advance(contacts_, context_, now));
@@ -610,6 +609,14 @@ void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) 
 }
 
 void Client::withdraw(const ledger::Hash& block) { impl_->submitter_.give_up(block, false); }
+
+void Client::set_seen(const ledger::Hash& block, bool seen, Instant now) {
+  impl_->submitter_.set_seen(block, seen, now);
+}
+
+Instant Client::word_due(const ledger::Hash& block) const {
+  return impl_->submitter_.word_due(block);
+}
 
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
                         Audience audience) {

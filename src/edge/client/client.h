@@ -275,6 +275,8 @@ class Client {
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
   // Its submissions of this block time out now.
   void withdraw(const ledger::Hash& block);
+  // While a submitted block is known to be out, it is not pushed blindly.
+  void set_seen(const ledger::Hash& block, bool seen, Instant now);
   // Sends transactions ahead, encrypted, so that a block that holds them is small. Relays take them
   // only with a pool's key. This does not add them to the assembler's mempool.
   void send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
@@ -326,6 +328,9 @@ class Client {
   std::set<wire::RelayId> sated_relays(const ledger::Hash& block, Instant now) const;
   // That relay is in reach, and has answered an offer of this submitted block.
   bool is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const;
+  // By then the network tells of this submitted block, if blind pushes have got it out. kNever
+  // until they begin.
+  Instant word_due(const ledger::Hash& block) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;

@@ -1,6 +1,7 @@
 #include "client/neighbour_side.h"
 
 #include "base/error.h"
+#include "client/relays/carriers.h"
 #include "wire/dispatch.h"
 
 namespace tessera::client {
@@ -361,6 +362,8 @@ void NeighbourSide::rank_takers(Instant now) {
     }
     (*taker)->set_rank(rank++);
   }
+  if (parts_.context.options.pool_key)
+    parts_.submitter.set_carriers(likely_carriers(neighbours_, now));
 }
 
 Instant NeighbourSide::advance(Instant now, WallTime wall) {

@@ -13,10 +13,10 @@
 //  5  first offer   Submission        offer, upload           kHeadStart, kOfferWidening, or the
 //                                                             end of another taker's lease
 //  6  offer         Submission        offer                   Retry, up to kHeadStart or twice that
-//  7  blind push    Submission        offer, upload           kHeadStart, while no relay answers
+//  7  blind push    BlindPusher       offer, upload           kHeadStart, doubling, if unanswered
 //  8  uplink probe  UplinkProbe       two polls and filler    kProbePeriod; kProbeGap at first
 //  9  transactions  GossipSender      a list of ids           after 10 ms; 50 ms doubling to 1.6 s
-// 10  handover      Handover          a hidden line's offer   once for each line, after 3 s or more
+// 10  handover      Handover          a hidden line's offer   once for each line, after 1 s or more
 // 11  request       Download          request, withdrawal     the path's timeout, then Retry; or
 //                                                             when a push is overdue
 // 12  rest          Download          request                 20 ms doubling, or a third of the

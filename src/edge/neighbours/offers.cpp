@@ -314,6 +314,7 @@ void Offers::on_receipt(ByteView signed_receipt, Instant now) {
   const auto lacks = [&](const Waiter& waiter) {
     return waiter.nonce == claimed->nonce && waiter.hash == claimed->block &&
            !waiter.receipts.contains(verdict) &&
+           std::ranges::count_if(waiter.receipts, holds) < kReceiptsNeeded &&
            !(withheld && std::ranges::count_if(waiter.receipts, withholds) >= kWithholdingsNeeded);
   };
   const auto learns = [&](const Place& place) {

@@ -49,6 +49,10 @@ bool surely_lacks(const wire::Holdings& holdings, const ledger::Hash& block,
          is_without(holdings.tip.header.hash()) && std::ranges::all_of(holdings.sides, is_without);
 }
 
+bool knows_parent(const Client& client, const ledger::Block& block) {
+  return client.headers().find(block.header().parent) != nullptr;
+}
+
 // Through neighbours it may reach any, and so it may if its only one lies.
 bool may_reach_others(const Client& client, const std::set<wire::RelayId>& relays, Instant now) {
   if (relays.empty()) return true;
@@ -142,7 +146,7 @@ void Handover::on_announcement(size_t client, const wire::Announcement& announce
   clocks_.on_announcement(announcement, now);
   Heard& last = heard_[{client, announcement.relay}];
   if (holdings.work > last.holdings.work || announcement.seq > last.seq)
-    last = {holdings, announcement.seq, now};
+    last = {holdings, announcement.seq, announcement.heard, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
@@ -241,6 +245,20 @@ void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) con
   if (theirs) open.lacked_since = lacked ? std::min(open.lacked_since, now) : kNever;
 }
 
+// By their last word to the public address.
+std::set<wire::RelayId> Handover::unheard_by(const std::set<wire::RelayId>& relays) const {
+  uint64_t heard = 0;
+  for (const wire::RelayId relay : relays) {
+    const auto found = heard_.find({0, relay});
+    heard |= found != heard_.end() ? found->second.peers : UINT64_MAX;
+  }
+  std::set<wire::RelayId> unheard;
+  for (size_t relay = 0; relay < wire::kMaxRelays; ++relay) {
+    if ((heard >> relay & 1) == 0) unheard.insert(static_cast<wire::RelayId>(relay));
+  }
+  return unheard;
+}
+
 Instant Handover::lost_at(const Open& open) {
   return open.lacked_since == kNever ? kNever : open.lacked_since + kLongPatience;
 }
@@ -256,8 +274,10 @@ bool Handover::is_worth_an_address(const Open& open, const Client& own, const Cl
   const bool is_behind =
       hidden.status() != Status::fresh || hidden.relays_work() > hidden.tip().work;
   if (is_behind && now < caught_up_at(open)) return false;
+  std::set<wire::RelayId> useless = own.sated_relays(open.block->hash(), now);
+  if (useless.size() >= 2 && !knows_parent(hidden, *open.block)) useless.merge(unheard_by(useless));
   return open.withholders.size() < 2 && !branches_.is_deep_loser(*open.block, hidden) &&
-         may_reach_others(hidden, own.sated_relays(open.block->hash(), now), now);
+         may_reach_others(hidden, useless, now);
 }
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
@@ -271,10 +291,12 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
     if (!best && !open.was_due) open.way_found = kNever;
     if (open.ended || !best || left <= 0s) continue;
     open.way_found = std::min(open.way_found, now);
+    const bool is_due = !open.delivered && knows_parent(*ways[*best].client, *open.block);
+    open.word_due = is_due ? ways[0].client->word_due(open.block->hash()) : kNever;
     if (open.is_out()) note_lack(open, ways, now);
     const bool stranded =
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
-        (ways[*best].exposed || (open.announcers.empty() && now >= open.handed + kPatience));
+        (ways[*best].exposed || (open.announcers.empty() && now >= stranded_at(open)));
     if (!stranded && now < stalls_at(open)) continue;
     open.was_due = true;
     if (!ways[*best].exposed &&
@@ -306,11 +328,16 @@ std::optional<std::pair<ledger::Hash, std::vector<size_t>>> Handover::next_to_wi
   return std::nullopt;
 }
 
+void Handover::tell_of_blocks_out(Client& own, Instant now) const {
+  for (const Open& open : open_)
+    own.set_seen(open.block->hash(), open.is_out() && now < lost_at(open), now);
+}
+
 Instant Handover::deadline(Instant now) const {
   Instant next = kNever;
   for (const Open& open : open_) {
     for (const Instant at :
-         {open.handed + kPatience, stalls_at(open), caught_up_at(open), lost_at(open)}) {
+         {stranded_at(open), stalls_at(open), caught_up_at(open), lost_at(open)}) {
       if (!open.ended && at > now) next = std::min(next, at);
     }
   }

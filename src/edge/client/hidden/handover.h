@@ -2,8 +2,10 @@
 //
 // Sending a block from there may expose the address, so the public client goes first. The block is
 // handed to one more hidden client, which must have a way to a relay, only if it has no result and
-// - none of the clients that hold it has a way, kPatience after the last one got it; or
-// - as long has passed, and kLongPatience since it was submitted and since the public client last
+// - none of the clients that hold it has a way, kPatience after the last one got it, or as soon as
+//   word of the public one's blind pushes is overdue, which on a wide uplink is after 1 s. No
+//   word is due of a block whose parent is not out, or that has been delivered; or
+// - kPatience has passed, and kLongPatience since it was submitted and since the public client last
 //   delivered it or an earlier block. So a path that drops only large blocks, or a neighbour that
 //   lies about passing one on, cannot lose it.
 // A client that may be about to hear that the block is out is first given as long to catch up, and
@@ -26,7 +28,10 @@
 //
 // Nor does a block expose an address by which it would get no further:
 // - two relays say that they have it and withhold it, as a race's loser;
-// - each relay that the address could reach has told the public one that it needs no more of it; or
+// - each relay that the address could reach has told the public one that it needs no more of it.
+// One
+//   that no relay hears counts only if the address knows the block's parent, as it would from
+//   there; or
 // - it is of a deep fork with too little work (see SubmittedBranches).
 #pragma once
 
@@ -81,8 +86,10 @@ class Handover {
   // A block that the caller must now give to that client. `ways` is by client.
   std::optional<Step> next(std::span<const Way> ways, Instant now);
   // A block that has its result after a handover, and the clients that still offer it. Without a
-  // handover the public client goes on, since its silence would tell of news from elsewhere.
+  // handover the public client's offers go on, since its silence would tell of news from elsewhere.
   std::optional<std::pair<ledger::Hash, std::vector<size_t>>> next_to_withdraw();
+  // Tells the public client which of its blocks are out.
+  void tell_of_blocks_out(Client& own, Instant now) const;
   // Changes of `ways` come with the clients' own deadlines.
   Instant deadline(Instant now) const;
 
@@ -98,6 +105,7 @@ class Handover {
     std::vector<size_t> tried{0};
     std::vector<size_t> waiting{0};      // for their results, which come even after `ended`
     Instant way_found = kNever;          // since when a client that it has not tried has had one
+    Instant word_due = kNever;           // of the public client's blind pushes
     Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
     std::set<wire::RelayId> announcers;  // of it, or of a descendant
     std::map<wire::RelayId, ledger::Hash> tips_since;  // signed after it was submitted
@@ -116,6 +124,7 @@ class Handover {
   struct Heard {
     wire::Holdings holdings;
     uint64_t seq = 0;
+    uint64_t peers = 0;  // as Announcement::heard
     Instant at;
   };
 
@@ -123,11 +132,15 @@ class Handover {
   void let_descendants_wait(const Open& open, Instant now);
   std::vector<const wire::Holdings*> held_in_reach(size_t index, const Client& client,
                                                    Instant now) const;
+  std::set<wire::RelayId> unheard_by(const std::set<wire::RelayId>& relays) const;
   void note_lack(Open& open, std::span<const Way> ways, Instant now) const;
   bool is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
                            Instant now) const;
   static Instant caught_up_at(const Open& open);
   static Instant lost_at(const Open& open);
+  static Instant stranded_at(const Open& open) {
+    return std::min(open.handed + kPatience, open.tried.size() == 1 ? open.word_due : kNever);
+  }
   static Instant stalls_at(const Open& open) {
     return std::max(open.handed + kPatience,
                     std::max(open.submitted, open.moved_up) + kLongPatience);

@@ -221,6 +221,7 @@ std::vector<const Client*> JoinedClient::judges(Instant now) {
 void JoinedClient::hand_over(Instant now) {
   for (size_t index = 0; index < members_.size() && !handover_.idle(); ++index)
     handover_.review(index, *members_[index]->client, *members_[0]->client, now);
+  handover_.tell_of_blocks_out(*members_[0]->client, now);  // That must not wake it.
   while (const auto done = handover_.next_to_withdraw()) {
     for (const size_t member : done->second) members_[member]->wake().withdraw(done->first);
   }

@@ -27,11 +27,7 @@ void Detour::send_train(const wire::Path& path, ByteView train, size_t stride) {
 }
 
 OneWay::OneWay(wire::Outbox& outbox, wire::RelayId relay, uint64_t voucher, uint64_t draw)
-    : detour_(outbox, relay),
-      blind_(outbox, relay),
-      turn_(draw),
-      blind_turn_(draw),
-      sidestep_turn_(draw) {
+    : detour_(outbox, relay), turn_(draw), sidestep_turn_(draw) {
   detour_.voucher = voucher;
 }
 
@@ -103,11 +99,6 @@ bool OneWay::on_answer(uint64_t nonce) {
   detour_.carrier = found->lead.carrier;
   detour_.sidestep = found->lead.sidestep;
   return true;
-}
-
-wire::Outbox& OneWay::next_blind_way() {
-  blind_.carrier = candidates_[blind_turn_++ % candidates_.size()];
-  return blind_;
 }
 
 }  // namespace tessera::client

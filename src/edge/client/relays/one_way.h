@@ -8,8 +8,7 @@
 // 3. Each poll also goes straight to the relay, and an answer to that ends the carrying. But the
 //    straight path may take polls and no blocks, so while an upload stands still, a carrier wins
 //    two polls in three.
-// 4. Nothing is tried without the relay's voucher, except a pool's blind pushes, which draw no
-//    reply.
+// 4. Nothing is tried without the relay's voucher.
 // 5. A carrier's usual next hop may lead nowhere, or take polls and no blocks. So while polls go
 //    unanswered or an upload stands still, one more goes with a sidestep (see wire/carried.h).
 #pragma once
@@ -63,9 +62,6 @@ class OneWay {
   Instant straight_stamp(Instant now) const;
   // The latest poll to be answered had this nonce. False if it went straight to the relay.
   bool on_answer(uint64_t nonce);
-  // An outbox that leads through the next candidate, until the next call. There must be one.
-  wire::Outbox& next_blind_way();
-  size_t candidates() const { return candidates_.size(); }
 
  private:
   enum class Favourite : uint8_t { straight, carrier, sidestep };
@@ -84,11 +80,9 @@ class OneWay {
   std::vector<Lead> next_leads(bool missed);
 
   Detour detour_;
-  Detour blind_;
   wire::Credential vouched_{};
   std::vector<wire::Path> candidates_;
   uint64_t turn_;
-  uint64_t blind_turn_;
   uint64_t sidestep_turn_;
   bool search_begins_ = false;
   bool stalled_ = false;

@@ -10,8 +10,6 @@ constexpr Duration kRestPerByte = 16us;
 // Between two deposits with one carrier. It doubles so many times.
 constexpr Duration kFirstGap = 1s;
 constexpr uint32_t kDoublings = 3;
-// Nothing can be asked for again.
-constexpr double kLoss = 0.05;
 // The first takes this long on an unmeasured uplink, and the next ones twice as long each.
 constexpr Duration kFirstPush = 250ms;
 
@@ -42,12 +40,9 @@ void Depositor::follow(const Depositor& parent, Instant now) {
 }
 
 void Depositor::deposit(const wire::Path& carrier, Instant now) {
-  const uint32_t bytes = block_->info().body_bytes;
-  auto plan = std::make_shared<transfer::SendPlan>(block_);
-  plan->add_protected(wire::Part::body, {{0, bytes}}, kLoss);
   const Duration time = kFirstPush * (1 << deposits_++ % (2 * kDoublings));
   last_ = {carrier, now};
-  uploads_.deposit(carrier, std::move(plan), bytes / to_seconds(time), now);
+  uploads_.deposit(carrier, block_, block_->info().body_bytes / to_seconds(time));
 }
 
 void Depositor::stop() {

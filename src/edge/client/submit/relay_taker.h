@@ -3,6 +3,7 @@
 
 #include "client/relays/contact.h"
 #include "client/submit/taker.h"
+#include "client/timers.h"
 
 namespace tessera::client {
 
@@ -24,6 +25,10 @@ class RelayTaker final : public Taker {
   }
   OneWay* one_way(const transfer::Source& path) const override { return contact_.one_way_of(path); }
   std::optional<wire::Session> other_session() const override { return contact_.other_session(); }
+  bool seems_sound(Instant now) const override {
+    return now < contact_.answer_due() + kHurriedPeriod;
+  }
+  bool has_tip(const ledger::Hash& block) const override { return contact_.held_tip() == block; }
   void mend(Instant sent, Instant now) override { contact_.poll_unless_polled_since(sent, now); }
   Instant mended() const override { return contact_.mended(); }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/submit/transaction_sender.h"
 #include "client/timers.h"
 #include "wire/branch.h"
 
@@ -12,8 +13,6 @@ using State = wire::OfferStatus::State;
 using Priority = Uploads::Priority;
 using wire::Part;
 
-// Up to this much of a body goes to every taker at once.
-constexpr uint32_t kSharedBytes = 100 * wire::kPieceBytes;
 // A relay waits a little longer than this for a push to end, and then asks for the rest.
 constexpr Duration kLongestPush = 200ms;
 // Well within what a relay collects from one offerer at once.
@@ -29,10 +28,27 @@ constexpr uint32_t kNeighboursAtOnce = 2;
 // A carrier has places for so many.
 constexpr size_t kDepositsAtOnce = 3;
 constexpr double kExpectedLoss = 0.005;
-constexpr double kBlindLoss = 0.05;
-// 200, 100, 50 Mbit/s and so on down to 1.6, then from the top again: some round fits the path.
-constexpr double kBlindRate = transfer::mbit_to_bytes_per_s(200);
-constexpr uint32_t kBlindRates = 8;
+// Beyond the nearest relay's timeout. If that one is dead, one across an ocean has answered by
+// then.
+constexpr Duration kFartherAnswers = 150ms;
+// Offers are repeated three times in this.
+constexpr Duration kAnswerLife = 3 * kHeadStart;
+
+// With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
+transfer::RangeSet to_be_sent(transfer::RangeSet unconfirmed, const wire::BlockInfo& info) {
+  if (info.sketch_bytes == 0) return transfer::RangeSet({0, info.body_bytes});
+  if (unconfirmed.ranges().size() == 1 && unconfirmed.bytes() > info.body_bytes / 2 &&
+      unconfirmed.ranges().front().begin < wire::kPieceBytes) {
+    unconfirmed.add({0, unconfirmed.ranges().front().begin});
+  }
+  return unconfirmed;
+}
+
+// Most of a large body is left to the copies, since the relays may have it from other pools.
+transfer::RangeSet for_head(const transfer::RangeSet& unconfirmed, const wire::BlockInfo& info) {
+  return unconfirmed.bytes() <= std::max(kSharedBytes, info.body_bytes / 2) ? unconfirmed
+                                                                            : transfer::RangeSet();
+}
 
 // A relay's words end up on terminals and in logs.
 std::string printable(ByteView text) {
@@ -49,26 +65,19 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
                        Uploads& uploads, Instant now)
     : carried(for_another),
       prepared_(std::move(prepared)),
-      unconfirmed_(prepared_->info().sketch_bytes > 0
-                       ? unconfirmed
-                       : transfer::RangeSet({0, prepared_->info().body_bytes})),
+      unconfirmed_(to_be_sent(unconfirmed, prepared_->info())),
       options_(std::move(options)),
       follows_(follows),
       context_(context),
       uploads_(uploads),
       began_(now),
       deadline_(now + options_.timeout),
-      blind_at_(follows ? now + kHeadStart : now) {
+      blind_at_(now),
+      blind_(prepared_, for_head(unconfirmed_, prepared_->info())) {
   const Uploads::Item* earlier = uploads.find(prepared_->hash());
   second_body_ =
       earlier != nullptr && earlier->block->bytes().size() != prepared_->info().body_bytes;
   uploads.hold(prepared_, carried);
-  // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
-  if (unconfirmed_.ranges().size() == 1 &&
-      unconfirmed_.bytes() > prepared_->info().body_bytes / 2 &&
-      unconfirmed_.ranges().front().begin < wire::kPieceBytes) {
-    unconfirmed_.add({0, unconfirmed_.ranges().front().begin});
-  }
 }
 
 void Submission::remove(const Taker& taker) {
@@ -217,11 +226,11 @@ wire::Offer Submission::offer_to(const Route& route, Instant now) const {
 
 // With no plan, only the offer goes, and at once.
 void Submission::push(const Route& route, transfer::SendPlanPtr plan, Priority priority,
-                      Instant now, double most_bytes_per_s) {
+                      Instant now) {
   wire::Offer offer = offer_to(route, now);
   if (!plan) return uploads_.offer(route, offer);
   offer.data_follows = plan->datagrams() > 0;
-  uploads_.push(priority, route, std::move(plan), offer, now, most_bytes_per_s);
+  uploads_.push(priority, route, std::move(plan), offer, now);
 }
 
 void Submission::first_pushes(std::vector<Route> routes, Instant now) {
@@ -290,6 +299,18 @@ Instant Submission::next_offer(const Target& target, const Company& company, Ins
   return target.retry.due(kept || follows_ ? most : patience_ * target.timeout, most);
 }
 
+// A blind push shows the neighbours that this is a pool, so the relays that seem sound go first.
+Duration Submission::wait_for_answers(std::span<const Route> routes, Instant now) const {
+  std::optional<Duration> wait;
+  for (const Route& route : routes) {
+    const transfer::PathEstimator& path = route.path->path;
+    if (!route.taker->seems_sound(now)) continue;
+    wait =
+        std::min(wait.value_or(kHeadStart), uploads_.backlog() + path.timeout() + kFartherAnswers);
+  }
+  return wait.value_or(0s);
+}
+
 Instant Submission::advance_offers(const Company& company, Instant now) {
   Instant next = kNever;
   std::vector<Route> fresh;
@@ -310,19 +331,18 @@ Instant Submission::advance_offers(const Company& company, Instant now) {
       target.unanswered_since = now;
       target.timeout = uploads_.backlog() + best->path.timeout();
       target.retry.on_asked(now);
-      if (target.taker->relay() && !answered_ && blind_rounds_ == 0 && !started())
-        blind_at_ = now + kHeadStart;
     }
     next = std::min(next, next_offer(target, company, now));
   }
-  if (!fresh.empty()) first_pushes(std::move(fresh), now);
+  if (fresh.empty()) return next;
+  if (!started()) blind_at_ = std::max(blind_at_, now + wait_for_answers(fresh, now));
+  first_pushes(std::move(fresh), now);
   return next;
 }
 
 void Submission::note_answer(Instant now) {
   answered_ = true;
-  uploads_.stop_blind_pushes();
-  blind_at_ = now + 3 * kHeadStart * patience_;
+  blind_at_ = now + kAnswerLife * patience_;
 }
 
 void Submission::note_delivered(Instant now) {
@@ -432,67 +452,37 @@ std::string Submission::progress_so_far() const {
   return delivered() ? "a relay has it but gave no receipt" : "the upload did not finish";
 }
 
-// Those of this round. A relay passes the block on, so at first a carrier gets it for one relay
-// only. It may reach just one of the others, and the rounds grow too slow to try those one by one.
-std::vector<Submission::BlindWay> Submission::blind_ways(Instant now) const {
-  std::vector<Route> routes;
-  for (const Target& target : targets_) {
-    const bool open =
-        is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart);
-    if (!open || !target.taker->relay()) continue;
-    for (const transfer::SourcePtr& path : target.taker->paths())
-      routes.push_back({target.taker, path.get()});
-  }
-  const auto carriers_of = [](const Route& route) {
-    const OneWay* one_way = route.taker->one_way(*route.path);
-    return one_way != nullptr ? one_way->candidates() : 0;
-  };
-  const auto carriable = static_cast<size_t>(std::ranges::count_if(routes, carriers_of));
-  std::vector<BlindWay> ways;
-  for (size_t place = 0; const Route& route : routes) {
-    const wire::Session& session = route.path->channel.session;
-    const size_t carriers = carriers_of(route);
-    if (carriers > 0 &&
-        (blind_rounds_ > 1 || (place++ + blind_rounds_ * carriers) % carriable < carriers))
-      ways.push_back({route, route.taker->one_way(*route.path), session});
-    ways.push_back({route, nullptr, session});
-  }
-  // A pool that hears nothing cannot know whether a relay has moved on to its other key.
-  for (size_t i = 0, usual = ways.size(); i < usual; ++i) {
-    if (const auto other = ways[i].route.taker->other_session())
-      ways.push_back({ways[i].route, ways[i].one_way, *other});
-  }
-  return ways;
+// If the pushes ended that instant, whoever brought the news would know whose address it had
+// reached.
+void Submission::set_seen(bool seen, Instant now) {
+  const Instant next_beat = began_ + ((now - began_) / kHeadStart + 1) * kHeadStart;
+  seen_at_ = seen ? std::min(seen_at_, next_beat) : kNever;
 }
 
-// One path at a time, so that several blocks take turns.
-Instant Submission::advance_blind(Instant now) {
-  if (!context_.options.pool_key || uploads_.pushes_blindly(prepared_->hash())) return kNever;
-  if (const Instant at = std::max(blind_at_, uploads_.lease_ends()); now < at) return at;
-  const std::vector<BlindWay> routes = blind_ways(now);
-  if (blind_paths_ >= routes.size()) {
-    blind_paths_ = 0;
-    ++blind_rounds_;
-    return blind_at_ = now + kHeadStart * patience_ * patience_;
+// Only a wide uplink has room beside a neighbour's lease.
+Instant Submission::blind_at(Instant now) const {
+  const auto announces = [&](const Target& each) { return each.taker->has_tip(prepared_->hash()); };
+  if (!context_.options.pool_key || now >= seen_at_ ||
+      std::ranges::count_if(targets_, announces) >= 2)
+    return kNever;
+  const std::optional<Route> holder = uploads_.holder(now);
+  const bool has_room = holder && !holder->taker->relay() && uploads_.uplink().wide();
+  return has_room ? blind_at_ : std::max(blind_at_, uploads_.lease_ends());
+}
+
+// Copies wait for what comes of the offers to neighbours, and carriers' longer if one has answered.
+std::optional<BlindPusher::Need> Submission::blind_need(Instant now) {
+  if (now < blind_at(now)) return std::nullopt;
+  BlindPusher::Need need{&blind_};
+  for (const Target& target : targets_) {
+    if (!target.taker->relay()) {
+      if (target.pushes > 0) need.copies_from = began_ + kHeadStart;
+      if (target.state) need.carried_copies_from = began_ + kAnswerLife;
+    } else if (is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart)) {
+      if (!target.taker->paths().empty()) need.relays.push_back(target.taker);
+    }
   }
-  // The first round is short, since an answer may only be slow. It and the next go at the top rate.
-  transfer::SendPlanPtr plan = first_plan(0);
-  if (blind_rounds_ > 0) {
-    auto whole = std::make_shared<transfer::SendPlan>(prepared_);
-    whole->add_protected(Part::body, {{0, prepared_->info().body_bytes}}, kBlindLoss);
-    plan = whole;
-  }
-  auto [route, one_way, session] = routes[blind_paths_++];
-  // The push keeps a copy of the channel.
-  wire::Outbox*& outbox = route.path->channel.outbox;
-  wire::Outbox* const usual =
-      std::exchange(outbox, one_way != nullptr ? &one_way->next_blind_way() : outbox);
-  std::swap(route.path->channel.session, session);
-  push(route, std::move(plan), Priority::blind, now,
-       kBlindRate / (1 << ((std::max(blind_rounds_, 1U) - 1) % kBlindRates)));
-  route.path->channel.session = session;
-  outbox = usual;
-  return now;
+  return need.relays.empty() ? std::nullopt : std::optional(std::move(need));
 }
 
 // A neighbour that answers offers needs none.
@@ -522,16 +512,13 @@ Instant Submission::advance(const Company& company, Instant now) {
                   : static_cast<int>(1 + company.count / kSubmissionsAtFullPace);
   // Its time starts once those before it have left.
   if (company.parent != nullptr && uploads_.holder(now)) deadline_ = now + options_.timeout;
-  if (company.parent != nullptr &&
-      (company.parent->answered_ || company.parent->blind_rounds_ == 0)) {
-    blind_at_ = now + kHeadStart;
-  }
+  if (company.parent != nullptr) blind_at_ = std::max(blind_at_, company.parent->blind_at_);
   const Instant verdict_at = result_ ? kNever : review_rejections(now);
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   const Instant next = advance_offers(company, now);
   advance_deposits(company, now);
-  return std::min({next, deadline_, verdict_at, advance_blind(now)});
+  return std::min({next, deadline_, verdict_at, blind_at(now) > now ? blind_at(now) : kNever});
 }
 
 }  // namespace tessera::client

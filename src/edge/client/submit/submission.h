@@ -12,15 +12,16 @@
 // A block is rejected on two relays' word, or on that of the only one that may be asked. Unless all
 // agree, the others first have 2 s to save it, so that liars gain nothing by being near.
 //
-// A pool that hears nothing sends the whole block with repair data down every path to a relay,
-// again and again, more slowly each time. Before a path it tries the next of its neighbours as a
-// carrier to that relay, but the first whole copy goes so to no more relays than it has neighbours.
+// A pool's block also goes blindly (see BlindPusher): at once if no relay is in reach, and
+// otherwise when their answers are overdue. That ends when one answers, or when the block is seen
+// to be out.
 //
 // A block that stands still on one-way paths is deposited with their carriers.
 #pragma once
 
 #include <set>
 
+#include "client/submit/blind_pusher.h"
 #include "client/submit/depositor.h"
 #include "transfer/tracking/retry.h"
 
@@ -56,7 +57,12 @@ class Submission {
   // So have these.
   void on_withholding(const wire::Withholding& withholding, Instant now);
   void on_rejection(const wire::Rejection& rejection, Instant now);
+  // Whether it has come back from the relays to another address.
+  void set_seen(bool seen, Instant now);
   Instant advance(const Company& company, Instant now);
+  // Nothing unless it is to be pushed blindly now.
+  std::optional<BlindPusher::Need> blind_need(Instant now);
+  const BlindPusher::Record& blind_record() const { return blind_; }
 
   const transfer::PreparedBlock& prepared() const { return *prepared_; }
   const BranchPtr& branch() const { return options_.branch; }
@@ -102,12 +108,6 @@ class Submission {
     bool needs_pages = false;
   };
 
-  struct BlindWay {
-    Route route;
-    OneWay* one_way = nullptr;  // Null if it leads straight to the relay.
-    wire::Session session;
-  };
-
   // No relay has it. Nor has a neighbour answered, if it is carried.
   bool lacks_a_way() const;
   bool large() const;
@@ -118,16 +118,16 @@ class Submission {
   transfer::SendPlanPtr first_plan(uint32_t most_body_bytes) const;
   uint32_t longest_push() const;
   wire::Offer offer_to(const Route& route, Instant now) const;
-  void push(const Route& route, transfer::SendPlanPtr plan, Uploads::Priority priority, Instant now,
-            double most_bytes_per_s = HUGE_VAL);
+  void push(const Route& route, transfer::SendPlanPtr plan, Uploads::Priority priority,
+            Instant now);
   void first_pushes(std::vector<Route> routes, Instant now);
   void repeat_offer(const Target& target, transfer::Source& best, const Company& company,
                     Instant now) const;
   bool push_was_lost(const Target& target) const;
   Instant next_offer(const Target& target, const Company& company, Instant now) const;
   Instant advance_offers(const Company& company, Instant now);
-  std::vector<BlindWay> blind_ways(Instant now) const;
-  Instant advance_blind(Instant now);
+  Duration wait_for_answers(std::span<const Route> routes, Instant now) const;
+  Instant blind_at(Instant now) const;
   void advance_deposits(const Company& company, Instant now);
   void note_answer(Instant now);
   void note_delivered(Instant now);
@@ -153,8 +153,8 @@ class Submission {
   bool accepted_ = false;
   bool second_body_ = false;  // Answers about another body of this hash may still be on their way.
   Instant blind_at_;
-  uint32_t blind_rounds_ = 0;
-  size_t blind_paths_ = 0;  // that this round has gone down
+  BlindPusher::Record blind_;
+  Instant seen_at_ = kNever;
   Instant delivered_at_ = kNever;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for

@@ -2,7 +2,17 @@
 
 #include <boost/range/iterator_range_core.hpp>
 
+#include "client/timers.h"
+
 namespace tessera::client {
+namespace {
+
+// If a block's head is not enough, one of its first few copies is likely to get through.
+constexpr int kCopiesAwaited = 8;
+// Up to a relay, across the mesh and down a chain: three times across the world, and validation.
+constexpr Duration kEcho = 500ms;
+
+}  // namespace
 
 void Submitter::add(Taker& taker) {
   takers_.push_back(&taker);
@@ -119,6 +129,18 @@ bool Submitter::is_answered_by(const ledger::Hash& block, wire::RelayId relay, I
   return found != by_hash_.end() && found->second->is_answered_by(relay, now);
 }
 
+void Submitter::set_seen(const ledger::Hash& block, bool seen, Instant now) {
+  for (const auto& entry : boost::make_iterator_range(by_hash_.equal_range(block)))
+    entry.second->set_seen(seen, now);
+}
+
+Instant Submitter::word_due(const ledger::Hash& block) const {
+  const auto found = by_hash_.find(block);
+  if (found == by_hash_.end() || found->second->blind_record().began() == kNever) return kNever;
+  const Duration copies = kCopiesAwaited * blind_.time_for_copy(found->second->prepared().info());
+  return found->second->blind_record().began() + std::max(copies, kHeadStart) + kEcho;
+}
+
 bool Submitter::has_handed_on(const ledger::Hash& block) const {
   const auto [first, last] = by_hash_.equal_range(block);
   return std::all_of(first, last, [](const auto& entry) { return entry.second->handed_on(); });
@@ -160,12 +182,22 @@ Instant Submitter::advance(Instant now) {
     auto entry = by_hash_.lower_bound(it->prepared().hash());
     while (entry->second != &*it) ++entry;
     by_hash_.erase(entry);
+    blind_.forget(it->blind_record());
     it = submissions_.erase(it);
   }
   std::ranges::stable_partition(waiting_, [](const Pending& each) { return !each.carried; });
   const size_t started =
       std::erase_if(waiting_, [&](const auto& each) { return start(each, now); });
-  return started > 0 ? now : next;
+  return std::min(started > 0 ? now : next, advance_pushes(now));
+}
+
+Instant Submitter::advance_pushes(Instant now) {
+  const Instant next = uploads_.advance(now);
+  std::vector<BlindPusher::Need> needs;
+  for (Submission& submission : submissions_) {
+    if (auto need = submission.blind_need(now)) needs.push_back(std::move(*need));
+  }
+  return std::min(next, blind_.advance(needs, now));
 }
 
 }  // namespace tessera::client

@@ -36,13 +36,17 @@ class Submitter {
   void on_status(const Route& route, const wire::OfferStatus& status, Instant now);
   // From anyone: it is verified here.
   void on_receipt(ByteView signed_receipt, Instant now);
-  // Call it before the uploads'.
+  // See BlindPusher.
+  void set_carriers(std::vector<wire::Path> carriers) { blind_.set_carriers(std::move(carriers)); }
+  void set_seen(const ledger::Hash& block, bool seen, Instant now);
+  // It advances the uploads too.
   Instant advance(Instant now);
 
   // Some taker has all of it, or it is not under way.
   bool has_handed_on(const ledger::Hash& block) const;
   std::set<wire::RelayId> sated_relays(const ledger::Hash& block, Instant now) const;
   bool is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const;
+  Instant word_due(const ledger::Hash& block) const;
   bool idle() const { return submissions_.empty(); }
   bool stalled(Instant now) const {
     return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stalled(now); });
@@ -63,10 +67,12 @@ class Submitter {
 
   // False if it must wait.
   bool start(const Pending& pending, Instant now);
+  Instant advance_pushes(Instant now);
   const Submission* parent_of(const transfer::PreparedBlock& block) const;
 
   Context& context_;
   Uploads& uploads_;
+  BlindPusher blind_{uploads_, context_.outbox};
   Branches branches_;
   std::vector<Taker*> takers_;
   std::vector<Pending> waiting_;       // for another body of the same hash

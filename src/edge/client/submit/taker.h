@@ -24,6 +24,10 @@ class Taker {
   virtual OneWay* one_way(const transfer::Source& /*path*/) const { return nullptr; }
   // A session in which a relay may be listening instead, having changed its key.
   virtual std::optional<wire::Session> other_session() const { return std::nullopt; }
+  // A relay has answered its last regular poll, or a quick repeat of it.
+  virtual bool seems_sound(Instant /*now*/) const { return false; }
+  // A relay's last word was that this block is its tip.
+  virtual bool has_tip(const ledger::Hash& /*block*/) const { return false; }
   // What was sent since then got no answer, perhaps for want of a new pass. Poll, unless a poll
   // has gone out since.
   virtual void mend(Instant sent, Instant now) = 0;

@@ -10,17 +10,22 @@ constexpr double kUplinkShare = 0.8;
 
 }  // namespace
 
+void TransactionSender::Recent::add(uint64_t id) {
+  if (newer_.size() == kRemembered) older_ = std::exchange(newer_, {});
+  newer_.insert(id);
+}
+
 void TransactionSender::add(std::span<const ledger::TxPtr> transactions, Audience audience,
                             Instant now) {
   for (const ledger::TxPtr& transaction : transactions) {
     sender_.add(transaction, {.is_public = audience == Audience::everyone}, now);
+    if (audience == Audience::everyone) public_.add(transfer::brief_id(transaction->wtxid()));
   }
 }
 
 void TransactionSender::on_want(const wire::TxWant& want, Instant now) {
   for (const ledger::TxPtr& transaction : sender_.on_want(want, now)) {
-    if (confirmed_.size() == kRemembered) confirmed_earlier_ = std::exchange(confirmed_, {});
-    confirmed_.insert(transfer::brief_id(transaction->wtxid()));
+    confirmed_.add(transfer::brief_id(transaction->wtxid()));
   }
 }
 
@@ -35,18 +40,22 @@ Instant TransactionSender::advance(const std::deque<Contact>& contacts, const Up
       continue;
     if (nearest == nullptr || source->cost(now) < nearest->cost(now)) nearest = source;
   }
+  cut_off_ = nearest == nullptr || nearest->path.misses() > 0;
   if (nearest == nullptr) return kNever;
   return sender_.advance(nearest->channel, nearest->path.rtt(), now, &pacer_);
 }
 
 transfer::RangeSet TransactionSender::unconfirmed(const ledger::Block& block) const {
   transfer::RangeSet ranges;
+  transfer::RangeSet not_public;
   for (const ledger::BlockTx& transaction : std::span(block.transactions()).subspan(1)) {
     const uint64_t id = transfer::brief_id(transaction.wtxid);
-    if (confirmed_.contains(id) || confirmed_earlier_.contains(id)) continue;
-    ranges.add({transaction.offset, transaction.offset + transaction.size});
+    if (confirmed_.has(id)) continue;
+    const wire::Range range{transaction.offset, transaction.offset + transaction.size};
+    ranges.add(range);
+    if (!public_.has(id)) not_public.add(range);
   }
-  return ranges;
+  return cut_off_ && ranges.bytes() > not_public.bytes() + kSharedBytes ? not_public : ranges;
 }
 
 }  // namespace tessera::client

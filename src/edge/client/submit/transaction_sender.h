@@ -13,6 +13,9 @@
 
 namespace tessera::client {
 
+// Up to this much of a body goes to every taker at once.
+inline constexpr uint32_t kSharedBytes = 100 * wire::kPieceBytes;
+
 class TransactionSender {
  public:
   void add(std::span<const ledger::TxPtr> transactions, Audience audience, Instant now);
@@ -20,18 +23,30 @@ class TransactionSender {
   Instant advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink, Instant now);
 
   size_t waiting() const { return sender_.waiting(); }
-  // The parts of the block that the relays are not known to have.
+  // The parts of the block that the relays are not known to have. While no relay takes them from
+  // this pool, the public ones are left out if they are many: other pools have sent those.
   transfer::RangeSet unconfirmed(const ledger::Block& block) const;
 
  private:
+  // When the newer set is full it replaces the older.
+  class Recent {
+   public:
+    void add(uint64_t id);
+    bool has(uint64_t id) const { return newer_.contains(id) || older_.contains(id); }
+
+   private:
+    boost::unordered_flat_set<uint64_t> newer_;
+    boost::unordered_flat_set<uint64_t> older_;
+  };
+
   static constexpr size_t kBatchesAtOnce = 8;
   static constexpr double kUnpaced = std::numeric_limits<double>::infinity();
 
   transfer::GossipSender sender_{kBatchesAtOnce};
   transfer::Pacer pacer_{kUnpaced};
-  // When the newer set is full it replaces the older.
-  boost::unordered_flat_set<uint64_t> confirmed_;
-  boost::unordered_flat_set<uint64_t> confirmed_earlier_;
+  Recent confirmed_;
+  Recent public_;
+  bool cut_off_ = false;
 };
 
 }  // namespace tessera::client

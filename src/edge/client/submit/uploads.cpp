@@ -73,13 +73,24 @@ void refuse(const wire::Request& request, transfer::Source& path) {
   path.channel.send(wire::RequestStatus{request.token, State::busy, kPatience / 2ms});
 }
 
-auto is_in(Lane lane, const ledger::Hash& block) {
-  return [lane, block](Lane its, const Transmission& job) {
-    return its == lane && job.block() == block;
-  };
+}  // namespace
+
+transfer::SendPlanPtr unanswered_copy(const transfer::PreparedBlockPtr& block) {
+  auto plan = std::make_shared<transfer::SendPlan>(block);
+  plan->add_protected(wire::Part::body, {{0, block->info().body_bytes}}, kUnansweredLoss);
+  return plan;
 }
 
-}  // namespace
+Transmission unanswered_push(wire::Channel& way, transfer::SendPlanPtr plan, Duration rtt,
+                             double bytes_per_s) {
+  wire::Offer offer{.info = plan->prepared().info(), .rtt_ms = wire::to_wire_ms(rtt)};
+  offer.data_follows = true;
+  const uint64_t token = transfer::push_token(way.session, plan->prepared().hash());
+  Transmission push(way, std::move(plan), token,
+                    [offer](wire::Channel& channel) { channel.send_twice(offer); });
+  push.bytes_per_s = bytes_per_s;
+  return push;
+}
 
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce) {
   return {.info = info, .nonce = nonce, .rtt_ms = static_cast<uint16_t>(path.path.rtt() / 1ms)};
@@ -113,7 +124,7 @@ bool Uploads::Account::has_measured() const { return acknowledged > kSampleBytes
 Uploads::Uploads(const UplinkProbe& uplink, Egress& egress)
     : uplink_(uplink),
       egress_(egress),
-      queue_(pacer_, {.lead = Transmission::kBurst, .lanes = lane_of(Priority::blind) + 1}) {}
+      queue_(pacer_, {.lead = Transmission::kBurst, .lanes = lane_of(Priority::doubtful) + 1}) {}
 
 Uploads::Item* Uploads::find(const ledger::Hash& hash) {
   const auto found = items_.find(hash);
@@ -142,7 +153,6 @@ void Uploads::hold(const transfer::PreparedBlockPtr& prepared, bool for_another)
 void Uploads::release(const ledger::Hash& hash) {
   Item& item = items_.at(hash);
   if (--item.submissions > 0) return;
-  queue_.cancel_if(is_in(lane_of(Priority::blind), hash));
   stop_deposit(hash);
   keep(item.block, item.info);
 }
@@ -199,45 +209,33 @@ void Uploads::send(Priority priority, Transmission transmission, Instant now) {
 }
 
 void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
-                   const wire::Offer& offer, Instant now, double most_bytes_per_s) {
+                   const wire::Offer& offer, Instant now) {
   const ledger::Hash hash = plan->prepared().hash();
   Item& item = items_.at(hash);
   if (!affords(item, plan->datagrams() + 1)) return;
   item.accounts[route.path].note_sent(route, plan->datagrams());
-  const bool takes_turn = priority != Priority::blind && !has_spare_for(route, *plan);
+  const bool takes_turn = !has_spare_for(route, *plan);
   // The loss of the offer would waste the data. In a run of small blocks that is less than a spare.
   const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
   Transmission transmission(route.path->channel, std::move(plan),
                             transfer::push_token(route.path->channel.session, hash),
-                            [this, once, offer, priority](wire::Channel& channel) {
-                              // The blind pushes of many blocks could take every token.
-                              if (priority == Priority::blind && !egress_.has_spare_tokens())
-                                return;
+                            [once, offer](wire::Channel& channel) {
                               once ? channel.send(offer) : channel.send_twice(offer);
                             });
   transmission.owner = route.taker;
-  if (priority == Priority::blind)
-    transmission.bytes_per_s = std::min(most_bytes_per_s, uplink_.rate() ? rate() : HUGE_VAL);
   send(priority, std::move(transmission), now);
   if (!takes_turn) return;
   item.turn_of = route.taker;
   item.turn_ends = now + backlog() + patience_with(route);
 }
 
-bool Uploads::pushes_blindly(const ledger::Hash& hash) {
-  return queue_.holds(is_in(lane_of(Priority::blind), hash));
-}
-
-void Uploads::deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess,
-                      Instant now) {
-  if (!affords(items_.at(plan->prepared().hash()), plan->datagrams() + 1)) return;
-  const wire::Offer offer{.info = plan->prepared().info(), .data_follows = true};
-  const uint64_t token = transfer::push_token(wire::kDepositSession, plan->prepared().hash());
+void Uploads::deposit(const wire::Path& carrier, const transfer::PreparedBlockPtr& block,
+                      double guess) {
+  transfer::SendPlanPtr plan = unanswered_copy(block);
+  if (!affords(items_.at(block->hash()), plan->datagrams() + 1)) return;
   wire::Channel way{&egress_, carrier, wire::kDepositSession};
-  Transmission transmission(way, std::move(plan), token,
-                            [offer](wire::Channel& channel) { channel.send_twice(offer); });
-  if (!uplink_.rate()) transmission.bytes_per_s = std::max(guess, rate());
-  send(Priority::deposit, std::move(transmission), now);
+  const double bytes_per_s = uplink_.rate() ? rate() : std::max(guess, rate());
+  queue_.push(unanswered_push(way, std::move(plan), 0s, bytes_per_s), lane_of(Priority::deposit));
 }
 
 bool Uploads::deposits() {
@@ -246,11 +244,9 @@ bool Uploads::deposits() {
 }
 
 void Uploads::stop_deposit(const ledger::Hash& hash) {
-  queue_.cancel_if(is_in(lane_of(Priority::deposit), hash));
-}
-
-void Uploads::stop_blind_pushes() {
-  queue_.cancel_if([](Lane lane, const Transmission&) { return lane == lane_of(Priority::blind); });
+  queue_.cancel_if([&](Lane lane, const Transmission& job) {
+    return lane == lane_of(Priority::deposit) && job.block() == hash;
+  });
 }
 
 Instant Uploads::lease_ends() const {
@@ -346,9 +342,11 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
     });
   }
   const bool leased = lease_ && lease_->route == route && now < lease_ends();
-  const bool waits = queue_.holds([&](Lane lane, const Transmission& job) {
-    return own(job) && lane != lane_of(Priority::blind);
+  // A sample from before the lease would wait behind all of the next blocks' pushes.
+  queue_.cancel_if([&](Lane lane, const Transmission& job) {
+    return leased && own(job) && lane >= lane_of(Priority::spare);
   });
+  const bool waits = queue_.holds([&](Lane /*lane*/, const Transmission& job) { return own(job); });
   const bool at_once = leased && (uplink_.wide() || !waits);
   // A block or sketch of one datagram costs the holder no more than refusing it again and again.
   const bool dear = is_dear(route, *item);

@@ -36,6 +36,14 @@ namespace tessera::client {
 // What the uplink's own queue is taken to hold.
 inline constexpr Duration kUplinkQueue = 100ms;
 
+// What repair data is sized for where nothing can be asked for again.
+inline constexpr double kUnansweredLoss = 0.05;
+
+// All of a block, for such a way.
+transfer::SendPlanPtr unanswered_copy(const transfer::PreparedBlockPtr& block);
+// The plan behind its offer, down such a way.
+transfer::Transmission unanswered_push(wire::Channel& way, transfer::SendPlanPtr plan, Duration rtt,
+                                       double bytes_per_s);
 // Of a block, on this path.
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce = 0);
 
@@ -49,7 +57,6 @@ class Uploads {
     deposit,
     spare,
     doubtful,  // for a path that has acknowledged nothing of its last sample
-    blind,
   };
   // What has become of a block's data on one path.
   struct Account {
@@ -112,7 +119,7 @@ class Uploads {
 
   // Sends a held block's data unasked, behind its offer.
   void push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
-            const wire::Offer& offer, Instant now, double most_bytes_per_s = HUGE_VAL);
+            const wire::Offer& offer, Instant now);
   // The offer of a held block, with nothing behind it.
   void offer(const Route& route, const wire::Offer& offer);
   // Whether the route may be pushed the plan although another is given the block first.
@@ -122,10 +129,8 @@ class Uploads {
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
   Duration backlog() const { return queue_.backlog(lane_of(Priority::push)); }
-  bool pushes_blindly(const ledger::Hash& hash);
-  void stop_blind_pushes();
   // Sends a held block as a deposit. `guess` is its rate if the uplink's is not known.
-  void deposit(const wire::Path& carrier, transfer::SendPlanPtr plan, double guess, Instant now);
+  void deposit(const wire::Path& carrier, const transfer::PreparedBlockPtr& block, double guess);
   bool deposits();
   void stop_deposit(const ledger::Hash& hash);
 
@@ -143,6 +148,9 @@ class Uploads {
   const UplinkProbe& uplink() const { return uplink_; }
   // When all that has been sent should have left it.
   Instant idle_at() const { return pacer_.free_at(); }
+  bool is_idle(Instant now) const {
+    return queue_.idle() && idle_at() <= now + transfer::Transmission::kBurst;
+  }
   // A block needs it until then at least.
   Instant busy_until() const;
 

@@ -1,0 +1,102 @@
+// Sends a pool's blocks down ways from which no answer comes: straight to each address of a relay,
+// and to each neighbour as a carrier. A hijack often takes only the way back.
+//
+// 1. Each way gets a block's *head* first, which is enough for a relay that has its public
+//    transactions. Whole *copies* follow, ever more rarely, and more slowly until one fits the
+//    path.
+// 2. One push is under way at a time, in what the uplink has spare. It is of the block that has had
+//    the fewest, and a new block breaks off an older one's copy. So nothing older holds it up.
+// 3. A carrier has room for two copies. One is a deposit, which it can take to any relay. The other
+//    it only passes on, which it can do though it hears nothing itself. Carriers take these in
+//    either order, with time in between for word of the block. Any more keep within its ration.
+// 4. All but the newest block's heads wait until the client has questions to spare for their
+// offers.
+// 5. A client that has just started has had no time for answers. Until it has, only one block's
+//    heads go, and only straight.
+#pragma once
+
+#include "client/relays/one_way.h"
+#include "client/submit/uploads.h"
+
+namespace tessera::client {
+
+class BlindPusher {
+ public:
+  // What has been sent of one block.
+  class Record {
+   public:
+    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel)
+        : block_(std::move(block)), novel_(std::move(novel)) {}
+
+    Instant began() const { return began_; }
+
+   private:
+    friend class BlindPusher;
+    struct Way {
+      uint32_t pushes = 0;
+      Instant due = kLongAgo;
+    };
+
+    transfer::SendPlanPtr head();
+    transfer::SendPlanPtr copy();
+
+    transfer::PreparedBlockPtr block_;
+    transfer::RangeSet novel_;  // what its head has of the body
+    transfer::SendPlanPtr head_;
+    transfer::SendPlanPtr copy_;
+    std::map<uint64_t, Way> ways_;
+    uint32_t pushes_ = 0;
+    uint32_t carried_ = 0;  // of those. Each is for the next relay.
+    bool needed_ = false;
+    Instant began_ = kNever;
+  };
+  // A block that no relay answers for.
+  struct Need {
+    Record* record = nullptr;
+    std::vector<const Taker*> relays{};  // that may have it
+    Instant copies_from = kLongAgo;
+    Instant carried_copies_from = kLongAgo;
+  };
+
+  BlindPusher(Uploads& uploads, Egress& egress) : uploads_(uploads), egress_(egress) {}
+  BlindPusher(const BlindPusher&) = delete;
+
+  // Serving ports, the likeliest to lead to a relay first.
+  void set_carriers(std::vector<wire::Path> carriers) { carriers_ = std::move(carriers); }
+  // `needs` has the oldest block first. The push of one that is not among them ends.
+  Instant advance(std::span<const Need> needs, Instant now);
+  void forget(const Record& record);
+  // How long a first copy of that block takes to leave.
+  Duration time_for_copy(const wire::BlockInfo& info) const;
+
+ private:
+  struct Way {
+    uint64_t key = 0;
+    TakerPath route{};  // of a straight one
+    wire::Session session{};
+    std::optional<size_t> carrier{};
+  };
+  struct Push {
+    Record* record = nullptr;
+    uint64_t key = 0;
+    Record::Way before;
+    transfer::Transmission transmission;
+  };
+
+  std::vector<Way> ways_of(const Need& need) const;
+  double rate_of(uint32_t pushes_before) const;
+  Instant begin_next(const Need& need, Instant now);
+  void push(Record& record, const Way& way, std::span<const Way> all, Instant now);
+  void break_off();
+  Instant begin_next(std::span<const Need> needs, Instant now);
+
+  Uploads& uploads_;
+  Egress& egress_;
+  Detour detour_{egress_, 0};  // of the push that is under way
+  std::vector<wire::Path> carriers_;
+  std::optional<Push> push_;
+  Instant free_at_ = kLongAgo;  // as far as its own pushes go
+  Instant settled_ = kNever;    // by rule 5
+};
+
+}  // namespace tessera::client
