@@ -461,8 +461,12 @@ Instant Client::Impl::advance_contacts(Instant now) {
   const std::vector<wire::Path> former = std::exchange(carriers_, neighbours_.carriers(now));
   if (now < contacts_due_ && carriers_ == former) return contacts_due_;
   for (Contact& contact : contacts_) contact.set_carriers(carriers_, submitter_.stuck(now), now);
+  if (carriers_.empty() && neighbours_.one_way()) {
+    for (Contact& contact : contacts_) contact.leave_carriers();
+  }
   update_budget(now);
-  const bool last_chance = !carriers_.empty() && now < freshness_.direct_until() + kLastChance;
+  const bool last_chance =
+      !carriers_.empty() && !neighbours_.one_way() && now < freshness_.direct_until() + kLastChance;
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{.alone = std::ranges::none_of(contacts_, &Contact::serves),

@@ -13,6 +13,8 @@ using Kind = neighbours::Origin::Kind;
 constexpr double kMostGbPerDay = 1e9;
 // For a block, before carriers are tried too. That leaves them most of a deadline of 5 s.
 constexpr Duration kChainsTime = 1500ms;
+// A round trip across the world, in which another neighbour answers for a guide that has not.
+constexpr Duration kNextGuide = 300ms;
 
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
@@ -273,13 +275,17 @@ bool NeighbourSide::one_way() const {
 
 std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   std::vector<wire::Path> carriers;
+  const bool has_guide = neighbours_.chain().guide() != nullptr;
   // A chain that brings attestations may still bring no block, or take none.
-  const bool chain_fails = neighbours_.chain().fails(now) ||
+  const bool chain_fails = neighbours_.chain().fails(now - (has_guide ? kNextGuide : 0s)) ||
                            parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
                            loser_sought_since_ <= now - kChainsTime ||
                            parts_.submitter.stalled(now - kChainsTime);
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
-  if (!one_way() && !(relays_fail && chain_fails)) return carriers;
+  // A guide has answered sooner than the relays did by a carrier.
+  const bool keeps =
+      one_way() && (!has_guide || parts_.context.options.pool_key || !parts_.submitter.idle());
+  if (!keeps && !(relays_fail && chain_fails)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.
     if (!is_stand_in(member->address())) carriers.push_back(member->source->channel.path);

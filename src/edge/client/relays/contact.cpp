@@ -101,6 +101,14 @@ void Contact::set_carriers(std::span<const wire::Path> carriers, bool stalled, I
   }
 }
 
+void Contact::leave_carriers() {
+  for (Polling& polling : polling_) {
+    if (polling.one_way == nullptr || !polling.one_way->leave()) continue;
+    polling.unanswered = kQuickRepeats + 2;
+    due_ = kLongAgo;
+  }
+}
+
 void Contact::on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher) {
   if (voucher.path < polling_.size() && polling_[voucher.path].one_way != nullptr)
     polling_[voucher.path].one_way->on_voucher(voucher.voucher, sealed.credential());
@@ -472,7 +480,8 @@ void Contact::poll_by_carriers(size_t path, Instant now) {
     return poll_with(context_.stamps.make(at, static_cast<uint8_t>(path)));
   };
   const Polling& polling = polling_[path];
-  polling.one_way->poll(sources_[path]->channel, polling.unanswered > 0, poll_made_at, now);
+  polling.one_way->poll(sources_[path]->channel, polling.unanswered > 0 && !covered_, poll_made_at,
+                        now);
 }
 
 // The carriers were cut off at the same moment, and find their own ways one by one.

@@ -54,7 +54,7 @@ class OneWay {
   // `stalled`: a block is not getting out.
   bool set_candidates(std::vector<wire::Path> candidates, bool stalled);
   // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
-  // `missed`: the last was not answered.
+  // `missed`: the last was not answered, and no other relay covers this one.
   void poll(wire::Channel& channel, bool missed,
             const std::function<wire::Poll(Instant)>& poll_made_at, Instant now);
   Instant polled() const { return polled_; }
@@ -62,6 +62,8 @@ class OneWay {
   Instant straight_stamp(Instant now) const;
   // The latest poll to be answered had this nonce. False if it went straight to the relay.
   bool on_answer(uint64_t nonce);
+  // Ends the carrying. False if there was none.
+  bool leave() { return std::exchange(detour_.carrier, std::nullopt).has_value(); }
 
  private:
   enum class Favourite : uint8_t { straight, carrier, sidestep };
