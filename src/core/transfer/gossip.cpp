@@ -118,20 +118,34 @@ Instant GossipSender::advance(wire::Channel& channel, Duration rtt, Instant now,
   return next;
 }
 
-wire::TxWant GossipReceiver::on_list(const wire::MarkedTxList& message, uint64_t sender,
-                                     Instant now) {
+std::optional<wire::TxWant> GossipReceiver::on_list(const wire::MarkedTxList& message,
+                                                    uint64_t sender, Instant now) {
   if (asked_.size() > kMostAsked) asked_.clear();
   wire::TxWant want{.batch = message.list.batch};
+  bool awaits = false;
+  bool wants = false;
   for (size_t i = 0; i < message.list.ids.size(); ++i) {
     const uint64_t id = message.list.ids[i];
     const bool is_public = has_bit(message.is_public, i);
     if (is_public ? mempool_.mark_of(id).is_public : mempool_.find(id) != nullptr) continue;
-    Asked& asked = asked_.try_emplace(id, Asked{sender, now}).first->second;
-    if (asked.sender != sender && now < asked.until && (asked.is_public || !is_public)) continue;
-    asked = {sender, now + kAskedFor, is_public};
-    set_bit(want.wanted, i);
+    Asked& asked = asked_.try_emplace(id, Asked{sender, now + kAskedFor, is_public}).first->second;
+    // Nobody's time is renewed, or one sender could keep all others waiting.
+    if (is_public && !asked.is_public) asked = {sender, now + kAskedFor, true};
+    const bool is_anothers = asked.sender != sender && now < asked.until;
+    awaits |= is_anothers && !asked.came;
+    wants |= !is_anothers;
+    if (!is_anothers) set_bit(want.wanted, i);
   }
-  return want;
+  return wants || !awaits ? std::optional(want) : std::nullopt;
+}
+
+std::vector<ledger::TxPtr> GossipReceiver::take(ByteView stream) {
+  std::vector<ledger::TxPtr> transactions = parse_stream(stream);
+  for (const ledger::TxPtr& transaction : transactions) {
+    const auto asked = asked_.find(brief_id(transaction->wtxid()));
+    if (asked != asked_.end()) asked->second.came = true;
+  }
+  return transactions;
 }
 
 GossipReceiver::Partial& GossipReceiver::partial_for(const wire::MarkedTxData& message,
@@ -165,7 +179,7 @@ std::vector<ledger::TxPtr> GossipReceiver::on_data(const wire::MarkedTxData& mes
       data.bytes.empty() || data.bytes.size() > data.total - data.offset) {
     return {};
   }
-  if (data.bytes.size() == data.total) return parse_stream(data.bytes);
+  if (data.bytes.size() == data.total) return take(data.bytes);
   // Shorter slices would cut what is missing into more pieces than it has datagrams.
   if (data.bytes.size() < kSliceBytes && data.offset + data.bytes.size() != data.total) return {};
 
@@ -182,7 +196,7 @@ std::vector<ledger::TxPtr> GossipReceiver::on_data(const wire::MarkedTxData& mes
   Bytes stream;
   for (const auto& [offset, slice] : partial.slices) append(stream, slice);
   partials_.pop_front();
-  return parse_stream(stream);
+  return take(stream);
 }
 
 }  // namespace tessera::transfer

@@ -69,7 +69,9 @@ class GossipReceiver {
   explicit GossipReceiver(const Mempool& mempool) : mempool_(mempool) {}
 
   // Wants what would be news to the mempool, and has not just been asked of another sender.
-  wire::TxWant on_list(const wire::MarkedTxList& message, uint64_t sender, Instant now);
+  // That one may never send it, so a list that would be confirmed too soon gets no answer.
+  std::optional<wire::TxWant> on_list(const wire::MarkedTxList& message, uint64_t sender,
+                                      Instant now);
   // Returns the transactions that are now whole.
   std::vector<ledger::TxPtr> on_data(const wire::MarkedTxData& message, uint64_t sender);
 
@@ -78,6 +80,7 @@ class GossipReceiver {
     uint64_t sender = 0;
     Instant until;
     bool is_public = false;
+    bool came = false;  // If the mempool lacks it even so, it was refused.
   };
   struct Partial {
     uint64_t sender = 0;
@@ -88,6 +91,7 @@ class GossipReceiver {
     size_t received = 0;
   };
 
+  std::vector<ledger::TxPtr> take(ByteView stream);
   // It is the first of `partials_` afterwards.
   Partial& partial_for(const wire::MarkedTxData& message, uint64_t sender);
 

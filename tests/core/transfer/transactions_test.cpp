@@ -133,7 +133,8 @@ TEST(Gossip, DeliversSmallAndHugeTransactionsThroughLoss) {
       wire::dispatch(
           *wire::Sealed::split(datagram),
           [&](const wire::Encrypted<wire::MarkedTxList>& list) {
-            const wire::TxWant want = receiver.on_list(list.open({}, buffer).value(), 1, now);
+            const wire::TxWant want =
+                receiver.on_list(list.open({}, buffer).value(), 1, now).value();
             confirmed += sender.on_want(want, now).size();
           },
           [&](const wire::Encrypted<wire::MarkedTxData>& data) {
@@ -153,15 +154,15 @@ TEST(Gossip, OnlyTheWholeTransactionMakesAPrivateOnePublic) {
   Mempool mempool;
   GossipReceiver receiver(mempool);
   ASSERT_TRUE(mempool.add(transaction, 1, {11, false}));
-  EXPECT_EQ(receiver.on_list({.list = {1, {id}}}, 2, {}).wanted[0], 0U);
-  EXPECT_EQ(receiver.on_list({{1}, {1, {id}}}, 2, {}).wanted[0], 1U);
+  EXPECT_EQ(receiver.on_list({.list = {1, {id}}}, 2, {}).value().wanted[0], 0U);
+  EXPECT_EQ(receiver.on_list({{1}, {1, {id}}}, 2, {}).value().wanted[0], 1U);
   EXPECT_EQ(mempool.mark_of(id), (wire::TxMark{11, false}));
 
   EXPECT_TRUE(mempool.add(transaction, 2, {22, true}));
   EXPECT_FALSE(mempool.add(transaction, 3, {33, true}));
   EXPECT_FALSE(mempool.add(transaction, 3, {33, false}));
   EXPECT_EQ(mempool.mark_of(id), (wire::TxMark{22, true}));
-  EXPECT_EQ(receiver.on_list({{1}, {1, {id}}}, 2, {}).wanted[0], 0U);
+  EXPECT_EQ(receiver.on_list({{1}, {1, {id}}}, 2, {}).value().wanted[0], 0U);
 }
 
 TEST(Gossip, ShortSlicesFromTheMiddleOfAStreamAreIgnored) {
@@ -207,9 +208,10 @@ TEST(Gossip, AsksOneSenderAtATime) {
   GossipReceiver receiver(mempool);
   const wire::MarkedTxList list{.list = {.batch = 1, .ids = {77}}};
   const Instant now{};
-  EXPECT_EQ(receiver.on_list(list, 1, now).wanted[0], 1U);
-  EXPECT_EQ(receiver.on_list(list, 2, now).wanted[0], 0U);
-  EXPECT_EQ(receiver.on_list(list, 2, now + 1s).wanted[0], 1U);
+  EXPECT_EQ(receiver.on_list(list, 1, now).value().wanted[0], 1U);
+  EXPECT_FALSE(receiver.on_list(list, 2, now)) << "nor is it told that the relay has it";
+  EXPECT_EQ(receiver.on_list(list, 1, now + 900ms).value().wanted[0], 1U);
+  EXPECT_EQ(receiver.on_list(list, 2, now + 1s).value().wanted[0], 1U);
 }
 
 }  // namespace

@@ -29,7 +29,9 @@ bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Send
         const auto message = encrypted.open(sender.session.secret, buffer);
         if (!message) return;
         note_names(sender, *message, now);
-        if (sender.proven) channel.send(receiver_.on_list(*message, account_of(sender), now));
+        if (!sender.proven) return;
+        if (const auto want = receiver_.on_list(*message, account_of(sender), now))
+          channel.send(*want);
       },
       [&](const wire::Encrypted<wire::MarkedTxData>& encrypted) {
         if (const auto message = encrypted.open(sender.session.secret, buffer))
