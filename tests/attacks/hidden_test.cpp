@@ -217,6 +217,7 @@ TEST_F(Hidden, ABlockLeavesForARelayApartThatAloneHasItsParent) {
   const auto apart = separate(~only(server.host()) & ~only(pool.host()) & ~only(2), only(2));
   const auto behind = separate(only(server.host()) | only(pool.host()),
                                only(0) | only(1) | only(hider.host()) | only(node.host()));
+  const auto no_catching_up = apply({block_bodies(lines(), only(0) | only(1))});
   world.run_for(8s);
   const Block& parent = mine();
   pool.submit(parent);

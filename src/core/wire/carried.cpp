@@ -29,7 +29,7 @@ std::optional<Carried> Carried::split(ByteView datagram) {
 
 Carried Carried::of(ByteView sealed, RelayId relay, uint64_t voucher) {
   const bool fits = sizeof(CarriedHead) + sealed.size() <= kMaxDatagram;
-  if (type_of(sealed) == Type::upload && !fits)
+  if (type_of(sealed) == Type::upload && (!fits || voucher == 0))
     return {{.way = {kVersion, Type::carried_upload, relay}}, unsealed_payload(sealed)};
   return {{.way = {kVersion, Type::carried, relay}, .voucher = voucher}, sealed};
 }

@@ -1,7 +1,7 @@
 #include "client/neighbour_side.h"
 
 #include "base/error.h"
-#include "client/relays/carriers.h"
+#include "client/submit/likely_carriers.h"
 #include "wire/dispatch.h"
 
 namespace tessera::client {
@@ -282,10 +282,12 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
                            loser_sought_since_ <= now - kChainsTime ||
                            parts_.submitter.stalled(now - kChainsTime);
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
-  // A guide has answered sooner than the relays did by a carrier.
-  const bool keeps =
-      one_way() && (!has_guide || parts_.context.options.pool_key || !parts_.submitter.idle());
-  if (!keeps && !(relays_fail && chain_fails)) return carriers;
+  // A guide has answered sooner than the relays did by a carrier. But a relay's own push spares a
+  // pool a hop, and pools are few.
+  const bool prefers = parts_.context.options.pool_key
+                           ? now >= direct_until() && parts_.freshness.direct_until() != kLongAgo
+                           : one_way() && (!has_guide || !parts_.submitter.idle());
+  if (!prefers && !(relays_fail && chain_fails)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.
     if (!is_stand_in(member->address())) carriers.push_back(member->source->channel.path);
@@ -369,7 +371,7 @@ void NeighbourSide::rank_takers(Instant now) {
     (*taker)->set_rank(rank++);
   }
   if (parts_.context.options.pool_key)
-    parts_.submitter.set_carriers(likely_carriers(neighbours_, now));
+    parts_.submitter.set_carriers(likely_carriers(neighbours_.neighbourhood()));
 }
 
 Instant NeighbourSide::advance(Instant now, WallTime wall) {

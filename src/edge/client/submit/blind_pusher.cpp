@@ -75,7 +75,7 @@ std::vector<BlindPusher::Way> BlindPusher::ways_of(const Need& need) const {
   const size_t carriers = straight.empty() ? 0 : carriers_.size();
   for (size_t i = 0; i < std::max(straight.size(), carriers); ++i) {
     if (i < straight.size()) ways.push_back(straight[i].second);
-    if (i < carriers) ways.push_back({.key = key_of(carriers_[i], {}), .carrier = i});
+    if (i < carriers) ways.push_back({.key = key_of(carriers_[i].port, {}), .carrier = i});
   }
   return ways;
 }
@@ -90,6 +90,18 @@ double BlindPusher::rate_of(uint32_t pushes_before) const {
 
 Duration BlindPusher::time_for_copy(const wire::BlockInfo& info) const {
   return from_seconds(info.body_bytes / rate_of(1));
+}
+
+// The straight way to the relay for which a carrier's next push is sealed.
+const BlindPusher::Way& BlindPusher::beyond(const Carrier& carrier, Record& record,
+                                            std::span<const Way> all) {
+  std::vector<const Way*> straight;
+  for (const Way& way : all) {
+    if (way.carrier) continue;
+    if (way.route.taker->relay() == carrier.relay) return way;
+    straight.push_back(&way);
+  }
+  return *straight[record.carried_++ % straight.size()];
 }
 
 void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all, Instant now) {
@@ -107,15 +119,12 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
                                        rate_of(before))});
   };
   if (way.carrier && before > 0 && (*way.carrier + before) % 2 == 1) {
-    wire::Channel channel{&egress_, carriers_[*way.carrier], wire::kDepositSession};
+    wire::Channel channel{&egress_, carriers_[*way.carrier].port, wire::kDepositSession};
     return begin(channel, 0s);
   }
-  std::vector<Way> straight;
-  std::ranges::copy_if(all, std::back_inserter(straight),
-                       [](const Way& each) { return !each.carrier; });
-  const Way& to = way.carrier ? straight[record.carried_++ % straight.size()] : way;
+  const Way& to = way.carrier ? beyond(carriers_[*way.carrier], record, all) : way;
   detour_.relay = to.route.taker->relay().value_or(0);
-  detour_.carrier = way.carrier ? std::optional(carriers_[*way.carrier]) : std::nullopt;
+  detour_.carrier = way.carrier ? std::optional(carriers_[*way.carrier].port) : std::nullopt;
   wire::Channel channel = to.route.path->channel;
   channel.outbox = &detour_;
   channel.session = to.session;

@@ -46,9 +46,13 @@ class BlindPusher {
     transfer::SendPlanPtr copy_;
     std::map<uint64_t, Way> ways_;
     uint32_t pushes_ = 0;
-    uint32_t carried_ = 0;  // of those. Each is for the next relay.
+    uint32_t carried_ = 0;  // of those, to a relay that was guessed. Each is for the next.
     bool needed_ = false;
     Instant began_ = kNever;
+  };
+  struct Carrier {
+    wire::Path port;
+    std::optional<wire::RelayId> relay;  // to which it is known to have a way
   };
   // A block that no relay answers for.
   struct Need {
@@ -61,8 +65,8 @@ class BlindPusher {
   BlindPusher(Uploads& uploads, Egress& egress) : uploads_(uploads), egress_(egress) {}
   BlindPusher(const BlindPusher&) = delete;
 
-  // Serving ports, the likeliest to lead to a relay first.
-  void set_carriers(std::vector<wire::Path> carriers) { carriers_ = std::move(carriers); }
+  // The likeliest to lead to a relay first.
+  void set_carriers(std::vector<Carrier> carriers) { carriers_ = std::move(carriers); }
   // `needs` has the oldest block first. The push of one that is not among them ends.
   Instant advance(std::span<const Need> needs, Instant now);
   void forget(const Record& record);
@@ -86,6 +90,7 @@ class BlindPusher {
   std::vector<Way> ways_of(const Need& need) const;
   double rate_of(uint32_t pushes_before) const;
   Instant begin_next(const Need& need, Instant now);
+  static const Way& beyond(const Carrier& carrier, Record& record, std::span<const Way> all);
   void push(Record& record, const Way& way, std::span<const Way> all, Instant now);
   void break_off();
   Instant begin_next(std::span<const Need> needs, Instant now);
@@ -93,7 +98,7 @@ class BlindPusher {
   Uploads& uploads_;
   Egress& egress_;
   Detour detour_{egress_, 0};  // of the push that is under way
-  std::vector<wire::Path> carriers_;
+  std::vector<Carrier> carriers_;
   std::optional<Push> push_;
   Instant free_at_ = kLongAgo;  // as far as its own pushes go
   Instant settled_ = kNever;    // by rule 5

@@ -299,12 +299,12 @@ Instant Submission::next_offer(const Target& target, const Company& company, Ins
   return target.retry.due(kept || follows_ ? most : patience_ * target.timeout, most);
 }
 
-// A blind push shows the neighbours that this is a pool, so the relays that seem sound go first.
+// A blind push shows the neighbours that this is a pool, so sound straight paths go first.
 Duration Submission::wait_for_answers(std::span<const Route> routes, Instant now) const {
   std::optional<Duration> wait;
   for (const Route& route : routes) {
     const transfer::PathEstimator& path = route.path->path;
-    if (!route.taker->seems_sound(now)) continue;
+    if (!route.taker->seems_sound(now) || is_carried(route)) continue;
     wait =
         std::min(wait.value_or(kHeadStart), uploads_.backlog() + path.timeout() + kFartherAnswers);
   }
@@ -470,13 +470,14 @@ Instant Submission::blind_at(Instant now) const {
   return has_room ? blind_at_ : std::max(blind_at_, uploads_.lease_ends());
 }
 
-// Copies wait for what comes of the offers to neighbours, and carriers' longer if one has answered.
+// Copies wait for what comes of the offers, and carriers' longer if a neighbour has answered.
 std::optional<BlindPusher::Need> Submission::blind_need(Instant now) {
   if (now < blind_at(now)) return std::nullopt;
   BlindPusher::Need need{&blind_};
   for (const Target& target : targets_) {
+    if (target.pushes > 0 && (!target.taker->relay() || target.taker->seems_sound(now)))
+      need.copies_from = began_ + kHeadStart;
     if (!target.taker->relay()) {
-      if (target.pushes > 0) need.copies_from = began_ + kHeadStart;
       if (target.state) need.carried_copies_from = began_ + kAnswerLife;
     } else if (is_first(*target.taker) || (!options_.only_first && now >= began_ + kHeadStart)) {
       if (!target.taker->paths().empty()) need.relays.push_back(target.taker);

@@ -37,7 +37,9 @@ class Submitter {
   // From anyone: it is verified here.
   void on_receipt(ByteView signed_receipt, Instant now);
   // See BlindPusher.
-  void set_carriers(std::vector<wire::Path> carriers) { blind_.set_carriers(std::move(carriers)); }
+  void set_carriers(std::vector<BlindPusher::Carrier> carriers) {
+    blind_.set_carriers(std::move(carriers));
+  }
   void set_seen(const ledger::Hash& block, bool seen, Instant now);
   // It advances the uploads too.
   Instant advance(Instant now);

@@ -36,8 +36,7 @@ constexpr Duration kLongestSampleGap = 1s;
 constexpr Duration kSampleGapStep = 50ms;
 
 bool is_dear(const TakerPath& route, const Uploads::Item& item) {
-  const OneWay* one_way = route.taker->one_way(*route.path);
-  return route.taker->relay() && (item.for_another || (one_way != nullptr && one_way->carrier()));
+  return route.taker->relay() && (item.for_another || is_carried(route));
 }
 
 // Of the uplink's rate, which a holder must keep up. Another would start from nothing, and all
@@ -73,7 +72,18 @@ void refuse(const wire::Request& request, transfer::Source& path) {
   path.channel.send(wire::RequestStatus{request.token, State::busy, kPatience / 2ms});
 }
 
+Transmission::Opening opening(const wire::Offer& offer, bool once) {
+  return [once, offer](wire::Channel& channel) {
+    once ? channel.send(offer) : channel.send_twice(offer);
+  };
+}
+
 }  // namespace
+
+bool is_carried(const TakerPath& route) {
+  const OneWay* one_way = route.taker->one_way(*route.path);
+  return one_way != nullptr && one_way->carrier();
+}
 
 transfer::SendPlanPtr unanswered_copy(const transfer::PreparedBlockPtr& block) {
   auto plan = std::make_shared<transfer::SendPlan>(block);
@@ -86,8 +96,8 @@ Transmission unanswered_push(wire::Channel& way, transfer::SendPlanPtr plan, Dur
   wire::Offer offer{.info = plan->prepared().info(), .rtt_ms = wire::to_wire_ms(rtt)};
   offer.data_follows = true;
   const uint64_t token = transfer::push_token(way.session, plan->prepared().hash());
-  Transmission push(way, std::move(plan), token,
-                    [offer](wire::Channel& channel) { channel.send_twice(offer); });
+  const bool once = plan->prepared().info().body_bytes <= wire::kPieceBytes;
+  Transmission push(way, std::move(plan), token, opening(offer, once));
   push.bytes_per_s = bytes_per_s;
   return push;
 }
@@ -219,9 +229,7 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
   const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
   Transmission transmission(route.path->channel, std::move(plan),
                             transfer::push_token(route.path->channel.session, hash),
-                            [once, offer](wire::Channel& channel) {
-                              once ? channel.send(offer) : channel.send_twice(offer);
-                            });
+                            opening(offer, once));
   transmission.owner = route.taker;
   send(priority, std::move(transmission), now);
   if (!takes_turn) return;

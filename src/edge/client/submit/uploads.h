@@ -44,6 +44,8 @@ transfer::SendPlanPtr unanswered_copy(const transfer::PreparedBlockPtr& block);
 // The plan behind its offer, down such a way.
 transfer::Transmission unanswered_push(wire::Channel& way, transfer::SendPlanPtr plan, Duration rtt,
                                        double bytes_per_s);
+// It leads by way of a neighbour at present.
+bool is_carried(const TakerPath& route);
 // Of a block, on this path.
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce = 0);
 
