@@ -200,6 +200,7 @@ void HeaderSync::on_headers(HolderId id, const wire::Headers& page, Instant now)
 void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, Instant now) {
   const Entry* best = tree_.best();
   const ledger::Height their_height = task.holdings ? task.holdings->height : best->height;
+  const size_t known = tree_.size();
   bool connects = false;
   for (const ledger::Header& header : page.headers) {
     const ledger::Hash hash = header.hash();
@@ -211,6 +212,8 @@ void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, I
       owner_.on_listed(id, *entry);
     }
   }
+  // A side branch that is still growing is read on from here, and not from further back.
+  if (tree_.size() > known && tree_.best() == best) task.depth.reset();
   if (tree_.best()->height > best->height) task.extended += tree_.best()->height - best->height;
   if (task.extended >= kHeadersPerReply) {
     task.extended = 0;
@@ -237,7 +240,7 @@ uint32_t HeaderSync::next_turn() const {
 uint64_t HeaderSync::first_depth(ledger::Height top) const {
   if (top > tree_.best()->height) return 0;
   const bool growing = wall_ < last_side_at_ + kSilenceLimit && last_side_height_ < top;
-  return growing ? std::min<uint64_t>(top - 1 - last_side_height_, kFirstDepth) : kFirstDepth;
+  return growing ? std::min<uint64_t>(top - 1 - last_side_height_, wire::kForkWindow) : kFirstDepth;
 }
 
 // Starts a read below the orphan, or leaves that to a later round.
