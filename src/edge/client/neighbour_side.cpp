@@ -283,10 +283,11 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
                            parts_.submitter.stalled(now - kChainsTime);
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
   // A guide has answered sooner than the relays did by a carrier. But a relay's own push spares a
-  // pool a hop, and pools are few.
+  // hop, so a server keeps a one-way path that it has, and the few pools always seek one.
   const bool prefers = parts_.context.options.pool_key
                            ? now >= direct_until() && parts_.freshness.direct_until() != kLongAgo
-                           : one_way() && (!has_guide || !parts_.submitter.idle());
+                           : one_way() && (!has_guide || !parts_.submitter.idle() ||
+                                           neighbours_.server() != nullptr);
   if (!prefers && !(relays_fail && chain_fails)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.
