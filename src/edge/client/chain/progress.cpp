@@ -66,8 +66,11 @@ bool Progress::lacks(const Entry& entry) const {
   const bool is_due =
       record_.owes(tree_, entry) || (entry.work > tip_->work && early_tips_.contains(entry.hash) &&
                                      !record_.was_delivered(tree_, entry));
-  return is_due && !(leads_to(entry, aim_) ? verdicts_.given_up.contains(entry.height)
-                                           : lost_sides_.contains(entry.hash));
+  if (!is_due) return false;
+  if (leads_to(entry, aim_)) return !verdicts_.given_up.contains(entry.height);
+  // What came before a new client's start does not become its due by being replaced.
+  return !lost_sides_.contains(entry.hash) &&
+         !(entry.height < chosen_start_ && is_backlog(entry) && entry.work <= tip_->work);
 }
 
 bool Progress::seeks(const Entry& entry) const {
@@ -88,7 +91,8 @@ void Progress::begin(const Entry& heard) {
   first_hash_ = first_->hash;
   if (record_.has_begun()) return;
   is_new_ = true;
-  record_.owe_from(first_, first_->height - std::min(first_->height, history_));
+  chosen_start_ = first_->height - std::min(first_->height, history_);
+  record_.owe_from(first_, chosen_start_);
   listener_.on_first_debt();
 }
 

@@ -79,6 +79,7 @@ class Progress {
   std::optional<ledger::Hash> first_hash_;
   bool had_tip_ = false;  // Otherwise a host that withheld its tip may hear of it again.
   bool is_new_ = false;   // It chose its own start in this run, so what lies below is history.
+  ledger::Height chosen_start_ = 0;  // If so, that start, though it may have fallen since.
   bool wants_more_ = false;
   Instant jump_at_ = kNever;
   ledger::Work complete_work_;
