@@ -4,9 +4,9 @@ bridge-1).
 
 As bridge_never_refills_relays, but the pool is cut off from the relays and has one honest
 server. Relays 1 and 2 are down for MISSED (17) blocks, then relay 0 goes down and they come
-back. The pool mines on. --control has 14 blocks. A server has 128 in stock.
+back. The pool mines on. --control has 14 blocks. A server has 256 in stock.
 """
-# Variant: MISSED=200
+# Variant: MISSED=300
 import os
 import re
 import signal
