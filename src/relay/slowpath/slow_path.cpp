@@ -352,6 +352,9 @@ Instant SlowPath::Impl::take_upkeep(Instant now) {
   for (fastpath::UpkeepQueue& queue : context_.fast.upkeep) {
     size_t left = kUpkeepBatch;
     for (fastpath::UpkeepQueue::Item poll; left > 0 && queue.pop(poll); --left) {
+      // A copy of the poll has had its one answer.
+      const std::optional<wire::Sealed> sealed = wire::Sealed::split(poll.datagram());
+      if (!sealed || recent_.repeats(*sealed, poll.path)) continue;
       for (const wire::Rider& rider : wire::riders_of(poll.datagram()))
         count_drop(from_client({poll.path, poll.datagram()}, poll.arrived, &rider));
     }
