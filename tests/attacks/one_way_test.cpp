@@ -123,6 +123,23 @@ TEST_F(OneWay, AChainThatAnswersIsPreferred) {
   const auto attack = apply({cut(stranded(), relays())});
   world.run_for(10s);
   EXPECT_EQ(node.client().route(), client::Route::neighbours);
+  EXPECT_EQ(pool.client().route(), client::Route::neighbours);
+}
+
+TEST_F(OneWay, ANodeLeavesItsCarrierOnceAChainAnswers) {
+  world.run_for(5s);
+  const auto attack = apply({cut(stranded(), relays())});
+  auto unheard = apply({cut(carrier(), stranded())});
+  world.run_for(10s);
+  ASSERT_EQ(node.client().route(), client::Route::one_way);
+  unheard.lift();
+  EXPECT_FALSE(becomes(node, Status::stale, 15s));
+  EXPECT_EQ(node.client().route(), client::Route::neighbours);
+  size_t carried = 0;
+  const auto count = apply({counting(only(node.host()), carrier(), wire::Type::carried, carried)});
+  publish(mine());
+  world.run_for(5s);
+  EXPECT_EQ(carried, 0U);
 }
 
 TEST_F(OneWay, WithNoWayOutAtAllAClientSaysStaleAndIsSentNothingUnasked) {

@@ -460,7 +460,12 @@ void Client::Impl::update_budget(Instant now) {
 Instant Client::Impl::advance_contacts(Instant now) {
   const std::vector<wire::Path> former = std::exchange(carriers_, neighbours_.carriers(now));
   if (now < contacts_due_ && carriers_ == former) return contacts_due_;
-  for (Contact& contact : contacts_) contact.set_carriers(carriers_, submitter_.stuck(now), now);
+  using Trouble = OneWay::Trouble;
+  const Trouble trouble = carriers_.empty()            ? Trouble::none
+                          : submitter_.stuck(now)      ? Trouble::stalled
+                          : neighbours_.way_fails(now) ? Trouble::overdue
+                                                       : Trouble::none;
+  for (Contact& contact : contacts_) contact.set_carriers(carriers_, trouble, now);
   if (carriers_.empty() && neighbours_.one_way()) {
     for (Contact& contact : contacts_) contact.leave_carriers();
   }
@@ -534,7 +539,7 @@ Instant Client::Impl::advance_uplink(Instant now) {
 
 void Client::Impl::review_route(Instant now) {
   const std::optional<uint32_t> hops = neighbours_.hops(now);
-  const bool one_way = hops && neighbours_.one_way();
+  const bool one_way = hops && neighbours_.one_way() && !neighbours_.has_chain(now);
   const neighbours::Neighbour* guide = neighbours_.all().chain().guide();
   const bool tcp = hops > 0 && guide != nullptr && is_stand_in(guide->address());
   const Ways ways{.relay = hops == 0,

@@ -15,6 +15,8 @@ constexpr double kMostGbPerDay = 1e9;
 constexpr Duration kChainsTime = 1500ms;
 // A round trip across the world, in which another neighbour answers for a guide that has not.
 constexpr Duration kNextGuide = 300ms;
+// A round of attestations, the round by which a second answer is dated back, and its way.
+constexpr Duration kChainLife = 3s;
 
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
@@ -273,22 +275,31 @@ bool NeighbourSide::one_way() const {
          std::ranges::any_of(parts_.contacts, is_carried);
 }
 
+bool NeighbourSide::has_chain(Instant now) const {
+  return std::ranges::any_of(neighbours_.neighbourhood().members(), [&](const auto& member) {
+    return now < member->attested + kChainLife;
+  });
+}
+
+// A way that brings attestations may still bring no block, or take none.
+bool NeighbourSide::way_fails(Instant now) const {
+  const bool has_guide = neighbours_.chain().guide() != nullptr;
+  return neighbours_.chain().fails(now - (has_guide ? kNextGuide : 0s)) ||
+         parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
+         loser_sought_since_ <= now - kChainsTime || parts_.submitter.stalled(now - kChainsTime);
+}
+
 std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   std::vector<wire::Path> carriers;
-  const bool has_guide = neighbours_.chain().guide() != nullptr;
-  // A chain that brings attestations may still bring no block, or take none.
-  const bool chain_fails = neighbours_.chain().fails(now - (has_guide ? kNextGuide : 0s)) ||
-                           parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
-                           loser_sought_since_ <= now - kChainsTime ||
-                           parts_.submitter.stalled(now - kChainsTime);
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
-  // A guide has answered sooner than the relays did by a carrier. But a relay's own push spares a
-  // hop, so a server keeps a one-way path that it has, and the few pools always seek one.
+  if (!relays_fail) return carriers;
+  // A relay's own push spares a hop, so the few pools always seek a one-way path. A server keeps
+  // one that it has, since its neighbours' chains may lead through it.
   const bool prefers = parts_.context.options.pool_key
-                           ? now >= direct_until() && parts_.freshness.direct_until() != kLongAgo
-                           : one_way() && (!has_guide || !parts_.submitter.idle() ||
-                                           neighbours_.server() != nullptr);
-  if (!prefers && !(relays_fail && chain_fails)) return carriers;
+                           ? one_way() || parts_.freshness.direct_until() != kLongAgo
+                           : one_way() && (neighbours_.server() != nullptr ||
+                                           !parts_.submitter.idle() || !has_chain(now));
+  if (!prefers && !way_fails(now)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.
     if (!is_stand_in(member->address())) carriers.push_back(member->source->channel.path);

@@ -68,7 +68,11 @@ class NeighbourSide final : neighbours::Host {
   std::optional<uint32_t> hops(Instant now) const;
   // Some relay is reached by way of a neighbour that need not be heard, and none directly.
   bool one_way() const;
-  // The neighbours that are to be tried for that. None while a relay or a chain serves.
+  // A neighbour has lately passed on an attestation.
+  bool has_chain(Instant now) const;
+  // An attestation or a block is overdue, on its way down or up.
+  bool way_fails(Instant now) const;
+  // The neighbours that are to be tried as carriers. None while a relay or a chain serves.
   std::vector<wire::Path> carriers(Instant now) const;
   void save(Memory& memory) const;
 

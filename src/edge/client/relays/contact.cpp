@@ -87,7 +87,8 @@ std::optional<wire::Path> Contact::carrier_of(const transfer::Source& path) cons
   return one_way != nullptr ? one_way->carrier() : std::nullopt;
 }
 
-void Contact::set_carriers(std::span<const wire::Path> carriers, bool stalled, Instant now) {
+void Contact::set_carriers(std::span<const wire::Path> carriers, OneWay::Trouble trouble,
+                           Instant now) {
   for (size_t path = 0; path < sources_.size(); ++path) {
     Polling& polling = polling_[path];
     if (polling.one_way == nullptr) continue;
@@ -95,7 +96,10 @@ void Contact::set_carriers(std::span<const wire::Path> carriers, bool stalled, I
     std::ranges::copy_if(carriers, std::back_inserter(own), [&](const wire::Path& carrier) {
       return carrier.local == sources_[path]->channel.path.local;
     });
-    if (!polling.one_way->set_candidates(std::move(own), stalled)) continue;
+    // A request that is lost halves it, and two answers make up for that.
+    const bool loses = sources_[path]->path.delivery() < 0.8;
+    const auto its = std::max(trouble, loses ? OneWay::Trouble::overdue : OneWay::Trouble::none);
+    if (!polling.one_way->set_candidates(std::move(own), its)) continue;
     polling.poll_at = std::min(polling.poll_at, now);
     due_ = kLongAgo;
   }

@@ -68,7 +68,7 @@ class Contact {
   // Null for a spare path.
   OneWay* one_way_of(const transfer::Source& path) const { return polling_of(path).one_way; }
   // The serving ports that it may try as carriers. None while the client has a better way.
-  void set_carriers(std::span<const wire::Path> carriers, bool stalled, Instant now);
+  void set_carriers(std::span<const wire::Path> carriers, OneWay::Trouble trouble, Instant now);
   // The paths that lead by one count as cut.
   void leave_carriers();
   void on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher);

@@ -36,8 +36,9 @@ void OneWay::on_voucher(uint64_t voucher, const wire::Credential& sealed_in) {
   vouched_ = sealed_in;
 }
 
-bool OneWay::set_candidates(std::vector<wire::Path> candidates, bool stalled) {
-  stalled_ = stalled && !candidates.empty();
+bool OneWay::set_candidates(std::vector<wire::Path> candidates, Trouble trouble) {
+  doubted_ = trouble != Trouble::none;
+  stalled_ = trouble == Trouble::stalled && !candidates.empty();
   if (!stalled_) favourite_ = Favourite::straight;
   if (stalled_ && candidates_.empty()) favourite_ = Favourite::carrier;
   const bool begins = candidates_.empty() && !candidates.empty() && voucher() != 0;
@@ -54,7 +55,10 @@ Instant OneWay::straight_stamp(Instant now) const {
 // Of those that are answered the first in this list wins.
 std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
   const bool begins = std::exchange(search_begins_, false);
-  const size_t wanted = begins ? kFirstCarriersTried : missed ? kCarriersTried : 1;
+  const size_t wanted = begins                   ? kFirstCarriersTried
+                        : missed                 ? kCarriersTried
+                        : doubted_ || !carrier() ? 1
+                                                 : 0;
   const std::optional<Lead> own =
       carrier() ? std::optional(Lead{*carrier(), detour_.sidestep}) : std::nullopt;
   std::vector<Lead> leads;
@@ -81,7 +85,7 @@ void OneWay::poll(wire::Channel& channel, bool missed,
   if (stalled_) favourite_ = static_cast<Favourite>((static_cast<int>(favourite_) + 1) % 3);
   for (size_t i = leads.size(); i-- > 0;) {
     const wire::Poll message = poll_made_at(now - static_cast<int>(i + 1) * kStampStep);
-    tries_.push_back({message.nonce, leads[i], now});
+    tries_.push_back({message.nonce, leads[i], now, leads[i].carrier != carrier()});
     Detour detour = detour_;
     detour.carrier = leads[i].carrier;
     detour.sidestep = leads[i].sidestep;
@@ -96,6 +100,8 @@ bool OneWay::on_answer(uint64_t nonce) {
     detour_.carrier.reset();
     return false;
   }
+  if (!stalled_ && carrier() && chosen_by_ == found->sent) return true;
+  if (found->is_new) chosen_by_ = found->sent;
   detour_.carrier = found->lead.carrier;
   detour_.sidestep = found->lead.sidestep;
   return true;

@@ -2,9 +2,10 @@
 // not reached. wire/carried.h has the datagrams.
 //
 // 1. It is the outbox of that path. With a carrier, all that is sent on the path goes by it.
-// 2. It has no timer. While the client has no other way, each poll also goes by the next of its
-//    neighbours. The last of those to be answered becomes the carrier, so one that passes polls and
-//    nothing else is soon left.
+// 2. It has no timer. While it has no carrier, or anything is lost or overdue, each poll also goes
+// by
+//    the next of the client's neighbours. The quickest of those becomes the carrier, so one that
+//    passes polls and nothing else is soon left.
 // 3. Each poll also goes straight to the relay, and an answer to that ends the carrying. But the
 //    straight path may take polls and no blocks, so while an upload stands still, a carrier wins
 //    two polls in three.
@@ -36,6 +37,12 @@ struct Detour final : wire::Outbox {
 
 class OneWay {
  public:
+  enum class Trouble : uint8_t {
+    none,
+    overdue,
+    stalled,  // A block is not getting out.
+  };
+
   // `draw` is random, so that a client tries other neighbours first for each relay.
   OneWay(wire::Outbox& outbox, wire::RelayId relay, uint64_t voucher, uint64_t draw);
 
@@ -51,8 +58,7 @@ class OneWay {
   void doubt_voucher() { vouched_ = {}; }
 
   // The neighbours that can be tried. True if that begins a search, which should not wait.
-  // `stalled`: a block is not getting out.
-  bool set_candidates(std::vector<wire::Path> candidates, bool stalled);
+  bool set_candidates(std::vector<wire::Path> candidates, Trouble trouble);
   // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
   // `missed`: the last was not answered, and no other relay covers this one.
   void poll(wire::Channel& channel, bool missed,
@@ -77,6 +83,7 @@ class OneWay {
     uint64_t nonce = 0;
     Lead lead;
     Instant sent;
+    bool is_new = false;  // It was not the carrier then.
   };
 
   std::vector<Lead> next_leads(bool missed);
@@ -87,9 +94,11 @@ class OneWay {
   uint64_t turn_;
   uint64_t sidestep_turn_;
   bool search_begins_ = false;
+  bool doubted_ = false;
   bool stalled_ = false;
   Favourite favourite_ = Favourite::straight;  // of the next poll
   Instant polled_ = kLongAgo;
+  Instant chosen_by_ = kLongAgo;  // the polls of that moment
   std::vector<Try> tries_;
 };
 
