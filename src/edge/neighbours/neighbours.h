@@ -27,6 +27,7 @@ class Neighbours {
   Server* server() const { return server_.get(); }
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
+  const Vigil& vigil() const { return vigil_; }
   const Chain& chain() const { return chain_; }
   double herd_seconds_per_byte() const { return finder_.herd_seconds_per_byte(); }
   Bodies& bodies() { return bodies_; }

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kPollsOfACut = 3;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
+// A relay that the client can do without is asked about its key every 12 s.
+constexpr uint32_t kPollsPerHello = 4;
 constexpr Duration kReplyLife = 3s;
 constexpr Duration kLeastMargin = 100ms;
 // Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
@@ -217,6 +219,7 @@ void Contact::on_other_version(const wire::Path& path, Instant now) {
 
 bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
   if (!identity_.on_cookie(cookie, now)) return false;
+  cookie_came_ = now;
   if (!knows_key(cookie.epoch)) {
     symptoms_.on_unknown_key(now);
   } else if (identity_.ticket()) {
@@ -530,8 +533,12 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
+  const bool dispensable = company.mesh_is_whole && near != nullptr && near != this &&
+                           announcement_ && now >= cookie_came_ + kPathLife &&
+                           best_source(now) == nullptr;
+  if (std::exchange(dispensable_, dispensable) != dispensable) due_ = kLongAgo;
   if (now >= due_) update_steady();
-  const bool covered = near != nullptr && covered_by(*near);
+  const bool covered = dispensable || (near != nullptr && covered_by(*near));
   if (covered_ && !covered && near != nullptr && !near->steady_) {
     // The client may need another relay, and those that it seldom polls may be gone too.
     poll_by(now);
@@ -572,6 +579,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (unanswered <= kQuickRepeats) return due_;
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
+  if (dispensable && has_session() && unanswered % kPollsPerHello != 0) return due_;
   const Instant hello_at = identity_.advance(context_.outbox, routes_, company.alone, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;

@@ -109,6 +109,7 @@ class Contact {
     bool alone = false;             // No relay serves the client.
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
+    bool mesh_is_whole = false;     // Two relays have just said so, by a way that works.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
@@ -205,6 +206,8 @@ class Contact {
   Instant provoked_ = kLongAgo;  // by stray data
   bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
+  bool dispensable_ = false;  // It is out of reach, and the whole mesh covers it.
+  Instant cookie_came_ = kLongAgo;
   bool serves_ = false;
   bool serves_directly_ = false;
   bool submitting_ = false;
