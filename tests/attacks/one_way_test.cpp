@@ -133,7 +133,7 @@ TEST_F(OneWay, ANodeLeavesItsCarrierOnceAChainAnswers) {
   world.run_for(10s);
   ASSERT_EQ(node.client().route(), client::Route::one_way);
   unheard.lift();
-  EXPECT_FALSE(becomes(node, Status::stale, 15s));
+  EXPECT_FALSE(becomes(node, Status::stale, 25s));  // A silent neighbour is greeted every 21 s.
   EXPECT_EQ(node.client().route(), client::Route::neighbours);
   size_t carried = 0;
   const auto count = apply({counting(only(node.host()), carrier(), wire::Type::carried, carried)});
