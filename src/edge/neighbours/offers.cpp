@@ -227,7 +227,12 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
     if (!went_ahead && !take(*offered, channel, offer, now) && !branches_.may_be_held(hash))
       return answer(State::deferred);
   }
-  answer(whole ? State::received : State::fetching);
+  // Whoever only passes on an offer that has come before waits for nothing but its receipts.
+  const bool is_echo =
+      has_come_down(hash) && std::ranges::any_of(waiters_, [&](const Waiter& each) {
+        return each.nonce == offer.nonce && each.hash == hash;
+      });
+  if (!is_echo) answer(whole ? State::received : State::fetching);
   busy_until_ = now + kBusyFor;
 
   if (offer.nonce == 0) return send_rejections(channel, offer.info);
