@@ -58,6 +58,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-34](relay-34-question-without-pass.md) | A peer's question without a pass could be replayed at any age |  |
 | [relay-37](relay-37-catching-up-ends-the-doubt.md) | A relay that caught up part of the way said that it was ready |  |
 | [relay-38](relay-38-questions-crowd-out-answers.md) | Relays that restarted together beside a narrow link crowded out each other's answers |  |
+| [relay-40](relay-40-transactions-confirmed-too-soon.md) | A relay confirmed transactions that it never got |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -146,7 +147,7 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-5](hidden-5-stale-on-the-right-tip.md) | A pool was `stale` on the right tip |  |
 | [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
 | [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
-| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address | yes |
+| [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address |  |
 | [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacked nothing was `stale` while its hidden address caught up |  |
 | [hidden-10](hidden-10-exposed-by-what-is-out.md) | Blocks that were out exposed the hidden address, and one that was lost never left |  |
 | [hidden-11](hidden-11-gap-omits-replaced-blocks.md) | A gap left out the blocks that had replaced the tip |  |
@@ -184,6 +185,8 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-36](neighbour-36-deaf-pool-tries-relays-one-by-one.md) | A pool that heard nothing never tried the one relay that its carrier reached |  |
 | [neighbour-37](neighbour-37-older-pushes-spend-the-room.md) | A pool that heard nothing spent a new block's room on its older blocks |  |
 | [neighbour-38](neighbour-38-server-long-without-a-certificate.md) | After a deep fork, a new client behind a server had no tip for 12 s |  |
+| [neighbour-41](neighbour-41-deaf-pool-holds-up-its-block.md) | A pool that heard nothing held up its own block, and flooded its carriers |  |
+| [neighbour-42](neighbour-42-carriers-hurried-for-ever.md) | A client on a one-way path never stopped hurrying its search |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -240,6 +243,9 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
 | [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new |  |
 | [deadline-34](deadline-34-search-starves-headers.md) | A search among silent neighbours took the tokens for a live relay's headers | yes |
+| [deadline-37](deadline-37-sample-starves-behind-pushes.md) | In a run of blocks, one waited behind all the later ones |  |
+| [deadline-38](deadline-38-storms-in-a-deep-fork.md) | A serving port sent too much while a deep fork came through it |  |
+| [deadline-39](deadline-39-replays-draw-two.md) | A replayed poll drew more than one datagram |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |

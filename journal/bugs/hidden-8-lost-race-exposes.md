@@ -21,8 +21,9 @@ That left a pool which reaches fewer than two relays directly, and other blocks 
 **Wrong guess.** That an address with a direct path reaches no other relays. A model tester showed that it does through its neighbours, and lost a block so
 (`Hidden.ABlockThatTheRelaysInReachPutOff…`).
 
-**Left open.** While a relay is down and the hidden address has a neighbour, a block that all the others put off still exposes it. The pool cannot tell that relay
-from one that only the neighbour reaches, and a lost block is the worse. A race's loser is not affected. Test: `Hidden.NorDoesOneThatEveryRelayPutsOffButOneThatIsDown`, expected to fail.
+**A relay that is down** looks like one that only the hidden address's neighbours reach, so at first a block that all the others put off still exposed it. But if such a relay
+could take the block, it would have the parent, and P2 would have brought that to the hidden address. So a relay that no other hears counts only if the address knows the parent.
+Tests: `Hidden.NorDoesOneThatEveryRelayPutsOffButOneThatIsDown`, which failed before, and `Hidden.ABlockLeavesForARelayApartThatAloneHasItsParent`.
 
 **Cost.** A new kind of statement in `SignedReceipt`. Older programs ignore it, and older serving clients do not pass it on.
 

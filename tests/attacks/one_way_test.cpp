@@ -142,6 +142,16 @@ TEST_F(OneWay, ANodeLeavesItsCarrierOnceAChainAnswers) {
   EXPECT_EQ(carried, 0U);
 }
 
+TEST_F(OneWay, ARelayThatIsNotHeardIsSoughtCalmly) {
+  const auto attack = hijack_one_way();
+  const auto unheard = apply({cut(only(1) | only(2), stranded())});
+  world.run_for(15s);
+  size_t carried = 0;
+  const auto count = apply({counting(only(node.host()), carrier(), wire::Type::carried, carried)});
+  world.run_for(10s);
+  EXPECT_LT(carried, 50U);
+}
+
 TEST_F(OneWay, WithNoWayOutAtAllAClientSaysStaleAndIsSentNothingUnasked) {
   const Hosts inside = carrier() | only(node.host());
   const auto attack = apply({cut(inside, ~inside)});

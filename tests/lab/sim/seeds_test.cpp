@@ -125,8 +125,8 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseAlongChains) {
 
 // The tip passed over a gap, while an address with a lower tip was fresh.
 TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
-  for (const uint64_t seed :
-       {150010486, 150012267, 130019903, 270109449, 270110165, 270117189, 270126999, 500375}) {
+  for (const uint64_t seed : {150010486, 150012267, 130019903, 270109449, 270110165, 270117189,
+                              270126999, 500375, 771300042}) {
     expect_promises_to_pools(seed);
   }
 }

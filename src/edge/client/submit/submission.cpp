@@ -50,6 +50,11 @@ transfer::RangeSet for_head(const transfer::RangeSet& unconfirmed, const wire::B
                                                                             : transfer::RangeSet();
 }
 
+// Of a long run, the first blocks try every way for all.
+bool is_led(const Submission::Company& company) {
+  return company.older >= kSubmissionsOnAllPaths && company.count > kSubmissionsAtFullPace;
+}
+
 // A relay's words end up on terminals and in logs.
 std::string printable(ByteView text) {
   std::string result;
@@ -268,13 +273,12 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
 }
 
 // Until some path is seen to carry the block, the one that is best for polls may be one that
-// does not. Of a long run, the first blocks find that out for all.
+// does not.
 void Submission::repeat_offer(const Target& target, transfer::Source& best, const Company& company,
                               Instant now) const {
   const std::optional<Route> holder = uploads_.holder(now);
-  const bool led =
-      company.older >= kSubmissionsOnAllPaths && company.count > kSubmissionsAtFullPace;
-  const bool settled = led || (target.state && (holder || target.state != State::fetching));
+  const bool settled =
+      is_led(company) || (target.state && (holder || target.state != State::fetching));
   const transfer::Source* chosen = holder && holder->taker == target.taker ? holder->path : &best;
   for (const transfer::SourcePtr& path : target.taker->paths()) {
     if (settled && path.get() != chosen) continue;
@@ -295,8 +299,11 @@ Instant Submission::next_offer(const Target& target, const Company& company, Ins
   if (push_was_lost(target)) return now;
   // A neighbour that has the block is told again only in case it drops that for another.
   const bool kept = carried && !target.taker->relay() && target.state == State::received;
-  const Duration most = patience_ * (kept || follows_ ? 2 * kHeadStart : kHeadStart);
-  return target.retry.due(kept || follows_ ? most : patience_ * target.timeout, most);
+  // Every neighbour passes each offer on by two ways, and its receipts come back by all.
+  const uint32_t turn = is_led(company) ? target.taker->rank().value_or(0) / kNeighboursAtOnce : 0;
+  const int patience = patience_ * static_cast<int>(1 + turn);
+  const Duration most = patience * (kept || follows_ ? 2 * kHeadStart : kHeadStart);
+  return target.retry.due(kept || follows_ ? most : patience * target.timeout, most);
 }
 
 // A blind push shows the neighbours that this is a pool, so sound straight paths go first.
