@@ -27,7 +27,7 @@ The cost is time where the first relay fails: up to 1.2 s before the second gets
 
 A pool that hears nothing sends its first whole copy once for each carrier, and later ones for every relay. One relay a round cost a carrier
 only eight copies in the 60 s of a submission, but could lose the block ([neighbour-36](bugs/neighbour-36-deaf-pool-tries-relays-one-by-one.md)).
-Now it is sent 48. It passed on 23 of them while it had ration left, since it takes uploads for 9 s after the last new offer.
+It was then sent 48, until [the way up](way-up.md) was redone. It passed on 23 of them while it had ration left, since it takes uploads for 9 s after the last new offer.
 Deposits in place of those pushes were
 not built: all depositors share one ration, which a flood can spend, and the carrier must know the parent.
 

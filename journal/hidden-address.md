@@ -32,7 +32,7 @@ client with a way fetches what is missing.
 ## When a block leaves from it
 
 The first rule stopped waiting once a relay or neighbour said that it had the block. That word is unsigned, so a
-rogue could lose the block; only a result counts now. The public client has 3 s if it has no way, and 7 s if
+rogue could lose the block; only a result counts now. The public client has 3 s if it has no way ([now 1 s](way-up.md#the-hidden-address)), and 7 s if
 it has one, which is a whole block at 2 Mbit/s. Once an address is exposed, waiting protects nothing and costs
 a tenth of a block interval, so later blocks go at once.
 

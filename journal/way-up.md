@@ -1,0 +1,57 @@
+# The way up in a hijack
+
+**The problem.** Under attack, the time from a pool to the first relay set the worst block and most of the pool delay. A pool that heard nothing needed up to
+0.85 s ([neighbour-41](bugs/neighbour-41-deaf-pool-holds-up-its-block.md)), and a block that had to leave from a hidden address waited 3 s.
+
+Figures are of virtual time, one run each: `world-attack` at an eighth of its size, with the case `real-graph+hidden+no-renting`. Times are in ms.
+
+| Seed 5101; 5103 | Longest way up, hidden blocks aside | The hidden block's | Pool delay | `carried` for each client and block |
+|---|---|---|---|---|
+| Before | 263; 571 | 3,057 | 187; 648 | 106; 15 |
+| Heads down every way, and a wait of 1 s | 128; 87 | 1,057 | 174; 297 | 106; 14 |
+| Everyone leaves carriers for a chain, and seeks them later | 159 | | 195 | 2 |
+| But pools always seek them; heads go to the carrier's own relay; [relay-40](bugs/relay-40-transactions-confirmed-too-soon.md) | 75 | | 134 | 8 |
+| And servers keep theirs (with lanes) | 75; 84 | 1,057 | 133; 291 | 32; 12 |
+| The quickest carrier is kept (with the new pull) | 81 | | 135 | 22 |
+
+At the speed of light the pool delay would be 65; 93. The hidden block's second is 125 of seed 5103's 291.
+
+## Heads
+
+`BlindPusher` states the rules. What a relay lacks of a block is its sketch and its private transactions, since other pools have sent the public ones.
+A cut-off pool used to count all that it had not itself got through as lacking, so its first push was either useless or the whole block.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| When do neighbours get heads? | When no straight path seems sound, or 150 ms after the nearest one's timeout | Always: any server could then list the pools' addresses in peace. So a block found in a hijack's first second waits about 0.2 s. |
+| Who takes turns? | One pusher for all blocks, fewest pushes first | A queue's lane for each round: an older block's 48 copies would stand before a new block's first. Not built. |
+| What does a carrier get after the head? | A deposit and a sealed copy | Only the deposit: anyone who knows the header can spoil it, and a carrier that hears nothing cannot take it on. Only sealed copies: one for each relay. |
+| When do pushes end? | At the next half second after the block is seen | At once: a neighbour that gives the block to one suspect would see whose hidden address that is. |
+
+A first version let a pool that had just started push 150 blocks blindly at 200 Mbit/s into a line of 5. It now gives the relays half a second.
+
+## The hidden address
+
+Word of a block that has got out is back within half a second of its push. So the wait is 1 s from the first blind push, or longer if eight copies take over half a second.
+It stays 3 s for a block whose parent is not out, of which no word would come, and for a second hidden address.
+
+In 1,000 seeds of `--pools`, 1,873 blocks left from a hidden address where 1,875 had, and 374 addresses were taken where 363 had been. Of 15 new exposures that were read in an earlier
+sweep, most were cuts that ended 1 to 3 s after the block was found. No shorter wait can avoid those. In three the block had reached a relay, which led to the rule on parents.
+
+A block that gets out blindly is less often reported as saved than one that exposes the address ([test-3](bugs/test-3-relaxed-checks.md)): 3 of those seeds show that, before and after.
+
+## Carriers
+
+- A search [never stopped hurrying](bugs/neighbour-42-carriers-hurried-for-ever.md), and one late attestation began it. Other neighbours now have a round trip first.
+- Leaving carriers for a chain cost the pools 21 ms, since a relay's own push is a hop shorter. So pools always seek a one-way path. They still report `neighbours` while a chain works.
+- Servers keep theirs, since two that left for each other would both be cut off. When they did leave, 12 clients of seed 5102 missed a block whose only relay died 200 ms after it was found.
+- Each poll chose another carrier at random, so that a liar was soon left. Most of those are cut off too, and pass it on again. The choice now changes only after a loss or a delay.
+- Relays out of reach are polled every 3 s while two relays attest that the mesh is whole. Polls fell from 33 to 25 and hellos from 13 to 7. Without that evidence, P4 needs a poll each second.
+
+## What is left
+
+- A client still makes about 170 sends for each block, where the target is 70. No kind has over 25.
+- In a tenth of `whole-network`, the way up is 20 to 150 ms of a pool delay of 1,770. At a twentieth, two pools that were traced got only six and seven of a head's eight stripes from their
+  relay, and waited 0.7 s for servers.
+- Subscribing one-way clients at every relay was not built. Nodes now leave such paths, and the last clients that were traced were in chains.
+- `submit/` did not shrink. The blind pushes left `Submission` for a module of their own, which is larger than what it replaced.
