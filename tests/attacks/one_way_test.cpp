@@ -2,6 +2,7 @@
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
 #include "wire/carried.h"
+#include "wire/report.h"
 
 namespace tessera::sim {
 namespace {
@@ -135,8 +136,13 @@ TEST_F(OneWay, ANodeLeavesItsCarrierOnceAChainAnswers) {
   unheard.lift();
   EXPECT_FALSE(becomes(node, Status::stale, 25s));  // A silent neighbour is greeted every 21 s.
   EXPECT_EQ(node.client().route(), client::Route::neighbours);
-  size_t carried = 0;
-  const auto count = apply({counting(only(node.host()), carrier(), wire::Type::carried, carried)});
+  size_t carried = 0;  // but for its reports, which its guide carries
+  const auto count =
+      apply({{only(node.host()), carrier(), Harm::none, [&](Packet& packet) {
+                const auto inner = wire::Carried::split(packet.bytes);
+                carried += inner && wire::type_of(inner->rest) != wire::Report::kType ? 1 : 0;
+                return true;
+              }}});
   publish(mine());
   world.run_for(5s);
   EXPECT_EQ(carried, 0U);
