@@ -185,6 +185,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-36](neighbour-36-deaf-pool-tries-relays-one-by-one.md) | A pool that heard nothing never tried the one relay that its carrier reached |  |
 | [neighbour-37](neighbour-37-older-pushes-spend-the-room.md) | A pool that heard nothing spent a new block's room on its older blocks |  |
 | [neighbour-38](neighbour-38-server-long-without-a-certificate.md) | After a deep fork, a new client behind a server had no tip for 12 s |  |
+| [neighbour-40](neighbour-40-stock-too-small-for-both-branches.md) | A server dropped blocks of a deep fork just after describing them |  |
 | [neighbour-41](neighbour-41-deaf-pool-holds-up-its-block.md) | A pool that heard nothing held up its own block, and flooded its carriers |  |
 | [neighbour-42](neighbour-42-carriers-hurried-for-ever.md) | A client on a one-way path never stopped hurrying its search |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
@@ -236,13 +237,14 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-18](deadline-18-replay-one-block-at-a-time.md) | A relay replayed from a slow peer one block at a time |  |
 | [deadline-19](deadline-19-overtaken-tip.md) | A tip that was overtaken on its way did not end freshness |  |
 | [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | |
-| [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled | yes |
+| [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled |  |
 | [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down | yes |
 | [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |
 | [deadline-31](deadline-31-withdrawals-take-the-last-tokens.md) | Under heavy loss, withdrawals take the tokens that requests need |  |
 | [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
 | [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new |  |
 | [deadline-34](deadline-34-search-starves-headers.md) | A search among silent neighbours took the tokens for a live relay's headers | yes |
+| [deadline-36](deadline-36-probes-after-many-denials.md) | A block that had long been denied came two pieces at a time |  |
 | [deadline-37](deadline-37-sample-starves-behind-pushes.md) | In a run of blocks, one waited behind all the later ones |  |
 | [deadline-38](deadline-38-storms-in-a-deep-fork.md) | A serving port sent too much while a deep fork came through it |  |
 | [deadline-39](deadline-39-replays-draw-two.md) | A replayed poll drew more than one datagram |  |

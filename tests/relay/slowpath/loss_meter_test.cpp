@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "support/known_bug.h"
 #include "transfer/coding/packer.h"
 
 namespace tessera::slowpath {
@@ -127,9 +126,23 @@ TEST_F(Tallies, CutsEndSoonAfterTheThrottleThatCausedThem) {
   capacity = 1;
   demand = 0;
   run(10s);
+  EXPECT_DOUBLE_EQ(rate(), 1);
   demand = 1;
   run(5s);
-  known_bug("deadline-21", [&] { EXPECT_GT(rate(), 0.1); });
+  EXPECT_DOUBLE_EQ(rate(), 1);
+}
+
+TEST_F(Tallies, APortThatStaysSlowOverflowsEverMoreSeldom) {
+  capacity = 0.1;
+  int overflows = 0;
+  for (int block = 0; block < 40; ++block) {
+    overflows += rate() > 0.5;
+    demand = 1;
+    run(2s);
+    demand = 0;
+    run(28s);
+  }
+  EXPECT_LE(overflows, 8);
 }
 
 TEST_F(Tallies, ABriefOutageCutsNothing) {

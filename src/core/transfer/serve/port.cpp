@@ -36,6 +36,10 @@ constexpr double kIdleGrowth = 1.0004;
 // Eight relays' upkeep is 2% of 25 Mbit/s. After a deep cut it may be more than the whole rate, and
 // would leave no turn for data.
 constexpr double kUpkeepPart = 0.125;
+// Blocks that come closer keep the port busy, so that it grows by rule 5.
+constexpr Duration kFirstLapse = 5s;
+// A cut this long after the last lapse has another cause.
+constexpr Duration kLongestLapse = 10min;
 
 }  // namespace
 
@@ -61,6 +65,8 @@ Instant Port::review(Instant now, double small_loss) {
   if (load * rate() > ceiling_ / kDeepestCut) used_at_ = now;
   if (sent_now * kWireBytesPerDatagram > to_seconds(kPeriod) * ceiling_ / kDeepestCut)
     served_at_ = now;
+  if (load > kBusyShare) busy_at_ = now;
+  if (lapses_to_ > 0 && now >= busy_at_ + lapses_after_) lapse(now);
   peak_ = std::max(peak_, rate());
   if (sent == 0 || busy < kPeriod * kBusyShare) {
     set_rate(std::min(rate() * kIdleGrowth, ceiling_));
@@ -77,6 +83,21 @@ void Port::cut(double factor) {
   loss_ = loss_before_ = paths_loss_ = 0;
   before_cuts_ = {};
   clean_periods_ = 0;
+}
+
+void Port::cut_for_now(double factor, Instant now) {
+  if (lapses_to_ == 0)
+    lapses_after_ =
+        now > lapsed_ + kLongestLapse ? kFirstLapse : std::min(2 * lapses_after_, kLongestLapse);
+  lapses_to_ = std::max({lapses_to_, peak_, rate()});
+  busy_at_ = now;
+  cut(factor);
+}
+
+void Port::lapse(Instant now) {
+  cut(std::min(rate() / std::exchange(lapses_to_, 0), 1.0));
+  knee_ = HUGE_VAL;
+  lapsed_ = now;
 }
 
 void Port::judge(double data_loss, double small_loss, Instant now) {

@@ -14,6 +14,8 @@
 //    paths' own.
 // 5. While a busy port loses nothing the rate grows, slowly at first. An idle one forgets a cut in
 //    minutes.
+// 6. A cut for a cause that may pass is undone once the port has been idle for some seconds. That
+//    wait doubles each time, so a port that really is slow overflows ever more seldom.
 //
 // Invariant: ceiling / kDeepestCut <= rate <= ceiling. It holds no pointer, so processes may share
 // it. Any thread may report; one reviews. journal/loss-feedback.md has the measurements.
@@ -49,6 +51,8 @@ class Port : public Pacer {
   // The reviewer has its own proof of overflow. The rate is divided by so much, which no trial
   // of the port's undoes.
   void cut(double factor);
+  // The same, by rule 6.
+  void cut_for_now(double factor, Instant now);
   // Growth is cautious only above this rate, until the next cut or the end of a loss.
   void set_knee(double bytes_per_s) { knee_ = bytes_per_s; }
   // `small_loss`: the share of peers' heartbeats that are missing. A port that counts packets drops
@@ -74,6 +78,7 @@ class Port : public Pacer {
     double loss = 0;
   };
   void judge(double loss, double small_loss, Instant now);
+  void lapse(Instant now);
 
   double ceiling_;
   double floor_;
@@ -95,6 +100,10 @@ class Port : public Pacer {
   double paths_loss_ = 0;
   double knee_ = HUGE_VAL;  // the rate at which a loss last ended
   uint32_t clean_periods_ = 0;
+  double lapses_to_ = 0;  // 0: no cut is to lapse.
+  Duration lapses_after_{};
+  Instant lapsed_ = kLongAgo;
+  Instant busy_at_ = kLongAgo;
 };
 
 }  // namespace tessera::transfer

@@ -105,7 +105,7 @@ void LossMeter::review_port(size_t peers, Instant now) {
   if (port_.rate() * arrived > port_.least_rate()) return;
   if (!uncut_) uncut_ = {port_.rate(), port_.rate() * std::max(port_.load(), kLeastLoad), *loss};
   // A rate that was not used up did not bind. But a burst is no measure of a port either.
-  port_.cut(1 / std::max(arrived * std::clamp(port_.load(), 0.5, 1.0), kLeastArrived));
+  port_.cut_for_now(1 / std::max(arrived * std::clamp(port_.load(), 0.5, 1.0), kLeastArrived), now);
   port_.set_knee(uncut_->rate / 2);
   port_.on_strain(now);
   cut_at_ = now;

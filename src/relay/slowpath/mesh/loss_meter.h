@@ -11,7 +11,7 @@
 // 3. What is lost while the port is idle is the paths' own.
 // 4. A heavy loss beyond that cuts the port to what came through, if its own rules cannot go so
 //    low. Only what has left since then can cut it again. The loss may pass, so growth stays
-//    quick up to half of the rate at which it began.
+//    quick up to half of the rate at which it began, and the cut lapses in an idle port.
 // 5. Deep cuts that leave the loss as it was are undone, and it counts as the paths' own.
 //
 // journal/loss-feedback.md has the measurements.
