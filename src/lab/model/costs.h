@@ -31,8 +31,8 @@ inline constexpr Duration kRelaySend = 3900ns;
 inline constexpr PerByte kRelaySendByte{250};  // *
 
 // The slow path's loop, for a send that it hands to another thread, and its bytes.
-inline constexpr Duration kHandOver = 300ns;
-inline constexpr PerByte kHandOverByte{80};
+inline constexpr Duration kHandOver = 300ns;  // *
+inline constexpr PerByte kHandOverByte{130};
 
 // The fast path, without reading and sending: a join, any other datagram, a turn at serving.
 inline constexpr Duration kFastJoin = 35us;

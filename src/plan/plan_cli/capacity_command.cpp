@@ -26,19 +26,25 @@ constexpr double kFramingBytesV6 = kFramingBytesV4 + 20;
 constexpr double kMbitPerByte = 8 / 1e6;
 // A node polls its nearest relay every second, and the others every third.
 constexpr double kFarPollsPerSecond = 1.0 / 3;
-// It renews two subscriptions every 7.2 s, and they bring it three notices of a block.
-constexpr double kRenewalsPerSecond = 2 / 7.2;
+// Its two subscriptions, whose renewals ride on those polls, bring it three notices of a block.
 constexpr double kNoticesPerBlock = 3;
 // To a peer and from it, every 150 ms.
 constexpr double kHeartbeatsPerSecond = 2 / 0.15;
 constexpr uint64_t kLargestCrowd = uint64_t{1} << 50;
+// For the expected time. A sketch has 8 bytes for a transaction of 370. Ports are nine tenths
+// useful in a herd. The last client has a home line, and waits for the way in, a request and a
+// repair.
+constexpr double kSketchPercent = 2.2;
+constexpr double kUsefulPart = 0.9;
+constexpr double kHomeLineMbit = 50;
+constexpr double kRoundTripsSeconds = 3 * 0.16;
 
 // What a network asks of the ports, in one unit: Mbit sent, or packets in and out together.
 struct Load {
   double total(double crowd) const { return clients * each + crowd * whole; }
   // Of one relay, each second, with or without blocks.
   double upkeep(double up, double crowd) const {
-    const double of_a_client = poll * (1 + (up - 1) * kFarPollsPerSecond) + renewals;
+    const double of_a_client = poll * (1 + (up - 1) * kFarPollsPerSecond);
     return (clients + crowd) * of_a_client / up + (up - 1) * heartbeats;
   }
   double mean(double up, double crowd = 0) const {
@@ -61,8 +67,7 @@ struct Load {
   double whole;  // A block.
   double each;   // What a client lacks of it.
   double poll;
-  // These two are for each second, of a client and of a peer. They are too small to count in bits.
-  double renewals = 0;
+  // Each second, for a peer. They are too small to count in bits.
   double heartbeats = 0;
   double neighbours;  // All of them, each second.
   double port;
@@ -95,7 +100,6 @@ class Ports {
     packets.whole = in_packets(whole);
     packets.each = in_packets(lacking);
     packets.poll = 2;
-    packets.renewals = kRenewalsPerSecond;
     packets.heartbeats = kHeartbeatsPerSecond;
     packets.neighbours *= lacking > 0 ? packets.each / mbit.each : packets.whole / mbit.whole;
     packets.port = command.port_packets_per_s.value_or(INFINITY);
@@ -131,9 +135,15 @@ class Ports {
   Load packets{};
 };
 
+double expected_seconds(CapacityCommand command, uint32_t up) {
+  command.known_tx_percent = std::max(command.known_tx_percent - kSketchPercent, 0.0);
+  const Ports ports(command);
+  return ports.seconds(up) / kUsefulPart + ports.mbit.each / kHomeLineMbit + kRoundTripsSeconds;
+}
+
 std::string describe_relays_up(const CapacityCommand& command, const Ports& ports, Json& rows) {
   Table table{{"Relays up", "Time to all", fmt::format("Port for {:g} s", command.deadline_s),
-               "Packets/s", "Deadline", "Largest crowd"}};
+               "Packets/s", "Deadline", "Largest crowd", "Expected"}};
   for (uint32_t up = command.relays; up > 0; --up) {
     rows.push_back({{"relays", up},
                     {"time_to_all_s", ports.seconds(up)},
@@ -141,13 +151,14 @@ std::string describe_relays_up(const CapacityCommand& command, const Ports& port
                     {"port_packets_per_s_needed", ports.packets.rate_needed(up)},
                     {"meets_deadline", ports.suffice(up)},
                     {"keeps_up", ports.keep_up(up)},
-                    {"largest_crowd", ports.largest_crowd(up)}});
+                    {"largest_crowd", ports.largest_crowd(up)},
+                    {"expected_s", expected_seconds(command, up)}});
     const char* shortfall = ports.keep_up(up) ? "missed" : "overloaded";
     table.push_back({std::to_string(up), fmt::format("{:.2f} s", ports.seconds(up)),
                      fmt::format("{:.0f} Mbit/s", std::ceil(ports.mbit.rate_needed(up))),
                      fmt::format("{:.0f}", std::ceil(ports.packets.rate_needed(up))),
-                     ports.suffice(up) ? "met" : shortfall,
-                     std::to_string(ports.largest_crowd(up))});
+                     ports.suffice(up) ? "met" : shortfall, std::to_string(ports.largest_crowd(up)),
+                     fmt::format("{:.1f} s", expected_seconds(command, up))});
   }
   return render(table);
 }
@@ -180,8 +191,8 @@ Output CapacityCommand::run() const {
       "whatever the order of service: a relay cannot tell them from honest nodes.\n"
       "A client needs {:.2f} Mbit/s. At a block every {:g} s, with polls and without neighbours,\n"
       "a relay sends {:.0f} Mbit/s on average and handles {:.0f} packets a second.\n"
-      "These are floors: round trips, loss, sketches and blocks that come close together add to "
-      "them.\n",
+      "These are floors, but for the expected time. That adds sketches, loss, and the round trips\n"
+      "of a home line without forecasts. Blocks that come close together take longer.\n",
       port_mbit, port_packets_per_s ? fmt::format(" and {:g} packets/s", *port_packets_per_s) : "",
       fewest ? fmt::format("at least {} relays must be up", *fewest)
              : fmt::format("even {} relays are too few", wire::kMaxRelays),

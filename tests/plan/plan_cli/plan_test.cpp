@@ -204,7 +204,7 @@ TEST_F(Plan, CapacityGivesTheFloors) {
   EXPECT_GT(ipv6["gbit_per_block"], floors["gbit_per_block"]);
   // 4,305 neighbours at 200 Mbit/s beside 80 Gbit/s of ports, less the replies to polls.
   const Json idle = json("capacity --known-tx-percent 100");
-  const double of_a_client = 2 * (1 + 7.0 / 3) + 2 / 7.2 + 3.0 / 30;  // polls, renewals, notices
+  const double of_a_client = 2 * (1 + 7.0 / 3) + 3.0 / 30;  // polls and notices
   EXPECT_NEAR(idle["mean_packets_per_s_per_relay"], 14350 * of_a_client / 8 + 7 * 2 / 0.15, 1e-6);
   const double polls_gbit = 8 * idle["mean_mbit_per_relay"].get<double>() / 1000;
   EXPECT_NEAR(json("capacity --serving-percent 30")["by_relays_up"][0]["time_to_all_s"],
@@ -259,6 +259,14 @@ TEST_F(Plan, SmallDatagramsOverloadAPortThatHasRoomForTheBlocks) {
   };
   EXPECT_EQ(keeps_up(0.9), false);
   EXPECT_EQ(keeps_up(0.7), true);
+}
+
+// The runs are in journal/many-clients.md.
+TEST_F(Plan, CapacityExpectsMeasuredRunsWithinAQuarter) {
+  EXPECT_NEAR(json("capacity")["by_relays_up"][0]["expected_s"], 3.3, 3.3 / 4);
+  EXPECT_NEAR(
+      json("capacity --clients 143500 --known-tx-percent 97.2")["by_relays_up"][0]["expected_s"],
+      2.2, 2.2 / 4);
 }
 
 TEST_F(Plan, TheLargestCrowdJustFillsThePorts) {
