@@ -95,6 +95,30 @@ TEST_F(Forecasts, CostAClientWithAMempoolLittleMoreThanItLacks) {
   expect_one_push(block, node);
 }
 
+TEST_F(Forecasts, ASteadyFlowCostsAFullMempoolNoDatagramButItsPolls) {
+  const Block& block = mine({.bytes = kBytes});
+  const Transactions flow = most_of(block);
+  node.learn(flow);
+  const auto send_part = [&](ptrdiff_t part) {
+    world.run_for(1s);
+    make_public({flow.begin() + part * std::ssize(flow) / 5,
+                 flow.begin() + (part + 1) * std::ssize(flow) / 5});
+  };
+  send_part(0);
+  send_part(1);
+  const Recording sent = record(world, only(node.host()), relays());
+  for (ptrdiff_t part = 2; part < 5; ++part) send_part(part);
+  // The last page has come, and its report waits for a poll.
+  const uint64_t before = node.client().counters().forecast_bytes;
+  ASSERT_TRUE(
+      world.run_until([&] { return node.client().counters().forecast_bytes > before; }, 2s));
+  for (const Packet& packet : *sent) {
+    EXPECT_NE(wire::type_of(packet.bytes), wire::Type::request);
+    EXPECT_NE(wire::type_of(packet.bytes), wire::Type::forecast);
+  }
+  expect_one_push(block, node);
+}
+
 // The last fifth reached the node, and no pool but the miner.
 TEST_F(Forecasts, SendNoNewsToAMempoolThatMustAskAnyway) {
   const Block& block = mine({.bytes = kBytes});

@@ -310,6 +310,10 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
         forecast_.on_list(contact, *source, list, now);
       },
+      [&](const wire::PagePush& push) {
+        subscriptions_.on_wave(contact.id(), push.list.wave_ms * 1ms);
+        forecast_.on_push(contact, *source, push, now);
+      },
       [&](const wire::RequestStatus& status) {
         if (fetcher_.on_status(status, now) || forecast_.on_status(status, now)) return;
         // It stands for nobody: a repeat has crossed the reply, or the download has moved on. A

@@ -22,6 +22,7 @@ void ForecastFollower::change_relay(Contact* relay, Instant now) {
   if (transfer::Source* former = relay_ != nullptr ? relay_->best_source(now) : nullptr) {
     former->channel.send(wire::Follow{});
   }
+  if (relay_ != nullptr) relay_->cancel_upkeep(wire::Follow::kType);
   stop_fetching();
   wanted_.clear();
   relay_ = relay;
@@ -65,8 +66,27 @@ void ForecastFollower::on_list(const Contact& from, transfer::Source& source,
     }
   }
   // The relay does not know of all that is held.
-  if (list.start < held_.end) follow_within(kReportDelay, now);
+  if (list.start < held_.end && wanted_.empty()) follow_within(kReportDelay, now);
   note_held(now);
+}
+
+void ForecastFollower::on_push(const Contact& from, transfer::Source& source,
+                               const wire::PagePush& push, Instant now) {
+  const wire::PageList& list = push.list;
+  on_list(from, source, list, now);
+  const auto found = wanted_.find(list.start + static_cast<uint32_t>(list.pages.size()) - 1);
+  if (&from != relay_ || found == wanted_.end()) return;
+  Wanted& page = found->second;
+  if (page.slices.size() == page.slices.capacity()) return;
+  page.pushed = true;
+  wire::DatagramBuffer buffer;
+  Writer out(buffer);
+  wire::encode(out, wire::DataHeader{wire::Part::sketch, push.left, 0,
+                                     transfer::push_token(source.channel.session, page.hash)});
+  out.put(uint32_t{push.offset});
+  out.put(static_cast<uint16_t>(push.slice.size()));
+  out.write(push.slice);
+  append(page.slices.emplace_back(), out.written());
 }
 
 void ForecastFollower::note_held(Instant now) {
@@ -96,6 +116,7 @@ void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Inst
   }
   std::erase_if(wanted_, [&](const auto& entry) {
     if (entry.second.hash != download.hash()) return false;
+    has_news_ |= !entry.second.pushed || context_.options.pool_key.has_value();
     context_.assembler.stock().add_page(held_.forecast, entry.first, download.block());
     return true;
   });
@@ -127,9 +148,12 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
       return std::ranges::none_of(
           wanted_, [&](const auto& entry) { return entry.second.hash == job.download->hash(); });
     });
-    for (const auto& [number, page] : wanted_) {
+    for (auto& [number, page] : wanted_) {
       if (failed_ || fetcher_.jobs().size() >= std::min(kPagesAtOnce, left)) break;
-      fetcher_.fetch_from_relay(page.info, page.hash, source_, {}, false, now);
+      const uint64_t token =
+          page.slices.empty() ? 0 : transfer::push_token(path.channel.session, page.hash);
+      fetcher_.fetch_from_relay(page.info, page.hash, source_, {.push_token = token}, false, now);
+      for (const Bytes& slice : std::exchange(page.slices, {})) fetcher_.on_data(slice, now);
     }
     next = fetcher_.advance(now);
   } while (wanted_.size() < left);
@@ -147,7 +171,12 @@ void ForecastFollower::follow(transfer::Source& path, Instant now) {
       std::exchange(reported_end_, held_.end) == held_.end && held_.end < listed_end_;
   const bool ask = !listed_ || stuck;
   const Duration rtt = path.path.rtt();
-  path.channel.send(wire::Follow{ask ? Wish::list : Wish::report, held_, wire::to_wire_ms(rtt)});
+  const Wish report =
+      context_.assembler.knows_transactions() ? wire::kReportForPushes : Wish::report;
+  const wire::Follow message{ask ? Wish::list : report, held_, wire::to_wire_ms(rtt)};
+  relay_->cancel_upkeep(message.kType);
+  std::exchange(has_news_, false) || ask ? path.channel.send(message)
+                                         : relay_->send_upkeep(message, now);
   failed_ = false;
   follow_at_ = now + kFollowPeriod;
   if (ask) {

@@ -7,7 +7,7 @@
 
 #include "client/relays/contact.h"
 #include "transfer/fetch/fetcher.h"
-#include "wire/forecast.h"
+#include "wire/page_push.h"
 
 namespace tessera::client {
 
@@ -17,6 +17,8 @@ class ForecastFollower final : transfer::Fetcher::Owner {
       : context_(context), fetcher_(context.assembler, *this, false) {}
 
   void on_list(const Contact& from, transfer::Source& source, const wire::PageList& list,
+               Instant now);
+  void on_push(const Contact& from, transfer::Source& source, const wire::PagePush& push,
                Instant now);
   // That relay has told of a new tip without a recipe, so its forecast has missed the block.
   void on_plain_notice(const Contact& from);
@@ -54,6 +56,9 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   struct Wanted {
     wire::BlockInfo info;
     ledger::Hash hash;
+    bool pushed = false;
+    wire::List<Bytes, wire::PagePush::kMostSlices>
+        slices;  // as data, until its download takes them
   };
   std::map<uint32_t, Wanted> wanted_;
   bool failed_ = false;  // No page is begun until the relay is next told what is held.
@@ -62,6 +67,7 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   bool listed_ = false;  // by this relay
   uint32_t unanswered_ = 0;
   uint32_t reported_end_ = 0;
+  bool has_news_ = false;  // of a page that was not pushed, which the relay cannot guess
 };
 
 }  // namespace tessera::client

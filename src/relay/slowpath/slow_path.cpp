@@ -468,7 +468,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
   if (!context_.port.strained(now) && !subscribers_.pushing() && !quarantine_.validating()) {
     const wire::PageRange before = forecast_.current();
-    next = std::min(next, forecast_.advance(subscribers_.followers() > 0, now));
+    next = std::min(next, forecast_.advance(subscribers_.followers(), now));
     if (forecast_.current() != before) next = now;  // Its followers are to be told.
   }
   certifier_.advance(now);

@@ -2,6 +2,7 @@
 
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/repair.h"
+#include "wire/page_push.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -89,10 +90,16 @@ std::optional<Bytes> PushPlans::write_recipe(const wire::PageRange& pages,
   const auto is_public = [&](size_t index) {
     return places_[index] != nullptr || forecast_.is_candidate(transactions[index].wtxid);
   };
+  // The follower finds these by their names, if it has the page by now.
+  const auto is_pushed = [&](size_t index) {
+    return allowance.pushed_pages && places_[index] != nullptr &&
+           places_[index]->front().page - pages.end < wire::kUnreportedPages;
+  };
   size_t referred = 0;
   size_t public_bytes = 0;
   size_t news = 0;
   for (size_t i = 0; i < transactions.size(); ++i) {
+    if (!number_of(i) && is_pushed(i)) continue;
     (number_of(i) ? referred : is_public(i) ? public_bytes : news) += transactions[i].size;
   }
   if (!transfer::worth_referring(referred, block.bytes().size())) return std::nullopt;
@@ -106,7 +113,8 @@ std::optional<Bytes> PushPlans::write_recipe(const wire::PageRange& pages,
   for (size_t i = 0; i < transactions.size(); ++i) {
     if (const auto number = number_of(i)) {
       writer.refer(*number);
-    } else if (transactions[i].size <= allowance.bytes && (with_public || !is_public(i))) {
+    } else if (!is_pushed(i) && transactions[i].size <= allowance.bytes &&
+               (with_public || !is_public(i))) {
       allowance.bytes -= transactions[i].size;
       writer.include(transactions[i]);
     } else {
@@ -143,7 +151,9 @@ transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::
                                 : pool        ? kPublicBytesToPool
                                               : kPublicBytesToNode;
   // A pool that may have to ask is sent no less than if it had no pages.
-  transfer::SendPlanPtr plan = recipe(follow, {budget, public_bytes, pool && terms.sketch});
+  transfer::SendPlanPtr plan =
+      recipe(follow, {budget, public_bytes, pool && terms.sketch,
+                      !pool && follow != nullptr && follow->wish == wire::kReportForPushes});
   if (plan) return plan;
   const bool sketch_only =
       follow != nullptr && terms.sketch && !pool && must_ask(late_bytes_, public_bytes);

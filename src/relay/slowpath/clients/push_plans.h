@@ -36,6 +36,7 @@ class PushPlans {
     uint32_t bytes = 0;
     uint32_t public_bytes = 0;  // Those that most mempools hold: all, if they are at most this.
     bool all_or_none = false;   // There is no recipe unless it includes them all.
+    bool pushed_pages = false;  // It may hold pages that it has not yet reported.
 
     auto operator<=>(const Allowance&) const = default;
   };

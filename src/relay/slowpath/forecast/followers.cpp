@@ -3,9 +3,10 @@
 namespace tessera::slowpath {
 namespace {
 
-// A follower that is still behind may have lost the list, or its report may have been lost.
-constexpr uint32_t kReminders = 2;
-constexpr Duration kReminderGap = 400ms;
+// A follower that is still behind may have lost the list, or its report may have been lost. The
+// wait doubles from the first to the last, by which a report that rides on a poll has come too.
+constexpr Duration kFirstReminder = 400ms;
+constexpr Duration kLastReminder = 1600ms;
 // Followers choose their relay by the wave, so they are told when it has changed by this much.
 constexpr Duration kWaveStep = 25ms;
 constexpr Duration kLeastWaveGap = 500ms;
@@ -20,7 +21,10 @@ void Followers::on_follow(uint64_t key, wire::Channel& channel, const wire::Foll
     forecast_.keep_cached(list);
     channel.send(list);
   }
-  followers_.insert_or_assign(key, Follower{channel, follow, now + wire::kSubscriptionLife});
+  Follower& known = followers_[key];
+  known = {channel, follow, now + wire::kSubscriptionLife,
+           follow.wish == wire::Follow::Wish::list ? known.takes_pushes
+                                                   : follow.wish == wire::kReportForPushes};
 }
 
 const wire::Follow* Followers::find(uint64_t key) const {
@@ -34,20 +38,47 @@ wire::PageList Followers::list_from(uint32_t start) const {
   return list;
 }
 
+void Followers::push(wire::Channel& channel, uint32_t start) const {
+  const wire::PageList list = list_from(start);
+  wire::DatagramBuffer buffer;
+  Writer bare(buffer);
+  wire::encode(bare, wire::PagePush{list});
+  const size_t room = wire::kMaxPayload - bare.written().size();
+  const auto count = static_cast<uint32_t>(list.pages.size());
+  const ByteView sketch = count > 0 && count <= wire::kUnreportedPages
+                              ? forecast_.sketch(list.start + count - 1)
+                              : ByteView();
+  if (sketch.empty() || sketch.size() > wire::PagePush::kMostSlices * room)
+    return channel.send(list);
+  for (size_t at = 0; at < sketch.size(); at += room) {
+    const size_t rest = sketch.size() - at;
+    const wire::PagePush slice{list, static_cast<uint16_t>(at),
+                               static_cast<uint8_t>((rest - 1) / room),
+                               sketch.subspan(at, std::min(rest, room))};
+    // With one stride, the queue joins them into a train.
+    channel.outbox->send_train(channel.path, channel.seal(buffer, slice), wire::kMaxDatagram);
+  }
+}
+
 // One that is behind is also told of retired pages, or it would go on to fetch what has been mined.
-void Followers::tell(bool everyone, Instant now) {
+void Followers::tell(Occasion occasion, Instant now) {
+  const bool everyone = occasion <= Occasion::new_wave;
+  if (everyone) told_at_ = now;
+  const bool reports_are_due = now >= told_at_ + kLastReminder;
   boost::unordered::erase_if(followers_,
                              [&](const auto& entry) { return entry.second.expires <= now; });
   const wire::PageRange current = forecast_.current();
   for (auto& [key, follower] : followers_) {
     const wire::PageRange& held = follower.said.held;
     if (!everyone && held.forecast == current.forecast && held.end >= current.end) continue;
+    if (occasion == Occasion::reminder && follower.takes_pushes && !reports_are_due) continue;
     const uint32_t start = forecast_.first_lacking(held);
-    lists_.push({follower.channel, nullptr, 0,
-                 [this, start](wire::Channel& channel) { channel.send(list_from(start)); }});
+    const bool pushes = occasion == Occasion::new_page && follower.takes_pushes;
+    lists_.push({follower.channel, nullptr, 0, [this, start, pushes](wire::Channel& channel) {
+                   pushes ? push(channel, start) : channel.send(list_from(start));
+                 }});
   }
-  reminders_left_ = everyone ? kReminders : std::max(reminders_left_, 1U) - 1;
-  remind_at_ = reminders_left_ > 0 ? now + kReminderGap : kNever;
+  remind_at_ = reports_are_due ? kNever : now + std::max(kFirstReminder, now - told_at_);
 }
 
 Instant Followers::advance(Duration wave, Instant now) {
@@ -56,8 +87,11 @@ Instant Followers::advance(Duration wave, Instant now) {
         abs(wave - wave_) > std::max(kWaveStep, wave_ / 8) && now >= wave_changed_ + kLeastWaveGap;
     if (new_wave) std::tie(wave_, wave_changed_) = std::pair(wave, now);
     const wire::PageRange told = std::exchange(told_, forecast_.current());
-    const bool everyone = new_wave || told.end != told_.end;
-    if (everyone || told.begin != told_.begin || now >= remind_at_) tell(everyone, now);
+    if (told.end != told_.end || new_wave) {
+      tell(told.end != told_.end ? Occasion::new_page : Occasion::new_wave, now);
+    } else if (told.begin != told_.begin || now >= remind_at_) {
+      tell(told.begin != told_.begin ? Occasion::retirement : Occasion::reminder, now);
+    }
     if (lists_.idle()) return remind_at_;
   }
   const Instant next = lists_.advance(now);

@@ -4,6 +4,7 @@
 
 #include "slowpath/forecast/forecast.h"
 #include "transfer/serve/send_queue.h"
+#include "wire/page_push.h"
 
 namespace tessera::slowpath {
 
@@ -27,10 +28,13 @@ class Followers {
     wire::Channel channel;
     wire::Follow said;
     Instant expires;
+    bool takes_pushes = false;
   };
 
   wire::PageList list_from(uint32_t start) const;
-  void tell(bool everyone, Instant now);
+  void push(wire::Channel& channel, uint32_t start) const;
+  enum class Occasion : uint8_t { new_page, new_wave, retirement, reminder };
+  void tell(Occasion occasion, Instant now);
 
   Forecast& forecast_;
   boost::unordered_flat_map<uint64_t, Follower> followers_;
@@ -38,7 +42,7 @@ class Followers {
   wire::PageRange told_;
   Duration wave_{};  // as it is told
   Instant wave_changed_ = kLongAgo;
-  uint32_t reminders_left_ = 0;
+  Instant told_at_ = kLongAgo;  // everyone
   Instant remind_at_ = kNever;
 };
 

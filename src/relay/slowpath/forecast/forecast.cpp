@@ -9,11 +9,15 @@ namespace {
 // block. So one is due when the bytes that wait, times how long, reach this: every 0.6 s at 50
 // KB/s.
 constexpr double kDueByteSeconds = 16'000;
-// A page also costs a relay two requests, a list and a report for each follower.
+// A page also costs a relay a push, a request and its reply for each follower.
 constexpr Duration kShortestWait = 300ms;
 constexpr Duration kLongestWait = 1s;
 // Those sends are most of what a steady flow costs, so only the end of a burst is paged sooner.
 constexpr double kPagesPerSecond = 1.5;
+// With more than 1,800 followers pages come less often, so that they take 4% of a core. But they
+// come every 2 s at least: beyond that the bytes set the cost, and more would miss their block.
+constexpr double kFollowerPagesPerSecond = 2700;
+constexpr double kLeastPagesPerSecond = 0.5;
 constexpr Duration kPageBurst = 1s;
 // Time for followers to fill in a page that repeats what is left of a retired one.
 constexpr Duration kRetiredKept = 5s;
@@ -157,13 +161,15 @@ void Forecast::make_room(Instant now) {
     drop_oldest(now);
 }
 
-Instant Forecast::advance(bool followed, Instant now) {
+Instant Forecast::advance(size_t followers, Instant now) {
   if (!accepted_.empty()) {
     for (const ledger::BlockPtr& block : std::exchange(accepted_, {})) candidates_.on_block(*block);
     retire_used_pages(now);
     note_fresh(kBulkBytes / 2, now);  // There is room for others now.
   }
-  if (fresh_bytes_ == 0 || !followed) return kNever;
+  if (fresh_bytes_ == 0 || followers == 0) return kNever;
+  page_rate_.set_rate(std::clamp(kFollowerPagesPerSecond / static_cast<double>(followers),
+                                 kLeastPagesPerSecond, kPagesPerSecond));
   const Duration wait = from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_));
   const Instant due = std::max(fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait),
                                page_rate_.free_at() - kPageBurst);

@@ -34,9 +34,9 @@ class Forecast {
   void on_checked(const ledger::Transaction& transaction, ledger::Amount fee, Instant now);
   // It is taken into account by the next advance().
   void on_accepted(ledger::BlockPtr block);
-  // Call it only while no block is on its way through the relay. Unless `followed`, it makes no
+  // Call it only while no block is on its way through the relay. With no followers it makes no
   // pages.
-  Instant advance(bool followed, Instant now);
+  Instant advance(size_t followers, Instant now);
 
   wire::PageRange current() const { return {id_, first_, end()}; }
   // The first current page that a follower with these lacks.
@@ -48,6 +48,7 @@ class Forecast {
   // Null if it is on no page.
   const Places* places_of(const ledger::Hash& wtxid) const;
   const ledger::Block& page(uint32_t number) const { return *at(number).prepared->block(); }
+  ByteView sketch(uint32_t number) const { return at(number).prepared->bytes(wire::Part::sketch); }
   // Whether it was sent ahead as public, and so is in most mempools.
   bool is_candidate(const ledger::Hash& wtxid) const { return candidates_.contains(wtxid); }
 

@@ -1,0 +1,27 @@
+// A new page's sketch, sent unasked. A follower with a mempool then asks only for what it lacks.
+#pragma once
+
+#include "wire/forecast.h"
+
+namespace tessera::wire {
+
+// A report that also asks for PagePushes. A relay that has none takes it for a plain report.
+inline constexpr Follow::Wish kReportForPushes{3};
+
+// A PageList, and a slice of the sketch of its last page. All slices come in one train.
+struct PagePush {
+  static constexpr Type kType = Type{0x6e};
+  // About 550 transactions. A larger page is only listed, and waits its turn in the Order.
+  static constexpr size_t kMostSlices = 4;
+  PageList list;
+  uint16_t offset = 0;
+  uint8_t left = 0;  // slices
+  ByteView slice;
+  TESSERA_FIELDS(list, offset, left, slice)
+};
+
+// The report of a pushed page rides on a poll, so a follower may hold this many more than it has
+// said.
+inline constexpr uint32_t kUnreportedPages = 3;
+
+}  // namespace tessera::wire
