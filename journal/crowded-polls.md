@@ -33,4 +33,4 @@ A port counts as strained for a minute, which would take them from every herd. H
 
 **A test with newcomers** then failed, though the polls were not the cause. [Upkeep on the port](upkeep-on-the-port.md) has that trace.
 
-**One upkeep datagram** was not built. The renewals that could ride on a poll are 4,500 of the run's packets, and the polls add 30,000.
+**One upkeep datagram** came [later](many-clients.md), and A went with it. The renewals that could ride on a poll are 4,500 of the run's packets, and the polls add 30,000.

@@ -29,4 +29,6 @@ about 100 on 32 cores, `crowd-first-large` held (4.7 s). `ambush-modest` missed 
 **Tried, and taken out again.** Counting seniors by the blocks' real size gave 5.0 and 5.3 s. Letting no newcomer's overtaken block pass an older junior
 starves the youngest of an honest herd (`BusyPort.StarvesNobody`). Letting nodes with no choice go first was not built: a crowd would claim it against nodes that reach two relays.
 
+**At full size in virtual time** both ambushes hold: see [the runs](../many-clients.md#crowds-at-full-size).
+
 **Tests.** `Crowds.NewcomersMakeNoAdmittedNodeLate` and `Serving.AJuniorWhoHasWaitedHalfASecondIsPassedByNoNewcomer`.

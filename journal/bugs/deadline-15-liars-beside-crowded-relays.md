@@ -6,7 +6,7 @@ Rank 3. **Found by** a model that read the promises: P2 had this as an exception
 
 **Cause.** A node polled a crowded relay that it did not rely on only every 7 s.
 
-**Fix.** It polls it every 4 s, or every 5 s while it is stale for want of a block. [Crowded polls](../crowded-polls.md) says how the ports pay for that.
+**Fix.** It polls it every 4 s. [Crowded polls](../crowded-polls.md) says how the ports pay for that.
 
 **Wrong guess.** That moving renewals onto the poll would pay. They are 4,500 packets in a run where the polls add 30,000.
 

@@ -12,4 +12,4 @@ which belongs to deadline-9.
 
 **Wrong guess.** That the room for blocks fetched on order was too small. Doubling it changed nothing.
 
-**Test.** That seed, in `Seeds.KeepEveryPromiseToPoolsWithHiddenAddresses`.
+**Test.** That seed, in `Seeds.KeepEveryPromiseToPoolsWithHiddenAddresses`. Its bound is 700, and only a later change of timing brought the seed under that.
