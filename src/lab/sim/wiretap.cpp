@@ -6,9 +6,18 @@
 #include "wire/carried.h"
 #include "wire/catalogue.h"
 #include "wire/neighbour_messages.h"
+#include "wire/page_push.h"
 #include "wire/small_blocks.h"
 
 namespace tessera::sim {
+namespace {
+
+std::optional<wire::PageList> pages_listed_in(const Packet& packet) {
+  const auto push = sealed_message<wire::PagePush>(packet);
+  return push ? push->list : sealed_message<wire::PageList>(packet);
+}
+
+}  // namespace
 
 // Once for each block is enough, since a block is valid for good or not at all.
 void Wiretap::served(HostId host, const ledger::Hash& block, const char* how) {
@@ -77,7 +86,7 @@ void Wiretap::on_served(const Packet& packet) {
     const auto asked = requests_.find(header.token);
     if (asked != requests_.end() && !pages_.contains(asked->second))
       served(packet.from, asked->second, "served");
-  } else if (const auto list = sealed_message<wire::PageList>(packet)) {
+  } else if (const auto list = pages_listed_in(packet)) {
     // No block can have a page's header.
     for (const wire::PageInfo& page : list->pages)
       pages_.insert(transfer::block_info(page).header.hash());
