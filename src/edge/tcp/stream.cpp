@@ -16,6 +16,8 @@ constexpr size_t kChunkBytes = 16 << 10;
 // In place of a length. The padding behind it fills a segment on Ethernet.
 constexpr Length kPadding = 0xffff;
 constexpr size_t kPaddingBytes = 1460;
+// Those of one download are spaced to the line's rate.
+constexpr Duration kRequestsFollowFor = 500ms;
 // Less is confirmed along with other frames, or after kConfirmWithin.
 constexpr size_t kConfirmAtOnce = Stream::kLeastWindow / 3;
 constexpr Duration kConfirmWithin = Stream::kPatience / 4;
@@ -79,7 +81,8 @@ ByteView Stream::output(Instant now) {
     append_plain(output_, static_cast<uint32_t>(std::exchange(to_confirm_, 0)));
     confirm_at_ = kNever;
   }
-  if (std::exchange(provoked_, false) && by_proxy_ && !output_.empty()) {
+  const bool hurries = std::exchange(provoked_, false) || now < bulk_came_ + kRequestsFollowFor;
+  if (hurries && by_proxy_ && !output_.empty()) {
     append_plain(output_, kPadding);
     output_.resize(output_.size() + kPaddingBytes);
   }
@@ -118,6 +121,7 @@ bool Stream::receive(ByteView bytes, Instant now, const Take& take) {
     if (length > 0) {
       confirm_at_ = std::min(confirm_at_, now + kConfirmWithin);
       provoked_ = true;
+      if (is_bulk(content)) bulk_came_ = now;
       take(content);
     } else if (!on_confirmed(Reader(content).get<uint32_t>(), now)) {
       return false;

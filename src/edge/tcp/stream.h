@@ -12,7 +12,7 @@
 // 4. A stream is dead once nothing of what it sent has been confirmed for kPatience, or nothing has
 //    come for kLongestSilence.
 // 5. A proxy with Nagle's rule holds a small write until the last has had its round trip. So what a
-//    client sends there in answer to what has come is padded to a full segment.
+//    client sends there in answer to news, or during a download, is padded to a full segment.
 //
 // journal/tcp.md has what each gains.
 #pragma once
@@ -73,6 +73,7 @@ class Stream {
 
   bool by_proxy_;
   bool provoked_ = false;  // A datagram has come since the last output was made.
+  Instant bulk_came_ = kLongAgo;
   Queue bulk_;
   Queue others_;
   Bytes output_;
