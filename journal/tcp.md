@@ -16,9 +16,10 @@ neighbour, so blocks, proofs and receipts needed no new code.
 | A protocol of its own for streams | Not built. It would be a second copy of every rule between neighbours. |
 | One connection for bulk and one for the rest | Not built. Pushed data could overtake its notice, and on Tor both share one circuit's queue. |
 | Priority in the sender's queue, with `TCP_NOTSENT_LOWAT` | Kept, but it cannot reach what a proxy has buffered. |
-| The same, with a window that the far end confirms | Chosen. 7.5 MB through microsocks at 4 Mbit/s cost 7.85 MB, and the client stayed `fresh`. |
+| The same, with a window that the far end confirms | Chosen. Without it, a download of 2 MB at 1 Mbit/s and 600 ms made the client `stale` 4 to 8 times in each of three runs. Nearby at 4 Mbit/s the client's own pacing was enough. |
 
 Two things above the transport had to know of it. A stream stands still for round trips and loses nothing, so its timeouts have 1.5 s of leeway.
+Without that, whole blocks at 100 ms took a median of 693, 942 and 577 ms by the three ways below, in one run in which UDP was slower too: its gain is not proven.
 And a secret that was issued by TCP is no good by UDP, or a proxy's user could have a volunteer flood the proxy.
 
 ## Times
@@ -44,12 +45,13 @@ Two changes lie between the versions, and each has cells that the other cannot t
 - **The window stays open between blocks.** It first faded in idle time, so each block paid for a slow start of ours on top of the kernel's.
   By plain TCP with no mempool: 987 to 655 ms, and 5,664 to 3,650 ms.
 - **Answers through a proxy are padded.** microsocks leaves Nagle's rule on, so each request waited until the last poll had been acknowledged.
-  With a mempool at 600 ms: 3,223 to 1,823 ms. Padding every write would cost 130 MB a day for the proofs alone, so only what follows a
-  received datagram is padded. The first guess was that our own confirmations kept the rule engaged; sending fewer changed nothing (3,185 and 3,223 ms).
+  With a mempool at 600 ms the median fell from 3,223 to 1,823 ms, but in two more runs only to 2,118 and 2,470 ms. A capture showed that a download's later
+  requests are paced, and so left unpadded. With those padded too it was 1,786 and 1,888 ms, at worst 2,659 ms, and no client lapsed. Without loss it went from 3,185 to 2,625 to 1,592 ms.
+  Padding every write would cost 130 MB a day for the proofs alone. The first guess was that our own confirmations kept the rule engaged; sending fewer changed nothing.
 
 ## Limits
 
 At 600 ms a client's last proof runs out about 3.1 s after a block. With no mempool, on a line that also loses packets, it says `stale` until the
-block is in. So may a connection's first block through a proxy with Nagle's rule.
+block is in. So may one that is catching up on a slow line: [deadline-40](bugs/deadline-40-new-block-behind-streamed-backlog.md).
 
 Behind an onion service all clients come from one address, and so share one network's places and budget.
