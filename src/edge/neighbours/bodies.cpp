@@ -64,7 +64,7 @@ void Bodies::add(const Catalogue& said, const wire::Word& word) {
       statement = std::make_shared<Bytes>(1, word.kind);
       append(*statement, word.statement);
     }
-    words_.try_emplace(said.relay, kMostWords)
+    words_.try_emplace(said.relay, keeps_ ? kMostWords : kWordsOfALeaf)
         .first->second.push_back({entry, statement, setup_.roster->serial()});
   }
 }

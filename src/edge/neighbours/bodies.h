@@ -22,8 +22,9 @@ namespace tessera::neighbours {
 
 class Bodies {
  public:
-  // More than a server has blocks in stock.
-  static constexpr size_t kMostWords = 256;
+  // More than a server has blocks in stock. Any other client needs them only for its downloads.
+  static constexpr size_t kMostWords = 512;
+  static constexpr size_t kWordsOfALeaf = 128;
   // The payload of a wire::Word.
   using WordPtr = std::shared_ptr<const Bytes>;
 

@@ -5,6 +5,8 @@
 namespace tessera::neighbours {
 namespace {
 
+static_assert(Bodies::kMostWords > Stock::kMostBlocks + Stock::kMostOrderedBlocks);
+
 constexpr Duration kLeastGap = 100ms;
 // It ends a loop.
 constexpr uint8_t kMostHops = 8;

@@ -69,12 +69,20 @@ TEST_F(SplitsTest, TheFirstThatAMemberNamesStands) {
   EXPECT_THAT(split(), ElementsAre(range_of(17)));
 }
 
+TEST_F(SplitsTest, WhatWasSentAsPrivateIsAddedToAPoolsAndNotToAPeers) {
+  send_ahead([](size_t index) { return index != 9; });
+  name(kOfferer, 17);
+  EXPECT_THAT(split(), ElementsAre(range_of(9), range_of(17)));
+  EXPECT_THAT(splits.of(block, {}, 0).ranges(block).ranges(), ElementsAre(range_of(17)));
+}
+
 TEST_F(SplitsTest, ANodesCountsOnlyIfItBroughtTheBlockAndIsNotFarTooLarge) {
   send_ahead([](size_t /*index*/) { return true; });
   name(kOfferer + 1, 16, false);
   name(kOfferer + 2, 0, false);
   EXPECT_THAT(split(), ElementsAre(range_of(5)));
-  EXPECT_THAT(splits.of(block, {}, kOfferer + 2).ranges(block).ranges(), ElementsAre(range_of(5)));
+  EXPECT_THAT(splits.of(block, RangeSet(range_of(5)), kOfferer + 2).ranges(block).ranges(),
+              ElementsAre(range_of(5)));
   name(kOfferer, 17, false);
   EXPECT_THAT(split(), ElementsAre(range_of(17)));
 }

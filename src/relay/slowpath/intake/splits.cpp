@@ -1,29 +1,41 @@
 #include "slowpath/intake/splits.h"
 
 namespace tessera::slowpath {
+namespace {
 
 using transfer::Split;
 
+// Unless they are most of the block.
+Split with_private(const Split& split, const ledger::Block& block,
+                   const transfer::Mempool& mempool) {
+  const transfer::RangeSet ranges = split.ranges(block);
+  const Split wider(block, [&](const ledger::BlockTx& transaction) {
+    const uint64_t id = transfer::brief_id(transaction.wtxid);
+    return ranges.contains(transaction.offset) ||
+           (!mempool.mark_of(id).is_public && mempool.find(id));
+  });
+  return wider.ranges(block).bytes() < block.bytes().size() / 2 ? wider : split;
+}
+
+}  // namespace
+
 Split Splits::of(const ledger::Block& block, const transfer::RangeSet& novel,
                  uint64_t offerer) const {
-  if (std::optional<Split> named = by_members_.of(block)) return std::move(*named);
+  if (std::optional<Split> named = by_members_.of(block))
+    return offerer != 0 ? with_private(*named, block, mempool_) : *named;
   const Split judged = own(block, novel);
   const std::optional<Split> carried = by_nodes_.of(block, offerer);
   // A miner may not have seen a few in a hundred of the public transactions.
   const size_t most = judged.ranges(block).bytes() + block.bytes().size() / 10;
-  return carried && carried->ranges(block).bytes() <= most ? *carried : judged;
+  return carried && carried->ranges(block).bytes() <= most ? with_private(*carried, block, mempool_)
+                                                           : judged;
 }
 
 Split Splits::own(const ledger::Block& block, const transfer::RangeSet& novel) const {
   const auto lacked = [&](const ledger::BlockTx& transaction) {
     return !recent_.never_any() && novel.contains(transaction.offset);
   };
-  Split with_private(block, [&](const ledger::BlockTx& transaction) {
-    const uint64_t id = transfer::brief_id(transaction.wtxid);
-    return lacked(transaction) || !mempool_.mark_of(id).is_public;
-  });
-  if (with_private.ranges(block).bytes() < block.bytes().size() / 2) return with_private;
-  return {block, lacked};
+  return with_private({block, lacked}, block, mempool_);
 }
 
 }  // namespace tessera::slowpath

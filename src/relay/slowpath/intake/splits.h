@@ -4,7 +4,9 @@
 // has
 //    brought the block, if that is not far larger than the relay's own. So relays agree unless the
 //    miner or a carrier names several, or names none and gives the block to several at once.
-// 2. Otherwise it is what this relay lacked, or was sent as private.
+// 2. Otherwise it is what this relay lacked. To that, and to a client's, it adds what it was sent
+// as
+//    private.
 // 3. Relays that are sent nothing ahead, or most things as private, cannot tell what is public.
 // They
 //    take it to be so, since a client with a mempool is then best served by the bare sketch.
@@ -24,7 +26,7 @@ class Splits {
 
   // Where a roster member's or a node's pages go, under the id of its credential.
   transfer::NamedSplits& named_by(bool member) { return member ? by_members_ : by_nodes_; }
-  // `novel`: the part of it that was news to this relay.
+  // `novel`: the part of it that was news to this relay. `offerer` is 0 if peers brought it.
   transfer::Split of(const ledger::Block& block, const transfer::RangeSet& novel,
                      uint64_t offerer) const;
 
