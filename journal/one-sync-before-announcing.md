@@ -20,7 +20,7 @@ is silent until that node answers.
 **What failed.** `bad_sector_in_read_only_floor_dir` found that a second small file doubled the minute for which a start waits on a bad sector. The small files are now
 read side by side.
 
-**Left.** The log's own sync still follows validation. The candidate already makes the block durable, so the announcement could go before it, if the inventory could hold a
+**Left.** Unless there is an [external validator](pool-to-pool.md), the log's own sync still follows validation. The candidate already makes the block durable, so the announcement could go before it, if the inventory could hold a
 block that is valid and not yet stored.
 
 **Test.** `crash_between_floor_writes`, with a valid block and an invalid one.
