@@ -47,12 +47,15 @@ Workers::Workers(unsigned threads, int niceness) {
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  for (unsigned helper = 1; helper < threads; ++helper) {
-    helpers_.emplace_back([this, niceness] {
-      [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
-      const auto even_when_empty = boost::asio::make_work_guard(*queue_);
-      queue_->run();
-    });
+  try {
+    for (unsigned helper = 1; helper < threads; ++helper) {
+      helpers_.emplace_back([this, niceness] {
+        [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
+        const auto even_when_empty = boost::asio::make_work_guard(*queue_);
+        queue_->run();
+      });
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the caller does their part.
   }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
