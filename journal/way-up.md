@@ -48,9 +48,26 @@ A block that gets out blindly is less often reported as saved than one that expo
 - Each poll chose another carrier at random, so that a liar was soon left. Most of those are cut off too, and pass it on again. The choice now changes only after a loss or a delay.
 - Relays out of reach are polled every 3 s while two relays attest that the mesh is whole. Polls fell from 33 to 25 and hellos from 13 to 7. Without that evidence, P4 needs a poll each second.
 
+## At full size
+
+Seed 5101, one run each in virtual time. The later commit also has manifests, lanes and the new pull. Every promise held in it. Reach was 99.97% in both, with no mining power cut off.
+
+| | a484ba9 | 5b8239b |
+|---|---|---|
+| Pool delay | 583 | 432 |
+| Sends for each client and block; `carried` | 297; 120 | 184; 32 |
+| The hidden block: way up; last client | 3,060; 4,580 | 2,296; 3,791 |
+| The hijack's first block, last client | 1,651 | 3,074 |
+| Later blocks, last client | 1,218 to 2,072 | 1,063 to 1,216 |
+
+Two things got worse, and neither is traced to its cause. The hidden block left after 1.0 s, but then took 1.3 s to a relay where it had taken 0.06. A hidden address is a plain node, so it
+sends no heads blindly, and it now leaves one-way paths. And the last clients of the first block were stranded ones with no mempool, who had heard of it within 0.3 s.
+
+At an eighth, with the hijack 50 ms before a block (seed 5103), that block's way up was 23 ms, and every promise held.
+
 ## What is left
 
-- A client still makes about 170 sends for each block, where the target is 70. No kind has over 25.
+- A client still makes 135 to 185 sends for each block, where the target is 70. No kind has over 32.
 - In a tenth of `whole-network`, the way up is 20 to 150 ms of a pool delay of 1,770. At a twentieth, two pools that were traced got only six and seven of a head's eight stripes from their
   relay, and waited 0.7 s for servers.
 - Subscribing one-way clients at every relay was not built. Nodes now leave such paths, and the last clients that were traced were in chains.
