@@ -50,6 +50,17 @@ hash power, and not with the true shares, so the figures below include a day's s
 | Case | Size, seed | Nodes: lab; relays | Mining, %: lab; relays | Named networks hit, % | Appeared after, s | Ended after, s | Blocks that agree |
 |---|---|---|---|---|---|---|---|
 | mining-drop | full, 4 | 5,109; 5,171 to 5,192 | 70.3; 70.7 | 96.7 | 15.9 to 16.9 | 4.9 to 7.9 | 4 of 4 |
+| mining-delay | full, 4 | 5,109; 5,188 to 5,209 | 70.3; 70.7 | 96.1 | 16.9 | 6.9 to 7.9 | 4 of 4 |
+| nodes-replay | full, 4 | 394; 395 | 15.4; 14.5 to 14.6 | 99.4 | 18.9 to 19.9 | 6.9 to 7.9 | 4 of 4 |
+| pool-networks-tamper | full, 4 | 150; 150 | 17.3; 16.9 | 100 | 19.9 | 3.9 to 5.9 | 4 of 4 |
+| mining-drop | an eighth, 5 | 989; 989 to 993 | 72.5; 71.7 | 99.6 | 17.2 | 6.2 to 7.2 | 4 of 4 |
+| nodes, all four modes | an eighth, 5 | 202; 202 | 15.7; 15.4 | 100 | 19.6 | 3.6 to 8.6 | 4 of 4 |
+| pool-networks, drop and delay | an eighth, 5 | 56; 56 | 27.5; 27.0 | 100 | 20.2 | 2.2 to 4.2 | 4 of 4 |
+| cut | an eighth, 4 | 612; 612 | 0; 0 | 100 | 17.2 | 4.2 to 5.2 | 4 of 4 |
+
+At an eighth, `calm`, `restarts` and `partition` raised nothing. The first row, `nodes` at an eighth, `cut`, `calm` and `partition` were run before the second and the
+fourth step above. All four modes of `mining` and of `pool-networks` had missed alike before those steps; only the ones listed were run again. Why the full-size
+hijacks of `mining` name up to 100 nodes too many was not looked into.
 
 With real processes (three relays, 29 clients, Prometheus 2.42), an upgrade of each relay and client from 0.4.0 and five crashes raised nothing. A hijack showed after 18.5 s, fired
 `TesseraIncident`, and ended 6.2 s after it was lifted. Every panel's query had data. Grafana itself was not run.
