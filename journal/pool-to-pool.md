@@ -3,7 +3,15 @@
 **The problem.** Two bridges and two relays on loopback took 45 to 60 ms over a block of 1.5 MB, of which 98% had gone ahead. The floor is about 8.
 All figures are of real time, in ms.
 
-Three turns on a busy 32-core machine, at real-time priority, with the script that became `bench/pools/run pool_to_pool`. Each figure is the median of five blocks.
+Three turns on an idle 32-core virtual machine, with the script that became `bench/pools/run pool_to_pool`. Each figure is the median of five blocks. All three targets are missed.
+
+| To the other pool's template | a484ba9f | 736e757a | Target |
+|---|---|---|---|
+| 98% sent ahead | 59, 73, 66 | 52, 51, 54 | 20 |
+| With syncs of 20 ms | 95, 109, 103 | 66, 73, 70 | 42 |
+| Also a validator and a node of 300 ms; now with instant templates | 717, 735, 727 | 333, 349, 338 | 330 |
+
+A busy machine, at real-time priority, was quicker. Why is not known: waking idle cores may be slow, or that disk's syncs. The steps below were timed on this one.
 
 | To the other pool's template | 6f7cb8e | 736e757a | Target |
 |---|---|---|---|
@@ -11,7 +19,7 @@ Three turns on a busy 32-core machine, at real-time priority, with the script th
 | With syncs of 20 ms | 84, 80, 83 | 53, 48, 90 | 42 |
 | Also a validator and a node of 300 ms; now with instant templates | 705, 700, 700 | 329, 323, 337 | 330 |
 
-**The new programs had single blocks that were 60 to 100 ms late in four of these nine runs, and the old ones in none.** The cause was not found. Such blocks were
+**The new programs had single blocks that were 60 to 100 ms late in four of these nine runs, and the old ones in none.** The idle machine had none. The cause was not found. Such blocks were
 seen before the spare memory came, and a small test of `spread` alone had one of 296 ms, so a helper thread that loses its core is a suspect.
 
 `bench/pools/run compact_blocks --blocks 2`, once, on that machine:
