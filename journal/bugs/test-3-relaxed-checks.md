@@ -7,7 +7,7 @@
 | `saved` through a hidden way (b25dfea) | Weaker: it was owed only once *every* hidden address had sent the block. | The old rule is back: it is owed over any hidden way. One story failed, and 6 of 2,000 `--pools` seeds. Those are mended, and two new stories are **open**. The tests expect only the misses that b25dfea had excused, which the checker names. |
 | The far client of `thin_links_test.cpp` | Weaker: 1.4 s for 1 s, time-outs allowed, and another pattern of loss. | The old test runs beside the new. **Open:** it takes 1.53 s. |
 | The bound on sends with neighbours | 0.2.0 had none, and it was never raised. But it was fitted to the storms: 500 a second, for 100 elsewhere. | `Seed.AlongChainsKeepsTheTightBoundsOnSends` asks for the tight one, and is expected to fail as deadline-9. |
-| A `SmallCrowd` port (f8ba53d) | Another workload, for a sound reason: the test wants P2 to be seen broken, which needs a relay that has the block. | The first workload is back as `SmallCrowd.SoItDoesOnStillSmallerPorts`, which wants P1 broken instead. P2 was too, but on one port only twice. |
+| A `SmallCrowd` port (f8ba53d) | Another workload, for a sound reason: the test wants P2 to be seen broken, which needs a relay that has the block. | The first workload is back as `SmallCrowd.SoItDoesOnStillSmallerPorts`, which wants P1 broken instead. P2 was too, but on one port only twice. On the port that counts bytes it wants P2: with [rarer reports of usage](../many-clients.md) the mesh takes 1.9 s there, so P1 holds. |
 | `ObviousWays` | As strict for what the planner still computes: each client's standing, with and without one-way paths. It compared the lengths of chains, which the planner no longer has. | Unchanged. |
 | The bridge's batch with a call that hangs | No successor. The behaviour exists, with a limit of 60 s. | `PoolServer.ACallThatHangsBesideABlock…` |
 | `SealedAs.IsSentNothingOnceItsConsentHasRunOut` | `OneWay.WithNoWayOutAtAll…` is stricter: no byte of any kind, and sooner. | Unchanged. |
