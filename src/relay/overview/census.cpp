@@ -142,11 +142,9 @@ void Census::adopt(const Client& client, const Site* site) {
   Client& own = found->second;
   const bool same_absence = own.direct < client.direct + kOverdue;
   const bool never_direct = own.direct == own.first && own.route != Route::relay;
-  if (client.direct >= own.direct + kOverdue) {
+  const bool was_back = client.direct >= own.direct + kOverdue;
+  if (was_back || (own.incident == 0 && (same_absence || never_direct)))
     own.incident = client.incident;
-  } else if (own.incident == 0 && (same_absence || never_direct)) {
-    own.incident = client.incident;
-  }
   if (never_direct || client.direct > own.direct) {
     own.direct = client.direct;
     own.witnesses = client.witnesses;

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kRowsShown = 12;
 
 std::string name_of(const Json& name) {
-  if (name.is_null() || name == "") return "-";
+  if (name.is_null() || name.get_ref<const std::string&>().empty()) return "-";
   const std::string quoted = fmt::format("{:?}", name.get<std::string>());
   return quoted.substr(1, quoted.size() - 2);
 }
