@@ -132,8 +132,9 @@ void Subscribers::sweep(Instant now) {
   };
   std::vector<uint32_t> times;
   for (const auto& entry : nodes_) times.push_back(admitted(entry));
-  std::ranges::nth_element(times, times.begin() + context_.limits.subscribers * 63 / 64);
-  admitted_limit_ = times[context_.limits.subscribers * 63 / 64];
+  const auto last = times.begin() + static_cast<ptrdiff_t>(context_.limits.subscribers * 63 / 64);
+  std::ranges::nth_element(times, last);
+  admitted_limit_ = *last;
   boost::unordered::erase_if(nodes_, [&](const auto& entry) {
     return admitted(entry) > admitted_limit_ && leaves(entry);
   });
