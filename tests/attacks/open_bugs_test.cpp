@@ -17,7 +17,7 @@ class Proofs : public Story {
 TEST_F(Proofs, ComeInTimeOverARoundTripOfTwoSeconds) {
   const auto queue = apply({delay(world, relays(), victim(), 2s)});
   world.run_for(30s);
-  known_bug("client-12", [&] { EXPECT_FALSE(wavers(30s)); });
+  EXPECT_FALSE(wavers(30s));
 }
 
 // At several phases of the polls. Each block is there before P8 asks for `stale`.

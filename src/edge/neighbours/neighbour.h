@@ -65,9 +65,9 @@ class Neighbour {
   const Origin origin;
   const uint8_t stripe;  // that it owns
   const Instant joined;
-  Instant attested = kLongAgo;  // when it last passed on an attestation
-  wire::RelayId attester = 0;   // whose that was
-  ledger::Work told_work{};     // the most in the announcements that it has passed on
+  Instant attested = kLongAgo;            // when it last passed on an attestation
+  std::optional<wire::RelayId> attester;  // of that
+  ledger::Work told_work{};               // the most in the announcements that it has passed on
   bool told_of_unnamed_sides = false;
   bool close = false;  // It is among the few that are watched in any case.
 

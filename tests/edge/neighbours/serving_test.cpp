@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/catalogue.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -50,6 +52,25 @@ TEST_F(Serving, NothingOfABlockIsServedUntilAllOfItIsChecked) {
   const auto statuses = messages_to<wire::RequestStatus>(asker, early);
   EXPECT_EQ(std::ranges::count(statuses, State::uncached, &wire::RequestStatus::state), 2);
   EXPECT_EQ(data_to(asker, early), Bytes{});
+}
+
+TEST_F(Serving, AQuestionAboutManyBlocksHasOneAnswerIfTheAskerTakesThat) {
+  hold_block();
+  wire::Describe question{{mined.hash}};
+  question.blocks.resize(10);
+  wire::Channel channel = greet(asker);
+  channel.send(question);
+  EXPECT_EQ(messages_to<wire::Description>(asker, run_for(10ms)).size(), 10U);
+
+  channel.session.credential.admitted = wire::kTakesWords;
+  channel.send(question);
+  const Sent sent = run_for(10ms);
+  const auto answers = messages_to<wire::Descriptions>(asker, sent);
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_EQ(answers[0].denied.size(), 9U);
+  ASSERT_EQ(answers[0].held.size(), 1U);
+  EXPECT_EQ(answers[0].held[0].info, block.info());
+  EXPECT_TRUE(std::ranges::equal(answers[0].word.statement, announcement));
 }
 
 TEST_F(Serving, ABlockThatNoRelayHasSignedForIsNeitherFetchedNorPassedOn) {
