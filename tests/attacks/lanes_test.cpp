@@ -51,6 +51,22 @@ TEST_F(Lanes, BringAWholeBlockWithNoRequestAndTwoStripesToSpare) {
   EXPECT_LT(data_for_a_block(world.client_hosts(), node), 1.4 * kPieces);
 }
 
+TEST_F(Lanes, BringEachBlockOfAWithheldBranchOnceAndAtTheLinesRate) {
+  world.network.set_line(node.host(), {.down_mbit = 50});
+  const Block* parent = &publish(mine({.bytes = kBytes}));
+  for (int count = 0; count < 2; ++count) publish(mine({.bytes = kBytes}));
+  strand(node);
+  thin.stop();
+  const auto mute = without_requests();
+  size_t count = 0;
+  const auto tap = apply({counting(~Hosts{}, only(node.host()), wire::Type::data, count)});
+  const auto branch = world.blocks.mine_branch(*parent, 3, kBytes);
+  for (const Block* block : branch) pool.submit(*block);
+  world.run_for(2s);
+  for (const Block* block : branch) EXPECT_TRUE(node.holds(*block));
+  EXPECT_LT(count, 1.4 * kPieces * 3);
+}
+
 TEST_F(Lanes, MakeUpForCorruptParentsAndReplaceThem) {
   strand(node);
   const auto mute = without_requests();

@@ -56,7 +56,9 @@ LaneSide::Use LaneSide::use_of(const wire::Manifest& manifest) const {
   const ledger::Entry* entry = parts_.tree.find(header.hash());
   if (transfer::proven_work(parts_.tree, header) != manifest.work) return Use::none;
   const bool recent = manifest.work >= parts_.progress.tip().work;
-  if (entry != nullptr ? parts_.progress.lacks(*entry) : recent) return Use::lacked;
+  const bool may_fork =
+      recent || manifest.height + wire::kForkWindow > parts_.progress.tip().height;
+  if (entry != nullptr ? parts_.progress.lacks(*entry) : may_fork) return Use::lacked;
   return recent && pusher() != nullptr ? Use::to_pass_on : Use::none;
 }
 
@@ -65,6 +67,13 @@ std::optional<wire::Manifest> LaneSide::verify(ByteView signed_manifest) {
       parts_.context.assembler.verify_manifest(signed_manifest, *parts_.context.options.roster);
   if (manifest) parts_.neighbours.bodies().on_manifest(*manifest, signed_manifest);
   return manifest;
+}
+
+bool LaneSide::is_new(const ledger::Hash& block) const {
+  const ledger::Entry& best = parts_.tracker.best_tip();
+  const ledger::Entry* entry = parts_.tree.find(block);
+  return entry == &best ||
+         (entry != nullptr && ledger::HeaderTree::ancestor(&best, entry->height) != entry);
 }
 
 transfer::Pusher* LaneSide::pusher() const {

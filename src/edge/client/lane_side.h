@@ -17,7 +17,7 @@ class LaneSide final : transfer::Receiver::Host {
     const ledger::HeaderTree& tree;
     const Progress& progress;
     transfer::Fetcher& fetcher;
-    const transfer::Tracker& tracker;
+    transfer::Tracker& tracker;
     neighbours::Neighbours& neighbours;
   };
 
@@ -34,9 +34,11 @@ class LaneSide final : transfer::Receiver::Host {
  private:
   Use use_of(const wire::Manifest& manifest) const override;
   std::optional<wire::Manifest> verify(ByteView signed_manifest) override;
-  bool is_new(const ledger::Hash& block) const override {
-    return parts_.tracker.best_tip().hash == block;
+  void fetch(const wire::Manifest& manifest, const transfer::SourcePtr& parent,
+             Instant now) override {
+    parts_.tracker.on_manifest(manifest.relay, manifest.info, parent, now);
   }
+  bool is_new(const ledger::Hash& block) const override;
   transfer::Pusher* pusher() const override;
   ledger::BlockPtr in_stock(const ledger::Hash& block) const override;
 

@@ -171,6 +171,7 @@ Instant Neighbours::chase(bool direct, Instant now) {
   chase_at_ = now + kChasePeriod;
   const auto moving = [&](const transfer::Fetcher::Job& job) {
     const transfer::Download& download = *job.download;
+    if (job.pushed) return true;
     if (download.in_doubt()) return false;  // A staller sends just enough to seem busy.
     return now < download.excused_until() ||
            (download.bytes_received() > 0 && now < download.last_progress() + kChasePeriod);

@@ -42,8 +42,6 @@ class Packer {
   Packer(const wire::DataHeader& header, ByteView part, std::span<const wire::Range> ranges,
          uint32_t more = 0);
 
-  // The same bytes have moved.
-  void set_part(ByteView part) { part_ = part; }
   bool done() const { return left_ == 0; }
   uint32_t datagrams_left() const { return left_; }
 

@@ -185,8 +185,11 @@ Instant Fetcher::advance(Instant now) {
   const Instant old_from = news_until();
   for (size_t i = 0; i < jobs_.size(); ++i) {
     Instant from = jobs_[i].old ? old_from : kLongAgo;
-    if (suppliers_.pushed_until && !jobs_[i].offerer)
-      from = std::max(from, suppliers_.pushed_until(*jobs_[i].download, now));
+    if (suppliers_.pushed_until && !jobs_[i].offerer) {
+      const Instant until = suppliers_.pushed_until(*jobs_[i].download, now);
+      jobs_[i].pushed = now < until;
+      from = std::max(from, until);
+    }
     const bool yields = now < from;
     if (yields) {
       jobs_[i].download->excuse(now);

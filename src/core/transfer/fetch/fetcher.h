@@ -23,7 +23,8 @@ class Fetcher {
     bool urgent = false;
     Instant due = kNever;  // the download's next deadline
     std::bitset<wire::kMaxRelays> describers;
-    bool old = false;  // It asks for nothing before news_until().
+    bool old = false;     // It asks for nothing before news_until().
+    bool pushed = false;  // Nor while lanes bring it.
   };
   class Owner {
    public:

@@ -271,6 +271,13 @@ void Inflow::close() {
   }
 }
 
+void Inflow::postpone(Duration time) {
+  for (Flow& flow : flows_) {
+    if (flow.state != State::awaited || flow.begun || flow.asked) continue;
+    for (Instant* limit : {&flow.counts_until, &flow.begin_by, &flow.due}) *limit += time;
+  }
+}
+
 Instant Inflow::advance(Instant now) {
   for (Flow& flow : flows_) {
     if (flow.state == State::awaited && now >= flow.due) on_due(flow, now);

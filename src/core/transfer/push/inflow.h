@@ -33,6 +33,8 @@ class Inflow {
   // False if the token is not its own. See Receiver::on_data().
   bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
   Instant advance(Instant now);
+  // Its lanes have been busy with an earlier object for this long.
+  void postpone(Duration time);
   void close();
 
   const CargoPtr& cargo() const { return cargo_; }

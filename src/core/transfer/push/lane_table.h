@@ -23,6 +23,9 @@ class LaneTable {
     wire::Channel channel;
     wire::HoldLanes held;  // with the lanes that it was granted
     Instant expires;
+    // When each stripe's lane is free. The objects of a run follow each other on it.
+    using Clocks = std::array<Instant, wire::kCodedStripes>;
+    std::shared_ptr<Clocks> clocks{};
   };
 
   LaneTable(double most_bytes_per_s, Duration life);

@@ -43,6 +43,13 @@ CargoPtr Pusher::find(const ledger::Hash& block, wire::Object object) const {
 void Pusher::queue(LaneTable::Holder& holder, const Turn& turn, Push push) {
   ++holder.channel.counter;  // The copy uses this one.
   if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
+  if (!holder.clocks) {
+    holder.clocks = std::make_shared<LaneTable::Holder::Clocks>();
+    holder.clocks->fill(kLongAgo);
+  }
+  push.ready_at = turn.kind == Kind::lane
+                      ? std::shared_ptr<Instant>(holder.clocks, &holder.clocks->at(push.stripe))
+                      : std::make_shared<Instant>(kLongAgo);
   pushes_.emplace(turn, std::move(push));
   poke();
 }
@@ -54,6 +61,7 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
   }
   if (stored_.size() == kMostCargoes) stored_.pop_front();
   stored_.push_back({cargo});
+  last_added_ = std::max(now, last_added_ + Duration(1));  // Those of one moment keep their order.
   poke();
   // The two objects of a block take their turns together.
   Instant since = now;
@@ -72,7 +80,7 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
       const uint32_t kbit = lane_kbit(terms, lane, layout);
       queue(holder,
-            {layout.needed == 1 ? Kind::ahead : Kind::lane, since,
+            {layout.needed == 1 ? Kind::ahead : Kind::lane, last_added_,
              !setup_.owner.goes_first(holder.channel), !waited_for,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
@@ -157,8 +165,8 @@ Instant Pusher::advance(double part, Instant now) {
       next = pushes_.erase(next);
       continue;
     }
-    if (!at_hand || now < push.ready_at) {
-      due_ = std::min(due_, at_hand ? push.ready_at : push.expires);
+    if (!at_hand || now < *push.ready_at) {
+      due_ = std::min(due_, at_hand ? *push.ready_at : push.expires);
       ++next;
       continue;
     }
@@ -171,8 +179,8 @@ Instant Pusher::advance(double part, Instant now) {
     const auto time_at = [&](double rate) {
       return from_seconds(static_cast<double>(bytes) / rate);
     };
-    push.ready_at = std::max(push.ready_at, now - Transmission::kBurst) +
-                    time_at(kbit_to_bytes_per_s(push.kbit));
+    *push.ready_at = std::max(*push.ready_at, now - Transmission::kBurst) +
+                     time_at(kbit_to_bytes_per_s(push.kbit));
     free_at_ = std::max(free_at_, now) + time_at(setup_.port.rate() * part);
     setup_.port.charge(bytes, now);
   }

@@ -94,7 +94,7 @@ class Pusher {
     CargoPtr cargo{};  // These two are null until they are at hand.
     StripePtr bytes{};
     bool begun = false;
-    Instant ready_at = kLongAgo;
+    std::shared_ptr<Instant> ready_at{};
   };
   struct Stored {
     CargoPtr cargo;
@@ -110,6 +110,7 @@ class Pusher {
   std::deque<Stored> stored_;  // the oldest first
   std::multimap<Turn, Push> pushes_;
   Instant free_at_ = kLongAgo;  // of its part of the port
+  Instant last_added_ = kLongAgo;
   Instant due_ = kNever;
   bool backlogged_ = false;
 };

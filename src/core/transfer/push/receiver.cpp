@@ -52,6 +52,7 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
   if (!host_.verify(follows.manifest)) return nullptr;
   const auto cargo = std::make_shared<Cargo>(claimed, follows.manifest, follows.object);
   if (use == Host::Use::to_pass_on) pass_on(cargo, now);
+  if (use == Host::Use::lacked) host_.fetch(claimed, parent.source, now);
   return cargo->whole ? nullptr : open(cargo, now);
 }
 
@@ -188,7 +189,8 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
            parent->source->delivered >= download.started();
   };
   if (head == nullptr)
-    return host_.is_new(download.hash()) && std::ranges::none_of(lanes_.parents(), has_told)
+    return busy() || (host_.is_new(download.hash()) &&
+                      std::ranges::none_of(lanes_.parents(), has_told))
                ? download.started() + Inflow::kPatience + lanes_.load(body)
                : kLongAgo;
   if (lacking < body.object_bytes / 2) return kLongAgo;
@@ -200,8 +202,16 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
 Instant Receiver::advance(Instant now) {
   entries_.remove_if(
       [&](const Entry& each) { return now >= each.inflow.began() + 2 * Inflow::kLimit; });
+  const Instant before = std::exchange(advanced_, now);
   Instant next = kNever;
   for (Entry& entry : entries_) {
+    const auto is_ahead = [&](const Entry& other) {
+      const Cargo& its = *other.inflow.cargo();
+      return other.inflow.open() && its.layout.needed > 1 &&
+             its.manifest.height < entry.inflow.cargo()->manifest.height;
+    };
+    if (std::ranges::any_of(entries_, is_ahead))
+      entry.inflow.postpone(now - std::max(before, entry.inflow.began()));
     next = std::min(next, entry.inflow.advance(now));
     if (entry.inflow.take_growth()) on_growth(entry.inflow.cargo(), now);
     for (const Fetcher::Job& job : fetcher_.jobs()) {

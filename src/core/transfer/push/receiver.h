@@ -7,6 +7,8 @@
 // 2. A download asks for nothing while an Inflow is bringing what it lacks. One that lacks much of
 //    a new tip also waits for the first stripe to begin. It never waits past Inflow::kLimit.
 // 3. If the head has left most of a block lacking, the lanes are asked for the body.
+// 4. The blocks of a run follow each other on the lanes, so no stripe is late while a lower block's
+//    are still coming.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -30,7 +32,9 @@ class Receiver {
     // By the header and the work that it claims. Its signature has not been checked.
     virtual Use use_of(const wire::Manifest& manifest) const = 0;
     virtual std::optional<wire::Manifest> verify(ByteView signed_manifest) = 0;
-    // Whether it is the best tip that has been signed for.
+    // It is verified, and its block lacked. Its announcement may come much later, or never.
+    virtual void fetch(const wire::Manifest& manifest, const SourcePtr& parent, Instant now) = 0;
+    // Whether it is the best tip that has been signed for, or a side block.
     virtual bool is_new(const ledger::Hash& block) const = 0;
     // Null unless it serves.
     virtual Pusher* pusher() const = 0;
@@ -77,6 +81,7 @@ class Receiver {
   Fetcher& fetcher_;
   FetchCounters counters_;
   bool needed_a_body_ = false;
+  Instant advanced_ = kLongAgo;
   std::list<Entry> entries_;                                     // the oldest first
   boost::circular_buffer<uint64_t> declined_{2 * wire::kLanes};  // tokens
   Pacer checks_{100};  // of signatures, a second: under 1% of a core

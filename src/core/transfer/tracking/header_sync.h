@@ -52,6 +52,8 @@ class HeaderSync {
   // `description` must be of the header that it names. Returns whether it is of a side block whose
   // header was sought of this holder. It may have denied that at first.
   bool on_description(HolderId id, const wire::Description& description, Instant now);
+  // Within the holder's ration.
+  ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
   void on_removed(HolderId id);
   // Holdings that were connected must be passed in again.
   void on_tree_replaced();
@@ -101,7 +103,6 @@ class HeaderSync {
 
   uint64_t earned();
   Account& account(HolderId id);
-  ledger::HeaderVerdict add(HolderId id, const ledger::Header& header, const ledger::Hash& hash);
   void remember_unknown(Task& task, Instant now) const;
   void connect(HolderId id, Task& task, Instant now);
   void seek_sides(HolderId id, const Task& task, Instant now);

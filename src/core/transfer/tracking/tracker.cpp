@@ -267,6 +267,20 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
     fetch(id, *entry, description.info, push, now);
 }
 
+// A new client owes all blocks from the first tip that it hears of, which this need not be.
+void Tracker::on_manifest(wire::RelayId relay, const wire::BlockInfo& info, const SourcePtr& parent,
+                          Instant now) {
+  if (best_tip_ == tree_.root() || !holders_.contains(relay)) return;
+  const ledger::Hash hash = info.header.hash();
+  sync_.add(relay, info.header, hash);
+  const Entry* entry = tree_.find(hash);
+  if (entry == nullptr) return;
+  entry->work > best_tip_->work ? on_tip_known(*entry, now, relay) : want(*entry, relay);
+  if (fetchable(info) != nullptr)
+    fetcher_.fetch_from_relay(info, hash, parent, {.segments = 0, .describer = relay},
+                              urgent(*entry), now);
+}
+
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
   Holder& holder = holders_.at(relay);
   on_heard(relay, now);
@@ -448,7 +462,7 @@ Instant Tracker::survey_downloads(Instant now) {
     if (gets_on(job) || (job.describers & supplying).any() || (excused && link_busy))
       survey.motion = Motion::some;
     if (excused) survey.motion = std::min(survey.motion, Motion::promised);
-    if (download.in_doubt()) survey.state = State::doubted;
+    if (download.in_doubt() && !job.pushed) survey.state = State::doubted;
     survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
     // One that stands still may be of a false description, and must not keep others from starting.
     if (now < download.last_progress() + kRetryLimit) {

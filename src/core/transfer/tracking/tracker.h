@@ -95,6 +95,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void on_description(HolderId id, const wire::Description& description, Instant now) {
     on_description(id, description, now, {});
   }
+  // The relay has signed for this block, which `parent` has begun to push.
+  void on_manifest(wire::RelayId relay, const wire::BlockInfo& info, const SourcePtr& parent,
+                   Instant now);
   void on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now);
   Instant advance(Instant now, WallTime wall);
 

@@ -11,12 +11,15 @@ constexpr Duration kClockSlack = 100ms;
 
 }  // namespace
 
-void Announcer::make_parcel(Arrival& arrival, const ledger::Entry& entry) const {
+void Announcer::make_parcel(Arrival& arrival, const ledger::Entry& entry) {
   if (!advertising()) return;
   arrival.code();
   arrival.parcel = transfer::make_parcel(
       {context_.identity.id, entry.height, entry.work, arrival.prepared->info()}, arrival.objects,
       context_.roster().chain, context_.signing_key());
+  // It may never be told as a tip. Small blocks are cheaper asked for, many at once.
+  if (arrival.prepared->info().body_bytes > transfer::StripeLayout::kBytesPerStripe && current())
+    unpushed_.push_back(arrival.parcel);
 }
 
 void Announcer::on_new_tip(Arrival arrival) {
@@ -35,6 +38,7 @@ void Announcer::fall_silent() {
   if (silence_ && silence_->floor == silence.floor && silence_->tip == silence.tip) return;
   silence_ = silence;
   current_.reset();
+  unpushed_.clear();
   subscribers_.stop_telling();
   context_.cache.fall_silent(silence);
 }
@@ -68,6 +72,11 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
       bytes, next.edition, holdings.work, tip, now,
       lag_.behind() ? std::optional(wire::Behind{lag_.peers_height()}) : std::nullopt);
   mesh_.on_announced(bytes, next.edition);
+  std::erase_if(unpushed_, [&](const transfer::ParcelPtr& parcel) {
+    const bool announced = parcel->manifest.work <= holdings.work;
+    if (announced) subscribers_.push(*parcel, now);
+    return announced;
+  });
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
   untold_ |= new_blocks;
   const bool new_rival = rival_ && std::ranges::count(holdings.sides, rival_->prepared->hash()) > 0;

@@ -24,7 +24,7 @@ class Announcer {
         load_(load) {}
 
   // Signs the manifest of a block that has just been accepted.
-  void make_parcel(Arrival& arrival, const ledger::Entry& entry) const;
+  void make_parcel(Arrival& arrival, const ledger::Entry& entry);
   void on_new_tip(Arrival arrival);
   // A block with the tip's work. The first for each tip is told at once, and pushed.
   void on_rival(Arrival arrival, ledger::Height height);
@@ -55,6 +55,7 @@ class Announcer {
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;
   std::optional<Arrival> rival_;
+  std::vector<transfer::ParcelPtr> unpushed_;  // parents first
   bool has_rival_ = false;
   Instant refresh_at_ = kLongAgo;
   Instant tip_since_ = kLongAgo;

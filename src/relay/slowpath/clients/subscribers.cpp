@@ -172,6 +172,18 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
               }});
 }
 
+void Subscribers::push(const transfer::Parcel& parcel, Instant now) {
+  for (const wire::Object object : {wire::Object::head, wire::Object::body}) {
+    if (!parcel.objects.of(object)) continue;
+    const auto cargo =
+        std::make_shared<transfer::Cargo>(parcel.manifest, parcel.signed_manifest, object);
+    cargo->whole = parcel.objects.of(object);
+    cargo->holds_block = true;
+    pusher_.add(cargo, now);
+    pushed_at_ = now;
+  }
+}
+
 void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
                        std::optional<Arrival> tip, Instant now) {
   // A wave for a new tip replaces all before it, unless there may be recipes among them: those are
@@ -185,16 +197,7 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   }
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
-  for (const wire::Object object : {wire::Object::head, wire::Object::body}) {
-    if (!tip || !tip->parcel || !tip->parcel->objects.of(object)) continue;
-    const transfer::Parcel& parcel = *tip->parcel;
-    const auto cargo =
-        std::make_shared<transfer::Cargo>(parcel.manifest, parcel.signed_manifest, object);
-    cargo->whole = parcel.objects.of(object);
-    cargo->holds_block = true;
-    pusher_.add(cargo, now);
-    pushed_at_ = now;
-  }
+  if (tip && tip->parcel) push(*tip->parcel, now);
   if (tip) news_->plans.emplace(std::move(*tip), forecast_);
   tell_pools(now);
 }

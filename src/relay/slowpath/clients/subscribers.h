@@ -21,6 +21,8 @@ class Subscribers final : transfer::Pusher::Owner {
   // `tip` is set if the tip, or its first rival, is new and the block at hand.
   void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
             Instant now);
+  // Down the lanes, with no announcement.
+  void push(const transfer::Parcel& parcel, Instant now);
   void stop_telling();
   Instant advance(Instant now);
 
