@@ -120,10 +120,13 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
 }
 
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {
-  stock.add(block, entry, backorders.wants(entry));
+  const bool ordered = backorders.wants(entry);
+  stock.add(block, entry, ordered);
   requests.drop_unstocked();
   words.on_block(entry);
-  for (const wire::Channel& asker : backorders.on_block(*block, now)) words.tell(asker, entry.hash);
+  // Few orders are under way at once, and the next waits until this one has been requested.
+  for (const wire::Channel& asker : backorders.on_block(*block, now))
+    words.tell(asker, entry.hash, ordered);
 }
 
 Instant Server::advance(Instant now, WallTime wall) {

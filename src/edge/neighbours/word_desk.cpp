@@ -81,7 +81,8 @@ void WordDesk::on_describe(wire::Channel& asker, const wire::Describe& question)
   if (!question.blocks.empty()) asker.send(answers);
 }
 
-void WordDesk::tell(const wire::Channel& asker, const ledger::Hash& block) {
+void WordDesk::tell(const wire::Channel& asker, const ledger::Hash& block, bool at_once) {
+  if (at_once) tell_at_ = kLongAgo;
   auto same = std::ranges::find_if(untold_, [&](const auto& each) {
     return each.first.path == asker.path &&
            each.second.blocks.size() < each.second.blocks.capacity();

@@ -28,7 +28,7 @@ class WordDesk {
   void on_block(const ledger::Entry& entry);
   void on_describe(wire::Channel& asker, const wire::Describe& question);
   // Describes it unasked, together with others that come at about the same time.
-  void tell(const wire::Channel& asker, const ledger::Hash& block);
+  void tell(const wire::Channel& asker, const ledger::Hash& block, bool at_once);
   void on_ask(wire::Channel& asker, const wire::AskCatalogue& ask);
   void on_ask_sizes(const wire::Channel& asker, wire::AskSizes ask);
   void on_sizes(const wire::SignedSizes& sizes, Instant now);
