@@ -24,11 +24,15 @@ Since [deadline-18](deadline-18-replay-one-block-at-a-time.md), none of 600 `--i
 A server also lists the headers below the side blocks that its announcements name, which spares it many repeated reads. Listing all that it was
 fetching passed on a header that only a lying relay had listed, which broke P5 (`Seed.ThatOnceHadAServerList*`).
 
+A serving port answered each block of each question in a datagram of its own. Now the answers to one question share datagrams, and so do blocks
+that come within 30 ms. `--neighbours` 660000268 and `--rogues` 660000238 sent too much before that, and pass.
+Waiting also for the blocks that a server fetches on order was wrong: eight are under way at once, so 3,000 took over 33 s (`Cases.restart_leaves_cut_off_client_stale`).
+
 **Open.**
 
 | What shows | Cause |
 |---|---|
-| A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: a description or denial for each block and asker, headers, receipts, and what it carries. |
+| A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: `Have`s, headers, receipts, and what it carries. |
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
 | `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused: two blocks of 355 KB together, down each path twice a second. |
 
