@@ -71,12 +71,20 @@ def loopback_bytes():
     return int(next(row for row in open("/proc/net/dev") if "lo:" in row).split(":")[1].split()[0])
 
 
-time.sleep(2)
+def is_quiet():
+    began = loopback_bytes()
+    time.sleep(1)
+    return loopback_bytes() - began < 100_000
+
+
+# The client behind is owed the losing branch too, once, and after the tips.
+allowed = loopback_bytes() + 1.2 * sum(len(each.raw) for each in loser) + 2e6
+until(is_quiet, 10)
 before = loopback_bytes()
 time.sleep(3)
 idle = (loopback_bytes() - before) * 8 / 3e6
 verdict(
-    not late and idle < 5,
+    not late and before < allowed and idle < 5,
     (
         f"the server is at {KNOWN[tip('server')].height}, after a branch that ended at"
         f" {loser[-1].height}; with no new block, {idle:.1f} Mbit/s flow; the client behind it is"
