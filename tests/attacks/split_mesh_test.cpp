@@ -1,5 +1,6 @@
 // A split mesh, whose other side a client hears of through one neighbour alone.
 #include "attacks/chain_story.h"
+#include "wire/lanes.h"
 
 namespace tessera::sim {
 namespace {
@@ -25,6 +26,8 @@ class FarSide : public ChainStory {
   }
   Interference lose_haves(size_t count) {
     return apply({{far(), only(node.host()), Harm::none, [this, count](Packet& packet) {
+                     // A lane would bring the block with no Have.
+                     if (wire::type_of(packet.bytes) == wire::StripeFollows::kType) return false;
                      return wire::type_of(packet.bytes) != wire::Type::have || ++haves > count;
                    }}});
   }
