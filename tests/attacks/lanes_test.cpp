@@ -86,6 +86,23 @@ TEST_F(Lanes, MakeUpForParentsThatTrickle) {
   EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 2s));
 }
 
+TEST_F(Lanes, AreAskedAgainWhenTheirFirstQuestionsAreLost) {
+  strand(node);
+  const auto mute = without_requests();
+  turn_half_rogue(RogueKind::stall);
+  std::optional<Time> first;
+  const auto lost =
+      apply({{only(node.host()), world.client_hosts(), Harm::none, [&](Packet& packet) {
+                if (wire::type_of(packet.bytes) != wire::AskStripe::kType) return true;
+                first = first.value_or(world.now());
+                return first != world.now();
+              }}});
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 2s));
+  EXPECT_TRUE(first);
+}
+
 TEST_F(Lanes, ThatAllFailLeaveTheBlockToRequests) {
   strand(node);
   const auto lost =

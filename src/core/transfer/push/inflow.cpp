@@ -10,6 +10,8 @@ using wire::kPieceBytes;
 
 constexpr uint8_t kMostMends = 2;
 constexpr uint8_t kMostStrikes = 4;
+// A parent's own lanes, two rounds of what it asks for, and then what it is asked for.
+constexpr int kLoadsOfPatience = 4;
 // An overflowing queue loses more than a third of so many. A poor line loses less.
 constexpr uint32_t kLeastFloodedPieces = 16;
 
@@ -76,8 +78,9 @@ void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool prove
   await(flow, parent, kbit, now);
   flow.asked = true;
   flow.counts_until = now + parent->source->path.timeout() + load_of(*parent) / 2;
+  flow.begin_by = flow.counts_until;
   // To give up on one that has sent some would waste that, and turn a herd on the relays.
-  flow.due = proven ? began_ + kLimit : flow.counts_until + kPatience;
+  flow.due = flow.counts_until + kPatience + (proven ? kLoadsOfPatience * load_of(*parent) : 0s);
   ask(flow, flow.missing);
 }
 
@@ -197,7 +200,7 @@ ParentPtr Inflow::helper(Helper least) const {
     bool failed = false;
     for (const Flow& flow : flows_) {
       if (flow.parent != shown.parent) continue;
-      failed |= flow.state == State::late && flow.begun;
+      failed |= flow.state == State::late && (flow.begun || (flow.asked && shown.holds_object));
       cost += flow.state == State::awaited ? kLaneBurst : 0s;
     }
     if (!failed && cost < lowest) std::tie(best, lowest) = std::pair(shown.parent, cost);
@@ -232,7 +235,7 @@ void Inflow::ask_for_more(Instant now) {
   const auto kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / stripes);
   for (const State state : {State::free, State::late}) {
     for (Flow& flow : flows_) {
-      if (flow.state != state) continue;
+      if (flow.state != state || (flow.asked && now >= flow.due)) continue;
       // Each of a server's parents has some other stripes by now, and nobody knows which.
       const bool guesses = more-- <= 0;
       const ParentPtr parent = helper(guesses ? Helper::guess : least);
@@ -281,6 +284,12 @@ void Inflow::postpone(Duration time) {
 Instant Inflow::advance(Instant now) {
   for (Flow& flow : flows_) {
     if (flow.state == State::awaited && now >= flow.due) on_due(flow, now);
+    // The question may have been lost.
+    if (open() && flow.state == State::awaited && flow.asked && !flow.begun &&
+        now >= flow.begin_by) {
+      flow.begin_by = now + kPatience + flow.parent->source->path.timeout();
+      ask(flow, flow.missing);
+    }
   }
   if (open() && is_flooded()) {
     double pieces = 0;
@@ -288,13 +297,14 @@ Instant Inflow::advance(Instant now) {
     lanes_.on_flood(pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst));
     close();
   }
-  if (open() && layout().needed > 1) ask_for_more(now);
+  if (open() && layout().needed > 1 && now < began_ + kLimit) ask_for_more(now);
   if (now >= began_ + kLimit || (layout().needed > 1 && starves())) close();
 
   Instant next = kNever;
   for (const Flow& flow : flows_) {
     if (flow.state != State::awaited || !open()) continue;
     next = std::min({next, flow.due, began_ + kLimit});
+    if (!flow.begun && flow.asked) next = std::min(next, flow.begin_by);
     if (!flow.begun && now < flow.counts_until) next = std::min(next, flow.counts_until);
   }
   return next;

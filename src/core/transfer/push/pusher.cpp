@@ -91,14 +91,17 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
 
 void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now) {
   ptrdiff_t waiting = 0;
+  bool repeats = false;
   std::erase_if(pushes_, [&](const auto& entry) {
     const Push& push = entry.second;
     if (push.channel.path.remote != from) return false;
     const bool same =
         push.block == ask.block && push.object == ask.object && push.stripe == ask.stripe;
     waiting += push.asked && !same ? 1 : 0;
-    return same;
+    repeats |= same && !push.begun && !ask.ranges.empty();
+    return same && !repeats;
   });
+  if (repeats) return;  // It keeps its place.
   RangeSet ranges;
   for (const Range& range : ask.ranges) {
     if (range.begin >= range.end || range.begin % kPieceBytes != 0 || range.end % kPieceBytes != 0)
