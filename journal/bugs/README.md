@@ -58,6 +58,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-34](relay-34-question-without-pass.md) | A peer's question without a pass could be replayed at any age |  |
 | [relay-37](relay-37-catching-up-ends-the-doubt.md) | A relay that caught up part of the way said that it was ready |  |
 | [relay-38](relay-38-questions-crowd-out-answers.md) | Relays that restarted together beside a narrow link crowded out each other's answers |  |
+| [relay-39](relay-39-peers-asked-out-of-turn.md) | A relay may never ask the one peer that can give a second receipt |  |
 | [relay-40](relay-40-transactions-confirmed-too-soon.md) | A relay confirmed transactions that it never got |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
@@ -94,6 +95,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-38](bridge-38-refill-waits-for-old-submissions.md) | A refill of a deep fork stood still for over 40 s |  |
 | [bridge-39](bridge-39-sites-evict-each-other.md) | Bridges that shared a pool's key lost their pushes |  |
 | [bridge-40](bridge-40-notice-gets-old-template.md) | A notice of a new tip got pool software the old template |  |
+| [bridge-41](bridge-41-shared-threads-at-the-task-limit.md) | The threads that share a block's hashes end a bridge at its limit of tasks |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -178,16 +180,18 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-19](neighbour-19-unjudged-block-circles.md) | Serving clients handed each other an unjudged block for ever |  |
 | [neighbour-30](neighbour-30-new-server-lacks-old-headers.md) | A server that had started lately fetched no block below its checkpoint |  |
 | [neighbour-31](neighbour-31-forgotten-best-tip.md) | After dropping old headers, a cut-off server fetched nothing until the next block |  |
-| [neighbour-32](neighbour-32-rivals-outrun-their-receipts.md) | Behind a neighbour, rivals that come faster than their receipts are missed | yes |
+| [neighbour-32](neighbour-32-rivals-outrun-their-receipts.md) | Behind a neighbour, rivals that come faster than their receipts are missed |  |
 | [neighbour-33](neighbour-33-later-holdings-end-the-search-for-a-fork.md) | Other holdings end the search for a fork, which then never comes |  |
 | [neighbour-34](neighbour-34-one-way-pool-runs-dry.md) | A hijacked pool's blocks stopped after about 25 through one volunteer |  |
 | [neighbour-35](neighbour-35-sizes-asked-of-a-pruned-relay.md) | A neighbour's bodies are never admitted, since the relay in reach cannot sign their sizes |  |
 | [neighbour-36](neighbour-36-deaf-pool-tries-relays-one-by-one.md) | A pool that heard nothing never tried the one relay that its carrier reached |  |
 | [neighbour-37](neighbour-37-older-pushes-spend-the-room.md) | A pool that heard nothing spent a new block's room on its older blocks |  |
 | [neighbour-38](neighbour-38-server-long-without-a-certificate.md) | After a deep fork, a new client behind a server had no tip for 12 s |  |
+| [neighbour-39](neighbour-39-repair-overwrites-checked-bytes.md) | False repair data overwrote bytes that had been checked |  |
 | [neighbour-40](neighbour-40-stock-too-small-for-both-branches.md) | A server dropped blocks of a deep fork just after describing them |  |
 | [neighbour-41](neighbour-41-deaf-pool-holds-up-its-block.md) | A pool that heard nothing held up its own block, and flooded its carriers |  |
 | [neighbour-42](neighbour-42-carriers-hurried-for-ever.md) | A client on a one-way path never stopped hurrying its search |  |
+| [neighbour-43](neighbour-43-lossy-node-slows-carried-blocks.md) | One node's loss slowed the blocks that its volunteer carried |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -219,7 +223,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-30](operator-30-local-route-stops-the-start.md) | A relay whose address lay in a local route did not start |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
-| [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive | yes |
+| [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
 | [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins | yes |
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
 | [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late |  |
@@ -236,18 +240,20 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-17](deadline-17-storm-of-greetings.md) | Replays kept two servers greeting each other |  |
 | [deadline-18](deadline-18-replay-one-block-at-a-time.md) | A relay replayed from a slow peer one block at a time |  |
 | [deadline-19](deadline-19-overtaken-tip.md) | A tip that was overtaken on its way did not end freshness |  |
-| [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once | |
+| [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once |  |
 | [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled |  |
 | [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down | yes |
 | [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |
 | [deadline-31](deadline-31-withdrawals-take-the-last-tokens.md) | Under heavy loss, withdrawals take the tokens that requests need |  |
 | [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
 | [deadline-33](deadline-33-slow-mesh-hides-an-age.md) | A slow mesh makes a seldom polled relay's block look new |  |
-| [deadline-34](deadline-34-search-starves-headers.md) | A search among silent neighbours took the tokens for a live relay's headers | yes |
+| [deadline-34](deadline-34-search-starves-headers.md) | A search among silent neighbours took the tokens for a live relay's headers |  |
+| [deadline-35](deadline-35-lost-repair-waits-a-second.md) | A lost repair waited a second |  |
 | [deadline-36](deadline-36-probes-after-many-denials.md) | A block that had long been denied came two pieces at a time |  |
 | [deadline-37](deadline-37-sample-starves-behind-pushes.md) | In a run of blocks, one waited behind all the later ones |  |
 | [deadline-38](deadline-38-storms-in-a-deep-fork.md) | A serving port sent too much while a deep fork came through it |  |
 | [deadline-39](deadline-39-replays-draw-two.md) | A replayed poll drew more than one datagram |  |
+| [deadline-40](deadline-40-new-block-behind-streamed-backlog.md) | On a slow and far stream, a new block waits behind a backlog | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
@@ -256,4 +262,5 @@ among the [known issues](../../docs/known-issues.md).
 | [test-7](test-7-silent-servers-on-a-busy-core.md) | `silent_servers` ended a run whose relays were slow to start |  |
 | [test-8](test-8-answered-by-deaf-carriers.md) | The lab's checker took a client for cut off that relays were answering |  |
 | [test-9](test-9-tampered-path-stayed-open.md) | A tampered path stayed open, and the lab called P8 broken |  |
+| [test-10](test-10-relays-not-ready-in-ci.md) | Three relays were not ready in 10 s, once, in CI |  |
 | [test-11](test-11-stale-gate.md) | A build embedded the gate of an earlier build |  |
