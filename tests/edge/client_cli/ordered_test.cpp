@@ -19,6 +19,7 @@ class Ordered : public testing::Test {
       top = &entries.emplace_back(Entry{.hash = ledger::sha256(bytes_of(entries.size())),
                                         .header = {.parent = top->hash},
                                         .height = top->height + 1,
+                                        .work = top->work + ledger::Work{{1}},
                                         .parent = top});
     }
     return *top;

@@ -17,9 +17,10 @@ std::vector<ConnectedChain::Step> ConnectedChain::follow(const ledger::Entry& to
   auto kept = std::ranges::upper_bound(links, top.height, {}, &Link::height);
   const auto above = kept;
   while (kept != links.begin() && is_replaced(kept[-1].height, kept[-1].hash)) --kept;
-  if (kept == above) kept = links.end();
+  const bool outweighs = above != links.end() && top.work >= work;
+  if (kept == above && !outweighs) kept = links.end();
   if (kept == links.begin() && forgotten > 0 && !links.empty() &&
-      is_replaced(kept->height - 1, kept->parent)) {
+      (kept == above || is_replaced(kept->height - 1, kept->parent))) {
     throw InputError(
         "a reorganisation goes deeper than height {}, below which the stream is not remembered; "
         "start it anew with a --from that is surely lower",
@@ -38,6 +39,7 @@ std::vector<ConnectedChain::Step> ConnectedChain::follow(const ledger::Entry& to
     if (entry->height > next())
       steps.push_back({Step::Kind::gap, {.height = entry->height - 1}, next()});
     links.push_back({entry->hash, entry->header.parent, entry->height});
+    work = entry->work;
     steps.push_back({Step::Kind::connect, links.back()});
   }
   for (; links.size() > kDepth; links.pop_front()) forgotten = links.front().height;

@@ -2,8 +2,8 @@
 // another. No I/O.
 //
 // 1. A block is connected on top of its parent, or of a gap, or first of all.
-// 2. Only the top block is ever disconnected, and only once another is there to take its height. So
-//    word of an ancestor, as after a restart, undoes nothing.
+// 2. Only the top block is ever disconnected, and only once a block is there that cannot be its
+//    ancestor. So word of an ancestor, as after a restart, undoes nothing.
 // 3. Nothing below `from` is told, whatever becomes of it.
 //
 // It remembers kDepth blocks. A reorganisation that undoes them all is an error.
@@ -41,6 +41,7 @@ struct ConnectedChain {
 
   ledger::Height from = 1;
   ledger::Height forgotten = 0;  // the highest that is connected, and no longer in `links`
+  ledger::Work work{};           // up to the block that was connected last
   std::deque<Link> links;        // the lowest first
 };
 

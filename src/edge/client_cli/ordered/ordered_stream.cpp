@@ -56,6 +56,7 @@ void OrderedStream::load() {
   ConnectedChain& chain = chain_.emplace();
   chain.from = in.get<ledger::Height>();
   chain.forgotten = in.get<ledger::Height>();
+  chain.work = in.get<ledger::Work>();
   for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left)
     chain.links.push_back(in.get<ConnectedChain::Link>());
   seq_ = told_ = in.get<uint64_t>();
@@ -77,6 +78,7 @@ void OrderedStream::save() {
   append_plain(out, runner::FormatTag{});
   append_plain(out, chain_->from);
   append_plain(out, chain_->forgotten);
+  append_plain(out, chain_->work);
   append_compact_size(out, chain_->links.size());
   for (const ConnectedChain::Link& link : chain_->links) append_plain(out, link);
   {
