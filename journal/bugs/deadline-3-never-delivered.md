@@ -19,7 +19,7 @@
 | `--neighbours` 310013957 | The only carrier had garbled its upload, and the relays went on refusing that block from it. | A relay forgets a bad body after 3 s. | `OnlyNeighbour.WhoseFirstUpload*` |
 | 450004530, 440002616 | The only relay that had a race's loser lost its disk. The block had come to the hidden address, so the pool took it to be out. | That ends once every relay in reach has named all its branches, without the block, for 7 s. | `OnlyHolder.*` |
 | `--neighbours` 510004077 | The same loss, with servers that had the block from that relay. They passed its offers only to the relays, on paths that drop blocks. | After 1 s such offers go to neighbours too. | `LongLine.OfServers*` |
-| A story | A rogue guide passes on attestations, which covered only the tip, and never names a race's loser. A signed manifest does not help, since the guide withholds that too. | An attestation [marks the side blocks](../signed-words.md). A mark that no announcement fits counts as a loser that is sought. | `HardWays.ARacesLoser*` |
+| A story | A rogue guide passes on attestations, which covered only the tip, and never names a race's loser. A signed manifest does not help, since the guide withholds that too. | An attestation [marks the side blocks](../signed-words.md). A mark that no announcement fits counts as a loser that is sought. | `SecretiveGuide.ARacesLoser*` |
 
 Each story failed before its fix.
 

@@ -141,8 +141,15 @@ TEST_F(LongLine, OfServersThatHaveALostLoserBringsItBackToTheRelays) {
   EXPECT_TRUE(world.run_until([&] { return holder.holds(loser); }, 5s));
 }
 
-// The guide passes on attestations, which cover only the tip. The second server would carry.
-TEST_F(HardWays, ARacesLoserArrivesThoughTheGuideNeverNamesIt) {
+class SecretiveGuide : public ChainStory {
+ protected:
+  SecretiveGuide() : ChainStory(6) {}
+
+  Hosts server(size_t index) const { return only(servers[index]->host()); }
+};
+
+// The guide passes on attestations and no news. The second server would carry.
+TEST_F(SecretiveGuide, ARacesLoserArrivesThoughTheGuideNeverNamesIt) {
   const Block& parent = publish(mine());
   publish(mine_on(parent));
   const Hosts victim = only(node.host());
