@@ -4,12 +4,17 @@
 #include <ranges>
 
 #include "story.h"
+#include "wire/page_push.h"
 
 namespace tessera::sim {
 namespace {
 
 using client::Audience;
 using Transactions = std::vector<ledger::TxPtr>;
+
+bool tells_of_pages(const Packet& packet) {
+  return sealed_message<wire::PageList>(packet) || sealed_message<wire::PagePush>(packet);
+}
 
 class Forecasts : public Story {
  protected:
@@ -217,8 +222,7 @@ TEST_F(Forecasts, CanBeDeclined) {
   const Recording seen = record(world, relays(), only(frugal.host()));
   EXPECT_GE(deliver(foretell(), frugal).bytes, kBytes);
   for (const Packet& packet : *seen) {
-    EXPECT_FALSE(sealed_message<wire::PageList>(packet) ||
-                 sealed_message<wire::RecipeNotice>(packet));
+    EXPECT_FALSE(tells_of_pages(packet) || sealed_message<wire::RecipeNotice>(packet));
   }
 }
 
@@ -402,7 +406,7 @@ TEST_F(ForecastsOnASmallPort, NodesDoNotLeaveAQuietRelayForAFartherCrowdedOne) {
   world.run_for(20s);  // They change only for a gain that lasts.
   const Recording seen = record(world, only(0), hosts);
   foretell();
-  for (const Packet& packet : *seen) ASSERT_FALSE(sealed_message<wire::PageList>(packet));
+  for (const Packet& packet : *seen) ASSERT_FALSE(tells_of_pages(packet));
 }
 
 TEST_F(ForecastsOnASmallPort, BothSidesOfARaceShareTheirGaps) {
@@ -455,9 +459,8 @@ TEST_F(ForecastsOnASmallPort, ABlockBehindARaceDoesNotCancelItsParentsRecipes) {
 TEST_F(Forecasts, StillFillTheBlockThatUsedThemUp) {
   const Block& block = foretell();
   make_public(miner::loose_transactions(*mine({.bytes = kBytes / 30}).block));
-  auto deaf = apply({{relays(), only(node.host()), Harm::impairs, [](const Packet& packet) {
-                        return wire::type_of(packet.bytes) == wire::Type::forecast;
-                      }}});
+  auto deaf = apply({{relays(), only(node.host()), Harm::impairs,
+                      [](const Packet& packet) { return tells_of_pages(packet); }}});
   const uint64_t before = node.client().counters().data_bytes;
   pool.submit(block);
   world.run_for(600ms);
