@@ -13,7 +13,7 @@ from kit.bridges import node, validate_by
 from kit.chain import COIN, outputs, sized, u32, u64
 from kit.harness import CONTROL, DIR, init, ready, relay, sh, sha2, state, until, verdict
 from kit.meters import coinbase_block, submit_all
-from kit.neighbours import DESCRIPTION, RELAYS, Forger, cut, tip_of, uncut
+from kit.neighbours import DESCRIPTION, DESCRIPTIONS, RELAYS, Forger, cut, tip_of, uncut
 from kit.wire import TO_CLIENT, follow
 
 CLIENT, HONEST, ROGUE = "127.0.2.1", "127.0.1.1", "127.0.9.1"
@@ -55,7 +55,7 @@ assert until(lambda: tip_of("server") == tip.hash, 30)
 time.sleep(3)  # Nobody announces the ancestor any more.
 sh(
     f"nft add rule ip t in ip saddr {HONEST} ip daddr {CLIENT} meta l4proto udp"
-    f" @th,72,8 {DESCRIPTION | TO_CLIENT} drop"
+    f" @th,72,8 '{{ {DESCRIPTION | TO_CLIENT}, {DESCRIPTIONS | TO_CLIENT} }}' drop"
 )
 rogue.ancestor = bare.raw if CONTROL else with_nonce
 rogue.height, rogue.body = tip.height, tip.raw
