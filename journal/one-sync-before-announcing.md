@@ -20,7 +20,9 @@ is silent until that node answers.
 **What failed.** `bad_sector_in_read_only_floor_dir` found that a second small file doubled the minute for which a start waits on a bad sector. The small files are now
 read side by side.
 
-**Left.** Unless there is an [external validator](pool-to-pool.md), the log's own sync still follows validation. The candidate already makes the block durable, so the announcement could go before it, if the inventory could hold a
-block that is valid and not yet stored.
+**Built and taken out: no sync at all.** Commit 36a936df held a block on the strength of its candidate once an external validator had passed it, and synced the log
+afterwards. That hides the last sync. But receipts then rested on the candidate, and a model tester read two ways to lose a receipted block from that disk: a restart offers the
+candidate again only while it has more work than the tip, so a rival and a second crash drop it; and `floor_dir` was never required to be a real disk. Neither was reproduced.
+Another try must let only the announcement go early, and must mind that a pool with a hidden address takes an announcement for a receipt.
 
 **Test.** `crash_between_floor_writes`, with a valid block and an invalid one.

@@ -45,7 +45,8 @@ From builds with time stamps. [One sync](one-sync-before-announcing.md) and hash
 | With a validator, the log's sync follows the announcement | 349 for the third row | 329 |
 
 The last needs the block to be durable on the floor's disk by the time of the verdict. It is not used with the relay's own validation, which ends before a slow sync
-does. A tentative record in the log itself would have needed a new format, and a second rule for blocks in doubt. `UnsyncedBlock.*` cuts the power at each write.
+does. A tentative record in the log itself would have needed a new format, and a second rule for blocks in doubt. **It was
+[taken out again](one-sync-before-announcing.md),** so the third row is about 20 ms slower than the tables above say.
 
 | To get 1.5 MB of new memory | ms |
 |---|---|

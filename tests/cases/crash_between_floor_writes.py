@@ -7,11 +7,8 @@ also what a rolled back disk looks like. The relay must come back by itself, and
 
 --invalid: the block breaks a rule, and the crash comes before the relay has withdrawn it. The relay
 must come back at height 2.
-
---validator: an external validator judges, and the announcement may then precede the log's sync too.
 """
 # Variant: --invalid
-# Variant: --validator
 import shutil
 import signal
 import sys
@@ -19,7 +16,6 @@ import time
 
 from kit import chain
 from kit.harness import DIR, ROSTER, init, output, ready, relay, run, until, verdict
-from kit.mock_node import MockNode
 from kit.stores import data, height, status, stop
 
 INVALID = "--invalid" in sys.argv
@@ -33,15 +29,7 @@ def give(block):
     return block.hash in output("relay-0")
 
 
-class SlowNode(MockNode):
-    def answer(self, method, params):
-        time.sleep(0.05)
-        return super().answer(method, params)
-
-
 init(1)
-if "--validator" in sys.argv:
-    SlowNode(0)
 process = relay(0)
 assert ready(relays=1)
 main = chain.empty_chain(2)

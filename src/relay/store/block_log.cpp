@@ -269,10 +269,6 @@ void BlockLog::add_record(RecordView record) {
 
 void BlockLog::finish_group(RecordView last) {
   add_record(last);
-  sync_group();
-}
-
-void BlockLog::sync_group() {
   change([&] { records_.disk().sync(log_name(active_)); });
   refuses_writes_ = false;
   ++entries_;
@@ -293,17 +289,14 @@ void BlockLog::begin_block(ByteView body) {
 }
 
 Commit BlockLog::commit_block(const ledger::Block& block, ByteView note,
-                              std::optional<ByteView> undo, std::optional<ByteView> state,
-                              bool syncs) {
+                              std::optional<ByteView> undo, std::optional<ByteView> state) {
   const Location location{active_, static_cast<uint32_t>(end_),
                           undo ? static_cast<uint32_t>(position_) : 0};
   if (undo) add_record({RecordKind::undo, *undo});
   Commit commit{block.header(), block.hash(), location, {note.begin(), note.end()}};
   Bytes payload = encode({&commit, 1});
   if (state) append(payload, encode_status(first_, intact(*state)));
-  add_record({RecordKind::commit, payload});
-  if (syncs) sync_group();
-  set_end(position_);
+  finish_group({RecordKind::commit, payload});
   unindexed_[active_].push_back(commit);
   if (state) state_ = intact(*state);
   return commit;

@@ -49,10 +49,7 @@ class BlockLog {
   // Writing a block takes two steps, so that the device can work while the block is validated.
   void begin_block(ByteView body);
   Commit commit_block(const ledger::Block& block, ByteView note, std::optional<ByteView> undo,
-                      std::optional<ByteView> state, bool syncs = true);
-  // Must be the next write after a commit that did not sync. If it fails, the group stays in the
-  // log, and may be lost.
-  void sync_group();
+                      std::optional<ByteView> state);
   // Writes several blocks as one group.
   struct Validated {
     const ledger::Block* block = nullptr;

@@ -70,7 +70,6 @@ class Chain::Impl {
   void write(const std::function<void()>& action) {
     const std::lock_guard lock(writing);
     try {
-      settle();
       remove_damaged_base();
       action();
     } catch (const DiskError&) {
@@ -86,8 +85,7 @@ class Chain::Impl {
   }
 
   Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
-                 const std::stop_token& interrupt, bool vouched,
-                 const std::atomic<bool>* has_copy) {
+                 const std::stop_token& interrupt, bool vouched) {
     if (const Entry* entry = held.find(block->hash())) {
       if (options.validator && block->witnesses_in_doubt(held.params().witness_time)) {
         if (auto refusal = ask_validator(*block, entry->parent, vouched)) return *refusal;
@@ -109,25 +107,7 @@ class Chain::Impl {
 
     if (auto refusal = ask_validator(*block, parent, vouched)) return *refusal;
     log.begin_block(block->bytes());
-    const bool syncs = has_copy == nullptr || !*has_copy;
-    Outcome outcome =
-        accepted(block, held.add(log.commit_block(*block, note, std::nullopt, state, syncs)));
-    if (!syncs) unsynced = {block, {note.begin(), note.end()}};
-    outcome.unsynced = !syncs;
-    return outcome;
-  }
-
-  // A block whose fsync has failed is stored anew, since its place may take no more writes.
-  void settle() {
-    if (!unsynced.block) return;
-    if (!std::exchange(unsynced.tried, true)) {
-      log.sync_group();
-    } else {
-      log.begin_block(unsynced.block->bytes());
-      commit(*unsynced.block, unsynced.note, std::nullopt, std::nullopt);
-    }
-    unsynced = {};
-    awaits_housekeeping = true;
+    return accepted(block, commit(*block, note, std::nullopt, state));
   }
 
   // No block of the run is held until all are synced, so each sees those before it by their layers.
@@ -197,7 +177,6 @@ class Chain::Impl {
       return false;
     }
     housekeeper.wait();
-    settle();
     remove_damaged_base();
     images.keep(*draft);
     images.copy(kSnapshotFile, kBaseFile);
@@ -227,12 +206,6 @@ class Chain::Impl {
   SignatureChecker signatures;
   Busy accepting;
   std::mutex writing;
-  struct {
-    ledger::BlockPtr block;  // Null if all is durable.
-    Bytes note;
-    bool tried = false;
-  } unsynced;
-  bool awaits_housekeeping = false;  // for a block that was unsynced
   Opened opened;
   std::mutex snapshot_mutex;
   std::unique_ptr<Images::SnapshotDraft> received;
@@ -436,15 +409,14 @@ bool Chain::holds(const ledger::Hash& hash) const {
 }
 
 Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
-                      const std::stop_token& interrupt, bool vouched,
-                      const std::atomic<bool>* has_copy) {
+                      const std::stop_token& interrupt, bool vouched) {
   std::optional<Busy::Spell> accepting;
   if (!interrupt.stop_possible()) accepting.emplace(impl_->accepting);
   try {
     Outcome outcome;
     impl_->write([&] {
-      outcome = impl_->accept(block, note, state, interrupt, vouched, has_copy);
-      if (outcome.block && !outcome.unsynced) impl_->housekeeper.after_block();
+      outcome = impl_->accept(block, note, state, interrupt, vouched);
+      if (outcome.block) impl_->housekeeper.after_block();
     });
     return outcome;
   } catch (const DiskError& error) {
@@ -494,14 +466,7 @@ void Chain::check_early(ByteView pieces) {
 void Chain::limit_base(ledger::Height highest) { impl_->housekeeper.limit_base(highest); }
 
 void Chain::write_state(ByteView state) {
-  impl_->write([&] {
-    const bool after_block = std::exchange(impl_->awaits_housekeeping, false);
-    const StoredState& stored = impl_->log.state();
-    const bool came_with_block = after_block && stored.status == StoredState::Status::intact &&
-                                 std::ranges::equal(stored.bytes, state);
-    if (!came_with_block) impl_->log.write_state(state);
-    if (after_block) impl_->housekeeper.after_block();
-  });
+  impl_->write([&] { impl_->log.write_state(state); });
 }
 
 Snapshot Chain::write_snapshot(const ledger::Hash& block) { return impl_->write_snapshot(block); }

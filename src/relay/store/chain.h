@@ -1,7 +1,6 @@
 // The validated blocks that one relay holds, on all branches, and durably.
 //
 // - A block is held only after full validation against its own parent's state, and after fsync.
-//   That may be the fsync of the caller's own copy: see accept().
 // - A crash at any moment loses no held block and adds no invalid one.
 // - Checksums cover everything stored. Opening reads the newest blocks in full and only the index
 //   of older ones, whose bytes are checked whenever they are read.
@@ -10,7 +9,6 @@
 // Calls block. One thread at a time may call the members that are not marked "any thread".
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <stop_token>
 
@@ -107,7 +105,6 @@ struct Outcome {
   bool inconclusive = false;  // Unavailable because the external validator said this.
   bool body_unknown = false;  // Likewise.
   bool interrupted = false;   // Unavailable because the caller asked for that.
-  bool unsynced = false;      // Accepted on the strength of the caller's copy.
 };
 
 enum class Precheck : uint8_t {
@@ -174,14 +171,9 @@ class Chain {
   //
   // `vouched`: relays have validated these very bytes. That settles a verdict of `body_unknown`,
   // and no other.
-  //
-  // `has_copy`: the caller has a durable copy, and will offer that again after a crash. If this is
-  // set by the time of an external validator's verdict, the fsync is left to the next write. No
-  // later write succeeds before the block is durable here.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt,
-                 const std::stop_token& interrupt = {}, bool vouched = false,
-                 const std::atomic<bool>* has_copy = nullptr);
+                 const std::stop_token& interrupt = {}, bool vouched = false);
 
   // For catching up: validates new blocks that each build on the one before, and makes them durable
   // with one fsync. It stops short of the first that it cannot take, for which accept() gives the

@@ -337,28 +337,26 @@ void Quarantine::validate(Item& item, Instant started) {
   std::optional<Bytes> record;
   if (blocks.size() == 1 && owner_.announces() && entry.work > floor_.work())
     record = floor_.record_with(entry.work);
-  std::shared_ptr<const std::atomic<bool>> has_copy;
   if (record && extends_tip(entry) && item.retry_at == kLongAgo)
-    has_copy = floor_.candidate().propose(blocks[0].block, entry.work);
+    floor_.candidate().propose(blocks[0].block, entry.work);
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
   const bool vouched =
       item.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
   const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
       Host::Worker::validation,
-      [&chain = context_.chain, blocks = std::move(blocks), record, vouched, has_copy,
+      [&chain = context_.chain, blocks = std::move(blocks), record, vouched,
        interrupt = side_validation_.get_token(), outcomes] {
         if (blocks.size() > 1) {
           for (store::ValidBlock& block : chain.accept_run(blocks))
             outcomes->push_back({store::Outcome::Kind::accepted, std::move(block)});
         }
         if (outcomes->empty())
-          outcomes->push_back(chain.accept(blocks[0].block, blocks[0].note, record, interrupt,
-                                           vouched, has_copy.get()));
+          outcomes->push_back(
+              chain.accept(blocks[0].block, blocks[0].note, record, interrupt, vouched));
       },
       [this, record, outcomes](Instant now) {
-        if (const store::Outcome& first = outcomes->front(); record && first.block)
-          first.unsynced ? floor_.write(*record) : floor_.on_stored(*record);
+        if (record && outcomes->front().block) floor_.on_stored(*record);
         on_outcomes(*outcomes, now);
       });
   if (owner_.announces()) code_meanwhile(item);

@@ -39,7 +39,7 @@ void Candidate::advance(const ledger::Work& copied) {
   };
   context_.host.keep_candidate(record, [this](bool durable) {
     writing_ = false;
-    *kept_.durable = durable;
+    kept_.durable = durable;
   });
 }
 

@@ -1,6 +1,5 @@
 // The block that may become the tip, written to the floor's second disk while it is validated. It
 // then stands in for the floor's copy, so that an announcement waits for one sync and not for two.
-// If it is durable before an external validator has answered, it stands in for the log's sync too.
 //
 // Rules:
 //   1. A candidate covers its work once it is durable and has been accepted.
@@ -9,8 +8,6 @@
 //   3. Neither is overwritten before the floor's copy has as much work.
 //   4. One that is not accepted is withdrawn, so that a restart does not wait for it.
 #pragma once
-
-#include <atomic>
 
 #include "slowpath/context.h"
 
@@ -25,14 +22,11 @@ class Candidate {
     return kept_.in_doubt && kept_.work > work ? kept_.block : nullptr;
   }
   ledger::Work covered() const {
-    return *kept_.durable && kept_.accepted ? kept_.work : ledger::Work{};
+    return kept_.durable && kept_.accepted ? kept_.work : ledger::Work{};
   }
 
-  // Returns what is set once it is durable, for any thread to read.
-  std::shared_ptr<const std::atomic<bool>> propose(ledger::BlockPtr block,
-                                                   const ledger::Work& work) {
+  void propose(ledger::BlockPtr block, const ledger::Work& work) {
     next_ = {std::move(block), work};
-    return next_.durable;
   }
   void on_outcome(const ledger::Hash& block, store::Outcome::Kind outcome);
   // `copied` is the work in the floor's copy.
@@ -42,7 +36,7 @@ class Candidate {
   struct Slot {
     ledger::BlockPtr block;
     ledger::Work work{};
-    std::shared_ptr<std::atomic<bool>> durable = std::make_shared<std::atomic<bool>>();
+    bool durable = false;
     bool accepted = false;
     bool in_doubt = false;
 

@@ -34,8 +34,8 @@ Floor::Floor(Context& context) : context_(context), candidate_(context) {
 }
 
 bool Floor::covers(const ledger::Work& work) const {
-  return trusted() && stored_.trusted != 0 &&
-         work <= std::max(std::min(stored_.own, copied_.own), candidate_.covered()) &&
+  return trusted() && stored_.trusted != 0 && work <= stored_.own &&
+         work <= std::max(copied_.own, candidate_.covered()) &&
          seq_ < std::min(stored_.seq, copied_.seq) + kSeqMargin;
 }
 
@@ -84,14 +84,9 @@ Instant Floor::advance(Instant now) {
                        (trusted() && seq_ >= stored_.seq + kSeqMargin / 2);
   if (!changed) return kNever;
   if (now < retry_at_) return retry_at_;
-  write(record_with({}));
-  return kNever;
-}
-
-void Floor::write(const Bytes& record) {
-  raise(Record::read(record).own);  // So it is written again if this fails.
-  ++writing_;
+  writing_ = true;
   const auto error = std::make_shared<std::string>();
+  const Bytes record = record_with({});
   context_.host.run(
       Host::Worker::validation,
       [&chain = context_.chain, record, error] {
@@ -102,11 +97,12 @@ void Floor::write(const Bytes& record) {
         }
       },
       [this, record, error](Instant done) {
-        --writing_;
+        writing_ = false;
         trouble_ = *error;
         if (error->empty()) return on_stored(record);
         retry_at_ = done + 250ms;
       });
+  return kNever;
 }
 
 }  // namespace tessera::slowpath

@@ -39,13 +39,11 @@ class Floor {
   // A record that the store may write together with a block, and what to call once it has.
   Bytes record_with(const ledger::Work& work) const;
   void on_stored(const Bytes& record);
-  // In place of that, if the store has left its sync to the next write.
-  void write(const Bytes& record);
   Candidate& candidate() { return candidate_; }
 
   // Writes what has changed.
   Instant advance(Instant now);
-  bool writing() const { return writing_ > 0 || copying_ > 0; }
+  bool writing() const { return writing_ || copying_ > 0; }
   const std::string& trouble() const { return trouble_; }
 
  private:
@@ -69,7 +67,7 @@ class Floor {
   Record copied_;
   Candidate candidate_;
   uint64_t seq_ = 0;
-  int writing_ = 0;
+  bool writing_ = false;
   int copying_ = 0;
   Instant retry_at_ = kLongAgo;
   std::string trouble_;
