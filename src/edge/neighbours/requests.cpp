@@ -35,7 +35,7 @@ void Requests::drop_unstocked() {
   queue_.cancel_if([&](transfer::Lane, const auto& reply) { return !stock_.holds(reply.block()); });
 }
 
-void Requests::on_request(wire::Channel& asker, wire::Request request, Instant now) {
+void Requests::on_request(wire::Channel& asker, const wire::Request& request, Instant now) {
   using State = wire::RequestStatus::State;
   if (request.withdraws()) {
     uplink_.on_withdrawal(asker, request.token);
@@ -65,7 +65,7 @@ void Requests::on_request(wire::Channel& asker, wire::Request request, Instant n
   wire::Channel data = asker;
   data.outbox = &port_.data_outbox();
   const auto standing = std::make_shared<const wire::Request>(request);
-  transfer::Transmission reply(data, request, std::move(block));
+  transfer::Transmission reply(data, request, block);
   reply.keepsake = standing;
   reply.bytes_per_s = uplink_.rate_for(network, now);
   if (!queue_.on_request(asker, request, lane, std::move(reply), now)) return;

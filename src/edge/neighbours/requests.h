@@ -22,7 +22,7 @@ class Requests {
 
   Requests(const Setup& setup, ServingPort& port, Stock& stock);
 
-  void on_request(wire::Channel& asker, wire::Request request, Instant now);
+  void on_request(wire::Channel& asker, const wire::Request& request, Instant now);
   // Or requests could keep any number of blocks in memory.
   void drop_unstocked();
   // Of a request from a network that has asked for little.

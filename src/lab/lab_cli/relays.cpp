@@ -32,6 +32,7 @@ constexpr Duration kCalmPatience = 10s;
 // blocks drawn by hash power, which are as rough as what they would have seen by then.
 std::string pool_percent_setting(const scenario::Plan& plan) {
   std::vector<double> powers;
+  powers.reserve(plan.scenario.pools);
   for (uint32_t pool = 0; pool < plan.scenario.pools; ++pool)
     powers.push_back(plan.clients[plan.scenario.client_of_pool(pool)].hash_percent);
   std::mt19937_64 random(plan.scenario.seed);

@@ -308,7 +308,8 @@ std::string describe(const Status& status) {
     row("pool", describe_pool(pool));
     const Status sites = pool.value("sites", Status::array());
     for (const Status& site : sites) {
-      if (sites.size() > 1 || site["name"] != "") row("  site", describe_site(site));
+      if (sites.size() > 1 || !site["name"].get<std::string>().empty())
+        row("  site", describe_site(site));
     }
   }
   if (status.value("crowded", false))

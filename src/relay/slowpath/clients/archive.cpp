@@ -139,14 +139,13 @@ fastpath::Place Archive::charge(const wire::Channel& client, uint64_t datagrams,
   return context_.order.place(asker, 0, now);
 }
 
-void Archive::serve(Waiting& asked, transfer::PreparedBlockPtr prepared, Instant now) {
+void Archive::serve(Waiting& asked, const transfer::PreparedBlockPtr& prepared, Instant now) {
   auto& [channel, request, place] = asked;
   if (!prepared ||
       !transfer::ranges_fit(request.range_span(), prepared->bytes(request.part).size()))
     return channel.send(wire::RequestStatus{request.token, State::absent});
   request.patience_ms = std::min(request.patience_ms, kMostPatienceMs);
-  queue_for(channel).on_request(channel, request, place, {channel, request, std::move(prepared)},
-                                now);
+  queue_for(channel).on_request(channel, request, place, {channel, request, prepared}, now);
 }
 
 void Archive::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {

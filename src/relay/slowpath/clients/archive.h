@@ -52,7 +52,7 @@ class Archive {
   void on_loaded(const ledger::Hash& hash, const transfer::PreparedBlockPtr& prepared, Instant now);
   transfer::PreparedBlockPtr at_hand(const ledger::Hash& hash);
   fastpath::Place charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
-  void serve(Waiting& asked, transfer::PreparedBlockPtr prepared, Instant now);
+  void serve(Waiting& asked, const transfer::PreparedBlockPtr& prepared, Instant now);
   transfer::SendQueue& queue_for(const wire::Channel& channel) {
     return channel.to_client ? to_clients_ : to_peers_;
   }
