@@ -142,6 +142,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-50](client-50-gap-beside-a-delivering-neighbour.md) | A false `gap` beside a neighbour that is slow, or busy delivering |  |
 | [client-51](client-51-gap-never-filled-through-a-neighbour.md) | A gap stays open although a neighbour can fill it |  |
 | [client-53](client-53-gap-stays-open-behind-a-narrow-path.md) | A gap stays open beside a neighbour while its keepers answer only questions |  |
+| [client-56](client-56-defaulter-withdraws-its-verdict.md) | A holder that had just defaulted withdrew the verdict |  |
 | [client-57](client-57-ordered-keeps-replaced-blocks.md) | The ordered stream kept blocks that a shorter branch had replaced |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
