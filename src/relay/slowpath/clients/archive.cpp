@@ -157,7 +157,7 @@ void Archive::on_request(wire::Channel& channel, const wire::Request& request, I
       channel.to_client ? nullptr : quarantine_.find(request.block);
   if (quarantined != nullptr) return serve(asked, quarantined->arrival.prepared, now);
   if (transfer::PreparedBlockPtr prepared = at_hand(request.block))
-    return serve(asked, std::move(prepared), now);
+    return serve(asked, prepared, now);
   const std::optional<wire::BlockInfo> info = inventory_.describe(request.block);
   if (!info) return serve(asked, nullptr, now);
 
