@@ -28,7 +28,7 @@ static_assert(sizeof(Catalogue) + sizeof(Signature) <= kMaxStatementBytes);
 
 // Sealed, from a serving client to a relay or a serving port. It is answered by Words.
 struct AskCatalogue {
-  static constexpr Type kType = Type{0x7c};
+  static constexpr Type kType = Type::ask_catalogue;
   uint8_t hops = 0;  // serving clients that have passed any of these up
   List<ledger::Hash, decltype(Catalogue::entries)::static_capacity> blocks;
   TESSERA_FIELDS(hops, blocks)
@@ -36,7 +36,7 @@ struct AskCatalogue {
 
 // Sealed, to a client.
 struct Word {
-  static constexpr Type kType = Type{0x56};
+  static constexpr Type kType = Type::word;
   uint8_t kind = 0;  // that of a Catalogue, a Manifest or an Announcement
   ByteView statement;
   TESSERA_FIELDS(kind, statement)
@@ -49,7 +49,7 @@ inline constexpr uint32_t kTakesWords = 1;
 // datagram for each block and asker. A word goes with the first answer that it is about, so that
 // neither is lost or overtaken alone.
 struct Descriptions {
-  static constexpr Type kType = Type{0x5f};
+  static constexpr Type kType = Type::descriptions;
   decltype(Describe::blocks) denied;
   List<Description, 4> held;
   Word word;  // It may be empty.

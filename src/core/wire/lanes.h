@@ -33,7 +33,7 @@ struct LaneTerms {
 // Replaces all that its sender holds at this parent, for as long as a subscription or a watch lasts
 // there. With no lanes it is not answered.
 struct HoldLanes {
-  static constexpr Type kType = Type{0x74};
+  static constexpr Type kType = Type::hold_lanes;
   uint32_t serial = 0;
   LaneTerms terms;
   List<Lane, kLanes> lanes;  // by rank
@@ -42,7 +42,7 @@ struct HoldLanes {
 
 // The answer. It comes again when the parent takes a lane back, or loses or regains its relays.
 struct LanesHeld {
-  static constexpr Type kType = Type{0x75};
+  static constexpr Type kType = Type::lanes_held;
   uint32_t serial = 0;
   uint8_t granted = 0;  // the first so many
   uint8_t hops = 0;     // serving clients between the parent and a relay
@@ -57,7 +57,7 @@ struct LanesHeld {
 
 // Leads the data datagrams of one stripe. A client that has the manifest can do without it.
 struct StripeFollows {
-  static constexpr Type kType = Type{0x76};
+  static constexpr Type kType = Type::stripe_follows;
   Object object = Object::head;
   uint8_t stripe = 0;
   bool holds_object = false;  // The parent can be asked for any of its stripes,
@@ -70,7 +70,7 @@ struct StripeFollows {
 // From one who holds a lane. It replaces what that parent still has to send it of this stripe, so
 // with no ranges it stops a push.
 struct AskStripe {
-  static constexpr Type kType = Type{0x77};
+  static constexpr Type kType = Type::ask_stripe;
   ledger::Hash block{};
   Object object = Object::head;
   uint8_t stripe = 0;

@@ -10,7 +10,7 @@ inline constexpr Follow::Wish kReportForPushes{3};
 
 // A PageList, and a slice of the sketch of its last page. All slices come in one train.
 struct PagePush {
-  static constexpr Type kType = Type{0x6e};
+  static constexpr Type kType = Type::page_push;
   // About 550 transactions. A larger page is only listed, and waits its turn in the Order.
   static constexpr size_t kMostSlices = 4;
   PageList list;

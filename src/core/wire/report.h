@@ -20,7 +20,7 @@ inline uint32_t short_name(const ledger::Hash& block) {
 }
 
 struct Report {
-  static constexpr Type kType = Type{0x7f};
+  static constexpr Type kType = Type::report;
   enum class Route : uint8_t { relay, neighbours, one_way, leaving };
   struct Held {
     uint32_t block = 0;   // its short_name()

@@ -11,8 +11,9 @@
 
 namespace tessera::wire {
 
-inline constexpr std::array kRiderTypes{Type::subscribe,      Type::forecast, Type::ask_next_roster,
-                                        Type::ask_neighbours, Type{0x74},     Type{0x7f}};
+inline constexpr std::array kRiderTypes{Type::subscribe,       Type::forecast,
+                                        Type::ask_next_roster, Type::ask_neighbours,
+                                        Type::hold_lanes,      Type::report};
 // Of all riders together. One of each type that a client sends takes 220 at most.
 inline constexpr size_t kMostRiderBytes = 256;
 

@@ -39,8 +39,6 @@ using fastpath::Verdict;
 using wire::Type;
 
 inline constexpr uint64_t kSecond = 1'000'000'000;
-// A client that hears no relay can get no pass, so its voucher must do. See wire/report.h.
-inline constexpr Type kReport{0x7f};
 
 // A debt can reach twice the burst, so whoever keeps up a higher rate stays over the share.
 constexpr fastpath::Tariff rate(uint64_t per_s, uint64_t burst) {
@@ -135,7 +133,8 @@ Verdict read_claim(Datagram& packet, uint64_t now, Claim& claim) {
   Account account = kUnproven;
   if (claim.payer.proven) {
     account = join ? kJoins : slow ? kSlow : type == Type::poll ? kPolls : kRequests;
-  } else if (wire::may_be_blind(type, pool) || (carried && vouched && type == kReport)) {
+  } else if (wire::may_be_blind(type, pool) || (carried && vouched && type == Type::report)) {
+    // A client that hears no relay can get no pass, so its voucher must do. See wire/report.h.
     account = kBlind;
   } else if (type != Type::poll) {
     return Verdict::unproven;

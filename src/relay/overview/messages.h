@@ -52,7 +52,7 @@ struct PassageNews {
 
 // Goes to every peer once a second, and whenever it is full.
 struct News {
-  static constexpr wire::Type kType = wire::Type{0x4d};
+  static constexpr wire::Type kType = wire::Type::news;
   uint32_t run = 0;  // new at every start
   uint32_t serial = 0;
   Vitals vitals;
@@ -63,14 +63,14 @@ struct News {
 };
 
 struct AskRecord {
-  static constexpr wire::Type kType = wire::Type{0x4e};
+  static constexpr wire::Type kType = wire::Type::ask_record;
   uint32_t offset = 0;
 
   TESSERA_FIELDS(offset)
 };
 
 struct RecordPiece {
-  static constexpr wire::Type kType = wire::Type{0x4f};
+  static constexpr wire::Type kType = wire::Type::record_piece;
   uint64_t checksum = 0;  // of the whole, which tells one copy from the next
   uint32_t age_ms = 0;
   uint32_t size = 0;
