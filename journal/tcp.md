@@ -52,6 +52,6 @@ Two changes lie between the versions, and each has cells that the other cannot t
 ## Limits
 
 At 600 ms a client's last proof runs out about 3.1 s after a block. With no mempool, on a line that also loses packets, it says `stale` until the
-block is in. So may one that is catching up on a slow line: [deadline-40](bugs/deadline-40-new-block-behind-streamed-backlog.md).
+block is in.
 
 Behind an onion service all clients come from one address, and so share one network's places and budget.

@@ -17,13 +17,11 @@ import time
 
 from kit.bridges import save
 from kit.followers import host_on_line, padded, padded_chain, relays_for_other_hosts
-from kit.harness import DIR, known_bug, output, sh, state, until, verdict
+from kit.harness import DIR, output, sh, state, until, verdict
 from kit.neighbours import hashes, status, tip_of
 from kit.tcp import PORT, circuit, follower, lapses, socks_server, volunteer
 
 PLACES, TOR, NEW_AT = 512, "--tor" in sys.argv, int(os.environ.get("NEW_AT", 3))
-if TOR and NEW_AT:
-    known_bug("deadline-40")
 resource.setrlimit(resource.RLIMIT_NOFILE, (1024, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
 relays_for_other_hosts()
 blocks = padded_chain(3 if TOR else 10, 750_000)

@@ -20,6 +20,9 @@ inline bool is_stand_in(const Endpoint& address) {
 
 // No host has this address.
 inline constexpr HostAddress kByStream{0xff, 0xff, 't', 'c', 'p'};
+// In its place, on what a server sends of blocks below its tip. A stream queues what a slow line
+// would lose, and a new block must pass that queue.
+inline constexpr HostAddress kByStreamLast{0xff, 0xff, 't', 'c', 'p', 1};
 
 // Such a path loses nothing, so to ask again only doubles the bytes. But it stands still for a
 // round trip in a slow start, and for two when a segment is sent again. Tor's round trip is 600 ms.

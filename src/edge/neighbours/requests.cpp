@@ -1,5 +1,7 @@
 #include "neighbours/requests.h"
 
+#include "wire/by_stream.h"
+
 namespace tessera::neighbours {
 namespace {
 
@@ -64,6 +66,8 @@ void Requests::on_request(wire::Channel& asker, const wire::Request& request, In
 
   wire::Channel data = asker;
   data.outbox = &port_.data_outbox();
+  if ((old || passed) && data.path.source == wire::kByStream)
+    data.path.source = wire::kByStreamLast;
   const auto standing = std::make_shared<const wire::Request>(request);
   transfer::Transmission reply(data, request, block);
   reply.keepsake = standing;

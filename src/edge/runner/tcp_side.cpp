@@ -102,8 +102,9 @@ bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) 
     tunnels_.send_train(path.remote, train, stride);
     return true;
   }
-  if (!port_ || path.source != wire::kByStream) return false;
-  port_->send_train(path.remote, train, stride);
+  if (!port_ || (path.source != wire::kByStream && path.source != wire::kByStreamLast))
+    return false;
+  port_->send_train(path, train, stride);
   return true;
 }
 

@@ -72,10 +72,11 @@ void Port::remove_failed() {
   clients_.remove_if([](const Client& client) { return !client.connection->failure().empty(); });
 }
 
-void Port::send_train(const wire::Endpoint& to, ByteView train, size_t stride) {
+void Port::send_train(const wire::Path& path, ByteView train, size_t stride) {
   for (const Client& client : clients_) {
-    if (client.channel.path.remote == to)
-      return client.connection->stream().send_train(train, stride);
+    if (client.channel.path.remote == path.remote)
+      return client.connection->stream().send_train(train, stride,
+                                                    path.source == wire::kByStreamLast);
   }
 }
 

@@ -29,7 +29,7 @@ class Port {
 
   void watch(Polled& polled, Instant now);
   void receive(const Polled& polled, Instant now, const Take& take);
-  void send_train(const wire::Endpoint& to, ByteView train, size_t stride);
+  void send_train(const wire::Path& path, ByteView train, size_t stride);
   // Call it at least once a second.
   void flush(Instant now);
 

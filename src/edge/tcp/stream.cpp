@@ -39,12 +39,12 @@ Stream::Stream(Instant now, bool by_proxy)
       confirmed_at_(now),
       heard_(now) {}
 
-void Stream::send_train(ByteView train, size_t stride) {
+void Stream::send_train(ByteView train, size_t stride, bool history) {
   assert(stride > 0 && std::min(stride, train.size()) <= wire::kMaxDatagram);
   for (size_t at = 0; at < train.size(); at += stride) {
     const ByteView datagram = train.subspan(at, std::min(stride, train.size() - at));
     const bool bulk = is_bulk(datagram);
-    Queue& queue = bulk ? bulk_ : others_;
+    Queue& queue = history ? history_ : bulk ? bulk_ : others_;
     if (queue.bytes + datagram.size() > (bulk ? kMostBulkBytes : kMostOtherBytes)) continue;
     queue.bytes += datagram.size();
     queue.datagrams.emplace_back(datagram.begin(), datagram.end());
@@ -67,15 +67,20 @@ void Stream::frame_next(Queue& queue, Instant now) {
   queue.datagrams.pop_front();
 }
 
+void Stream::frame_up_to(double unconfirmed, Queue& queue, Instant now) {
+  while (queue.bytes > 0 && static_cast<double>(unconfirmed_) < unconfirmed &&
+         output_.size() < kChunkBytes)
+    frame_next(queue, now);
+}
+
 ByteView Stream::output(Instant now) {
   assert(written_ <= output_.size());
   if (written_ < output_.size()) return ByteView(output_).subspan(written_);
   output_.clear();
   written_ = 0;
   while (others_.bytes > 0) frame_next(others_, now);
-  const auto most = static_cast<size_t>(bulk_.bytes > 0 ? window(now) : 0);
-  while (bulk_.bytes > 0 && unconfirmed_ < most && output_.size() < kChunkBytes)
-    frame_next(bulk_, now);
+  frame_up_to(window(now), bulk_, now);
+  frame_up_to(std::max<double>(kLeastWindow, lately_confirmed(now)), history_, now);
   if (to_confirm_ >= (now >= confirm_at_ || !output_.empty() ? 1 : kConfirmAtOnce)) {
     append_plain(output_, Length{0});
     append_plain(output_, static_cast<uint32_t>(std::exchange(to_confirm_, 0)));

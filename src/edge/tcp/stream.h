@@ -4,10 +4,12 @@
 // and four bytes that confirm so many more bytes of the other end's datagrams; or 0xffff and
 // padding.
 //
-// 1. *Bulk* is the data and the headers of blocks. All else overtakes it. Each keeps its order.
+// 1. *Bulk* is the data and the headers of blocks. All else overtakes it, and the rest of it
+//    overtakes what is sent as *history*. Each of the three keeps its order.
 // 2. No more bulk is unconfirmed than was confirmed in the last busy second, and kLeastWindow.
 //    Proxies and kernels would buffer megabytes, in which nothing can overtake. So a proof of
 //    freshness waits behind a download for a second, and the time of kLeastWindow, at most.
+//    History has only the greater of the two, since a new block waits behind it in each round trip.
 // 3. What finds its queue full is lost, as any datagram may be.
 // 4. A stream is dead once nothing of what it sent has been confirmed for kPatience, or nothing has
 //    come for kLongestSilence.
@@ -43,7 +45,7 @@ class Stream {
 
   explicit Stream(Instant now, bool by_proxy = false);
 
-  void send_train(ByteView train, size_t stride);
+  void send_train(ByteView train, size_t stride, bool history = false);
   // What is to be written next. It is empty if nothing may be. Ask at least once a second.
   ByteView output(Instant now);
   void on_written(size_t bytes) { written_ += bytes; }
@@ -54,10 +56,10 @@ class Stream {
 
   // The other end's opening has come.
   bool is_open() const { return open_; }
-  size_t bulk_bytes() const { return bulk_.bytes; }
+  size_t bulk_bytes() const { return bulk_.bytes + history_.bytes; }
   // How long its bulk would take at the present rate, in seconds.
-  double backlog(Instant now) const { return static_cast<double>(bulk_.bytes) / window(now); }
-  void drop_bulk() { bulk_ = {}; }
+  double backlog(Instant now) const { return static_cast<double>(bulk_bytes()) / window(now); }
+  void drop_bulk() { bulk_ = history_ = {}; }
 
  private:
   struct Queue {
@@ -69,11 +71,13 @@ class Stream {
   double window(Instant now) const { return kLeastWindow + lately_confirmed(now); }
   double lately_confirmed(Instant now) const;
   void frame_next(Queue& queue, Instant now);
+  void frame_up_to(double unconfirmed, Queue& queue, Instant now);
   bool on_confirmed(uint32_t bytes, Instant now);
 
   bool by_proxy_;
   bool provoked_ = false;  // A datagram has come since the last output was made.
   Instant bulk_came_ = kLongAgo;
+  Queue history_;
   Queue bulk_;
   Queue others_;
   Bytes output_;

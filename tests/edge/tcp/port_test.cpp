@@ -53,7 +53,7 @@ class Ports : public testing::Test {
   static bool has_ended(const Client& client) { return !client.connection.failure().empty(); }
   void send(const Client& to, size_t bytes) {
     const Bytes train(50'000);
-    for (; bytes > 0; bytes -= train.size()) port.send_train(to.address, train, 1000);
+    for (; bytes > 0; bytes -= train.size()) port.send_train({to.address}, train, 1000);
   }
 
   const Instant now{1h};
@@ -84,7 +84,7 @@ TEST_F(Ports, ThoseWhoDoNotReadLoseTheirOwnBulkOnly) {
   size_t kept = 0;
   for (Client& each : clients) {
     if (std::exchange(each.reads, true)) continue;
-    port.send_train(each.address, Bytes(1), 1);
+    port.send_train({each.address}, Bytes(1), 1);
     run_until([&] { return each.bytes % 2 == 1; });
     kept += each.bytes;
   }

@@ -68,6 +68,15 @@ TEST_F(Streams, DatagramsComeWholeHoweverTheBytesAreCutAndBulkComesLast) {
   EXPECT_THAT(taken, ElementsAre(proof, piece, last));
 }
 
+TEST_F(Streams, ANewBlockPassesHistory) {
+  const Bytes of_tip = datagram(Type::data, 1200, 1);
+  server.send_train(piece, piece.size(), true);
+  send(of_tip);
+  send(proof);
+  ASSERT_TRUE(give(client, drain(server)));
+  EXPECT_THAT(taken, ElementsAre(proof, of_tip, piece));
+}
+
 TEST_F(Streams, AProofWaitsLittleBehindADownloadOnTheSlowestLine) {
   send_bulk(4'000'000);
   play(10s, 125'000, 100ms);
