@@ -63,6 +63,9 @@ struct GreedyOrder {
   // Each client takes each new tip just once, a part from every relay, so that nothing but the age
   // of its tickets tells it from an honest one.
   bool modest = false;
+  // In place of requests, each holds a lane at every relay as a server, and asks for stripes. A
+  // modest one asks each relay just once for a tip, so that none of them sees it in debt.
+  bool lanes = false;
 };
 std::unique_ptr<Attack> greedy(const Scope& scope, const GreedyOrder& order);
 

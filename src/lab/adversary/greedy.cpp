@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "adversary/attackers.h"
+#include "wire/lanes.h"
 
 namespace tessera::adversary {
 namespace {
@@ -112,13 +113,67 @@ class Greed final : public Tactic {
   uint64_t requests_ = 0;
 };
 
+class LaneGreed final : public Tactic {
+ public:
+  LaneGreed(const GreedyOrder& order, size_t contacts) : order_(order), holds_(contacts) {}
+
+  void visit(Contact& contact, Instant now) override {
+    Hold& hold = holds_[contact.index];
+    const bool has_struck = now >= order_.strike;
+    if (now >= hold.renew_at) {
+      hold.renew_at = now + (has_struck && !order_.modest ? kSubscribeGap : kRenewalGap);
+      contact.channel.send(wire::Subscribe{});
+      contact.channel.send(wire::HoldLanes{.terms = {.object = wire::Object::body,
+                                                     .passed_on = wire::kLanes,
+                                                     .line_kbit = kLineKbit,
+                                                     .most_bytes = UINT32_MAX},
+                                           .lanes = {wire::Lane{}}});
+    }
+    if (!contact.tip) return;
+    const ledger::Hash tip = contact.tip->header.hash();
+    const bool is_new = std::exchange(hold.tip, tip) != tip;
+    if (!has_struck || !hold.granted || (order_.modest && !is_new)) return;
+    for (uint8_t stripe = 1; stripe < wire::kLanes - wire::kSpareLanes; ++stripe) {
+      contact.channel.send(wire::AskStripe{.block = tip,
+                                           .object = wire::Object::body,
+                                           .stripe = stripe,
+                                           .kbit = kLineKbit,
+                                           .ranges = {{0, kMostStripePieces * wire::kPieceBytes}}});
+    }
+  }
+
+  void on_sealed(Contact& contact, const wire::Sealed& sealed, Instant /*now*/) override {
+    if (sealed.type() != wire::LanesHeld::kType) return;
+    if (const auto held = wire::parse<wire::LanesHeld>(sealed.payload))
+      holds_[contact.index].granted = held->granted > 0;
+  }
+
+ private:
+  static constexpr Duration kRenewalGap = wire::kSubscriptionLife / 3;
+  static constexpr uint32_t kLineKbit = 100'000;
+  static constexpr uint32_t kMostStripePieces = 1000;
+
+  struct Hold {
+    Instant renew_at = kLongAgo;
+    ledger::Hash tip{};
+    bool granted = false;
+  };
+
+  GreedyOrder order_;
+  std::vector<Hold> holds_;  // by contact
+};
+
 class Greedy final : public Attack {
  public:
   Greedy(const Scope& scope, const GreedyOrder& order) {
     for (uint32_t first = 0; first < order.clients; first += kClientsPerThread) {
       const uint32_t members = std::min(kClientsPerThread, order.clients - first);
-      Greed& greed = tactics_.emplace_back(order, members, scope.relays.size());
-      groups_.emplace_back(scope, first, members, greed, order.join_gap);
+      if (order.lanes) {
+        tactics_.push_back(std::make_unique<LaneGreed>(order, members * scope.relays.size()));
+      } else {
+        tactics_.push_back(std::make_unique<Greed>(order, members, scope.relays.size()));
+      }
+      groups_.emplace_back(scope, first, members, *tactics_.back(), order.join_gap);
     }
   }
 
@@ -129,7 +184,7 @@ class Greedy final : public Attack {
   }
 
  private:
-  std::deque<Greed> tactics_;
+  std::vector<std::unique_ptr<Tactic>> tactics_;
   std::deque<Attackers> groups_;
 };
 

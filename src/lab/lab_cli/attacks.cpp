@@ -125,7 +125,7 @@ Instant Attacks::start_or_end_load(Running& attack, const std::vector<wire::Endp
                                 spoof, clock_.instant(event.when.begin), flood->train})
             : adversary::greedy(scope(&event), {greedy->clients, blocks_.prefix(),
                                                 clock_.instant(event.when.begin + greedy->quiet),
-                                                greedy->join_gap, greedy->renew, greedy->modest});
+                                                greedy->join_gap, greedy->renew, greedy->modest, greedy->lanes});
   return clock_.instant(std::min(event.when.end, plan_.run.end));
 }
 

@@ -43,6 +43,7 @@ void read_greedy(const Table& table, const Scenario& /*scenario*/, Event& event)
   }
   greedy.renew = table.get("renew", false);
   greedy.modest = table.get("modest", false);
+  greedy.lanes = table.get("lanes", false);
   event.action = greedy;
   event.details = fmt::format("{} clients", greedy.clients);
 }
@@ -168,7 +169,7 @@ struct Verb {
 std::vector<Verb> verbs() {
   return {
       {"flood", {"relays", "kind", "packets_per_s", "spoof", "train"}, read_flood},
-      {"greedy", {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest"}, read_greedy},
+      {"greedy", {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest", "lanes"}, read_greedy},
       {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
       {"hijack", {"prefixes", "cut_mining_percent", "mode", "aim"}, read_hijack},
       {"cut", {"class", "mode"}, read_cut},

@@ -113,6 +113,7 @@ struct Greedy {
   Duration join_gap{};
   bool renew = false;
   bool modest = false;
+  bool lanes = false;
 };
 struct Poison {
   enum class Kind : uint8_t { flawed, mutant, stall };
