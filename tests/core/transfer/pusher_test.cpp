@@ -16,6 +16,9 @@ using wire::Object;
 class Pushing : public testing::Test, public Pusher::Owner {
  protected:
   bool may_push(const wire::Channel& /*to*/, Instant /*now*/) const override { return welcome; }
+  uint32_t rank(const wire::Channel& to, Instant /*now*/) const override {
+    return to.path.remote == elder ? 0 : 1;
+  }
   void TearDown() override { pusher.check(); }
 
   static wire::Endpoint address(uint8_t network, uint8_t host = 1) {
@@ -59,6 +62,7 @@ class Pushing : public testing::Test, public Pusher::Owner {
   const StripeLayout& body = objects.body->layout();
   wire::LaneTerms terms{.object = Object::body, .line_kbit = 400'000, .most_bytes = UINT32_MAX};
   bool welcome = true;
+  const wire::Endpoint elder = address(200);
   Instant now{1h};
   Recorder outbox;
   Pacer port{mbit_to_bytes_per_s(16)};
@@ -167,6 +171,34 @@ TEST_F(Pushing, AsksBringAHolderAnObjectsWorthAndAStrangerNothing) {
     sent += run_for(100ms).size();
   }
   EXPECT_EQ(sent, body.needed * body.pieces());
+}
+
+TEST_F(Pushing, NewcomersWhoPoseAsServersNeitherPassAnElderNorShutItsAsksOut) {
+  hold(elder, {0});
+  terms.passed_on = 1;
+  for (uint8_t network = 0; network < 10; ++network) hold(address(network), {0});
+  pusher.add(cargo(), now);
+  for (uint8_t network = 0; network < 10; ++network) {
+    for (uint8_t stripe = 1; stripe < wire::kCodedStripes; ++stripe)
+      ask(address(network), stripe, {{0, body.sent_bytes()}});
+  }
+  ask(elder, 1, {{0, body.sent_bytes()}});
+  const Duration both = port.time_for(2 * body.pieces() * kWireBytesPerDatagram);
+  EXPECT_EQ(std::ranges::count(run_for(both * 5 / 4), elder), 2 * body.pieces());
+}
+
+TEST_F(Pushing, ItIsOverdrawnByWhatAFullTableWouldTakeUntilTheNextObject) {
+  for (uint8_t network = 0; network < 5; ++network) hold(address(network), {0});
+  pusher.add(cargo(), now);
+  for (uint8_t network = 0; network < 5; ++network)
+    ask(address(network), 1, {{0, body.sent_bytes()}});
+  run_for(2s);
+  EXPECT_FALSE(pusher.overdrawn());
+  ask(address(0), 2, {{0, body.sent_bytes()}});
+  run_for(1s);
+  EXPECT_TRUE(pusher.overdrawn());
+  pusher.add(cargo(Object::head), now);
+  EXPECT_FALSE(pusher.overdrawn());
 }
 
 TEST_F(Pushing, AFalseManifestWithTrueDigestsHasOtherTokens) {

@@ -3,8 +3,10 @@
 namespace tessera::transfer {
 
 LaneTable::LaneTable(double most_bytes_per_s, Duration life)
-    : places_(1 +
-              static_cast<size_t>(most_bytes_per_s * to_seconds(kMostLoad) / kUsualStripeBytes)),
+    : most_lanes_(std::min(
+          kMostLanes,
+          1 + static_cast<size_t>(most_bytes_per_s * to_seconds(kMostLoad) / kUsualStripeBytes))),
+      places_(most_lanes_),
       life_(life) {
   set_rate(most_bytes_per_s);
 }

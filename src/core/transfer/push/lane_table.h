@@ -18,6 +18,9 @@ class LaneTable {
  public:
   // With the largest blocks that is 2.7 s, which leaves a repair the rest of P2's 5 s.
   static constexpr Duration kMostLoad = 1s;
+  // Each change walks the table, which at this size takes about 0.1 ms. One relay in eight gives
+  // 150,000 clients 4,700 lanes.
+  static constexpr size_t kMostLanes = 8192;
 
   struct Holder {
     wire::Channel channel;
@@ -40,6 +43,7 @@ class LaneTable {
   std::span<Holder> holders(Instant now);
   Holder* find(const wire::Endpoint& address);
   size_t lanes() const { return places_.size(); }
+  size_t most_lanes() const { return most_lanes_; }
   void check() const;
 
  private:
@@ -52,6 +56,7 @@ class LaneTable {
   void keep_places(const wire::Endpoint& address, size_t count);
   void answer(Holder& holder, bool welcome = true) const;
 
+  size_t most_lanes_;
   Places<Place> places_;
   std::vector<Holder> holders_;  // the oldest first
   Duration life_;

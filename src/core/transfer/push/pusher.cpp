@@ -13,6 +13,8 @@ constexpr uint32_t kMostMendedBytes = 16 * kPieceBytes;
 // About a millisecond of system calls.
 constexpr int kTrainsPerAdvance = 96;
 
+uint64_t hash_of(const wire::Endpoint& holder) { return wire::siphash({}, bytes_of(holder)); }
+
 // With a small object it is worth joining in one train.
 void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
   wire::StripeFollows follows{cargo.object,      stripe, cargo.whole != nullptr,
@@ -50,8 +52,14 @@ void Pusher::queue(LaneTable::Holder& holder, const Turn& turn, Push push) {
   push.ready_at = turn.kind == Kind::lane
                       ? std::shared_ptr<Instant>(holder.clocks, &holder.clocks->at(push.stripe))
                       : std::make_shared<Instant>(kLongAgo);
-  pushes_.emplace(turn, std::move(push));
+  by_holder_.emplace(hash_of(holder.channel.path.remote), pushes_.emplace(turn, std::move(push)));
   poke();
+}
+
+Pusher::Pushes::iterator Pusher::remove(Pushes::iterator push) {
+  const auto [first, last] = by_holder_.equal_range(hash_of(push->second.channel.path.remote));
+  by_holder_.erase(std::find_if(first, last, [&](const auto& its) { return its.second == push; }));
+  return pushes_.erase(push);
 }
 
 void Pusher::add(const CargoPtr& cargo, Instant now) {
@@ -63,11 +71,6 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
   stored_.push_back({cargo});
   last_added_ = std::max(now, last_added_ + Duration(1));  // Those of one moment keep their order.
   poke();
-  // The two objects of a block take their turns together.
-  Instant since = now;
-  for (const auto& [turn, push] : pushes_) {
-    if (turn.kind == Kind::lane && push.block == cargo->block) since = turn.since;
-  }
   const StripeLayout& layout = cargo->layout;
   const bool is_head = cargo->object == wire::Object::head;
   for (LaneTable::Holder& holder : table_.holders(now)) {
@@ -75,33 +78,38 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
     if (cargo->manifest.object_for(terms.object) != cargo->object || !takes(terms, layout) ||
         !setup_.owner.may_push(holder.channel, now))
       continue;
+    const uint32_t rank = setup_.owner.rank(holder.channel, now);
     for (const wire::Lane& lane : lanes_in_use({lanes.data(), lanes.size()}, layout)) {
       // A server can send no body and no missing transaction until it has all of a head.
       const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
       const uint32_t kbit = lane_kbit(terms, lane, layout);
       queue(holder,
-            {layout.needed == 1 ? Kind::ahead : Kind::lane, last_added_,
-             !setup_.owner.goes_first(holder.channel), !waited_for,
+            {rank, layout.needed == 1 ? Kind::ahead : Kind::lane, last_added_, !waited_for,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
              RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, cargo});
     }
   }
+  size_t on_lanes = 0;
+  for (const auto& [turn, push] : pushes_) on_lanes += push.asked ? 0 : push.rest.bytes();
+  allowance_bytes_ =
+      std::max({allowance_bytes_, on_lanes, table_.most_lanes() * layout.sent_bytes()});
 }
 
 void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now) {
   ptrdiff_t waiting = 0;
-  bool repeats = false;
-  std::erase_if(pushes_, [&](const auto& entry) {
-    const Push& push = entry.second;
-    if (push.channel.path.remote != from) return false;
-    const bool same =
-        push.block == ask.block && push.object == ask.object && push.stripe == ask.stripe;
-    waiting += push.asked && !same ? 1 : 0;
-    repeats |= same && !push.begun && !ask.ranges.empty();
-    return same && !repeats;
-  });
-  if (repeats) return;  // It keeps its place.
+  for (auto [next, last] = by_holder_.equal_range(hash_of(from)); next != last;) {
+    const Pushes::iterator entry = next++->second;
+    const Push& push = entry->second;
+    if (push.channel.path.remote != from) continue;
+    if (push.block != ask.block || push.object != ask.object || push.stripe != ask.stripe) {
+      waiting += push.asked ? 1 : 0;
+    } else if (!push.begun && !ask.ranges.empty()) {
+      return;  // It keeps its place.
+    } else {
+      remove(entry);
+    }
+  }
   RangeSet ranges;
   for (const Range& range : ask.ranges) {
     if (range.begin >= range.end || range.begin % kPieceBytes != 0 || range.end % kPieceBytes != 0)
@@ -110,12 +118,15 @@ void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Inst
   }
   LaneTable::Holder* holder = table_.find(from);
   if (ranges.empty() || holder == nullptr || ask.stripe >= wire::kCodedStripes ||
-      waiting >= kMostAsked || pushes_.size() > kMostCargoes * table_.lanes() / 2 + kMostAsked ||
-      !setup_.owner.may_push(holder->channel, now))
+      waiting >= kMostAsked || !setup_.owner.may_push(holder->channel, now))
     return;
-  const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0 ||
-                          setup_.owner.goes_first(holder->channel);
-  queue(*holder, {.kind = goes_ahead ? Kind::ahead : Kind::asked, .since = now},
+  const uint32_t rank = setup_.owner.rank(holder->channel, now);
+  if (pushes_.size() > kMostCargoes * table_.lanes() / 2 + kMostAsked) {
+    if (pushes_.rbegin()->first.rank <= rank) return;
+    remove(std::prev(pushes_.end()));
+  }
+  const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0;
+  queue(*holder, {rank, goes_ahead ? Kind::ahead : Kind::asked, now},
         {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
          now + kPushLife, true});
 }
@@ -128,7 +139,7 @@ bool Pusher::load(Push& push) {
     const StripeLayout& layout = push.cargo->layout;
     push.rest.remove({layout.sent_bytes(), UINT32_MAX});
     uint32_t& asked = std::ranges::find(stored_, push.cargo, &Stored::cargo)
-                          ->asked_bytes[wire::siphash({}, bytes_of(push.channel.path.remote))];
+                          ->asked_bytes[hash_of(push.channel.path.remote)];
     if (asked >= layout.needed * layout.sent_bytes()) push.rest = {};
     asked += push.rest.bytes();
   }
@@ -151,7 +162,9 @@ size_t Pusher::send_train(Push& push, Instant now) {
   const std::vector<Range> ranges = push.rest.take_front(pieces * kPieceBytes, SIZE_MAX);
   thread_local TrainBuffer buffer;
   Packer packer({.token = token}, *push.bytes, ranges, push.rest.bytes() / kPieceBytes);
-  setup_.owner.on_pushed(channel, *push.cargo, packer.send_train(channel, buffer), now);
+  const uint32_t datagrams = packer.send_train(channel, buffer);
+  allowance_bytes_ -= std::min(allowance_bytes_, size_t{datagrams} * kPieceBytes);
+  setup_.owner.on_pushed(channel, *push.cargo, datagrams, now);
   channel.outbox = outbox;
   return joiner.wire_bytes();
 }
@@ -165,7 +178,7 @@ Instant Pusher::advance(double part, Instant now) {
     Push& push = next->second;
     const bool at_hand = load(push);
     if (push.rest.empty() || now >= push.expires) {
-      next = pushes_.erase(next);
+      next = remove(next);
       continue;
     }
     if (!at_hand || now < *push.ready_at) {
@@ -193,6 +206,7 @@ Instant Pusher::advance(double part, Instant now) {
 
 void Pusher::check() const {
   table_.check();
+  assert(by_holder_.size() == pushes_.size());
   assert(stored_.size() <= kMostCargoes);
   assert(pushes_.empty() || due_ != kNever);
 }

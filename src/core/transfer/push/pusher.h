@@ -1,12 +1,13 @@
 // Pushes stripes down the lanes that clients hold at one parent: a relay or a serving client.
 //
 // 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
-// 2. Each lane keeps to its own rate, and all to the port's. Of those that may send, first go
-//    mends, small objects and what servers and pools ask for, then lanes, and then what others ask
-//    for. Among lanes, the earlier block goes first, then a relay's pools, those that others wait
-//    for, and those that take longest.
+// 2. Each lane keeps to its own rate, and all to the port's. Holders go by the owner's ranks,
+//    since all else is their own word. Within a rank, first go mends, small objects and what
+//    servers ask for, then lanes, and then what others ask for. Among lanes, the earlier block goes
+//    first, then those that others wait for, and those that take longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
-//    object has, and with kMostAsked stripes waiting. It may stop any push.
+//    object has, and with kMostAsked stripes waiting. It may stop any push. Where too many wait, a
+//    later rank gives way.
 // 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.
 //
 // It keeps the last kMostCargoes objects. Pushers with different holders share nothing but the
@@ -35,7 +36,8 @@ class Pusher {
     virtual ~Owner() = default;
     // Whether this holder may be sent block data at all.
     virtual bool may_push(const wire::Channel& to, Instant now) const = 0;
-    virtual bool goes_first(const wire::Channel& /*to*/) const { return false; }
+    // The lowest goes first.
+    virtual uint32_t rank(const wire::Channel& /*to*/, Instant /*now*/) const { return 0; }
     virtual void on_pushed(const wire::Channel& /*to*/, const Cargo& /*cargo*/,
                            uint32_t /*datagrams*/, Instant /*now*/) {}
   };
@@ -68,15 +70,17 @@ class Pusher {
   bool idle() const { return pushes_.empty(); }
   // More could be sent if the port had room.
   bool backlogged() const { return backlogged_; }
+  // Since the last object came, it has sent what a full table of lanes would take of it.
+  bool overdrawn() const { return allowance_bytes_ == 0; }
   size_t lanes() const { return table_.lanes(); }
   void check() const;
 
  private:
   enum class Kind : uint8_t { ahead, lane, asked };
   struct Turn {
+    uint32_t rank = 0;
     Kind kind = Kind::lane;
     Instant since;
-    bool node = false;
     bool leaf = false;
     double speed = 0;
 
@@ -100,15 +104,19 @@ class Pusher {
     CargoPtr cargo;
     std::map<uint64_t, uint32_t> asked_bytes{};  // by a hash of the holder's address
   };
+  using Pushes = std::multimap<Turn, Push>;
 
   void queue(LaneTable::Holder& holder, const Turn& turn, Push push);
+  Pushes::iterator remove(Pushes::iterator push);
   bool load(Push& push);
   size_t send_train(Push& push, Instant now);
 
   Setup setup_;
   LaneTable table_;
   std::deque<Stored> stored_;  // the oldest first
-  std::multimap<Turn, Push> pushes_;
+  Pushes pushes_;
+  std::multimap<uint64_t, Pushes::iterator> by_holder_;  // each of those, by a hash of its address
+  size_t allowance_bytes_ = 0;
   Instant free_at_ = kLongAgo;  // of its part of the port
   Instant last_added_ = kLongAgo;
   Instant due_ = kNever;

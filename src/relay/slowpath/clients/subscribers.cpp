@@ -2,7 +2,6 @@
 
 #include "transfer/coding/packer.h"
 #include "transfer/fetch/source.h"
-#include "transfer/push/inflow.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -17,8 +16,10 @@ constexpr uint16_t kMostPoolDatagrams = 1296;
 constexpr double kNodeShare = 0.85;
 // Lanes are capped by this much of the port, and have no more while nodes are being told.
 constexpr double kLanesShare = 0.5;
-// Anyone may hold lanes, so they go ahead of requests only while an honest holder waits for them.
-constexpr Duration kLanesTurn = transfer::Inflow::kLimit;
+// Anyone may hold lanes and ask on them, so once they are overdrawn they leave the rest to
+// requests. A herd that needs 2.3 s of the ports then loses 0.5 s to a full table, and 0.15 s to
+// this.
+constexpr double kOverdrawnShare = 1.0 / 16;
 // Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
 // takes 5 ms.
 constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
@@ -67,6 +68,13 @@ Subscribers::Subscribers(Context& context, Forecast& forecast)
 bool Subscribers::may_push(const wire::Channel& to, Instant now) const {
   return context_.order.place({to.session.credential, to.path.remote, {}, {}}, 0, now) <
          Order::kBackground;
+}
+
+// As the fast path orders requests: by place, and among seniors by age.
+uint32_t Subscribers::rank(const wire::Channel& to, Instant now) const {
+  const wire::Credential& ticket = to.session.credential;
+  return context_.order.place({ticket, to.path.remote, {}, {}}, 0, now) << 8 |
+         context_.fast.cohorts.part_of(ticket.admitted);
 }
 
 void Subscribers::on_pushed(const wire::Channel& to, const transfer::Cargo& cargo,
@@ -180,7 +188,6 @@ void Subscribers::push(const transfer::Parcel& parcel, Instant now) {
     cargo->whole = parcel.objects.of(object);
     cargo->holds_block = true;
     pusher_.add(cargo, now);
-    pushed_at_ = now;
   }
 }
 
@@ -293,9 +300,10 @@ Instant Subscribers::advance(Instant now) {
     sweep(now);
   }
   const bool was_pushing = pushing();
-  Instant next = pusher_.advance(now >= pushed_at_ + kLanesTurn ? Order::kBackgroundPart
-                                 : to_nodes_.idle()             ? kNodeShare
-                                                                : kLanesShare,
+  const bool lanes_give_way = pusher_.overdrawn() && context_.fast.waiting > 0;
+  Instant next = pusher_.advance(lanes_give_way     ? kOverdrawnShare
+                                 : to_nodes_.idle() ? kNodeShare
+                                                    : kLanesShare,
                                  now);
   next = std::min({next, to_nodes_.advance(now), backups_at_});
   recipes_wait_ &= !to_nodes_.idle();

@@ -29,7 +29,7 @@ class Subscribers final : transfer::Pusher::Owner {
   // Whether a new block is being told of.
   bool pushing() const {
     return (news_ && !news_->nodes_told) || !to_pools_.idle() || !to_nodes_.idle() ||
-           pusher_.backlogged();
+           (pusher_.backlogged() && !pusher_.overdrawn());
   }
   transfer::Pusher& pusher() { return pusher_; }
   size_t followers() const { return followers_.size(); }
@@ -56,9 +56,7 @@ class Subscribers final : transfer::Pusher::Owner {
 
   void limit_sites(uint64_t pool);
   bool may_push(const wire::Channel& to, Instant now) const override;
-  bool goes_first(const wire::Channel& to) const override {
-    return to.session.credential.epoch == 0;
-  }
+  uint32_t rank(const wire::Channel& to, Instant now) const override;
   void on_pushed(const wire::Channel& to, const transfer::Cargo& cargo, uint32_t datagrams,
                  Instant now) override;
   bool has_spare_notices(Instant now) const;
@@ -80,8 +78,7 @@ class Subscribers final : transfer::Pusher::Owner {
   transfer::SendQueue to_nodes_;
   transfer::Pusher pusher_;
   std::optional<News> news_;
-  bool recipes_wait_ = false;     // in `to_nodes_`
-  Instant pushed_at_ = kLongAgo;  // when the last block went to the lanes
+  bool recipes_wait_ = false;  // in `to_nodes_`
   Instant backups_at_ = kNever;
   Instant sweep_at_ = kLongAgo;
 };
