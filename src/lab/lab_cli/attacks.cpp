@@ -123,9 +123,10 @@ Instant Attacks::start_or_end_load(Running& attack, const std::vector<wire::Endp
       flood ? adversary::flood(scope(&event),
                                {kKinds[static_cast<size_t>(flood->kind)], flood->packets_per_s,
                                 spoof, clock_.instant(event.when.begin), flood->train})
-            : adversary::greedy(scope(&event), {greedy->clients, blocks_.prefix(),
-                                                clock_.instant(event.when.begin + greedy->quiet),
-                                                greedy->join_gap, greedy->renew, greedy->modest, greedy->lanes});
+            : adversary::greedy(scope(&event),
+                                {greedy->clients, blocks_.prefix(),
+                                 clock_.instant(event.when.begin + greedy->quiet), greedy->join_gap,
+                                 greedy->renew, greedy->modest, greedy->lanes});
   return clock_.instant(std::min(event.when.end, plan_.run.end));
 }
 

@@ -167,20 +167,21 @@ struct Verb {
 };
 
 std::vector<Verb> verbs() {
-  return {
-      {"flood", {"relays", "kind", "packets_per_s", "spoof", "train"}, read_flood},
-      {"greedy", {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest", "lanes"}, read_greedy},
-      {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
-      {"hijack", {"prefixes", "cut_mining_percent", "mode", "aim"}, read_hijack},
-      {"cut", {"class", "mode"}, read_cut},
-      {"kill", {"relays", "part", "disk"}, read_kill},
-      {"pause", {"relays", "part"}, read_pause},
-      {"partition", {"sides", "one_way"}, read_partition},
-      {"clock", {"relays", "skew_s"}, read_clock},
-      {"rebind", {"share"}, read_rebind},
-      {"rogue", {"share", "kind"}, read_rogue},
-      {"revoke", {"relays"}, read_revoke},
-      {"fork", {"depth", "bytes"}, read_fork}};
+  return {{"flood", {"relays", "kind", "packets_per_s", "spoof", "train"}, read_flood},
+          {"greedy",
+           {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest", "lanes"},
+           read_greedy},
+          {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
+          {"hijack", {"prefixes", "cut_mining_percent", "mode", "aim"}, read_hijack},
+          {"cut", {"class", "mode"}, read_cut},
+          {"kill", {"relays", "part", "disk"}, read_kill},
+          {"pause", {"relays", "part"}, read_pause},
+          {"partition", {"sides", "one_way"}, read_partition},
+          {"clock", {"relays", "skew_s"}, read_clock},
+          {"rebind", {"share"}, read_rebind},
+          {"rogue", {"share", "kind"}, read_rogue},
+          {"revoke", {"relays"}, read_revoke},
+          {"fork", {"depth", "bytes"}, read_fork}};
 }
 
 }  // namespace

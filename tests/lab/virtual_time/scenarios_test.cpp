@@ -166,6 +166,20 @@ TEST_F(VirtualLab, TheGateMeetsEachDatagramOfAFloodAndACrowdIsServed) {
   EXPECT_GE(summary()["attacks"][1]["received_bytes"], 1'000'000);
 }
 
+// The nodes need 2.3 s of the port, as in scenarios/flood/calm.toml.
+TEST_F(VirtualLab, NewcomersWhoPoseAsServersMakeNoAdmittedNodeLate) {
+  EXPECT_EQ(play(R"(relays = 1
+      relay_uplink_mbit = 100
+      nodes = 17
+      pools = 1
+      client_class = [{rtt_ms = [20, 120]}]
+      block = [{at_s = 0, bytes = 1500000}, {at_s = 5, bytes = 1500000}]
+      event = [{at_s = -2, do = "greedy", clients = 50, lanes = true, modest = true}])"),
+            0);
+  EXPECT_LE(summary()["time_to_all_ms"], 4000);
+  EXPECT_GE(summary()["attacks"][0]["received_bytes"], 10'000'000);
+}
+
 TEST_F(VirtualLab, ARevocationReachesRelaysThatWereNotReloadedAndEveryClient) {
   ASSERT_EQ(play(R"(relays = 3
       nodes = 4
