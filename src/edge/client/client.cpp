@@ -28,6 +28,9 @@ namespace {
 using ledger::Entry;
 using wire::Type;
 
+// For its sketch and its transactions, each with a spare. A search may have emptied the budget.
+constexpr uint64_t kRequestsPerTip = 4;
+
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
@@ -71,6 +74,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  void doubt_relays(Instant now);
   void update_budget(Instant now);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
@@ -100,6 +104,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     const ledger::Work& floor = progress_.record().values().floor;
     if (entry.work > std::max({announced_work_, progress_.tip().work, floor})) {
       announced_work_ = entry.work;
+      egress_.on_replies(kRequestsPerTip);
       context_.listener.on_tip_announced(entry);
     }
     progress_.on_tip_heard(entry);
@@ -444,7 +449,22 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   const Entry& entry = *tree_.find(download.hash());
   if (wants(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
+  if (job.urgent) lanes_.receiver().on_download_ended(download, neighbours_.hops(now) != 0, now);
   take_block(download.block(), entry, now);
+}
+
+// A hijack takes many relays at once, and the far ones are the last to be missed.
+void Client::Impl::doubt_relays(Instant now) {
+  const Contact* lost = nullptr;
+  for (const Contact& contact : contacts_) {
+    if ((lost == nullptr || contact.last_answered() > lost->last_answered()) &&
+        contact.failing(now))
+      lost = &contact;
+  }
+  for (const Contact& contact : contacts_) {
+    for (const transfer::SourcePtr& source : contact.sources())
+      source->doubted = lost != nullptr && !contact.outlived(*lost);
+  }
 }
 
 void Client::Impl::update_budget(Instant now) {
@@ -570,6 +590,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   if (fetches_blocks(now)) forecast_.pause(now);
   context_.downlink->set_backlog(tracker_.backlog(now), now);
   next = std::min(next, lanes_.receiver().advance(now));
+  if (!fetcher_.jobs().empty()) doubt_relays(now);
   next = std::min(next, fetcher_.advance(now));
   for (const Entry* entry : progress_.take_wanted()) {
     if (!tracker_.seeks(*entry)) tracker_.want(*entry);

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kDetour = 150ms;
 // By then a new client has its first lists, and need not move its lanes for each.
 constexpr uint64_t kFirstReview = 4;
-// What a server says while it seeks a way to a relay.
-constexpr uint32_t kUnknownHops = 2;
 
 }  // namespace
 
@@ -26,28 +24,34 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   const Options& options = parts_.context.options;
   const bool direct = hops == 0 && nearest != nullptr;
   if (direct && turn < kFirstReview) return;
-  const bool fills = parts_.context.assembler.knows_transactions() ||
-                     (direct && has_pages && !receiver_.needed_a_body());
+  had_pages_ |= has_pages;
+  const bool fills =
+      parts_.context.assembler.knows_transactions() || (had_pages_ && !receiver_.needed_a_body());
   transfer::Lanes::Needs needs{
       .object = fills ? wire::Object::head : wire::Object::body,
       .neighbours = parts_.fetcher.suppliers().neighbours,
       .may_send = [this] { return parts_.context.outbox.has_spare_tokens(); }};
   const double herd_bytes =
       to_seconds(kDetour) / std::max(parts_.neighbours.herd_seconds_per_byte(), 1e-12);
+  // A one-way path brings stripes as well as any.
+  const transfer::Source* relay = nearest != nullptr ? nearest->best_source(now) : nullptr;
   neighbours::Server* server = parts_.neighbours.server();
   if (server != nullptr) {
     needs.owned = server->enlister.owned_stripe();
     server->port.set_time(now);
-    server->pusher.set_hops(static_cast<uint8_t>(hops.value_or(kUnknownHops)), now);
-  } else if (direct) {
+    server->pusher.set_hops(relay != nullptr ? 0 : 1, now);
+  } else if (direct && !nearest->failing(now)) {
     needs.least_bytes = static_cast<uint32_t>(std::min<double>(herd_bytes, UINT32_MAX));
   }
   // In a herd, servers' lanes would go ahead of a pool's requests.
   const bool in_herds = options.pool_key && herd_bytes < options.roster->chain.max_block_bytes;
-  const transfer::Source* relay = direct ? nearest->best_source(now) : nullptr;
   if (relay != nullptr && (server != nullptr || in_herds))
     needs.relay = *std::ranges::find(nearest->sources(), relay, &transfer::SourcePtr::get);
-  lanes_.review(needs, receiver_.busy(), now);
+  const auto is_young = [&](const transfer::Fetcher::Job& job) {
+    return job.urgent && now < job.download->started() + transfer::Inflow::kPatience;
+  };
+  lanes_.review(needs, receiver_.busy(now) || std::ranges::any_of(parts_.fetcher.jobs(), is_young),
+                now);
   for (const auto& parent : lanes_.parents()) parent->source->parent = !parent->granted().empty();
 }
 

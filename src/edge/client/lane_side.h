@@ -43,6 +43,7 @@ class LaneSide final : transfer::Receiver::Host {
   ledger::BlockPtr in_stock(const ledger::Hash& block) const override;
 
   Parts parts_;
+  bool had_pages_ = false;
   transfer::Lanes lanes_{parts_.context.downlink};
   transfer::Receiver receiver_{*this, lanes_, parts_.context.assembler, parts_.fetcher};
 };

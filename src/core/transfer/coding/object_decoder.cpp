@@ -39,6 +39,15 @@ ObjectDecoder::Outcome ObjectDecoder::add(size_t stripe, uint32_t offset, ByteVi
 
 void ObjectDecoder::forget(size_t stripe) { open_.at(stripe) = {}; }
 
+RangeSet ObjectDecoder::missing(size_t stripe) const {
+  RangeSet missing({0, layout_.sent_bytes()});
+  for (uint32_t offset = 0; const bool present : open_.at(stripe).present) {
+    if (present) missing.remove({offset, offset + wire::kPieceBytes});
+    offset += wire::kPieceBytes;
+  }
+  return missing;
+}
+
 StripePtr ObjectDecoder::stripe(size_t index) const {
   return object_ ? object_->stripe(index) : checked_.at(index);
 }

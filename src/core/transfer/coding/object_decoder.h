@@ -36,6 +36,8 @@ class ObjectDecoder {
   uint16_t checked() const;
   // How many pieces of an unfinished stripe have come.
   uint32_t pieces_of(size_t stripe) const { return open_.at(stripe).count; }
+  // What has not come of all that is sent of it.
+  RangeSet missing(size_t stripe) const;
   // Null until it is whole.
   const CodedObjectPtr& object() const { return object_; }
 

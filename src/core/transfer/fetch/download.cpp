@@ -168,7 +168,8 @@ Instant Download::advance(Instant now, FullLinks& full, bool waits) {
       withdraw(i, now);
     } else if (due) {
       on_deadline(i, now);
-    } else if (flight.waits() && (flight.answered || flight.retry.times() > 1)) {
+    } else if (flight.waits() && (flight.answered || flight.retry.times() > 1 ||
+                                  feeds_[flight.feed].source->doubted)) {
       move_if_better(i, now);
     }
   }

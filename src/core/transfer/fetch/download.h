@@ -72,6 +72,7 @@ class Download {
   State state() const { return state_; }
   const wire::BlockInfo& info() const { return info_; }
   const ledger::Hash& hash() const { return hash_; }
+  const Feeds& feeds() const { return feeds_; }
   Instant started() const { return started_; }
   Instant last_progress() const { return last_progress_; }
   // When it last got several datagrams' worth in a short time. A trickle does not count.

@@ -102,14 +102,17 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
   const Source& source = *feed.source;
   const bool queued = source.wait > kShortQueue;
   const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
-  if (!unasked_.empty() || source.channel.to_client || feed.archive || unanswered() ||
-      (queued && !mends) || source.channel.outbox->takes_request_at() > now)
-    return;
   // All who lack a few transactions share a relay's port, and this would double their bytes.
   const bool eager = urgent_ && source.neighbour;
+  // They are scattered, so repair data would not make good a lost request.
+  const bool few = eager && missing().ranges().size() > wire::kTrainPieces / 2 &&
+                   missing().bytes() <= 2 * wire::kTrainPieces * wire::kPieceBytes;
+  if ((!unasked_.empty() && !few) || source.channel.to_client || feed.archive || unanswered() ||
+      (queued && !mends) || source.channel.outbox->takes_request_at() > now)
+    return;
   const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
-  if (flight.part == wire::Part::body && (eager || needs_whole_body()) && !queued && repair > 0 &&
-      repair < missing().bytes() && !std::exchange(repair_asked_, true)) {
+  if (flight.part == wire::Part::body && ((eager && !few) || needs_whole_body()) && !queued &&
+      repair > 0 && repair < missing().bytes() && !std::exchange(repair_asked_, true)) {
     request.part = wire::Part::body_repair;
     request.ranges = {{0, repair}};
   } else if (!(eager || lost_some_) || flight.datagrams > wire::kTrainPieces ||

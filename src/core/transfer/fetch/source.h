@@ -29,8 +29,9 @@ struct Source {
   std::shared_ptr<Link> link;
   bool usable = false;  // Its owner says that it can be asked now.
   PathEstimator path;
-  Duration handicap{};  // Its owner would rather it were spared.
-  Duration wait{};      // of its queue, as it last told
+  Duration handicap{};   // Its owner would rather it were spared.
+  bool doubted = false;  // What has cut off another relay may have cut off this one.
+  Duration wait{};       // of its queue, as it last told
   Instant reported = kLongAgo;
   Instant delivered = kLongAgo;  // most of a reply
   uint32_t bytes_due = 0;        // of all blocks

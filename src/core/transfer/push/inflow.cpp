@@ -8,42 +8,18 @@ namespace {
 
 using wire::kPieceBytes;
 
-constexpr uint8_t kMostMends = 2;
-constexpr uint8_t kMostStrikes = 4;
-// A parent's own lanes, two rounds of what it asks for, and then what it is asked for.
-constexpr int kLoadsOfPatience = 4;
+constexpr uint8_t kMostRepeats = 2;
+// Parents that are equally well fed begin within this of each other.
+constexpr Duration kLeastGain = 100ms;
 // An overflowing queue loses more than a third of so many. A poor line loses less.
 constexpr uint32_t kLeastFloodedPieces = 16;
 
-Duration time_for(uint32_t bytes, uint32_t kbit) {
-  return from_seconds(bytes / kbit_to_bytes_per_s(kbit));
+Duration time_for(uint32_t pieces, uint32_t kbit) {
+  return from_seconds(static_cast<double>(pieces * kWireBytesPerDatagram) /
+                      kbit_to_bytes_per_s(kbit));
 }
 
-void strike(Parent& parent) { parent.strikes += parent.strikes < kMostStrikes ? 1 : 0; }
-
-}  // namespace
-
-Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters& counters,
-               Instant now)
-    : cargo_(std::move(cargo)),
-      lanes_(lanes),
-      counters_(counters),
-      decoder_(std::make_unique<ObjectDecoder>(assembler, cargo_->manifest, cargo_->object)),
-      began_(now) {
-  for (const ParentPtr& parent : lanes_.parents()) {
-    const wire::LaneTerms& terms = parent->told.terms;
-    for (const wire::Lane& lane : lanes_in_use(parent->granted(), layout())) {
-      Flow& flow = flows_.at(lane.stripe);
-      const bool unasked = cargo_->manifest.object_for(terms.object) == cargo_->object;
-      const uint32_t kbit = lane_kbit(terms, lane, layout());
-      unasked ? await(flow, parent, kbit, now) : call(flow, parent, kbit, false, now);
-    }
-  }
-}
-
-// How long all of its lanes take with this block.
-Duration Inflow::load_of(const Parent& parent) const {
-  const wire::Manifest& manifest = cargo_->manifest;
+Duration load_of(const Parent& parent, const wire::Manifest& manifest) {
   const auto time = [&](wire::Object object, int usual_ms) {
     const uint32_t bytes = manifest.of(manifest.object_for(object)).bytes;
     return Duration(usual_ms * 1ms) * (bytes / StripeLayout::kMostNeeded) /
@@ -55,196 +31,316 @@ Duration Inflow::load_of(const Parent& parent) const {
                               0s, LaneTable::kMostLoad);
 }
 
-// A parent with no relay has had to wait for its own parents likewise.
-void Inflow::await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant now) {
-  const int steps = 1 + std::min<int>(parent->said.hops, 1);
-  const Instant expected = now + kPatience + steps * load_of(*parent);
-  const Instant begin_by = expected + steps * kPatience + parent->source->path.margin();
-  flow = {State::awaited, parent,   kbit,    lanes_.counts_on(*parent) ? expected : now,
-          false,          begin_by, begin_by};
-  flow.token = stripe_token(parent->source->channel.session, cargo_->manifest, cargo_->object,
-                            stripe_of(flow));
-  flow.missing.add({0, layout().sent_bytes()});
+}  // namespace
+
+Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters& counters,
+               Instant now)
+    : cargo_(std::move(cargo)),
+      lanes_(lanes),
+      counters_(counters),
+      decoder_(std::make_unique<ObjectDecoder>(assembler, cargo_->manifest, cargo_->object)),
+      began_(now),
+      lane_kbit_(lane_kbit(lanes.terms(), {.rank = 1}, layout())),
+      lane_time_(time_for(layout().pieces(), lane_kbit_)) {
+  for (const ParentPtr& parent : lanes_.parents()) {
+    if (parent->told_at != kLongAgo)
+      senders_.push_back({parent, load_of(*parent, cargo_->manifest)});
+  }
+  for (Sender& sender : senders_) {
+    const Parent& parent = *sender.parent;
+    const wire::LaneTerms& terms = parent.told.terms;
+    if (cargo_->manifest.object_for(terms.object) != cargo_->object) continue;
+    // Servers go first. A parent with no relay has had to wait for its own parents.
+    const Instant expected = now + (terms.passed_on == 0    ? sender.load
+                                    : parent.said.hops == 0 ? sender.load / 2
+                                                            : kPatience + sender.load);
+    for (const wire::Lane& lane : lanes_in_use(parent.granted(), layout())) {
+      await(flows_.at(lane.stripe),
+            {.sender = &sender, .kbit = lane_kbit(terms, lane, layout()), .expected = expected});
+    }
+  }
+  if (layout().needed > 1) expect_stripe_by(now);
 }
 
-void Inflow::ask(Flow& flow, RangeSet ranges) {
-  wire::AskStripe ask{cargo_->block, cargo_->object, stripe_of(flow), flow.kbit};
-  for (const Range& range : ranges.take_front(UINT32_MAX, ask.ranges.capacity()))
-    ask.ranges.push_back(range);
-  flow.parent->source->channel.send(ask);
+void Inflow::await(Flow& flow, const Flow& as) {
+  flow = as;
+  flow.state = State::awaited;
+  flow.token = stripe_token(flow.sender->parent->source->channel.session, cargo_->manifest,
+                            cargo_->object, stripe_of(flow));
 }
 
-void Inflow::call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool proven, Instant now) {
-  await(flow, parent, kbit, now);
-  flow.asked = true;
-  flow.counts_until = now + parent->source->path.timeout() + load_of(*parent) / 2;
-  flow.begin_by = flow.counts_until;
-  // To give up on one that has sent some would waste that, and turn a herd on the relays.
-  flow.due = flow.counts_until + kPatience + (proven ? kLoadsOfPatience * load_of(*parent) : 0s);
-  ask(flow, flow.missing);
+// A single stripe is quicker asked for than waited for.
+void Inflow::expect_stripe_by(Instant begins) {
+  const Duration slack = layout().needed > 1 ? kPatience + lanes_.load(layout()) : kLaneBurst;
+  stalls_at_ = std::max(stalls_at_, begins + lane_time_ + slack);
+}
+
+Inflow::Sender* Inflow::sender_at(const Source& source) {
+  const auto found = std::ranges::find_if(
+      senders_, [&](const Sender& each) { return each.parent->source.get() == &source; });
+  return found != senders_.end() ? &*found : nullptr;
+}
+
+// Hundreds of servers would turn to a relay at the same time.
+void Inflow::note_holder(Sender& sender, Instant now) {
+  if (std::exchange(sender.has, Sender::Has::all) == Sender::Has::all) return;
+  const Duration handicap =
+      sender.parent->source->neighbour
+          ? 0s
+          : std::min<Duration>(kPatience + sender.load, layout().needed * sender.load);
+  sender.free_at = std::max(sender.free_at, now + sender.load + handicap);
+  for (Flow& flow : flows_) {
+    if (flow.sender == &sender)
+      flow.expected = std::max(now + sender.load, flow.told + sender.parent->source->path.rtt());
+  }
+  due_ = kLongAgo;
+}
+
+void Inflow::on_claim(const Source& source, Instant now) {
+  if (Sender* sender = sender_at(source)) note_holder(*sender, now);
 }
 
 bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& follows, Instant now) {
+  Sender* sender = sender_at(*parent->source);
+  if (sender == nullptr) return false;
+  sender->has = std::max(sender->has, Sender::Has::some);
+  if (follows.holds_object) note_holder(*sender, now);
   Flow& flow = flows_.at(follows.stripe);
-  if (flow.parent != parent || (!open() && layout().needed > 1)) return false;
-  begin(flow, now);
-  flow.holds_object = follows.holds_object;
-  for (Flow& each : flows_) {
-    if (each.parent == parent && follows.holds_object) each.counts_until = each.begin_by;
-  }
+  // The lane may have been given back too late, or by a path that is cut.
+  if (flow.sender == nullptr && open() && std::ranges::count(flows_, sender, &Flow::sender) == 0)
+    await(flow, {.sender = sender, .kbit = lane_kbit_});
+  if (flow.sender != sender || flow.state == State::free) return false;
+  if (flow.begun == kNever && layout().needed == 1) expect_stripe_by(now);
+  flow.begun = std::min(flow.begun, now);
+  due_ = kLongAgo;
   return true;
 }
 
-void Inflow::begin(Flow& flow, Instant now) {
-  if (std::exchange(flow.begun, true) || flow.state == State::done) return;
-  flow.state = State::awaited;
-  flow.due = flow.begin_by = now + 2 * kLaneBurst + flow.parent->source->path.margin();
+void Inflow::end(Flow& flow, Instant now) {
+  flow.state = State::done;
+  Parent& parent = *flow.sender->parent;
+  parent.strikes = 0;
+  parent.source->delivered = now;
+  parent.source->link->on_slowed_train(flow.train, 0, now);
+  expect_stripe_by(now);
 }
 
-void Inflow::end(Flow& flow, State state, Instant now) {
-  flow.state = state;
-  Source& source = *flow.parent->source;
-  source.link->on_slowed_train(std::exchange(flow.train, {}), 0, now);
-  if (state == State::late && !flow.asked) strike(*flow.parent);
-  if (state == State::late) return;
-  flow.parent->strikes = 0;
-  source.delivered = now;
+// What is still under way keeps its token, and so is known for a duplicate.
+void Inflow::stop(Flow& flow, Instant now) {
+  if (flow.state != State::awaited) return;
+  Parent& parent = *flow.sender->parent;
+  const Instant ends = end_of(flow, now);
+  const bool late = ends > now + lane_time_ + kPatience;
+  if (late) flow.sender->free_at = std::max(flow.sender->free_at, ends - lane_time_);
+  if (late && layout().object_bytes > kLargeBytes) parent.strike();
+  const Duration unsent = time_for(layout().pieces() - flow.passed, flow.kbit);
+  if (layout().object_bytes > kLargeBytes &&
+      (flow.pieces == 0 || unsent > parent.source->path.rtt()))
+    parent.source->channel.send(wire::AskStripe{cargo_->block, cargo_->object, stripe_of(flow)});
+  decoder_->forget(stripe_of(flow));
+  flow.state = State::free;
+}
+
+// The spares of a single stripe have come before a stop could arrive. They are still judged.
+void Inflow::close(Instant now) {
+  if (!open()) return;
+  if (layout().needed > 1) {
+    for (Flow& flow : flows_) stop(flow, now);
+  }
+  decoder_.reset();
 }
 
 void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arrived) {
   using enum ObjectDecoder::Outcome;
-  Source& source = *flow.parent->source;
+  Source& source = *flow.sender->parent->source;
+  const uint8_t stripe = stripe_of(flow);
+  const bool awaited = flow.state == State::awaited;
+  const auto outcome = awaited && open() ? decoder_->add(stripe, offset, piece) : ignored;
   counters_.data_bytes += piece.size();
-  counters_.duplicate_bytes += piece.size();
-  if (flow.state == State::done || offset >= layout().sent_bytes() || offset % kPieceBytes != 0 ||
-      piece.size() != kPieceBytes || !flow.missing.contains(offset))
-    return;
-  flow.missing.remove({offset, offset + kPieceBytes});
+  if (outcome == ignored) {
+    counters_.duplicate_bytes += piece.size();
+    if (!awaited || open()) return;
+  } else if (source.neighbour) {
+    counters_.neighbour_bytes += piece.size();
+  }
   ++flow.pieces;
   flow.passed = std::max(flow.passed, offset / kPieceBytes + 1);
+  flow.begun = std::min(flow.begun, arrived);
+  flow.heard = arrived;
   // Only its first train shows the line's rate.
   if (flow.passed <= train_pieces(flow.kbit)) source.link->on_datagram(flow.train, arrived);
-  if (!open()) {
-    if (flow.pieces >= layout().data_pieces) end(flow, State::done, arrived);
-    return;
-  }
 
-  const uint8_t stripe = stripe_of(flow);
-  const ObjectDecoder::Outcome outcome = decoder_->add(stripe, offset, piece);
-  if (outcome != ignored) {
-    counters_.duplicate_bytes -= piece.size();
-    counters_.neighbour_bytes += source.neighbour ? piece.size() : 0;
-  }
-  grown_ |= outcome == checked || outcome == whole;
+  if (outcome == ignored && flow.pieces >= layout().data_pieces) end(flow, arrived);
   if (outcome == wrong) {
     ++counters_.failed_checks;
-    flow.parent->strikes = kMostStrikes;
+    flow.sender->parent->strikes = Parent::kMostStrikes;
+    flow.sender->free_at = kNever;
     source.lied = source.neighbour;
-    for (const ParentPtr liar = flow.parent; Flow & each : flows_) {
-      if (each.parent != liar || each.state == State::done) continue;
-      if (&each != &flow) ask(each, {});
-      decoder_->forget(stripe_of(each));
-      each = {};
+    for (Flow& each : flows_) {
+      if (each.sender == flow.sender) stop(each, arrived);
     }
+    due_ = kLongAgo;
   } else if (outcome == checked) {
-    end(flow, State::done, arrived);
+    end(flow, arrived);
     cargo_->early.at(stripe) = decoder_->stripe(stripe);
   } else if (outcome == whole) {
-    end(flow, State::done, arrived);
+    end(flow, arrived);
     cargo_->whole = decoder_->object();
     cargo_->early = {};
-    close();
+    close(arrived);
   }
+  grown_ |= outcome == checked || outcome == whole;
 }
 
 bool Inflow::on_data(const wire::DataHeader& header, Reader chunks, bool known_address,
                      Instant arrived) {
   const auto flow = std::ranges::find(flows_, header.token, &Flow::token);
-  if (flow == flows_.end() || (flow->parent->source->neighbour && !known_address)) return false;
-  begin(*flow, arrived);
-  const uint32_t before = flow->pieces;
-  for_each_chunk(chunks, [&](uint32_t offset, ByteView piece) {
-    if (flow->parent) take_piece(*flow, offset, piece, arrived);
-  });
-  if (flow->state != State::awaited || flow->pieces == before) return true;
-
-  const Duration gap = flow->parent->source->path.margin() +
-                       2 * time_for(train_pieces(flow->kbit) * kPieceBytes, flow->kbit);
-  const Duration pace =
-      2 * time_for(layout().sent_bytes(), flow->kbit) * flow->pieces / layout().pieces();
-  flow->due = flow->begin_by + load_of(*flow->parent) + pace;
-  // The loss of its end shows only by silence.
-  if (header.left < train_pieces(flow->kbit))
-    flow->due = std::min(flow->due, arrived + (header.left == 0 ? 0s : gap));
+  if (flow == flows_.end() || (flow->sender->parent->source->neighbour && !known_address))
+    return false;
+  for_each_chunk(
+      chunks, [&](uint32_t offset, ByteView piece) { take_piece(*flow, offset, piece, arrived); });
+  flow->left = header.left;
+  if (header.left == 0 && flow->state == State::awaited) due_ = kLongAgo;
   return true;
 }
 
-void Inflow::on_due(Flow& flow, Instant now) {
-  if (!open() || 2 * flow.pieces < layout().data_pieces || flow.mends++ == kMostMends)
-    return end(flow, State::late, now);
-  ask(flow, flow.missing);
-  flow.due = flow.begin_by = now + flow.parent->source->path.timeout();
+// Of its next piece.
+Instant Inflow::due_of(const Flow& flow) {
+  if (flow.begun == kNever) return flow.expected;
+  const PathEstimator& path = flow.sender->parent->source->path;
+  return std::max({flow.begun, flow.heard, flow.told + path.rtt()}) + path.margin() +
+         time_for(train_pieces(flow.kbit), flow.kbit);
 }
 
-// The parent that should bring one more stripe soonest; null if none has shown that it can.
-ParentPtr Inflow::helper(Helper least) const {
-  ParentPtr best;
-  Duration lowest = Duration::max();
-  for (const Flow& shown : flows_) {
-    if (shown.pieces == 0 || shown.parent->source->lied) continue;
-    const Helper its = shown.holds_object                  ? Helper::whole
-                       : lanes_.is_upstream(*shown.parent) ? Helper::upstream
-                                                           : Helper::any;
-    if (its < least || (least == Helper::guess && !shown.parent->source->neighbour)) continue;
-    Duration cost = shown.parent->source->path.rtt() + (shown.holds_object ? 0s : kPatience);
-    bool failed = false;
+Instant Inflow::end_of(const Flow& flow, Instant now) const {
+  if (flow.state != State::awaited) return flow.state == State::done ? kLongAgo : kNever;
+  const uint32_t lacking = layout().pieces() - flow.pieces;
+  Duration rest = time_for(lacking, flow.kbit);
+  if (flow.begun != kNever) {
+    const Duration taken = now - flow.begun - flow.sender->parent->source->path.margin();
+    rest = std::clamp<Duration>(taken * lacking / std::max(flow.pieces, 1U), rest, rest + kLimit);
+  }
+  const Instant due = due_of(flow);
+  return std::max(due, now + 2 * (now - due)) + rest;
+}
+
+// The loss of its end shows only by silence.
+Instant Inflow::repeat_at(const Flow& flow) const {
+  if (flow.state != State::awaited || flow.repeats == kMostRepeats) return kNever;
+  const PathEstimator& path = flow.sender->parent->source->path;
+  if (flow.begun == kNever) {
+    if (flow.sender->has != Sender::Has::all) return kNever;
+    return std::max(flow.expected, flow.told + path.rtt()) + path.margin();
+  }
+  if (flow.left >= train_pieces(flow.kbit) || 2 * flow.pieces < layout().data_pieces) return kNever;
+  return flow.left == 0 && flow.told < flow.heard ? flow.heard : due_of(flow);
+}
+
+wire::AskStripe Inflow::question(Flow& flow, Instant now) const {
+  flow.told = now;
+  wire::AskStripe ask{cargo_->block, cargo_->object, stripe_of(flow), flow.kbit};
+  for (const Range& range :
+       decoder_->missing(stripe_of(flow)).take_front(UINT32_MAX, ask.ranges.capacity()))
+    ask.ranges.push_back(range);
+  return ask;
+}
+
+Inflow::Offer Inflow::best_offer(Instant now, const Sender* but) {
+  Offer best;
+  for (Sender& sender : senders_) {
+    if (sender.has == Sender::Has::nothing || sender.free_at == kNever || &sender == but ||
+        sender.parent->granted().empty())
+      continue;
+    const Source& source = *sender.parent->source;
+    const bool holds = sender.has == Sender::Has::all;
+    Instant begins =
+        std::max(sender.free_at, now + source.path.rtt() + (holds ? 0s : kPatience + sender.load));
+    uint32_t asked = 0;
+    uint32_t owed = 0;
     for (const Flow& flow : flows_) {
-      if (flow.parent != shown.parent) continue;
-      failed |= flow.state == State::late && (flow.begun || (flow.asked && shown.holds_object));
-      cost += flow.state == State::awaited ? kLaneBurst : 0s;
+      if (flow.sender != &sender) continue;
+      asked += flow.asked ? 1 : 0;
+      if (flow.state != State::awaited) continue;
+      begins = std::max(begins, end_of(flow, now) - lane_time_);
+      ++owed;
     }
-    if (!failed && cost < lowest) std::tie(best, lowest) = std::pair(shown.parent, cost);
+    begins += owed * sender.parent->said.lane_us * 1us;
+    if (asked < (holds ? layout().needed : 1) && begins < best.begins) best = {&sender, begins};
   }
   return best;
 }
 
-void Inflow::ask_for_more(Instant now) {
-  const auto counts = [&](const Flow& flow) { return flow.counts(now); };
-  if (std::ranges::count_if(flows_, counts) >= layout().needed) return;
-  const bool moves = helper(Helper::whole) != nullptr;
-  const Helper least = moves ? Helper::whole : starves() ? Helper::any : Helper::upstream;
-  const ParentPtr first = helper(least);
-  const auto stays = [&](const Flow& flow) {
-    return flow.counts(now) ||
-           (flow.state == State::awaited && flow.asked && (!moves || flow.parent == first));
-  };
-  ptrdiff_t more = layout().needed - std::ranges::count_if(flows_, stays);
-  if (!first || more++ <= 0) return;
+// Returns when that may next be worth it.
+Instant Inflow::ask_for_more(Instant now) {
+  std::array<Instant, wire::kCodedStripes> ends;
+  std::ranges::transform(flows_, ends.begin(), [&](const Flow& flow) { return end_of(flow, now); });
+  wire::List<Flow*, wire::kCodedStripes> called;
+  Instant bar = kLongAgo;  // What ends by then is good enough.
+  const auto is_good = [&](Instant its) { return its <= bar; };
+  // A question brings one stripe to spare, unless all would come from one parent.
+  while (asked_ < 2 * wire::kCodedStripes) {
+    const ptrdiff_t surplus = std::ranges::count_if(ends, is_good) - ptrdiff_t{layout().needed};
+    const bool spare = !called.empty() && surplus >= 0;
+    const Offer offer = best_offer(now, spare ? called.front()->sender : nullptr);
+    if (offer.sender == nullptr || (spare && (surplus > 0 || offer.begins + lane_time_ > bar)))
+      break;
+    if (!spare) {
+      bar = std::max(bar, offer.begins + lane_time_ + kLeastGain);
+      if (std::ranges::count_if(ends, is_good) >= layout().needed) break;
+    }
+    const auto last = std::ranges::max_element(ends);
+    Flow& flow = flows_.at(last - ends.begin());
+    stop(flow, now);
+    await(flow,
+          {.sender = offer.sender, .asked = true, .kbit = lane_kbit_, .expected = offer.begins});
+    *last = offer.begins + lane_time_;
+    if (offer.sender->has == Sender::Has::all && asked_ <= layout().needed)
+      expect_stripe_by(now + offer.sender->parent->source->path.rtt());
+    called.push_back(&flow);
+    ++asked_;
+  }
 
-  // The new ones share the line with what is left of the others. A lane that has moved is stopped,
-  // or it could overflow the line by beginning after all. A server takes that risk.
-  auto stripes = static_cast<double>(more);
+  // The new ones share the line with what is left of the good ones. The others would overflow a
+  // slow line by beginning after all.
+  double stripes = 0;
   for (Flow& flow : flows_) {
-    if (stays(flow)) {
-      stripes += static_cast<double>(flow.missing.bytes()) / layout().sent_bytes();
-    } else if (flow.state == State::awaited && moves && lanes_.terms().passed_on == 0) {
-      ask(flow, {});
-      end(flow, State::late, now);
+    if (flow.state != State::awaited || called.empty()) continue;
+    if (is_good(ends.at(stripe_of(flow)))) {
+      stripes += 1 - static_cast<double>(flow.pieces) / layout().pieces();
+    } else if (lane_time_ > kLeastGain && called.front()->sender->has == Sender::Has::all) {
+      stop(flow, now);
     }
   }
-  const auto kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / stripes);
-  for (const State state : {State::free, State::late}) {
-    for (Flow& flow : flows_) {
-      if (flow.state != state || (flow.asked && now >= flow.due)) continue;
-      // Each of a server's parents has some other stripes by now, and nobody knows which.
-      const bool guesses = more-- <= 0;
-      const ParentPtr parent = helper(guesses ? Helper::guess : least);
-      if (guesses && (!parent || lanes_.terms().passed_on == 0)) return;
-      if (flow.begun) ask(flow, {});
-      decoder_->forget(stripe_of(flow));
-      call(flow, parent ? parent : first, kbit, true, now);
+  for (Sender& sender : senders_) {
+    wire::List<wire::AskStripe, StripeLayout::kMostNeeded> questions;
+    for (Flow* flow : called) {
+      if (flow->sender != &sender) continue;
+      flow->kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / stripes);
+      questions.push_back(question(*flow, now));
     }
+    sender.parent->source->channel.send_all(questions);
   }
+
+  // No end moves before its stripe is due.
+  Instant due = kNever;
+  for (const Flow& flow : flows_) {
+    if (flow.state == State::awaited && is_good(ends.at(stripe_of(flow))))
+      due = std::min(due, due_of(flow));
+  }
+  return std::max(due, now + kLeastGain / 4);
+}
+
+void Inflow::stop_surplus(Instant now) {
+  const auto runs = [&](const Flow& flow) {
+    return flow.pieces > 1 && end_of(flow, now) <= now + lane_time_ + kLeastGain;
+  };
+  const ptrdiff_t surplus = std::ranges::count_if(flows_, runs) - ptrdiff_t{layout().needed};
+  if (surplus < 0) return;
+  std::array<Flow*, wire::kCodedStripes> order;
+  std::ranges::transform(flows_, order.begin(), [](Flow& flow) { return &flow; });
+  std::ranges::stable_sort(
+      order, {}, [&](const Flow* flow) { return std::pair(!runs(*flow), end_of(*flow, now)); });
+  for (Flow* flow : std::span(order).subspan(layout().needed + 1)) stop(*flow, now);
 }
 
 bool Inflow::is_flooded() const {
@@ -254,60 +350,41 @@ bool Inflow::is_flooded() const {
   return 2 * lossy > layout().needed + 1;
 }
 
-bool Inflow::flows() const {
-  return open() && (layout().needed > 1 || std::ranges::any_of(flows_, [](const Flow& flow) {
-                      return flow.state == State::awaited && flow.begun;
-                    }));
-}
-
-// The spares of a single stripe have come before a stop could arrive. They are still judged.
-void Inflow::close() {
-  if (!std::exchange(decoder_, nullptr) || layout().needed == 1) return;
-  for (Flow& flow : flows_) {
-    if (flow.state != State::awaited && flow.state != State::late) continue;
-    if (cargo_->whole && flow.state == State::awaited && !flow.asked && flow.pieces == 0)
-      strike(*flow.parent);
-    const uint32_t unsent = (layout().pieces() - flow.passed) * kPieceBytes;
-    if (flow.pieces == 0 || time_for(unsent, flow.kbit) > flow.parent->source->path.rtt())
-      ask(flow, {});
-    flow.state = State::done;
-  }
-}
-
 void Inflow::postpone(Duration time) {
-  for (Flow& flow : flows_) {
-    if (flow.state != State::awaited || flow.begun || flow.asked) continue;
-    for (Instant* limit : {&flow.counts_until, &flow.begin_by, &flow.due}) *limit += time;
-  }
+  stalls_at_ += time;
+  for (Flow& flow : flows_) flow.expected += time;
 }
 
-Instant Inflow::advance(Instant now) {
-  for (Flow& flow : flows_) {
-    if (flow.state == State::awaited && now >= flow.due) on_due(flow, now);
-    // The question may have been lost.
-    if (open() && flow.state == State::awaited && flow.asked && !flow.begun &&
-        now >= flow.begin_by) {
-      flow.begin_by = now + kPatience + flow.parent->source->path.timeout();
-      ask(flow, flow.missing);
-    }
-  }
+Instant Inflow::advance(bool wanted, Instant now) {
+  if (now < due_) return open() ? due_ : kNever;
   if (open() && is_flooded()) {
     double pieces = 0;
     for (const Flow& flow : flows_) pieces += flow.pieces;
     lanes_.on_flood(pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst));
-    close();
+    close(now);
   }
-  if (open() && layout().needed > 1 && now < began_ + kLimit) ask_for_more(now);
-  if (now >= began_ + kLimit || (layout().needed > 1 && starves())) close();
-
-  Instant next = kNever;
-  for (const Flow& flow : flows_) {
-    if (flow.state != State::awaited || !open()) continue;
-    next = std::min({next, flow.due, began_ + kLimit});
-    if (!flow.begun && flow.asked) next = std::min(next, flow.begin_by);
-    if (!flow.begun && now < flow.counts_until) next = std::min(next, flow.counts_until);
+  if (open() && !wanted) return kNever;
+  due_ = kNever;
+  if (open() && layout().needed > 1) {
+    due_ = ask_for_more(now);
+    if (asked_ > 0) stop_surplus(now);
   }
-  return next;
+  for (Flow& flow : flows_) {
+    if (flow.state != State::awaited) continue;
+    if (open()) {
+      if (now >= repeat_at(flow)) {
+        ++flow.repeats;
+        flow.sender->parent->source->channel.send(question(flow, now));
+      }
+      due_ = std::min(due_, repeat_at(flow));
+    } else if (const Instant late = flow.expected + 2 * kPatience + lane_time_; now < late) {
+      due_ = std::min(due_, late);
+    } else {
+      flow.sender->parent->strike();
+      flow.state = State::free;
+    }
+  }
+  return open() ? due_ : kNever;
 }
 
 }  // namespace tessera::transfer

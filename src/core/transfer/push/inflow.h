@@ -1,15 +1,15 @@
 // One object as it comes down a client's lanes. Each stripe is *free*, *awaited* from one parent,
-// *late*, or *done*.
+// or *done*. All that it decides follows from when each awaited stripe should end.
 //
-// 1. A stripe must begin within its parent's patience, and then keep half of its pace. A trickle
-//    gains nothing. A late one is still taken, and counts against its parent.
-// 2. What a stripe has lost beyond its repair data is asked of its parent, twice at most.
-// 3. While too few have begun in time, the others' lanes move to parents that hold the object. With
-//    no such parent they stay, and further stripes are asked of those nearest to a relay, or at
-//    last of any that has sent some. A server counts only on the nearest from the start, and tries
-//    all free stripes. An object of one stripe is left to the download instead.
-// 4. It gives up when nobody is left to ask, when most lanes lose heavily, and at its limit. It
-//    then stops what is still to come, as it does when the object is whole.
+// 1. A stripe should end at the pace that it has kept so far. One that is overdue should take twice
+//    as long again. So silence and a trickle need no rule of their own.
+// 2. Further stripes are asked for when that should make the object whole clearly sooner. They are
+//    asked of the parents that should begin soonest: one that holds the object once it has served
+//    its lanes, a relay or any other that has sent some after kPatience more, and none before the
+//    stripes that it already owes. Once enough of those run, the others are stopped.
+// 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
+//    parent could have begun: twice at most.
+// 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
 #pragma once
 
 #include "transfer/coding/object_decoder.h"
@@ -18,72 +18,86 @@
 
 namespace tessera::transfer {
 
+// The stripes of a smaller object are a train each, which costs a parent no more than a stop.
+inline constexpr uint32_t kLargeBytes = StripeLayout::kMostNeeded * StripeLayout::kBytesPerStripe;
+
 class Inflow {
  public:
   // Relays get a block within 150 ms of each other, and a parent may be as far again from its own.
   static constexpr Duration kPatience = 250ms;
-  // It leaves a download half of P2's 5 s.
+  // No download waits longer for lanes. That leaves it half of P2's 5 s.
   static constexpr Duration kLimit = 2500ms;
 
-  // If the lanes do not bring such an object unasked, it asks them.
   Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters& counters, Instant now);
 
   // False if that stripe is not to come from that parent.
   bool on_follows(const ParentPtr& parent, const wire::StripeFollows& follows, Instant now);
+  // It says that it holds the block.
+  void on_claim(const Source& source, Instant now);
   // False if the token is not its own. See Receiver::on_data().
   bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
-  Instant advance(Instant now);
-  // Its lanes have been busy with an earlier object for this long.
+  // Unless it is `wanted`, it asks for nothing.
+  Instant advance(bool wanted, Instant now);
+  // In place of advance(): its lanes have been busy with an earlier object for this long.
   void postpone(Duration time);
-  void close();
+  // It stops what is still to come.
+  void close(Instant now);
 
   const CargoPtr& cargo() const { return cargo_; }
   bool open() const { return decoder_ != nullptr; }
-  // It is open, and some stripe is on its way.
-  bool flows() const;
+  // It has stalled unless another stripe is done by then.
+  Instant stalls_at() const { return open() ? stalls_at_ : kLongAgo; }
   // Whether the cargo has grown since the last call.
   bool take_growth() { return std::exchange(grown_, false); }
   Instant began() const { return began_; }
 
  private:
-  enum class State : uint8_t { free, awaited, late, done };
-  enum class Helper : uint8_t { guess, any, upstream, whole };
+  struct Sender {
+    enum class Has : uint8_t { nothing, some, all };
+    ParentPtr parent;
+    Duration load{};  // How long all of its lanes take with this block.
+    Has has = Has::nothing;
+    Instant free_at = kLongAgo;
+  };
+  enum class State : uint8_t { free, awaited, done };
   struct Flow {
     State state = State::free;
-    ParentPtr parent{};
-    uint32_t kbit = 0;
-    Instant counts_until{};  // unless it has begun
+    Sender* sender = nullptr;
     bool asked = false;
-    Instant begin_by{};
-    Instant due{};
+    uint32_t kbit = 0;
+    Instant expected{};  // its first piece
     uint64_t token = 0;
-    bool begun = false;
-    RangeSet missing{};
-    uint32_t pieces = 0;  // that have come
-    uint32_t passed = 0;  // that have been sent, as far as those show
-    uint8_t mends = 0;
-    bool holds_object = false;
+    Instant begun = kNever;
+    Instant heard = kLongAgo;  // its last new piece
+    Instant told = kLongAgo;   // when it was last asked for
+    uint32_t pieces = 0;       // that have come
+    uint32_t passed = 0;       // that have been sent, as far as those show
+    uint8_t left = UINT8_MAX;  // to be sent
+    uint8_t repeats = 0;
     Link::Train train{};
-
-    bool counts(Instant now) const {
-      return state == State::done || (state == State::awaited && (begun || now < counts_until));
-    }
+  };
+  struct Offer {
+    Sender* sender = nullptr;
+    Instant begins = kNever;
   };
 
   const StripeLayout& layout() const { return cargo_->layout; }
   uint8_t stripe_of(const Flow& flow) const { return static_cast<uint8_t>(&flow - flows_.data()); }
-  ptrdiff_t count(State state) const { return std::ranges::count(flows_, state, &Flow::state); }
-  bool starves() const { return count(State::done) + count(State::awaited) < layout().needed; }
-  Duration load_of(const Parent& parent) const;
-  void await(Flow& flow, const ParentPtr& parent, uint32_t kbit, Instant now);
-  void begin(Flow& flow, Instant now);
-  void ask(Flow& flow, RangeSet ranges);
+  Sender* sender_at(const Source& source);
+  void note_holder(Sender& sender, Instant now);
+  void await(Flow& flow, const Flow& as);
+  void expect_stripe_by(Instant begins);
   void take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arrived);
-  void end(Flow& flow, State state, Instant now);
-  void on_due(Flow& flow, Instant now);
-  void call(Flow& flow, const ParentPtr& parent, uint32_t kbit, bool proven, Instant now);
-  ParentPtr helper(Helper least) const;
-  void ask_for_more(Instant now);
+  void end(Flow& flow, Instant now);
+  void stop(Flow& flow, Instant now);
+  wire::AskStripe question(Flow& flow, Instant now) const;
+
+  static Instant due_of(const Flow& flow);
+  Instant end_of(const Flow& flow, Instant now) const;
+  Instant repeat_at(const Flow& flow) const;
+  Offer best_offer(Instant now, const Sender* but = nullptr);
+  Instant ask_for_more(Instant now);
+  void stop_surplus(Instant now);
   bool is_flooded() const;
 
   CargoPtr cargo_;
@@ -91,7 +105,13 @@ class Inflow {
   FetchCounters& counters_;
   std::unique_ptr<ObjectDecoder> decoder_;
   Instant began_;
+  uint32_t lane_kbit_;
+  Duration lane_time_;  // of one stripe
+  Instant stalls_at_ = kLongAgo;
+  Instant due_ = kLongAgo;
   bool grown_ = false;
+  uint32_t asked_ = 0;           // stripes
+  std::vector<Sender> senders_;  // It never grows, since flows point into it.
   std::array<Flow, wire::kCodedStripes> flows_;
 };
 

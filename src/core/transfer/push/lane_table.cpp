@@ -83,7 +83,9 @@ void LaneTable::on_hold(const wire::Channel& channel, const wire::HoldLanes& hol
 
 void LaneTable::set_hops(uint8_t hops, Instant now) {
   if ((std::exchange(hops_, hops) == 0) == (hops == 0)) return;
-  for (Holder& holder : holders(now)) answer(holder);
+  for (Holder& holder : holders(now)) {
+    if (holder.held.terms.passed_on > 0) answer(holder);
+  }
 }
 
 void LaneTable::check() const {

@@ -31,7 +31,8 @@ void follow(uint32_t& stated, double actual) {
 
 // Until its first byte of a small object, from when the relays have that.
 Duration distance_of(const Parent& parent) {
-  return parent.source->path.rtt() / 2 + (parent.said.hops + parent.strikes) * kCostOfWaiting / 2;
+  return parent.source->path.rtt() / 2 +
+         (std::min<int>(parent.said.hops, 1) + parent.strikes) * kCostOfWaiting / 2;
 }
 
 }  // namespace
@@ -59,18 +60,6 @@ Duration Lanes::load(const StripeLayout& layout) const {
   for (const Choice& lane : lanes_) sum += lane.parent ? lane.parent->said.load_ms * 1ms : 0ms;
   return std::min<Duration>(sum / wire::kLanes * layout.sent_bytes() / kUsualStripeBytes,
                             LaneTable::kMostLoad);
-}
-
-bool Lanes::is_upstream(const Parent& parent) const {
-  return std::ranges::none_of(lanes_, [&](const Choice& lane) {
-    return lane.parent && lane.parent->answered && lane.parent->said.hops < parent.said.hops;
-  });
-}
-
-bool Lanes::counts_on(const Parent& parent) const {
-  if (terms_.passed_on > 0) return is_upstream(parent);
-  const ParentPtr& first = lanes_.front().parent;
-  return !first || first->source->neighbour || !parent.source->neighbour;
 }
 
 void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
@@ -156,16 +145,15 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
   const Duration queue =
       (more > 0 ? said.load_ms : said.place_ms) * 1ms + more * said.lane_us * 1us;
   if (!source.usable || source.lied || parent.unanswered >= kMostUnanswered ||
+      (parent.told.lanes.empty() && source.path.misses() > 0) ||
       (!source.neighbour && parent.source != needs.relay) ||
       queue > LaneTable::kMostLoad + (more > 0 ? 0s : kCostOfWaiting))
     return std::nullopt;
   // A pool goes first there, and needs neighbours only for its spares.
   if (parent.source == needs.relay && (rank == 0 || !needs.owned))
     return rank == 0 || rank >= kFirstRanks ? -kCostOfWaiting : 2 * LaneTable::kMostLoad;
-  // The others have use only for a head of many stripes, which needs every server's uplink.
-  const bool pressing = needs.owned || needs.object == wire::Object::body || rank < kFirstRanks;
-  const int waits = (parent.forwards(choice.stripe) ? 0 : 1) + (pressing ? said.hops : 0) +
-                    2 * std::max(parent.strikes - 1, 0);
+  const int waits = (parent.forwards(choice.stripe) ? 0 : 1) +
+                    (needs.owned && said.hops > 0 ? 1 : 0) + 2 * std::max(parent.strikes - 1, 0);
   // Lanes at one parent fail together.
   return source.path.rtt() / 2 + queue + waits * kCostOfWaiting + others * kLeastGain;
 }
@@ -222,8 +210,14 @@ void Lanes::tell(Parent& parent, Instant now) {
   const bool differs = hold.lanes != parent.told.lanes;
   // Two renewals in a row may be lost.
   const Duration life = parent.source->neighbour ? wire::kWatchLife : wire::kSubscriptionLife;
+  // Small objects are no matter for the later ranks.
+  wire::LaneTerms known = parent.told.terms;
+  if (lanes_in_use({hold.lanes.data(), hold.lanes.size()},
+                   StripeLayout(std::max({known.least_bytes, terms_.least_bytes, 1U})))
+          .empty())
+    known.least_bytes = terms_.least_bytes;
   const bool renews =
-      !hold.lanes.empty() && (hold.terms != parent.told.terms || now >= parent.told_at + life / 3 ||
+      !hold.lanes.empty() && (hold.terms != known || now >= parent.told_at + life / 3 ||
                               channel.session.secret.k0 != parent.told_in);
   const bool repeats =
       !hold.lanes.empty() && parent.unanswered > 0 && parent.unanswered < kMostUnanswered;

@@ -26,12 +26,15 @@ namespace tessera::transfer {
 uint8_t owned_stripe(const wire::Endpoint& address);
 
 struct Parent {
+  static constexpr uint8_t kMostStrikes = 4;
+
   // The lanes on which it should push. Until it has answered, that is all.
   std::span<const wire::Lane> granted() const {
     return {told.lanes.data(),
             answered ? std::min<size_t>(said.granted, told.lanes.size()) : told.lanes.size()};
   }
   bool forwards(uint8_t stripe) const { return !source->neighbour || stripe == owned; }
+  void strike() { strikes += strikes < kMostStrikes ? 1 : 0; }
 
   SourcePtr source;
   uint8_t owned = 0;
@@ -75,10 +78,6 @@ class Lanes {
   bool bring(const StripeLayout& layout) const;
   // How long the average parent would need if all of its lanes took such an object.
   Duration load(const StripeLayout& layout) const;
-  // Whether no parent is nearer to a relay than this one.
-  bool is_upstream(const Parent& parent) const;
-  // A server cannot count on one that may be waiting for it, and a pool need count on no neighbour.
-  bool counts_on(const Parent& parent) const;
   void check() const;
 
  private:

@@ -3,8 +3,13 @@
 #include "transfer/coding/head.h"
 
 namespace tessera::transfer {
+namespace {
 
 using wire::Object;
+
+bool is_large(const Cargo& cargo) { return cargo.layout.object_bytes > kLargeBytes; }
+
+}  // namespace
 
 Receiver::Receiver(Host& host, Lanes& lanes, Assembler& assembler, Fetcher& fetcher)
     : host_(host), lanes_(lanes), assembler_(assembler), fetcher_(fetcher) {
@@ -21,10 +26,10 @@ Receiver::Entry* Receiver::open(const CargoPtr& cargo, Instant now) {
   };
   if (std::ranges::count_if(entries_, of_block) == kMostPerBlock) return nullptr;
   if (entries_.size() == kMostInflows) {
-    const auto closed =
-        std::ranges::find_if(entries_, [](const Entry& each) { return !each.inflow.open(); });
-    if (closed == entries_.end()) return nullptr;
-    entries_.erase(closed);
+    const auto idlest = std::ranges::min_element(
+        entries_, {}, [](const Entry& each) { return each.inflow.stalls_at(); });
+    if (now < idlest->inflow.stalls_at()) return nullptr;
+    entries_.erase(idlest);
   }
   entries_.push_back({{cargo, lanes_, assembler_, counters_, now}});
   return &entries_.back();
@@ -48,6 +53,11 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
       follows.object != claimed.object_for(parent.told.terms.object) ||
       checks_.free_at() > now + Inflow::kPatience)
     return nullptr;
+  const auto has_most = [&](const Fetcher::Job& job) {
+    return job.download->info() == claimed.info &&
+           job.download->missing().bytes() < claimed.of(follows.object).bytes / 2;
+  };
+  if (host_.pusher() == nullptr && std::ranges::any_of(fetcher_.jobs(), has_most)) return nullptr;
   checks_.charge(1, now);
   if (!host_.verify(follows.manifest)) return nullptr;
   const auto cargo = std::make_shared<Cargo>(claimed, follows.manifest, follows.object);
@@ -60,7 +70,7 @@ void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows
   const ParentPtr parent = lanes_.parent_at(from);
   const auto claimed = wire::peek<wire::Manifest>(follows.manifest);
   if (!parent || !claimed || follows.stripe >= wire::kCodedStripes) return;
-  if (parent->told.lanes.empty()) return parent->source->channel.send(parent->told);
+  if (parent->told.lanes.empty()) parent->source->channel.send(parent->told);
   Entry* entry = admit(*parent, follows, now);
   if (entry != nullptr && follows.holds_block && from.neighbour &&
       std::ranges::count(entry->claims, parent->source) == 0)
@@ -71,7 +81,7 @@ void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows
   if (std::ranges::count(declined_, token) > 0) return;
   declined_.push_back(token);
   if (host_.is_new(claimed->info.header.hash())) parent->source->delivered = now;
-  if (claimed->of(follows.object).bytes > StripeLayout::kBytesPerStripe) {
+  if (claimed->of(follows.object).bytes > kLargeBytes) {
     parent->source->channel.send(
         wire::AskStripe{claimed->info.header.hash(), follows.object, follows.stripe});
   }
@@ -116,27 +126,41 @@ void Receiver::on_growth(const CargoPtr& cargo, Instant now) {
     const Cargo& other = *entry.inflow.cargo();
     if (cargo->whole && other.object == cargo->object &&
         other.manifest.info == cargo->manifest.info)
-      entry.inflow.close();
+      entry.inflow.close(now);
   }
 }
 
 void Receiver::on_block(const ledger::Hash& block, Instant now) {
-  needed_a_body_ = false;
   for (Entry& entry : entries_) {
     const CargoPtr& cargo = entry.inflow.cargo();
     if (cargo->block != block) continue;
-    needed_a_body_ |=
-        cargo->object == Object::body && entry.handed_over && cargo->layout.needed > 1;
-    if (host_.pusher() == nullptr || cargo->object == Object::body) entry.inflow.close();
+    if (host_.pusher() == nullptr || cargo->object == Object::body) entry.inflow.close(now);
     pass_on(cargo, now);
   }
+}
+
+void Receiver::on_download_ended(const Download& download, bool stranded, Instant now) {
+  const uint32_t bytes = download.info().body_bytes;
+  if (bytes <= StripeLayout::kBytesPerStripe) return;
+  const bool pushed = std::ranges::any_of(entries_, [&](const Entry& entry) {
+    const Cargo& cargo = *entry.inflow.cargo();
+    return cargo.block == download.hash() && cargo.object == Object::body && entry.handed_over;
+  });
+  const Duration on_the_line = from_seconds(bytes / kbit_to_bytes_per_s(lanes_.terms().line_kbit));
+  const bool slow = now > download.started() + on_the_line + 2 * Inflow::kPatience;
+  needed_a_body_ = pushed || (download.bytes_received() > bytes / 2 && (slow || !stranded));
 }
 
 void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
   for (const SourcePtr& source : std::exchange(entry.claims, {}))
     download.add_claim(source, {}, now);
-  if (entry.inflow.open() || std::exchange(entry.handed_over, true)) return;
   const Cargo& cargo = *entry.inflow.cargo();
+  if (entry.inflow.open() && (cargo.object == Object::body || is_large(cargo))) {
+    for (const Feed& feed : download.feeds()) {
+      if (feed.state == Feed::State::holds) entry.inflow.on_claim(*feed.source, now);
+    }
+  }
+  if (now < entry.inflow.stalls_at() || std::exchange(entry.handed_over, true)) return;
   if (cargo.object == Object::head) {
     const auto head =
         cargo.whole ? parse_head(download.info(), cargo.whole->bytes()) : std::nullopt;
@@ -156,47 +180,40 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
   }
 }
 
-Instant Receiver::pushed_until(const Download& download, Instant now) {
+Instant Receiver::pushed_until(const Download& download, Instant now) const {
   const Instant limit = download.started() + Inflow::kLimit;
   if (now >= limit) return kLongAgo;
   const StripeLayout body(download.info().body_bytes);
   const uint32_t lacking = download.wants_sketch() ? 0 : download.missing().bytes();
   // Less than a stripe is quicker asked for.
   const bool lacks_much = lacking > std::max(body.data_bytes(), lanes_.terms().least_bytes);
+  const bool claimed = std::ranges::any_of(download.feeds(), [](const Feed& feed) {
+    return feed.source->neighbour && feed.state == Feed::State::holds;
+  });
 
-  const Cargo* head = nullptr;
-  bool had_body = false;
+  bool has_begun = false;
   for (const Entry& entry : entries_) {
     const Cargo& cargo = *entry.inflow.cargo();
     if (cargo.manifest.info != download.info()) continue;
-    // A head of a few stripes may have to wait for several parents, and costs little if it crosses.
-    const uint32_t stripes = cargo.layout.needed;
+    // Servers may have the block before they have all of a head of a few stripes.
     const bool of_use =
-        lacks_much || (cargo.object == Object::body && stripes == 1) ||
-        (download.wants_sketch() && (stripes == 1 || stripes == StripeLayout::kMostNeeded));
-    if (entry.inflow.flows() && of_use) return limit;
-    had_body |= cargo.object == Object::body;
-    if (cargo.object == Object::head) head = &cargo;
+        cargo.layout.needed == 1 ? download.wants_sketch() || cargo.object == Object::body
+        : is_large(cargo)        ? download.wants_sketch() || lacks_much
+                                 : lacks_much && (cargo.object == Object::body || !claimed);
+    if (now < entry.inflow.stalls_at() && of_use) return std::min(limit, entry.inflow.stalls_at());
+    has_begun = true;
   }
   // The sketch of a large block is a herd by itself.
   const bool awaits_sketch = download.wants_sketch() &&
                              download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
                                                                      lanes_.terms().least_bytes);
-  if (had_body || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
-  // A parent pushes before it tells of a block, if it can at all.
-  const auto has_told = [&](const ParentPtr& parent) {
-    return parent->source->neighbour && !parent->granted().empty() &&
-           parent->source->delivered >= download.started();
-  };
-  if (head == nullptr)
-    return busy() || (host_.is_new(download.hash()) &&
-                      std::ranges::none_of(lanes_.parents(), has_told))
-               ? download.started() + Inflow::kPatience + lanes_.load(body)
-               : kLongAgo;
-  if (lacking < body.object_bytes / 2) return kLongAgo;
-  const auto cargo = std::make_shared<Cargo>(head->manifest, head->signed_manifest, Object::body);
-  Entry* entry = open(cargo, now);
-  return entry != nullptr ? std::min(limit, entry->inflow.advance(now)) : kLongAgo;
+  if (has_begun || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
+  const Instant patience = download.started() + Inflow::kPatience;
+  if (busy(now)) return patience + lanes_.load(body);
+  if (!host_.is_new(download.hash())) return kLongAgo;
+  // A large head is on its way before any neighbour has the block. A body may only then be made.
+  if (!claimed) return patience + lanes_.load(body);
+  return lanes_.terms().object == Object::body ? patience : kLongAgo;
 }
 
 Instant Receiver::advance(Instant now) {
@@ -207,17 +224,24 @@ Instant Receiver::advance(Instant now) {
   for (Entry& entry : entries_) {
     const auto is_ahead = [&](const Entry& other) {
       const Cargo& its = *other.inflow.cargo();
-      return other.inflow.open() && its.layout.needed > 1 &&
+      return now < other.inflow.stalls_at() && its.layout.needed > 1 &&
              its.manifest.height < entry.inflow.cargo()->manifest.height;
     };
-    if (std::ranges::any_of(entries_, is_ahead))
-      entry.inflow.postpone(now - std::max(before, entry.inflow.began()));
-    next = std::min(next, entry.inflow.advance(now));
-    if (entry.inflow.take_growth()) on_growth(entry.inflow.cargo(), now);
-    for (const Fetcher::Job& job : fetcher_.jobs()) {
-      if (!job.offerer && job.download->info() == entry.inflow.cargo()->manifest.info)
-        hand_over(entry, *job.download, now);
+    if (entry.inflow.take_growth()) {
+      entry.handed_over = false;
+      on_growth(entry.inflow.cargo(), now);
     }
+    const Cargo& cargo = *entry.inflow.cargo();
+    bool wanted = is_large(cargo) || host_.pusher() != nullptr;
+    for (const Fetcher::Job& job : fetcher_.jobs()) {
+      if (job.offerer || job.download->info() != cargo.manifest.info) continue;
+      hand_over(entry, *job.download, now);
+      wanted |= job.pushed;
+    }
+    if (std::exchange(entry.waits, std::ranges::any_of(entries_, is_ahead)))
+      entry.inflow.postpone(now - before);
+    if (!entry.waits) next = std::min(next, entry.inflow.advance(wanted, now));
+    if (now < entry.inflow.stalls_at()) next = std::min(next, entry.inflow.stalls_at());
   }
   return next;
 }

@@ -6,7 +6,10 @@
 //    can use. Manifests may differ, so a block may have kMostPerBlock Inflows.
 // 2. A download asks for nothing while an Inflow is bringing what it lacks. One that lacks much of
 //    a new tip also waits for the first stripe to begin. It never waits past Inflow::kLimit.
-// 3. If the head has left most of a block lacking, the lanes are asked for the body.
+// 3. What a head leaves lacking is asked for, even if it is most of the block: the nearest
+// neighbours
+//    then bring that sooner than ten parents. Bodies are taken once that was slow, or fell to
+//    relays.
 // 4. The blocks of a run follow each other on the lanes, so no stripe is late while a lower block's
 //    are still coming.
 #pragma once
@@ -50,14 +53,17 @@ class Receiver {
   bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
   // The host has it now, by whatever way.
   void on_block(const ledger::Hash& block, Instant now);
+  // It has its block. `stranded`: no relay is in reach.
+  void on_download_ended(const Download& download, bool stranded, Instant now);
   // Call it just before the fetcher's.
   Instant advance(Instant now);
 
   // The last block did, so a head would probably not do for the next.
   bool needed_a_body() const { return needed_a_body_; }
   // Lanes that moved now would lose their stripes.
-  bool busy() const {
-    return std::ranges::any_of(entries_, [](const Entry& each) { return each.inflow.flows(); });
+  bool busy(Instant now) const {
+    return std::ranges::any_of(entries_,
+                               [&](const Entry& each) { return now < each.inflow.stalls_at(); });
   }
   const FetchCounters& counters() const { return counters_; }
 
@@ -66,6 +72,7 @@ class Receiver {
     Inflow inflow;
     std::vector<SourcePtr> claims{};  // that its download has not been told of
     bool handed_over = false;
+    bool waits = false;  // for a lower block
   };
 
   Entry* admit(Parent& parent, const wire::StripeFollows& follows, Instant now);
@@ -73,7 +80,7 @@ class Receiver {
   void pass_on(const CargoPtr& cargo, Instant now);
   void on_growth(const CargoPtr& cargo, Instant now);
   void hand_over(Entry& entry, Download& download, Instant now);
-  Instant pushed_until(const Download& download, Instant now);
+  Instant pushed_until(const Download& download, Instant now) const;
 
   Host& host_;
   Lanes& lanes_;
