@@ -22,7 +22,7 @@ struct LaneTerms {
   Object object = Object::head;
   uint8_t passed_on = 0;   // Others wait for what so many of its first ranks bring.
   uint32_t line_kbit = 0;  // for all of its lanes together
-  // The sizes of the objects that it takes. One of a single stripe is never too small.
+  // The sizes of the objects that it takes.
   uint32_t least_bytes = 0;
   uint32_t most_bytes = 0;
   TESSERA_FIELDS(object, passed_on, line_kbit, least_bytes, most_bytes)
@@ -40,12 +40,13 @@ struct HoldLanes {
   TESSERA_FIELDS(serial, terms, lanes)
 };
 
-// The answer. It comes again when the parent takes a lane back, or loses or regains its relays.
+// The answer. It comes again when the parent takes a lane back, and to servers when it loses or
+// regains its relays.
 struct LanesHeld {
   static constexpr Type kType = Type::lanes_held;
   uint32_t serial = 0;
   uint8_t granted = 0;  // the first so many
-  uint8_t hops = 0;     // serving clients between the parent and a relay
+  uint8_t hops = 0;     // 0 if the parent is a relay or hears one, and otherwise 1
   // What a usual stripe takes of its uplink: on one lane, on all up to this client's newest, on
   // all, and on those that take bodies.
   uint32_t lane_us = 0;

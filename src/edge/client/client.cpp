@@ -104,7 +104,12 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     const ledger::Work& floor = progress_.record().values().floor;
     if (entry.work > std::max({announced_work_, progress_.tip().work, floor})) {
       announced_work_ = entry.work;
-      egress_.on_replies(kRequestsPerTip);
+      if (neighbours_.all().neighbourhood().answering() > 0 &&
+          (subscriptions_.adrift(now) || neighbours_.hops(now) != 0)) {
+        egress_.on_replies(kRequestsPerTip);
+        // Its pages have stopped, and a neighbour's sketch would cost a round trip to show that.
+        context_.assembler.stock().expect_nothing();
+      }
       context_.listener.on_tip_announced(entry);
     }
     progress_.on_tip_heard(entry);

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kDetour = 150ms;
 // By then a new client has its first lists, and need not move its lanes for each.
 constexpr uint64_t kFirstReview = 4;
+// A server that has lost its relays has found a one-way path by then, if it has one. Meanwhile its
+// last lane there still brings stripes.
+constexpr Duration kSearch = 4s;
 
 }  // namespace
 
@@ -36,11 +39,14 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   // A one-way path brings stripes as well as any.
   const transfer::Source* relay = nearest != nullptr ? nearest->best_source(now) : nullptr;
   neighbours::Server* server = parts_.neighbours.server();
+  if (relay != nullptr) fed_at_ = now;
+  const bool relies = direct && !nearest->failing(now);
+  if (!relies && lanes_.terms().least_bytes > 0) doubts_until_ = now + wire::kWatchLife / 3;
   if (server != nullptr) {
     needs.owned = server->enlister.owned_stripe();
     server->port.set_time(now);
-    server->pusher.set_hops(relay != nullptr ? 0 : 1, now);
-  } else if (direct && !nearest->failing(now)) {
+    server->pusher.set_hops(now < fed_at_ + kSearch ? 0 : 1, now);
+  } else if (relies && now >= doubts_until_) {
     needs.least_bytes = static_cast<uint32_t>(std::min<double>(herd_bytes, UINT32_MAX));
   }
   // In a herd, servers' lanes would go ahead of a pool's requests.

@@ -44,6 +44,9 @@ class LaneSide final : transfer::Receiver::Host {
 
   Parts parts_;
   bool had_pages_ = false;
+  Instant fed_at_ = kLongAgo;  // when it last heard a relay
+  Instant doubts_until_ =
+      kLongAgo;  // A relay that has failed once does not change the terms again.
   transfer::Lanes lanes_{parts_.context.downlink};
   transfer::Receiver receiver_{*this, lanes_, parts_.context.assembler, parts_.fetcher};
 };

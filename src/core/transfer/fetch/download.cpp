@@ -168,8 +168,9 @@ Instant Download::advance(Instant now, FullLinks& full, bool waits) {
       withdraw(i, now);
     } else if (due) {
       on_deadline(i, now);
-    } else if (flight.waits() && (flight.answered || flight.retry.times() > 1 ||
-                                  feeds_[flight.feed].source->doubted)) {
+    } else if (flight.waits() &&
+               (flight.answered || flight.retry.times() > 1 ||
+                (feeds_[flight.feed].source->doubted && feeds_.a_neighbour_holds()))) {
       move_if_better(i, now);
     }
   }

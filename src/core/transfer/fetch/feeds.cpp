@@ -63,6 +63,12 @@ bool Feeds::has_other_than(const Feed& feed) const {
   return std::ranges::any_of(feeds_, [&](auto& each) { return &each != &feed && may_have(each); });
 }
 
+bool Feeds::a_neighbour_holds() const {
+  return std::ranges::any_of(feeds_, [](const Feed& feed) {
+    return feed.source->neighbour && feed.state == State::holds;
+  });
+}
+
 Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
   const Source& source = *feed.source;
   const Instant now = terms.now;
@@ -72,7 +78,8 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
                   std::max(source.expected_wait(now), guessed ? guess : 0s) +
                   source.time_for(source.bytes_due);
   if (terms.futile == 0) cost += source.handicap;
-  if (!source.neighbour && (source.doubted || terms.futile > 0)) cost += kGrudge / 2;
+  if (!source.neighbour && (source.doubted || terms.futile > 0) && a_neighbour_holds())
+    cost += kGrudge / 2;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);
   const Instant denied = feed.state == State::unknown ? feed.denied : kLongAgo;

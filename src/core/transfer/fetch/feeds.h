@@ -74,6 +74,7 @@ class Feeds {
   // What a relay has last told of its queue since the download began.
   std::optional<Duration> last_wait(const Feed* but = nullptr) const;
   bool has_other_than(const Feed& feed) const;
+  bool a_neighbour_holds() const;
   Duration cost_of(const Feed& feed, const Terms& terms) const;
   Choice choose(const Terms& terms);
 

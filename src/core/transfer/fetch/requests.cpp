@@ -26,6 +26,8 @@ constexpr Duration kLongestSpare = 12ms;
 constexpr uint32_t kMostSparedMend = 2;
 // It still waits for a reply that has begun, and for other mends.
 constexpr Duration kMendsPatience = 250ms;
+// Each range spoils a piece or two, and a block's repair data has about thirty.
+constexpr size_t kLeastScattered = 16;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 
 }  // namespace
@@ -102,17 +104,14 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
   const Source& source = *feed.source;
   const bool queued = source.wait > kShortQueue;
   const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
-  // All who lack a few transactions share a relay's port, and this would double their bytes.
-  const bool eager = urgent_ && source.neighbour;
-  // They are scattered, so repair data would not make good a lost request.
-  const bool few = eager && missing().ranges().size() > wire::kTrainPieces / 2 &&
-                   missing().bytes() <= 2 * wire::kTrainPieces * wire::kPieceBytes;
-  if ((!unasked_.empty() && !few) || source.channel.to_client || feed.archive || unanswered() ||
+  if (!unasked_.empty() || source.channel.to_client || feed.archive || unanswered() ||
       (queued && !mends) || source.channel.outbox->takes_request_at() > now)
     return;
+  // All who lack a few transactions share a relay's port, and this would double their bytes.
+  const bool eager = urgent_ && source.neighbour;
   const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
-  if (flight.part == wire::Part::body && ((eager && !few) || needs_whole_body()) && !queued &&
-      repair > 0 && repair < missing().bytes() && !std::exchange(repair_asked_, true)) {
+  if (flight.part == wire::Part::body && (eager || needs_whole_body()) && !queued && repair > 0 &&
+      repair < missing().bytes() && !std::exchange(repair_asked_, true)) {
     request.part = wire::Part::body_repair;
     request.ranges = {{0, repair}};
   } else if (!(eager || lost_some_) || flight.datagrams > wire::kTrainPieces ||
@@ -149,6 +148,12 @@ void Download::send(Flight& flight, Instant now) {
     source.channel.send(wire::UploadRequest{request, bytes_received_});
   } else {
     feed.send(request);
+    // No repair data makes good scattered ranges. A serving port drops the second of two copies.
+    if (urgent_ && source.neighbour && rtt > 2 * kDistancePerRequest &&
+        flight.ranges.size() > kLeastScattered && !unanswered()) {
+      --source.channel.counter;
+      feed.send(request);
+    }
   }
   ++counters_.requests;
   send_spare(flight, request, now);

@@ -43,8 +43,7 @@ inline uint64_t stripe_token(const wire::Session& session, const wire::Manifest&
 inline constexpr size_t kUsualStripeBytes = 200'000;
 
 inline bool takes(const wire::LaneTerms& terms, const StripeLayout& layout) {
-  return layout.object_bytes <= terms.most_bytes &&
-         (layout.needed == 1 || layout.object_bytes >= terms.least_bytes);
+  return layout.object_bytes >= terms.least_bytes && layout.object_bytes <= terms.most_bytes;
 }
 
 // Those of one parent's lanes on which it pushes such an object unasked. Spares are against a

@@ -49,7 +49,8 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
   for (Sender& sender : senders_) {
     const Parent& parent = *sender.parent;
     const wire::LaneTerms& terms = parent.told.terms;
-    if (cargo_->manifest.object_for(terms.object) != cargo_->object) continue;
+    if (cargo_->manifest.object_for(terms.object) != cargo_->object || !takes(terms, layout()))
+      continue;
     // Servers go first. A parent with no relay has had to wait for its own parents.
     const Instant expected = now + (terms.passed_on == 0    ? sender.load
                                     : parent.said.hops == 0 ? sender.load / 2
@@ -97,18 +98,23 @@ void Inflow::note_holder(Sender& sender, Instant now) {
 }
 
 void Inflow::on_claim(const Source& source, Instant now) {
-  if (Sender* sender = sender_at(source)) note_holder(*sender, now);
+  Sender* sender = sender_at(source);
+  if (sender != nullptr && sender->has != Sender::Has::block_alone) note_holder(*sender, now);
 }
 
 bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& follows, Instant now) {
   Sender* sender = sender_at(*parent->source);
   if (sender == nullptr) return false;
   sender->has = std::max(sender->has, Sender::Has::some);
+  if (follows.holds_block && !follows.holds_object) sender->has = Sender::Has::block_alone;
   if (follows.holds_object) note_holder(*sender, now);
   Flow& flow = flows_.at(follows.stripe);
   // The lane may have been given back too late, or by a path that is cut.
-  if (flow.sender == nullptr && open() && std::ranges::count(flows_, sender, &Flow::sender) == 0)
-    await(flow, {.sender = sender, .kbit = lane_kbit_});
+  const bool welcome =
+      parent->source->neighbour
+          ? flow.sender == nullptr && std::ranges::count(flows_, sender, &Flow::sender) == 0
+          : flow.sender != sender && flow.begun == kNever;
+  if (welcome && open()) await(flow, {.sender = sender, .kbit = lane_kbit_});
   if (flow.sender != sender || flow.state == State::free) return false;
   if (flow.begun == kNever && layout().needed == 1) expect_stripe_by(now);
   flow.begun = std::min(flow.begun, now);
@@ -230,7 +236,7 @@ Instant Inflow::repeat_at(const Flow& flow) const {
   const PathEstimator& path = flow.sender->parent->source->path;
   if (flow.begun == kNever) {
     if (flow.sender->has != Sender::Has::all) return kNever;
-    return std::max(flow.expected, flow.told + path.rtt()) + path.margin();
+    return std::max(flow.expected, flow.told) + path.timeout();
   }
   if (flow.left >= train_pieces(flow.kbit) || 2 * flow.pieces < layout().data_pieces) return kNever;
   return flow.left == 0 && flow.told < flow.heard ? flow.heard : due_of(flow);

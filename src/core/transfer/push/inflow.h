@@ -53,7 +53,8 @@ class Inflow {
 
  private:
   struct Sender {
-    enum class Has : uint8_t { nothing, some, all };
+    // A server can make a body from its block, but not a head.
+    enum class Has : uint8_t { nothing, some, block_alone, all };
     ParentPtr parent;
     Duration load{};  // How long all of its lanes take with this block.
     Has has = Has::nothing;

@@ -1,5 +1,7 @@
 #include "transfer/push/lanes.h"
 
+#include <boost/container_hash/hash.hpp>
+
 #include "transfer/coding/packer.h"
 #include "transfer/push/lane_table.h"
 #include "wire/neighbour_messages.h"
@@ -27,6 +29,13 @@ constexpr double kCeilingGrowth = 1.006;
 void follow(uint32_t& stated, double actual) {
   if (actual > 1.5 * stated || actual < stated / 1.25)
     stated = static_cast<uint32_t>(std::min<double>(actual, UINT32_MAX));
+}
+
+// A hijack may cut a client off from most of its neighbours, and their polls show that first.
+bool answers(const Parent& parent) {
+  const uint32_t misses = parent.source->neighbour ? parent.source->path.misses() : 0;
+  return parent.unanswered + misses < kMostUnanswered &&
+         (misses == 0 || !parent.told.lanes.empty());
 }
 
 // Until its first byte of a small object, from when the relays have that.
@@ -144,8 +153,7 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
   const ptrdiff_t more = others + 1 - said.granted;
   const Duration queue =
       (more > 0 ? said.load_ms : said.place_ms) * 1ms + more * said.lane_us * 1us;
-  if (!source.usable || source.lied || parent.unanswered >= kMostUnanswered ||
-      (parent.told.lanes.empty() && source.path.misses() > 0) ||
+  if (!source.usable || source.lied || !answers(parent) ||
       (!source.neighbour && parent.source != needs.relay) ||
       queue > LaneTable::kMostLoad + (more > 0 ? 0s : kCostOfWaiting))
     return std::nullopt;
@@ -232,11 +240,27 @@ void Lanes::tell(Parent& parent, Instant now) {
   channel.send(hold);
 }
 
+// Of all that decides the choice, but for round trips: those count anew with each renewal.
+uint64_t Lanes::digest(const Needs& needs) const {
+  size_t digest = 0;
+  for (const ParentPtr& parent : parents_) {
+    const Source& source = *parent->source;
+    const wire::LanesHeld& said = parent->said;
+    boost::hash_combine(
+        digest, std::tuple(parent->told_at.time_since_epoch().count(), parent->owned,
+                           parent->strikes, answers(*parent), said.granted, said.hops, said.load_ms,
+                           source.usable, source.lied, parent->source == needs.relay));
+  }
+  return digest;
+}
+
 void Lanes::review(const Needs& needs, bool busy, Instant now) {
   if (!busy) {
     update_parents(needs, now);
-    for (size_t rank = 0; rank < lanes_.size(); ++rank) choose(rank, needs);
-    promote_nearest(needs.owned || needs.relay ? 1 : 0);
+    if (const uint64_t facts = digest(needs); std::exchange(chosen_by_, facts) != facts) {
+      for (size_t rank = 0; rank < lanes_.size(); ++rank) choose(rank, needs);
+      promote_nearest(needs.owned || needs.relay ? 1 : 0);
+    }
     update_terms(needs);
   }
   for (const ParentPtr& parent : parents_) {

@@ -4,7 +4,8 @@
 //    distance, by its place there, and by whether the parent must first have the whole object. A
 //    serving client need not for the stripe that it *owns*, which follows from its address. It
 //    takes that one on its first lane, from a relay if it has one.
-// 2. A server also weighs its parents' hops from a relay, so that servers do not wait in a ring.
+// 2. A server also weighs whether its parents hear a relay, so that servers do not wait in a ring.
+//    Others keep their lanes through a hijack: to move them would lose its first block.
 // 3. A lane moves only for a clear gain. A parent that is late twice, sends wrong bytes or does not
 //    answer costs so much more that it is replaced, unless there is no other.
 // 4. The first three ranks alone bring a small object. They go to different parents, and to the
@@ -91,6 +92,7 @@ class Lanes {
   std::optional<Duration> cost_of(size_t rank, const Choice& choice, const Needs& needs) const;
   void choose(size_t rank, const Needs& needs);
   void promote_nearest(size_t first_rank);
+  uint64_t digest(const Needs& needs) const;
   void update_terms(const Needs& needs);
   void tell(Parent& parent, Instant now);
 
@@ -98,6 +100,7 @@ class Lanes {
   std::vector<ParentPtr> parents_;
   std::array<Choice, wire::kLanes> lanes_;
   wire::LaneTerms terms_;
+  uint64_t chosen_by_ = 0;
   double ceiling_ = HUGE_VAL;  // of the line's rate
 };
 

@@ -122,6 +122,7 @@ void Receiver::pass_on(const CargoPtr& cargo, Instant now) {
 
 void Receiver::on_growth(const CargoPtr& cargo, Instant now) {
   pass_on(cargo, now);
+  if (cargo->whole && is_large(*cargo)) last_whole_ = now;
   for (Entry& entry : entries_) {
     const Cargo& other = *entry.inflow.cargo();
     if (cargo->whole && other.object == cargo->object &&
@@ -181,15 +182,13 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
 }
 
 Instant Receiver::pushed_until(const Download& download, Instant now) const {
-  const Instant limit = download.started() + Inflow::kLimit;
+  const Instant limit = std::max(download.started(), last_whole_) + Inflow::kLimit;
   if (now >= limit) return kLongAgo;
   const StripeLayout body(download.info().body_bytes);
   const uint32_t lacking = download.wants_sketch() ? 0 : download.missing().bytes();
   // Less than a stripe is quicker asked for.
   const bool lacks_much = lacking > std::max(body.data_bytes(), lanes_.terms().least_bytes);
-  const bool claimed = std::ranges::any_of(download.feeds(), [](const Feed& feed) {
-    return feed.source->neighbour && feed.state == Feed::State::holds;
-  });
+  const bool claimed = download.feeds().a_neighbour_holds();
 
   bool has_begun = false;
   for (const Entry& entry : entries_) {

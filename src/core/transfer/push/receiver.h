@@ -88,6 +88,7 @@ class Receiver {
   Fetcher& fetcher_;
   FetchCounters counters_;
   bool needed_a_body_ = false;
+  Instant last_whole_ = kLongAgo;  // when a large object was
   Instant advanced_ = kLongAgo;
   std::list<Entry> entries_;                                     // the oldest first
   boost::circular_buffer<uint64_t> declined_{2 * wire::kLanes};  // tokens
