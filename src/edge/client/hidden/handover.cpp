@@ -32,11 +32,6 @@ bool descends(const ledger::Entry* end, const ledger::Entry* block) {
          ledger::HeaderTree::ancestor(end, block->height) == block;
 }
 
-// No relay prunes so near its tip.
-bool holds(const ledger::Entry* tip, const ledger::Entry* block) {
-  return descends(tip, block) && block->height + wire::kForkWindow > tip->height;
-}
-
 bool surely_lacks(const wire::Holdings& holdings, const ledger::Hash& block,
                   const ledger::HeaderTree& tree) {
   const ledger::Entry* entry = tree.find(block);
@@ -65,12 +60,12 @@ bool may_reach_others(const Client& client, const std::set<wire::RelayId>& relay
 
 }  // namespace
 
-void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came,
-                      const ledger::Work& known_work, Instant now, WallTime wall) {
+void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, bool is_new,
+                      Instant now, WallTime wall) {
   open_.push_back({std::move(block), std::move(options), now, now, wall});
   Open& open = open_.back();
   open.came = came;
-  open.known_work = known_work;
+  open.is_new = is_new;
   branches_.add(*open.block, open.options.branch);
 }
 
@@ -126,27 +121,18 @@ void Handover::on_submitted(size_t client, const SubmitResult& result, Instant n
   if (open->waiting.empty()) open_.erase(open);
 }
 
-void Handover::on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
-                               Instant now) {
+void Handover::on_announcement(size_t client, const wire::Announcement& announcement, Instant now) {
   const wire::Holdings& holdings = announcement.holdings;
-  const ledger::Hash tip = holdings.tip.header.hash();
   for (Open& open : open_) {
-    if (open.ended) continue;
-    const bool is_later = fresh &&
-                          announcement.time_ms * 1ms >= open.submitted_wall.time_since_epoch() &&
-                          !clocks_.is_older(announcement, open.submitted);
-    if (is_later) open.tips_since[announcement.relay] = tip;
-    if (!names(holdings, *open.block)) continue;
+    if (open.ended || !names(holdings, *open.block)) continue;
     open.announcers.insert(announcement.relay);
-    const bool is_leaf = names_as_leaf(holdings, *open.block);
-    open.recent |= is_leaf && holdings.work >= open.known_work;
+    open.recent |= open.is_new && names_as_leaf(holdings, *open.block);
     on_delivered(open.block->hash(), now);
-    if (is_later && (is_leaf || open.recent)) open.named_since.insert(announcement.relay);
   }
   clocks_.on_announcement(announcement, now);
   Heard& last = heard_[{client, announcement.relay}];
-  if (holdings.work > last.holdings.work || announcement.seq > last.seq)
-    last = {holdings, announcement.seq, announcement.heard, now};
+  if (holdings.work > last.word.holdings.work || announcement.seq > last.word.seq)
+    last = {announcement, now};
 }
 
 void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
@@ -163,7 +149,7 @@ void Handover::add_holder(Open& open, wire::RelayId relay, Instant now) {
 void Handover::on_block(size_t client, const ledger::Entry& block) {
   for (Open& open : open_) {
     if (open.block->hash() != block.hash) continue;
-    open.recent |= block.work >= open.known_work;
+    open.recent |= open.is_new;
     open.came |= !has(open.tried, client);
   }
 }
@@ -173,31 +159,32 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
   for (const RelayView& relay : client.relays(now)) {
     const auto found = heard_.find({index, relay.id});
     if (found == heard_.end()) continue;
-    const Heard& heard = found->second;
-    const ledger::Hash tip = heard.holdings.tip.header.hash();
+    const auto& [word, heard_at] = found->second;
+    const wire::Holdings& holdings = word.holdings;
+    const ledger::Hash tip = holdings.tip.header.hash();
     const Instant answered =
         relay.advertising && relay.held_tip == tip ? last_answer(relay, now) : kLongAgo;
     std::vector ends{tree.find(tip)};
-    for (const ledger::Hash& side : heard.holdings.sides) ends.push_back(tree.find(side));
+    for (const ledger::Hash& side : holdings.sides) ends.push_back(tree.find(side));
     for (Open& open : open_) {
       if (open.ended) continue;
+      const bool is_current = answered >= open.submitted ||
+                              (client.status() == Status::fresh && heard_at >= open.submitted &&
+                               word.time_ms * 1ms >= open.submitted_wall.time_since_epoch() &&
+                               !clocks_.is_older(word, open.submitted));
+      if (!is_current && heard_at + (index > 0 ? kLongPatience : 0s) <= open.submitted) continue;
       const ledger::Entry* entry = tree.find(open.block->hash());
-      const bool named = names(heard.holdings, *open.block);
-      const bool is_current = answered >= open.submitted;
-      const bool is_recent = heard.at + (index > 0 ? kLongPatience : 0s) > open.submitted;
+      const bool named = names(holdings, *open.block);
       const auto is_above = [&](const ledger::Entry* end) { return descends(end, entry); };
-      if ((is_current || is_recent) && (named || std::ranges::any_of(ends, is_above)))
-        open.announcers.insert(relay.id);
-      const bool is_leaf = names_as_leaf(heard.holdings, *open.block);
-      open.recent |= (is_current || is_recent) && is_leaf && heard.holdings.work >= open.known_work;
-      if (!is_leaf && !open.recent) continue;
-      const auto since = open.tips_since.find(relay.id);
-      // Then its receipt decides, for a relay goes on announcing a tip that it has found damaged.
-      if (own.is_answered_by(open.block->hash(), relay.id, now)) continue;
-      const bool is_kept = std::ranges::any_of(ends, is_above) &&
-                           entry->height + wire::kForkWindow > heard.holdings.height;
-      if ((is_current && (named || is_kept)) || open.named_since.contains(relay.id) ||
-          (since != open.tips_since.end() && holds(tree.find(since->second), entry)))
+      if (!named && std::ranges::none_of(ends, is_above)) continue;
+      open.announcers.insert(relay.id);
+      const bool is_leaf = names_as_leaf(holdings, *open.block);
+      open.recent |= open.is_new && is_leaf;
+      // No relay prunes so near its tip.
+      const bool is_kept = named || entry->height + wire::kForkWindow > holdings.height;
+      // A relay goes on announcing a tip that it has found damaged, so a receipt decides if it can.
+      if (is_current && (is_leaf || (open.recent && is_kept)) &&
+          !own.is_answered_by(open.block->hash(), relay.id, now))
         add_holder(open, relay.id, now);
     }
   }
@@ -219,7 +206,7 @@ std::vector<const wire::Holdings*> Handover::held_in_reach(size_t index, const C
     const auto found = heard_.find({index, relay.id});
     if (found == heard_.end()) continue;
     if (relay.advertising || (!direct && found->second.at + kPatience >= latest))
-      held.push_back(&found->second.holdings);
+      held.push_back(&found->second.word.holdings);
   }
   return held;
 }
@@ -250,7 +237,7 @@ std::set<wire::RelayId> Handover::unheard_by(const std::set<wire::RelayId>& rela
   uint64_t heard = 0;
   for (const wire::RelayId relay : relays) {
     const auto found = heard_.find({0, relay});
-    heard |= found != heard_.end() ? found->second.peers : UINT64_MAX;
+    heard |= found != heard_.end() ? found->second.word.heard : UINT64_MAX;
   }
   std::set<wire::RelayId> unheard;
   for (size_t relay = 0; relay < wire::kMaxRelays; ++relay) {

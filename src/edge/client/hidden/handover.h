@@ -16,7 +16,7 @@
 // So it counts as saved once two relays are known to have held it since it was submitted:
 // - the relay holds it, and has answered a poll that was sent since, from any address; or
 // - its announcement of it was signed since, by this host's clock and by the relays' (see
-//   RelayClocks), and came to a client that is fresh.
+//   RelayClocks), and the client that it came to is fresh.
 // A descendant stands for it only if the block itself has just been announced, or has come,
 // as a new one. An older one may lie below the relay's snapshot, or be damaged.
 // Other announcements may be of any age, and prove no more than that it has got out. That goes
@@ -69,14 +69,13 @@ class Handover {
   explicit Handover(Listener& listener) : listener_(listener) {}
 
   // The caller gives it to client 0. `came` if a hidden client has it already.
-  // `known_work` is that of the pool's best header.
-  void submit(ledger::BlockPtr block, SubmitOptions options, bool came,
-              const ledger::Work& known_work, Instant now, WallTime wall);
+  // `is_new` unless the pool knows its header and one with more work.
+  void submit(ledger::BlockPtr block, SubmitOptions options, bool came, bool is_new, Instant now,
+              WallTime wall);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_withheld(const ledger::Hash& block, wire::RelayId relay);
   void on_submitted(size_t client, const SubmitResult& result, Instant now);
-  void on_announcement(size_t client, const wire::Announcement& announcement, bool fresh,
-                       Instant now);
+  void on_announcement(size_t client, const wire::Announcement& announcement, Instant now);
   // A hidden client has it, on a relay's word.
   void on_block(size_t client, const ledger::Entry& block);
   // Takes note of what the relays that answer this client hold. `own` is the public one.
@@ -100,7 +99,6 @@ class Handover {
     Instant submitted;
     Instant handed;
     WallTime submitted_wall;
-    ledger::Work known_work{};    // then
     Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
     std::vector<size_t> waiting{0};      // for their results, which come even after `ended`
@@ -108,11 +106,10 @@ class Handover {
     Instant word_due = kNever;           // of the public client's blind pushes
     Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
     std::set<wire::RelayId> announcers;  // of it, or of a descendant
-    std::map<wire::RelayId, ledger::Hash> tips_since;  // signed after it was submitted
-    std::set<wire::RelayId> named_since;
     std::vector<wire::RelayId> holders;
     std::set<wire::RelayId> withholders;
     bool came = false;     // before it was submitted, or to a client that was not given it
+    bool is_new = false;   // to the pool, when it was submitted
     bool recent = false;   // A descendant may stand for it.
     bool was_due = false;  // for a handover. A way that comes and goes then gets no new time.
     bool delivered = false;
@@ -122,9 +119,7 @@ class Handover {
     bool is_out() const { return announcers.size() >= 2 || came; }
   };
   struct Heard {
-    wire::Holdings holdings;
-    uint64_t seq = 0;
-    uint64_t peers = 0;  // as Announcement::heard
+    wire::Announcement word;
     Instant at;
   };
 

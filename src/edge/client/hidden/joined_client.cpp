@@ -100,8 +100,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
       joined_.heard_->on_announced(announcement.relay, holdings.tip.header, holdings.work,
                                    joined_.now_);
     }
-    joined_.handover_.on_announcement(index_, announcement,
-                                      client && client->status() == Status::fresh, joined_.now_);
+    joined_.handover_.on_announcement(index_, announcement, joined_.now_);
   }
   void on_delivered(const ledger::Hash& block) override {
     joined_.handover_.on_delivered(block, joined_.now_);
@@ -311,8 +310,9 @@ void JoinedClient::review_route() {
 void JoinedClient::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   if (chain_) {
     const auto has_it = [&](const auto& member) { return member->has(block->hash()); };
+    const Entry* known = chain_->headers().find(block->hash());
     handover_.submit(block, options, std::ranges::any_of(std::span(members_).subspan(1), has_it),
-                     chain_->headers().best()->work, now,
+                     known == nullptr || known->work >= chain_->headers().best()->work, now,
                      wall_ + std::chrono::floor<WallTime::duration>(now - wall_at_));
   }
   own().submit(std::move(block), std::move(options), now);

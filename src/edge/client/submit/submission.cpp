@@ -150,10 +150,11 @@ std::set<wire::RelayId> Submission::sated_relays(Instant now) const {
 }
 
 bool Submission::is_answered_by(wire::RelayId relay, Instant now) const {
-  return std::ranges::any_of(targets_, [&](const Target& target) {
-    return target.taker->relay() == relay && target.state &&
-           target.taker->best_path(now) != nullptr;
-  });
+  return !receipt_givers_.contains(relay) &&
+         std::ranges::any_of(targets_, [&](const Target& target) {
+           return target.taker->relay() == relay && target.state &&
+                  target.taker->best_path(now) != nullptr;
+         });
 }
 
 bool Submission::was_answered_by(const Taker& taker) const {
@@ -384,6 +385,8 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
 }
 
 void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
+  if (context_.stamps.made_within(receipt.nonce, now - began_ + 1us, now))
+    receipt_givers_.insert(receipt.relay);
   const auto asked = context_.stamps.made_within(receipt.nonce, kReceiptLife, now);
   if (!asked || result_) return;
   note_answer(now);

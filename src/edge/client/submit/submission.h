@@ -80,7 +80,7 @@ class Submission {
   bool put_off(Instant now) const;
   // Those in reach that, by their last word, need no more of it.
   std::set<wire::RelayId> sated_relays(Instant now) const;
-  // It is in reach, and has answered an offer.
+  // It is in reach, and has answered an offer, but never with a receipt.
   bool is_answered_by(wire::RelayId relay, Instant now) const;
   bool is_withheld_by(wire::RelayId relay) const { return withholders_.contains(relay); }
   // The relays have had their head start, and the block is not getting through to any, or their
@@ -158,6 +158,7 @@ class Submission {
   Instant delivered_at_ = kNever;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
+  std::set<wire::RelayId> receipt_givers_;     // however late
   std::set<wire::RelayId> withholders_;
   std::set<wire::RelayId> signed_rejecters_;
   std::map<wire::RelayId, std::string> rejected_because_;
