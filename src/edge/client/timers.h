@@ -86,6 +86,8 @@ inline constexpr Duration kHeadStart = 500ms;
 // block.
 inline constexpr Duration kCarriersHeadStart = 300ms;
 inline constexpr Duration kOfferWidening = 600ms;
+// Of an upload, before it is deposited. A round trip by way of a few carriers is shorter.
+inline constexpr Duration kStandstill = 700ms;
 inline constexpr Duration kProbePeriod = 2min;
 inline constexpr Duration kProbeGap = 100ms;
 

@@ -179,7 +179,7 @@ TEST(Seed, ThatFailsHasADeafPoolSendARelayUnder2000DatagramsASecond) {
 }
 
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
-  for (const uint64_t seed : {1019, 2092, 4082})
+  for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280})
     EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;
 }
 

@@ -19,6 +19,20 @@ constexpr uint32_t kDoublings = 4;
 constexpr Duration kGapWithinRoom = 2s;
 // Half of one network's share of what a default budget lets a carrier pass on.
 constexpr double kRationBytesPerS = 10'000;
+// What repair data is sized for, since nothing can be asked for again.
+constexpr double kUnansweredLoss = 0.05;
+// If a block's head is not enough, one of its first few copies is likely to get through.
+constexpr int kCopiesOfASprint = 8;
+// By how much a probe's timing is usually short, and at worst. A wide uplink's train takes 1 to 8
+// ms.
+constexpr Duration kUsualError = 250us;
+constexpr Duration kWorstError = 4ms;
+// On an unmeasured uplink a block's first deposit takes this long, and the next five twice as long
+// each.
+constexpr Duration kFirstDeposit = 250ms;
+constexpr uint32_t kDepositRates = 6;
+// Twice what a deposit takes at 1 Mbit/s.
+constexpr Duration kRestPerByte = 16us;
 
 uint64_t key_of(const wire::Path& path, const wire::Session& session) {
   return wire::siphash({path.local, session.credential.id}, bytes_of(path.remote));
@@ -50,19 +64,37 @@ transfer::SendPlanPtr BlindPusher::Record::head() {
 }
 
 transfer::SendPlanPtr BlindPusher::Record::copy() {
-  if (!copy_) copy_ = unanswered_copy(block_);
-  return copy_;
+  if (copy_) return copy_;
+  auto plan = std::make_shared<transfer::SendPlan>(block_);
+  plan->add_protected(wire::Part::body, {{0, block_->info().body_bytes}}, kUnansweredLoss);
+  return copy_ = plan;
 }
 
-// Straight and carried ways by turns. Of the former, each relay's first address comes before any
-// second, and the nearest relay first.
+Instant BlindPusher::Record::add_depositories(std::span<const wire::Path> ports) {
+  for (const wire::Path& port : ports) depositories_.emplace(~key_of(port, {}), port);
+  Instant due = kNever;
+  for (const auto& [key, port] : depositories_) due = std::min(due, ways_[key].due);
+  return std::max(due, rests_until_);
+}
+
+// Depositories, and then straight and carried ways by turns. Of the straight ones, each relay's
+// first address comes before any second, and the nearest relay first. But a relay that is heard by
+// way of a carrier would answer if it were reached straight, so that is tried last.
 std::vector<BlindPusher::Way> BlindPusher::ways_of(const Need& need) const {
-  std::vector<std::pair<std::tuple<bool, size_t, Duration>, Way>> straight;
+  std::vector<Way> ways;
+  for (const auto& [key, port] : need.record->depositories_) {
+    if (need.stalled_by) ways.push_back({.key = key, .depository = &port});
+  }
+  std::vector<std::pair<std::tuple<bool, bool, size_t, Duration>, Way>> straight;
+  size_t hopeful = 0;
   for (const Taker* relay : need.relays) {
+    const bool is_cut = std::ranges::any_of(
+        relay->paths(), [&](const auto& path) { return is_carried({relay, path.get()}); });
     for (size_t place = 0; const transfer::SourcePtr& path : relay->paths()) {
       const auto add = [&](const wire::Session& session, bool other) {
-        straight.push_back({{other, place, path->path.rtt()},
+        straight.push_back({{is_cut, other, place, path->path.rtt()},
                             {key_of(path->channel.path, session), {relay, path.get()}, session}});
+        hopeful += is_cut ? 0 : 1;
       };
       add(path->channel.session, false);
       // A pool that hears nothing cannot know whether a relay has moved on to its other key.
@@ -71,25 +103,29 @@ std::vector<BlindPusher::Way> BlindPusher::ways_of(const Need& need) const {
     }
   }
   std::ranges::stable_sort(straight, {}, [](const auto& each) { return each.first; });
-  std::vector<Way> ways;
-  const size_t carriers = straight.empty() ? 0 : carriers_.size();
-  for (size_t i = 0; i < std::max(straight.size(), carriers); ++i) {
-    if (i < straight.size()) ways.push_back(straight[i].second);
-    if (i < carriers) ways.push_back({.key = key_of(carriers_[i].port, {}), .carrier = i});
+  size_t next = 0;
+  for (size_t i = 0; i < carriers_.size() && !straight.empty(); ++i) {
+    if (next < hopeful) ways.push_back(straight[next++].second);
+    ways.push_back({.key = key_of(carriers_[i].port, {}), .carrier = i});
   }
+  while (next < straight.size()) ways.push_back(straight[next++].second);
   return ways;
 }
 
-double BlindPusher::rate_of(uint32_t pushes_before) const {
-  const bool measured = uploads_.uplink().rate().has_value();
-  const double most = measured ? uploads_.rate() : kBlindRate;
+double BlindPusher::rate_of(const Record& record, uint32_t pushes_before, Instant now) const {
+  const std::optional<double> measured =
+      uploads_.uplink().rate(now < record.sprint_ends_ ? kUsualError : kWorstError);
+  const double most = measured ? std::min(*measured, uploads_.rate()) : kBlindRate;
   if (pushes_before <= 1) return most;
   const size_t turn = pushes_before - (measured ? 2 : 1);
   return std::min(most, kBlindRate / kSlowdowns.at(turn % kSlowdowns.size()));
 }
 
-Duration BlindPusher::time_for_copy(const wire::BlockInfo& info) const {
-  return from_seconds(info.body_bytes / rate_of(1));
+double BlindPusher::rate_of_deposit(const Record& record) const {
+  if (const std::optional<double> measured = uploads_.uplink().rate(kWorstError))
+    return std::min(*measured, uploads_.rate());
+  const Duration time = kFirstDeposit * (1 << record.deposits_ % kDepositRates);
+  return std::max(record.block_->info().body_bytes / to_seconds(time), uploads_.rate());
 }
 
 // The straight way to the relay for which a carrier's next push is sealed.
@@ -97,7 +133,7 @@ const BlindPusher::Way& BlindPusher::beyond(const Carrier& carrier, Record& reco
                                             std::span<const Way> all) {
   std::vector<const Way*> straight;
   for (const Way& way : all) {
-    if (way.carrier) continue;
+    if (way.route.taker == nullptr) continue;
     if (way.route.taker->relay() == carrier.relay) return way;
     straight.push_back(&way);
   }
@@ -109,19 +145,34 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   Record::Way& account = record.ways_[way.key];
   const Record::Way former = account;
   const uint32_t before = account.pushes++;
-  account.due = now + gap_after(before, way.carrier.has_value(), info.body_bytes);
+  const bool goes_ahead = way.depository != nullptr;
+  const transfer::SendPlanPtr plan = before > 0 || goes_ahead ? record.copy() : record.head();
+  const double rate = goes_ahead ? rate_of_deposit(record) : rate_of(record, before, now);
+  // A depository has had the block's upload, in place of a head and a copy.
+  account.due =
+      now + gap_after(before + (goes_ahead ? 2 : 0), way.carrier.has_value(), info.body_bytes);
   ++record.pushes_;
-  record.began_ = std::min(record.began_, now);
 
   const auto begin = [&](wire::Channel& channel, Duration rtt) {
-    push_.emplace(Push{&record, way.key, former,
-                       unanswered_push(channel, before == 0 ? record.head() : record.copy(), rtt,
-                                       rate_of(before))});
+    const wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt)};
+    push_.emplace(Push{&record, way.key, former, goes_ahead, rate,
+                       push_behind(offer, info.body_bytes <= wire::kPieceBytes, channel, plan)});
   };
-  if (way.carrier && before > 0 && (*way.carrier + before) % 2 == 1) {
-    wire::Channel channel{&egress_, carriers_[*way.carrier].port, wire::kDepositSession};
-    return begin(channel, 0s);
+  const auto deposit = [&](const wire::Path& port) {
+    wire::Channel channel{&egress_, port, wire::kDepositSession};
+    if (uploads_.affords(record.block_->hash(), plan->datagrams() + 1)) begin(channel, 0s);
+  };
+  if (goes_ahead) {
+    ++record.deposits_;
+    return deposit(*way.depository);
   }
+  if (record.sprint_ends_ == kNever) {
+    const double most = uploads_.uplink().rate() ? uploads_.rate() : kBlindRate;
+    record.sprint_ends_ =
+        now + std::max(from_seconds(info.body_bytes / most * kCopiesOfASprint), kHeadStart);
+  }
+  if (way.carrier && before > 0 && (*way.carrier + before) % 2 == 1)
+    return deposit(carriers_[*way.carrier].port);
   const Way& to = way.carrier ? beyond(carriers_[*way.carrier], record, all) : way;
   detour_.relay = to.route.taker->relay().value_or(0);
   detour_.carrier = way.carrier ? std::optional(carriers_[*way.carrier].port) : std::nullopt;
@@ -136,20 +187,27 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
 Instant BlindPusher::begin_next(const Need& need, Instant now) {
   Record& record = *need.record;
   const std::vector<Way> ways = ways_of(need);
+  // Depositories take turns, and the others go by their pushes.
+  const auto rank = [&](const Way& way) {
+    const Record::Way& account = record.ways_[way.key];
+    return way.depository != nullptr ? std::pair(0U, account.due)
+                                     : std::pair(1 + account.pushes, kNever);
+  };
   const Way* best = nullptr;
-  uint32_t fewest = UINT32_MAX;
   Instant next = kNever;
   for (const Way& way : ways) {
     const Record::Way& account = record.ways_[way.key];
     Instant due = std::max(account.due, way.carrier ? settled_ : kLongAgo);
-    if (account.pushes > 0) {
+    if (way.depository != nullptr) {
+      due = std::max(due, record.rests_until_);
+    } else if (!uploads_.is_idle()) {
+      due = std::max(due, now + transfer::Transmission::kBurst);
+    } else if (account.pushes > 0) {
       due = std::max({due, settled_, egress_.probe_at(), need.copies_from,
                       way.carrier ? need.carried_copies_from : kLongAgo});
     }
     next = std::min(next, due);
-    if (due > now || account.pushes >= fewest) continue;
-    best = &way;
-    fewest = account.pushes;
+    if (due <= now && (best == nullptr || rank(way) < rank(*best))) best = &way;
   }
   if (best != nullptr) push(record, *best, ways, now);
   return next;
@@ -162,8 +220,10 @@ Instant BlindPusher::begin_next(std::span<const Need> needs, Instant now) {
   std::ranges::stable_sort(order, {}, [](const Need* need) { return need->record->pushes_; });
   Instant next = kNever;
   for (const Need* need : order) {
-    const Instant from = std::max(need == &needs.back() ? kLongAgo : egress_.probe_at(),
-                                  need == &needs.front() ? kLongAgo : settled_);
+    const Instant from = need->relays.empty()
+                             ? kLongAgo
+                             : std::max(need == &needs.back() ? kLongAgo : egress_.probe_at(),
+                                        need == &needs.front() ? kLongAgo : settled_);
     next = std::min(next, from > now ? from : begin_next(*need, now));
     if (push_) break;
   }
@@ -180,23 +240,42 @@ void BlindPusher::forget(const Record& record) {
   if (push_ && push_->record == &record) break_off();
 }
 
+void BlindPusher::send_train(Instant now) {
+  Push& push = push_.value();
+  const auto bytes = static_cast<double>(push.transmission.send_train(push.rate));
+  egress_.take_wire_bytes();
+  free_at_ = std::max(free_at_, now) + from_seconds(bytes / push.rate);
+  if (push.goes_ahead) {
+    uploads_.reserve_until(free_at_);
+    push.record->rests_until_ =
+        free_at_ + std::min(kStandstill, kRestPerByte * push.record->block_->info().body_bytes);
+  }
+  if (push.transmission.datagrams_left() == 0) push_.reset();
+}
+
 Instant BlindPusher::advance(std::span<const Need> needs, Instant now) {
   constexpr Duration kBurst = transfer::Transmission::kBurst;
   settled_ = std::min(settled_, now + kHeadStart);
-  if (push_ && std::ranges::count(needs, push_->record, &Need::record) == 0) break_off();
+  const auto wants_push = [&](const Need& need) {
+    return push_ && need.record == push_->record &&
+           (push_->goes_ahead ? need.stalled_by.has_value() : !need.relays.empty());
+  };
+  if (std::ranges::none_of(needs, wants_push)) break_off();
   if (needs.empty()) return kNever;
+  for (const Need& need : needs) {
+    if (need.stalled_by && need.record->add_depositories(*need.stalled_by) <= now && push_ &&
+        !push_->goes_ahead)
+      break_off();
+  }
   if (!std::exchange(needs.back().record->needed_, true)) {
     if (push_ && push_->before.pushes > 0) break_off();
     free_at_ = std::min(free_at_, now);
   }
-  while (uploads_.is_idle(now) && free_at_ <= now + kBurst) {
+  while (std::max(free_at_, uploads_.idle_at()) <= now + kBurst && uploads_.backlog() == 0s) {
     const Instant due = push_ ? now : begin_next(needs, now);
     if (!push_) return due;
-    const double rate = rate_of(push_->before.pushes);
-    const auto bytes = static_cast<double>(push_->transmission.send_train(rate));
-    egress_.take_wire_bytes();  // Other uploads do not wait for these.
-    free_at_ = std::max(free_at_, now) + from_seconds(bytes / rate);
-    if (push_->transmission.datagrams_left() == 0) push_.reset();
+    if (!push_->goes_ahead && !uploads_.is_idle()) break;
+    send_train(now);
   }
   return std::max({free_at_, uploads_.idle_at(), now + kBurst}) - kBurst / 2;
 }

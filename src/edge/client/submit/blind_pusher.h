@@ -1,5 +1,5 @@
-// Sends a pool's blocks down ways from which no answer comes: straight to each address of a relay,
-// and to each neighbour as a carrier. A hijack often takes only the way back.
+// Sends blocks down ways from which no answer comes. A pool's go straight to each address of a
+// relay, and to each neighbour as a carrier, since a hijack often takes only the way back.
 //
 // 1. Each way gets a block's *head* first, which is enough for a relay that has its public
 //    transactions. Whole *copies* follow, ever more rarely, and more slowly until one fits the
@@ -9,10 +9,14 @@
 // 3. A carrier has room for two copies. One is a deposit, which it can take to any relay. The other
 //    it only passes on, which it can do though it hears nothing itself. Carriers take these in
 //    either order, with time in between for word of the block. Any more keep within its ration.
-// 4. All but the newest block's heads wait until the client has questions to spare for their
-// offers.
+// 4. All but the newest block's heads wait until the client has questions to spare.
 // 5. A client that has just started has had no time for answers. Until it has, only one block's
 //    heads go, and only straight.
+// 6. Nothing tells of a loss here, and an uplink that is overrun spoils all that it carries. So a
+//    block has the uplink's measured rate for a *sprint*, and then one that is surely below it.
+// 7. Anyone's upload may stand still on one-way paths, where a later hop takes polls and drops
+//    blocks. The carriers that were in use then get deposits, ahead of the takers' samples and of
+//    other pushes. A rest follows each, in which those samples get through.
 #pragma once
 
 #include "client/relays/one_way.h"
@@ -28,7 +32,8 @@ class BlindPusher {
     Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel)
         : block_(std::move(block)), novel_(std::move(novel)) {}
 
-    Instant began() const { return began_; }
+    // kNever until its first push to a relay.
+    Instant sprint_ends() const { return sprint_ends_; }
 
    private:
     friend class BlindPusher;
@@ -39,6 +44,8 @@ class BlindPusher {
 
     transfer::SendPlanPtr head();
     transfer::SendPlanPtr copy();
+    // Returns when the next deposit is due with any that it has had.
+    Instant add_depositories(std::span<const wire::Path> ports);
 
     transfer::PreparedBlockPtr block_;
     transfer::RangeSet novel_;  // what its head has of the body
@@ -48,7 +55,10 @@ class BlindPusher {
     uint32_t pushes_ = 0;
     uint32_t carried_ = 0;  // of those, to a relay that was guessed. Each is for the next.
     bool needed_ = false;
-    Instant began_ = kNever;
+    Instant sprint_ends_ = kNever;
+    std::map<uint64_t, wire::Path> depositories_;  // by their ways
+    uint32_t deposits_ = 0;                        // with those
+    Instant rests_until_ = kLongAgo;
   };
   struct Carrier {
     wire::Path port;
@@ -60,6 +70,7 @@ class BlindPusher {
     std::vector<const Taker*> relays{};  // that may have it
     Instant copies_from = kLongAgo;
     Instant carried_copies_from = kLongAgo;
+    std::optional<std::vector<wire::Path>> stalled_by{};  // the carriers in use, if rule 7 holds
   };
 
   BlindPusher(Uploads& uploads, Egress& egress) : uploads_(uploads), egress_(egress) {}
@@ -70,8 +81,6 @@ class BlindPusher {
   // `needs` has the oldest block first. The push of one that is not among them ends.
   Instant advance(std::span<const Need> needs, Instant now);
   void forget(const Record& record);
-  // How long a first copy of that block takes to leave.
-  Duration time_for_copy(const wire::BlockInfo& info) const;
 
  private:
   struct Way {
@@ -79,20 +88,25 @@ class BlindPusher {
     TakerPath route{};  // of a straight one
     wire::Session session{};
     std::optional<size_t> carrier{};
+    const wire::Path* depository = nullptr;  // of rule 7
   };
   struct Push {
     Record* record = nullptr;
     uint64_t key = 0;
     Record::Way before;
+    bool goes_ahead = false;  // by rule 7
+    double rate = 0;
     transfer::Transmission transmission;
   };
 
   std::vector<Way> ways_of(const Need& need) const;
-  double rate_of(uint32_t pushes_before) const;
+  double rate_of(const Record& record, uint32_t pushes_before, Instant now) const;
+  double rate_of_deposit(const Record& record) const;
   Instant begin_next(const Need& need, Instant now);
   static const Way& beyond(const Carrier& carrier, Record& record, std::span<const Way> all);
   void push(Record& record, const Way& way, std::span<const Way> all, Instant now);
   void break_off();
+  void send_train(Instant now);
   Instant begin_next(std::span<const Need> needs, Instant now);
 
   Uploads& uploads_;

@@ -482,9 +482,11 @@ Instant Submission::blind_at(Instant now) const {
 
 // Copies wait for what comes of the offers, and carriers' longer if a neighbour has answered.
 std::optional<BlindPusher::Need> Submission::blind_need(Instant now) {
-  if (now < blind_at(now)) return std::nullopt;
+  const bool unanswered = now >= blind_at(now);
   BlindPusher::Need need{&blind_};
+  if (stands_still_) need.stalled_by = silent_carriers();
   for (const Target& target : targets_) {
+    if (!unanswered) break;
     if (target.pushes > 0 && (!target.taker->relay() || target.taker->seems_sound(now)))
       need.copies_from = began_ + kHeadStart;
     if (!target.taker->relay()) {
@@ -493,16 +495,11 @@ std::optional<BlindPusher::Need> Submission::blind_need(Instant now) {
       if (!target.taker->paths().empty()) need.relays.push_back(target.taker);
     }
   }
-  return need.relays.empty() ? std::nullopt : std::optional(std::move(need));
+  return need.relays.empty() && !stands_still_ ? std::nullopt : std::optional(std::move(need));
 }
 
-// A neighbour that answers offers needs none.
-void Submission::advance_deposits(const Company& company, Instant now) {
-  if (options_.only_first || !lacks_a_way()) return depositor_.stop();
-  if (company.parent != nullptr) {
-    if (company.older < kDepositsAtOnce) depositor_.follow(company.parent->depositor_, now);
-    return;
-  }
+// Those in use. One that answers offers needs no deposit.
+std::vector<wire::Path> Submission::silent_carriers() const {
   std::vector<wire::Path> carriers;
   for (const Target& target : targets_) {
     for (const transfer::SourcePtr& path : target.taker->paths()) {
@@ -514,7 +511,7 @@ void Submission::advance_deposits(const Company& company, Instant now) {
     if (!target.taker->relay() && target.state)
       std::erase(carriers, target.taker->paths().front()->channel.path);
   }
-  depositor_.advance(carriers, now);
+  return carriers;
 }
 
 Instant Submission::advance(const Company& company, Instant now) {
@@ -528,7 +525,10 @@ Instant Submission::advance(const Company& company, Instant now) {
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   const Instant next = advance_offers(company, now);
-  advance_deposits(company, now);
+  stands_still_ = !options_.only_first && lacks_a_way() &&
+                  (company.parent != nullptr
+                       ? company.parent->stands_still_ && company.older < kDepositsAtOnce
+                       : now >= std::max(began_, uploads_.moved(prepared_->hash())) + kStandstill);
   return std::min({next, deadline_, verdict_at, blind_at(now) > now ? blind_at(now) : kNever});
 }
 

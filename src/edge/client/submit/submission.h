@@ -22,7 +22,6 @@
 #include <set>
 
 #include "client/submit/blind_pusher.h"
-#include "client/submit/depositor.h"
 #include "transfer/tracking/retry.h"
 
 namespace tessera::client {
@@ -128,7 +127,7 @@ class Submission {
   Instant advance_offers(const Company& company, Instant now);
   Duration wait_for_answers(std::span<const Route> routes, Instant now) const;
   Instant blind_at(Instant now) const;
-  void advance_deposits(const Company& company, Instant now);
+  std::vector<wire::Path> silent_carriers() const;
   void note_answer(Instant now);
   void note_delivered(Instant now);
   void note_withheld(wire::RelayId relay);
@@ -143,7 +142,6 @@ class Submission {
   bool follows_;
   Context& context_;
   Uploads& uploads_;
-  Depositor depositor_{prepared_, uploads_};
   Instant began_;
   Instant deadline_;
   std::vector<Target> targets_;
@@ -152,6 +150,7 @@ class Submission {
   bool answered_ = false;
   bool accepted_ = false;
   bool second_body_ = false;  // Answers about another body of this hash may still be on their way.
+  bool stands_still_ = false;
   Instant blind_at_;
   BlindPusher::Record blind_;
   Instant seen_at_ = kNever;

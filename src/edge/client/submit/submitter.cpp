@@ -2,13 +2,9 @@
 
 #include <boost/range/iterator_range_core.hpp>
 
-#include "client/timers.h"
-
 namespace tessera::client {
 namespace {
 
-// If a block's head is not enough, one of its first few copies is likely to get through.
-constexpr int kCopiesAwaited = 8;
 // Up to a relay, across the mesh and down a chain: three times across the world, and validation.
 constexpr Duration kEcho = 500ms;
 
@@ -136,9 +132,9 @@ void Submitter::set_seen(const ledger::Hash& block, bool seen, Instant now) {
 
 Instant Submitter::word_due(const ledger::Hash& block) const {
   const auto found = by_hash_.find(block);
-  if (found == by_hash_.end() || found->second->blind_record().began() == kNever) return kNever;
-  const Duration copies = kCopiesAwaited * blind_.time_for_copy(found->second->prepared().info());
-  return found->second->blind_record().began() + std::max(copies, kHeadStart) + kEcho;
+  if (found == by_hash_.end() || found->second->blind_record().sprint_ends() == kNever)
+    return kNever;
+  return found->second->blind_record().sprint_ends() + kEcho;
 }
 
 bool Submitter::has_handed_on(const ledger::Hash& block) const {
@@ -192,12 +188,13 @@ Instant Submitter::advance(Instant now) {
 }
 
 Instant Submitter::advance_pushes(Instant now) {
-  const Instant next = uploads_.advance(now);
+  uploads_.meter(now);
   std::vector<BlindPusher::Need> needs;
   for (Submission& submission : submissions_) {
     if (auto need = submission.blind_need(now)) needs.push_back(std::move(*need));
   }
-  return std::min(next, blind_.advance(needs, now));
+  const Instant next = blind_.advance(needs, now);
+  return std::min(next, uploads_.advance(now));
 }
 
 }  // namespace tessera::client

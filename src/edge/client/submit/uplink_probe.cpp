@@ -27,8 +27,10 @@ void send_filler(wire::Channel& channel) {
 
 }  // namespace
 
-std::optional<double> UplinkProbe::rate() const {
-  return samples_taken_ > 0 ? std::optional(std::ranges::max(samples_)) : std::nullopt;
+std::optional<double> UplinkProbe::rate(Duration error) const {
+  if (samples_taken_ == 0) return std::nullopt;
+  const double most = std::ranges::max(samples_);
+  return most / (1 + most * to_seconds(error) / (kMostTrain * transfer::kWireBytesPerDatagram));
 }
 
 bool UplinkProbe::wide() const { return rate() >= kWideRate; }

@@ -17,8 +17,9 @@ class UplinkProbe {
   Instant advance(const std::deque<Contact>& contacts, Context& context, Instant now);
   void on_poll_reply(uint64_t nonce, Instant arrived);
 
-  // In bytes a second on the wire, if it is known.
-  std::optional<double> rate() const;
+  // In bytes a second on the wire, if it is known. It is lower by what a full train would
+  // show that had taken `error` longer.
+  std::optional<double> rate(Duration error = {}) const;
   // It takes a block's first pushes to every relay as one burst.
   bool wide() const;
   // It is known not to.

@@ -2,7 +2,6 @@
 
 #include "client/relays/one_way.h"
 #include "transfer/fetch/window.h"
-#include "wire/deposit.h"
 
 namespace tessera::client {
 namespace {
@@ -72,12 +71,6 @@ void refuse(const wire::Request& request, transfer::Source& path) {
   path.channel.send(wire::RequestStatus{request.token, State::busy, kPatience / 2ms});
 }
 
-Transmission::Opening opening(const wire::Offer& offer, bool once) {
-  return [once, offer](wire::Channel& channel) {
-    once ? channel.send(offer) : channel.send_twice(offer);
-  };
-}
-
 }  // namespace
 
 bool is_carried(const TakerPath& route) {
@@ -85,21 +78,12 @@ bool is_carried(const TakerPath& route) {
   return one_way != nullptr && one_way->carrier();
 }
 
-transfer::SendPlanPtr unanswered_copy(const transfer::PreparedBlockPtr& block) {
-  auto plan = std::make_shared<transfer::SendPlan>(block);
-  plan->add_protected(wire::Part::body, {{0, block->info().body_bytes}}, kUnansweredLoss);
-  return plan;
-}
-
-Transmission unanswered_push(wire::Channel& way, transfer::SendPlanPtr plan, Duration rtt,
-                             double bytes_per_s) {
-  wire::Offer offer{.info = plan->prepared().info(), .rtt_ms = wire::to_wire_ms(rtt)};
-  offer.data_follows = true;
+Transmission push_behind(const wire::Offer& offer, bool once, wire::Channel& way,
+                         transfer::SendPlanPtr plan) {
   const uint64_t token = transfer::push_token(way.session, plan->prepared().hash());
-  const bool once = plan->prepared().info().body_bytes <= wire::kPieceBytes;
-  Transmission push(way, std::move(plan), token, opening(offer, once));
-  push.bytes_per_s = bytes_per_s;
-  return push;
+  return {way, std::move(plan), token, [once, offer](wire::Channel& channel) {
+            once ? channel.send(offer) : channel.send_twice(offer);
+          }};
 }
 
 wire::Offer offer_of(const wire::BlockInfo& info, const transfer::Source& path, uint64_t nonce) {
@@ -163,7 +147,6 @@ void Uploads::hold(const transfer::PreparedBlockPtr& prepared, bool for_another)
 void Uploads::release(const ledger::Hash& hash) {
   Item& item = items_.at(hash);
   if (--item.submissions > 0) return;
-  stop_deposit(hash);
   keep(item.block, item.info);
 }
 
@@ -194,19 +177,20 @@ bool Uploads::has_spare_for(const Route& route, const transfer::SendPlan& plan) 
          !is_dear(route, items_.at(plan.prepared().hash()));
 }
 
-bool Uploads::affords(const Item& item, uint32_t datagrams) const {
+bool Uploads::affords(const ledger::Hash& hash, uint32_t datagrams) const {
+  const Item& item = items_.at(hash);
   return !item.for_another ||
          reserve_->carries(item.info.header, size_t{datagrams} * transfer::kWireBytesPerDatagram);
 }
 
 bool Uploads::affords(const Route& route, const Item& item, uint32_t datagrams, Instant now) const {
-  if (route.taker->relay() || item.submissions > 0) return affords(item, datagrams);
+  if (route.taker->relay() || item.submissions > 0) return affords(item.block->hash(), datagrams);
   return !reserve_ ||
          reserve_->allows(route.path->channel.path, size_t{datagrams} * wire::kMaxDatagram, now);
 }
 
 void Uploads::offer(const Route& route, const wire::Offer& offer) {
-  if (affords(items_.at(offer.info.header.hash()), 1)) route.path->channel.send(offer);
+  if (affords(offer.info.header.hash(), 1)) route.path->channel.send(offer);
 }
 
 void Uploads::send(Priority priority, Transmission transmission, Instant now) {
@@ -222,39 +206,17 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
                    const wire::Offer& offer, Instant now) {
   const ledger::Hash hash = plan->prepared().hash();
   Item& item = items_.at(hash);
-  if (!affords(item, plan->datagrams() + 1)) return;
+  if (!affords(hash, plan->datagrams() + 1)) return;
   item.accounts[route.path].note_sent(route, plan->datagrams());
   const bool takes_turn = !has_spare_for(route, *plan);
   // The loss of the offer would waste the data. In a run of small blocks that is less than a spare.
   const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
-  Transmission transmission(route.path->channel, std::move(plan),
-                            transfer::push_token(route.path->channel.session, hash),
-                            opening(offer, once));
+  Transmission transmission = push_behind(offer, once, route.path->channel, std::move(plan));
   transmission.owner = route.taker;
   send(priority, std::move(transmission), now);
   if (!takes_turn) return;
   item.turn_of = route.taker;
   item.turn_ends = now + backlog() + patience_with(route);
-}
-
-void Uploads::deposit(const wire::Path& carrier, const transfer::PreparedBlockPtr& block,
-                      double guess) {
-  transfer::SendPlanPtr plan = unanswered_copy(block);
-  if (!affords(items_.at(block->hash()), plan->datagrams() + 1)) return;
-  wire::Channel way{&egress_, carrier, wire::kDepositSession};
-  const double bytes_per_s = uplink_.rate() ? rate() : std::max(guess, rate());
-  queue_.push(unanswered_push(way, std::move(plan), 0s, bytes_per_s), lane_of(Priority::deposit));
-}
-
-bool Uploads::deposits() {
-  return queue_.holds(
-      [](Lane lane, const Transmission&) { return lane == lane_of(Priority::deposit); });
-}
-
-void Uploads::stop_deposit(const ledger::Hash& hash) {
-  queue_.cancel_if([&](Lane lane, const Transmission& job) {
-    return lane == lane_of(Priority::deposit) && job.block() == hash;
-  });
 }
 
 Instant Uploads::lease_ends() const {
@@ -282,6 +244,7 @@ bool Uploads::bars(const Route& route, const Item& item, Instant now) const {
 void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Instant now) {
   const bool own_lease = lease_ && lease_->route == route;
   Account& own = item.accounts[route.path];
+  if (bytes > 0) item.moved = now;
   // A shaper's queue makes a holder pause, and what it has got would be lost with its lease.
   const Duration grace = std::min(from_seconds(own.acknowledged / rate()), kLongestGrace);
   if (own_lease && now < lease_ends()) {

@@ -36,14 +36,9 @@ namespace tessera::client {
 // What the uplink's own queue is taken to hold.
 inline constexpr Duration kUplinkQueue = 100ms;
 
-// What repair data is sized for where nothing can be asked for again.
-inline constexpr double kUnansweredLoss = 0.05;
-
-// All of a block, for such a way.
-transfer::SendPlanPtr unanswered_copy(const transfer::PreparedBlockPtr& block);
-// The plan behind its offer, down such a way.
-transfer::Transmission unanswered_push(wire::Channel& way, transfer::SendPlanPtr plan, Duration rtt,
-                                       double bytes_per_s);
+// The plan behind its offer, which goes twice unless `once`.
+transfer::Transmission push_behind(const wire::Offer& offer, bool once, wire::Channel& way,
+                                   transfer::SendPlanPtr plan);
 // It leads by way of a neighbour at present.
 bool is_carried(const TakerPath& route);
 // Of a block, on this path.
@@ -56,7 +51,6 @@ class Uploads {
   enum class Priority : uint8_t {
     burst,  // It leaves at once, and the others wait while the uplink carries it.
     push,   // These leave as the uplink falls idle.
-    deposit,
     spare,
     doubtful,  // for a path that has acknowledged nothing of its last sample
   };
@@ -92,6 +86,7 @@ class Uploads {
     // Until then no taker but this one gets dear bytes. It is only ever compared.
     const Taker* turn_of = nullptr;
     Instant turn_ends = kLongAgo;
+    Instant moved = kLongAgo;
     std::map<const transfer::Source*, Account> accounts;
 
     bool urgent() const { return submissions > 0 && !delivered; }
@@ -131,10 +126,10 @@ class Uploads {
   // Whether the queue is still short with these in it.
   bool has_room(uint32_t datagrams) const;
   Duration backlog() const { return queue_.backlog(lane_of(Priority::push)); }
-  // Sends a held block as a deposit. `guess` is its rate if the uplink's is not known.
-  void deposit(const wire::Path& carrier, const transfer::PreparedBlockPtr& block, double guess);
-  bool deposits();
-  void stop_deposit(const ledger::Hash& hash);
+  // Charges the serving budget with what it must pay of a held block. False if it has no room.
+  bool affords(const ledger::Hash& hash, uint32_t datagrams) const;
+  // When a taker last acknowledged bytes of a held block.
+  Instant moved(const ledger::Hash& hash) const { return items_.at(hash).moved; }
 
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;
@@ -150,9 +145,10 @@ class Uploads {
   const UplinkProbe& uplink() const { return uplink_; }
   // When all that has been sent should have left it.
   Instant idle_at() const { return pacer_.free_at(); }
-  bool is_idle(Instant now) const {
-    return queue_.idle() && idle_at() <= now + transfer::Transmission::kBurst;
-  }
+  // Nothing waits to be sent.
+  bool is_idle() const { return queue_.idle(); }
+  // Another sender has it until then.
+  void reserve_until(Instant until) { pacer_.reserve_until(until); }
   // A block needs it until then at least.
   Instant busy_until() const;
 
@@ -172,8 +168,6 @@ class Uploads {
   static constexpr transfer::Lane lane_of(Priority priority) {
     return static_cast<transfer::Lane>(priority);
   }
-  // These charge the serving budget with what it must pay. False if it has no room.
-  bool affords(const Item& item, uint32_t datagrams) const;
   bool affords(const Route& route, const Item& item, uint32_t datagrams, Instant now) const;
   void send(Priority priority, transfer::Transmission transmission, Instant now);
   // Takes out what waits for that taker, of one block or of all.
