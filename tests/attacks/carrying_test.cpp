@@ -91,6 +91,22 @@ TEST_F(Carrying, NorDoesItSendMoreThanThatRoomAndItsRationInAMinute) {
   EXPECT_LT(weight, 4 * kBytes);
 }
 
+// To a probe that is 3 ms off, a line of 200 Mbit/s looks like this one of 1,000.
+TEST_F(Carrying, AfterItsSprintAPoolThatHearsNothingLeavesRoomOnAnUplinkThatItMayOverrate) {
+  const auto attack = deafen();
+  world.run_for(10s);
+  pool.submit(mine({.bytes = kBytes}));
+  world.run_for(500ms);
+  const auto scales = weigh(miner(), ~miner());
+  size_t most = 0;
+  for (int i = 0; i < 40; ++i) {
+    world.run_for(50ms);
+    most = std::max(most, std::exchange(weight, 0));
+  }
+  EXPECT_GT(most, kBytes);
+  EXPECT_LT(most, 0.8 * transfer::mbit_to_bytes_per_s(200) * 0.05);
+}
+
 // Another pool has sent the relays the public transactions, and the miner could not.
 class Heads : public Carrying {
  protected:

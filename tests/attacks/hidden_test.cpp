@@ -154,7 +154,7 @@ TEST_F(HiddenUnsaved, NorDoesABacklogThatIsOutWhenItsLineReturns) {
   EXPECT_EQ(exposed(), 0);
 }
 
-TEST_F(HiddenUnsaved, NorDoesOneThatIsOutWhenItsLineFindsANeighbour) {
+TEST_F(Hidden, NorDoesOneThatIsOutWhenItsLineFindsANeighbour) {
   const Block& fork = publish(mine());
   const auto cut = hijack();
   const auto no_relay = separate(lines(), relays());

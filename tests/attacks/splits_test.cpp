@@ -56,5 +56,11 @@ TEST_F(MinersSplit, PassesThroughACarrier) {
   expect_relays_to_name_it(block);
 }
 
+TEST_F(MinersSplit, LeavesOutPublicTransactionsThatAHijackKeptBack) {
+  const auto cut_off = separate(only(pool.host()), relays());
+  world.run_for(8s);
+  expect_relays_to_name_it(mine_with_a_last_transaction_not_sent());
+}
+
 }  // namespace
 }  // namespace tessera::sim

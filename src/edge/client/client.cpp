@@ -642,7 +642,7 @@ void Client::leave(Instant now) {
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   impl_->contacts_due_ = kLongAgo;
-  const transfer::RangeSet unconfirmed = impl_->transactions_.unconfirmed(*block);
+  const Unconfirmed unconfirmed = impl_->transactions_.unconfirmed(*block);
   if (impl_->options_.pool_key && impl_->tree_.find(block->hash()) == nullptr)
     impl_->self_report_.on_block(block->hash(), now);
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);

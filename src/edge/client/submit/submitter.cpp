@@ -26,15 +26,16 @@ const Submission* Submitter::parent_of(const transfer::PreparedBlock& block) con
   return found != by_hash_.end() ? found->second : nullptr;
 }
 
-void Submitter::submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed,
+void Submitter::submit(ledger::BlockPtr block, const Unconfirmed& unconfirmed,
                        SubmitOptions options, Instant now) {
   // A pool that has sent little of the block ahead cannot say what was public.
   transfer::Split split;
-  if (unconfirmed.bytes() < block->bytes().size() / 2)
-    split = {*block,
-             [&](const ledger::BlockTx& each) { return unconfirmed.contains(each.offset); }};
+  if (unconfirmed.not_public.bytes() < block->bytes().size() / 2)
+    split = {*block, [&](const ledger::BlockTx& each) {
+               return unconfirmed.not_public.contains(each.offset);
+             }};
   Pending pending{std::make_shared<transfer::PreparedBlock>(std::move(block), std::move(split)),
-                  unconfirmed, std::move(options)};
+                  unconfirmed.to_send, std::move(options)};
   if (!start(pending, now)) waiting_.push_back(std::move(pending));
 }
 

@@ -7,6 +7,7 @@
 
 #include "client/submit/branches.h"
 #include "client/submit/submission.h"
+#include "client/submit/transaction_sender.h"
 
 namespace tessera::client {
 
@@ -20,8 +21,7 @@ class Submitter {
   void add(Taker& taker);
   void remove(const Taker& taker);
 
-  // `unconfirmed`: the parts of the block that the relays are not known to have.
-  void submit(ledger::BlockPtr block, const transfer::RangeSet& unconfirmed, SubmitOptions options,
+  void submit(ledger::BlockPtr block, const Unconfirmed& unconfirmed, SubmitOptions options,
               Instant now);
   // For a neighbour, and unknown to the listener.
   void carry(transfer::PreparedBlockPtr block, BranchPtr branch, Instant now);

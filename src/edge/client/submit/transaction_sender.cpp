@@ -45,7 +45,7 @@ Instant TransactionSender::advance(const std::deque<Contact>& contacts, const Up
   return sender_.advance(nearest->channel, nearest->path.rtt(), now, &pacer_);
 }
 
-transfer::RangeSet TransactionSender::unconfirmed(const ledger::Block& block) const {
+Unconfirmed TransactionSender::unconfirmed(const ledger::Block& block) const {
   transfer::RangeSet ranges;
   transfer::RangeSet not_public;
   for (const ledger::BlockTx& transaction : std::span(block.transactions()).subspan(1)) {
@@ -55,7 +55,8 @@ transfer::RangeSet TransactionSender::unconfirmed(const ledger::Block& block) co
     ranges.add(range);
     if (!public_.has(id)) not_public.add(range);
   }
-  return cut_off_ && ranges.bytes() > not_public.bytes() + kSharedBytes ? not_public : ranges;
+  const bool leaves_out = cut_off_ && ranges.bytes() > not_public.bytes() + kSharedBytes;
+  return {leaves_out ? not_public : ranges, not_public};
 }
 
 }  // namespace tessera::client

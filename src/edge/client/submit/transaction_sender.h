@@ -16,6 +16,14 @@ namespace tessera::client {
 // Up to this much of a body goes to every taker at once.
 inline constexpr uint32_t kSharedBytes = 100 * wire::kPieceBytes;
 
+// The parts of a block that the relays are not known to have.
+struct Unconfirmed {
+  // While no relay takes them from this pool, the public ones are left out if they are many: other
+  // pools have sent those.
+  transfer::RangeSet to_send;
+  transfer::RangeSet not_public;  // No mempool has these either.
+};
+
 class TransactionSender {
  public:
   void add(std::span<const ledger::TxPtr> transactions, Audience audience, Instant now);
@@ -23,9 +31,7 @@ class TransactionSender {
   Instant advance(const std::deque<Contact>& contacts, const UplinkProbe& uplink, Instant now);
 
   size_t waiting() const { return sender_.waiting(); }
-  // The parts of the block that the relays are not known to have. While no relay takes them from
-  // this pool, the public ones are left out if they are many: other pools have sent those.
-  transfer::RangeSet unconfirmed(const ledger::Block& block) const;
+  Unconfirmed unconfirmed(const ledger::Block& block) const;
 
  private:
   // When the newer set is full it replaces the older.
