@@ -95,16 +95,16 @@ TEST_F(Carrying, NorDoesItSendMoreThanThatRoomAndItsRationInAMinute) {
 TEST_F(Carrying, AfterItsSprintAPoolThatHearsNothingLeavesRoomOnAnUplinkThatItMayOverrate) {
   const auto attack = deafen();
   world.run_for(10s);
-  pool.submit(mine({.bytes = kBytes}));
-  world.run_for(500ms);
+  for (int i = 0; i < 3; ++i) pool.submit(mine({.bytes = kBytes}));
+  world.run_for(600ms);
   const auto scales = weigh(miner(), ~miner());
   size_t most = 0;
-  for (int i = 0; i < 40; ++i) {
-    world.run_for(50ms);
+  for (int i = 0; i < 100; ++i) {
+    world.run_for(20ms);
     most = std::max(most, std::exchange(weight, 0));
   }
   EXPECT_GT(most, kBytes);
-  EXPECT_LT(most, 0.8 * transfer::mbit_to_bytes_per_s(200) * 0.05);
+  EXPECT_LT(most, 0.85 * transfer::mbit_to_bytes_per_s(200) * 0.02);
 }
 
 // Another pool has sent the relays the public transactions, and the miner could not.

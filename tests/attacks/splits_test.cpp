@@ -56,10 +56,15 @@ TEST_F(MinersSplit, PassesThroughACarrier) {
   expect_relays_to_name_it(block);
 }
 
-TEST_F(MinersSplit, LeavesOutPublicTransactionsThatAHijackKeptBack) {
-  const auto cut_off = separate(only(pool.host()), relays());
-  world.run_for(8s);
-  expect_relays_to_name_it(mine_with_a_last_transaction_not_sent());
+TEST_F(MinersSplit, LeavesOutPublicTransactionsThatNoRelayHasConfirmed) {
+  const Block& block = mine({.bytes = kBytes});
+  std::vector<ledger::TxPtr> transactions = miner::loose_transactions(*block.block);
+  other.send_ahead(transactions, client::Audience::everyone);
+  transactions.pop_back();
+  pool.send_ahead({transactions.begin() + 10, transactions.end()}, client::Audience::everyone);
+  world.run_for(2s);
+  pool.send_ahead({transactions.begin(), transactions.begin() + 10}, client::Audience::everyone);
+  expect_relays_to_name_it(block);
 }
 
 }  // namespace
