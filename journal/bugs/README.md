@@ -161,6 +161,8 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-15](hidden-15-neighbours-hold-back-gap.md) | An address that reached only neighbours kept a pool `stale`, although another heard every relay |  |
 | [hidden-16](hidden-16-fresh-while-a-late-address-fills-a-gap.md) | A pool is `fresh` while an address that had no way fetches the blocks of a gap |  |
 | [hidden-18](hidden-18-narrow-hidden-path-keeps-a-pool-stale.md) | A pool with a gap stays `stale` while one address gets no large datagram |  |
+| [hidden-19](hidden-19-blind-copies-overrun-the-uplink.md) | A pool's blind copies overran its uplink, and held up the hidden address |  |
+| [hidden-20](hidden-20-saved-and-not-told.md) | A pool that heard two relays at a hidden address was not told `saved` |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |

@@ -23,8 +23,8 @@
 
 ## Open
 
-- **`saved`.** Blocks that got out while the pool heard nothing are not all reported as saved once its hidden line is back. Relays may have pruned those over 100 deep, and
-  what a neighbour passes on to a `stale` client may be of any age. Only asking for receipts would tell, and that exposes the address. Tests: `HiddenUnsaved.*`.
+- **`saved`.** Blocks that got out while the pool heard nothing are not all reported as saved once its hidden line is back. Relays may have pruned those over 100 deep.
+  [hidden-20](hidden-20-saved-and-not-told.md) has mended the other causes that were traced, and names two more that stay. Only asking for receipts would tell, and that exposes the address. Tests: `HiddenUnsaved.*`.
 - **The far client** is 100 ms away and loses every other request. A spare is now sent only for the end of a body, or for a small request after a loss
   (`Download::send_spare`), so other losses cost a time-out each. P2 holds, and is enforced in the same test.
   Test: `ThinLinks.AFarClientsLastRequestsHaveSparesThatAreServedOnce`. No fix was tried.
