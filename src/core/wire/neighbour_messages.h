@@ -96,7 +96,8 @@ struct Watch {
   enum class Interest : uint8_t {
     none,
     blocks,  // once a block is whole
-    news,    // Also as soon as it is announced. Any higher value means the same.
+    news,    // Also as soon as it is announced. Any unknown value means the same.
+    late,    // a little after it is whole, when others have had their turn
   };
   uint64_t nonce = 0;
   Interest interest = Interest::none;

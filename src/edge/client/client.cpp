@@ -507,7 +507,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
       .alone = std::ranges::none_of(contacts_, &Contact::serves),
       .submitting = !submitter_.idle(),
       .last_chance = last_chance,
-      .mesh_is_whole = !neighbours_.all().vigil().watches_all(now) && !neighbours_.way_fails(now),
+      .mesh_is_whole = neighbours_.mesh_is_whole(now) && !neighbours_.way_fails(now),
       .near = subscriptions_.nearest(),
       .needs_all =
           options_.pool_key || !submitter_.idle() || freshness_.doubts_a_tip(progress_.tip().work)};
@@ -535,6 +535,8 @@ void Client::Impl::on_relay_found(Instant now) {
     turn_ = 0;
   }
   if (subscriptions_.nearest() != nullptr) subscriptions_.renew(contacts_, now);
+  // Those that were lost with it may be back too.
+  for (Contact& contact : contacts_) contact.on_other_found(now);
 }
 
 // All upkeep takes its turns here, and keeps no deadline of its own.

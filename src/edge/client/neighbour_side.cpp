@@ -333,14 +333,17 @@ neighbours::RelaysTip NeighbourSide::relays_tip() const {
 neighbours::Reach NeighbourSide::reach() const {
   neighbours::Reach reach;
   for (const Contact& contact : parts_.contacts) {
-    if (!contact.listed()) continue;
-    const auto& said = contact.announcement();
-    const bool answers = contact.serves_directly() && said;
-    reach.relays += answers ? 1 : 0;
-    reach.all &= answers;
-    reach.hear_all &= !answers || said.value().hears_all();
+    if (const auto& said = contact.announcement(); said && contact.serves_directly()) {
+      reach.hear_all &= said->hears_all();
+    } else if (contact.listed()) {
+      reach.others_heard = std::min(reach.others_heard, contact.proof().answered());
+    }
   }
   return reach;
+}
+
+bool NeighbourSide::mesh_is_whole(Instant now) const {
+  return hops(now) && reach().hear_all && !neighbours_.chain().tells_of_a_split(now);
 }
 
 void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {

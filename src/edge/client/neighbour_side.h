@@ -70,6 +70,8 @@ class NeighbourSide final : neighbours::Host {
   bool one_way() const;
   // A neighbour has lately passed on an attestation.
   bool has_chain(Instant now) const;
+  // Relays have lately said that they hear all others, and none that it does not.
+  bool mesh_is_whole(Instant now) const;
   // An attestation or a block is overdue, on its way down or up.
   bool way_fails(Instant now) const;
   // The neighbours that are to be tried as carriers. None while a relay or a chain serves.

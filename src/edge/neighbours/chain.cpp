@@ -73,8 +73,7 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
   if (!attestation) return std::nullopt;
   setup_.host.on_attested(*attestation, request->sent, arrived);
   if (attestation->work < request->work) lagged_[attestation->relay] = arrived;
-  if (merit.proves_work)
-    vigil_.on_attested(attestation->relay, attestation->hears_all(), request->sent);
+  if (!attestation->hears_all()) split_ = std::max(split_, request->sent);
   if (from != nullptr) {
     from->attested = std::max(from->attested, credit);
     from->attester = attestation->relay;
@@ -155,13 +154,10 @@ std::vector<Neighbour*> Chain::by_turns(bool only_close) {
   return order;
 }
 
-Neighbour* Chain::witness() const {
-  Neighbour* best = nullptr;
-  for (const auto& member : neighbourhood_.members()) {
-    const Instant least = best != nullptr ? best->attested : guide_->attested - wire::kWordLife;
-    if (member->attester != guide_->attester && member->attested > least) best = member.get();
-  }
-  return best;
+Neighbour* Chain::last_to_answer(Instant now) const {
+  const auto& members = neighbourhood_.members();
+  const auto last = std::ranges::max_element(members, {}, &Neighbour::attested);
+  return last != members.end() && now < (*last)->attested + kGivingUp ? last->get() : nullptr;
 }
 
 void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now) {
@@ -182,9 +178,11 @@ const RelayPath& Chain::choose_relay(const std::vector<RelayPath>& relays, Insta
   });
 }
 
-void Chain::send(bool direct, Instant now) {
+void Chain::send(bool direct, bool sends_up, Instant now) {
   const bool overdue = now >= overdue_at();
-  const bool searches = overdue || (!direct && guide_ == nullptr);
+  const bool by_relay =
+      !sends_up && hops_ == 0 && now < std::min(settled_, explored_) + 2 * kRoundPeriod;
+  const bool searches = overdue || (!direct && guide_ == nullptr && !by_relay);
   // If all who lose their relays at once asked all that they know, they would swamp each other.
   const bool only_close = searches && (!overdue || now < overdue_at() + kSearchGap);
   requests_.remove_if([&](const Request& each) { return now >= each.sent + wire::kWordLife; });
@@ -212,12 +210,9 @@ void Chain::send(bool direct, Instant now) {
   if (guide_ != nullptr) ask(*guide_, root, overdue, now);
   if (!searches && now < explored_ + kRoundPeriod) return;
   explored_ = now;
-  if (!searches) {
-    const Duration left = vigil_.seconded_until() - now;
-    if (Neighbour* other = left < 2 * kRoundPeriod ? witness() : nullptr)
-      ask(*other, root, false, now);
-    if (left > kRoundPeriod && ++rounds_ % kRoundsPerTurn != 0) return;
-  }
+  if (!searches && guide_ != nullptr && ++rounds_ % kRoundsPerTurn != 0) return;
+  if (Neighbour* spare = !searches && guide_ == nullptr ? last_to_answer(now) : nullptr)
+    return ask(*spare, root, false, now);
   for (Neighbour* neighbour : by_turns(only_close)) {
     if (questions_.free_at() >= now + kSweep) return;
     questions_.charge(1, now);
@@ -226,7 +221,7 @@ void Chain::send(bool direct, Instant now) {
   }
 }
 
-Instant Chain::advance(bool direct, Instant now) {
+Instant Chain::advance(bool direct, bool sends_up, Instant now) {
   if (direct) guide_ = nullptr;
   // It has given up that request, and a later search must not start out as a long one.
   if (direct && !has_askers() && now - kGivingUp >= unanswered_) unanswered_ = kNever;
@@ -237,7 +232,7 @@ Instant Chain::advance(bool direct, Instant now) {
   if (neighbourhood_.members().empty() && !has_askers() &&
       (direct || std::ranges::none_of(setup_.host.relay_paths(now), is_slow)))
     return kNever;
-  if (now >= send_at(direct, now)) send(direct, now);
+  if (now >= send_at(direct, now)) send(direct, sends_up, now);
   return send_at(direct, now);
 }
 

@@ -2,11 +2,11 @@
 // it serves. Nobody keeps routes, and a loop brings no answer, so it is left like any dead end.
 //
 // Up. Each request is the root over a fresh nonce of this client's and those that have come from
-// neighbours since the last. A client with no relay asks its *guide* once a second, and every other
-// second a *witness*, who brings another relay's word (see Vigil). Others are asked by turns: one a
-// second while it lacks that word, and otherwise seldom. Any becomes the guide if it is quicker and
-// no further from the relays. When an answer is overdue it *searches*: it asks those that are
-// close, and then all by turns.
+// neighbours since the last. A client with no relay asks its *guide* once a second, and seldom one
+// of the others by turns. That becomes the guide if it is quicker and no further from the relays.
+// Where a relay answers sooner than any, as over a one-way path, there is no guide, and one
+// neighbour is asked beside it. When an answer is overdue the client *searches*: it asks those that
+// are close, and then all by turns.
 //
 // Down. An answer counts for nothing until its branch and signature are checked. Even then it ends
 // the wait only if it is *sound*: its tip proves its work, its relay hears half of the roster, and
@@ -22,15 +22,14 @@
 #include <list>
 
 #include "neighbours/neighbourhood.h"
-#include "neighbours/vigil.h"
 #include "transfer/attestation_batch.h"
 
 namespace tessera::neighbours {
 
 class Chain {
  public:
-  Chain(const Setup& setup, Neighbourhood& neighbourhood, Vigil& vigil)
-      : setup_(setup), neighbourhood_(neighbourhood), vigil_(vigil) {}
+  Chain(const Setup& setup, Neighbourhood& neighbourhood)
+      : setup_(setup), neighbourhood_(neighbourhood) {}
 
   // It answers as many askers as half of the port's cap allows, so asking needs no other ration.
   void on_ask(const wire::Channel& asker, const wire::AskAttestation& ask, double port_bytes_per_s,
@@ -39,7 +38,8 @@ class Chain {
   std::optional<wire::Attestation> on_attested(Neighbour* from, const wire::Attested& attested,
                                                Instant arrived);
   void forget(const Neighbour& neighbour);
-  Instant advance(bool direct, Instant now);
+  // `sends_up`: it may have a block for the relays, and must know every neighbour that has a way.
+  Instant advance(bool direct, bool sends_up, Instant now);
 
   // Null while a relay is in reach, or no chain is known.
   Neighbour* guide() const { return guide_; }
@@ -47,6 +47,8 @@ class Chain {
   wire::RelayId guides_relay() const { return guides_relay_; }
   // The serving clients on the way to a relay, while an attestation holds.
   std::optional<uint32_t> hops(Instant now) const;
+  // A relay has lately attested that it does not hear all others.
+  bool tells_of_a_split(Instant now) const { return now < split_ + wire::kWordLife; }
   // A search has had its time, and found nothing.
   bool fails(Instant now) const { return now >= overdue_at(); }
 
@@ -74,14 +76,13 @@ class Chain {
   Instant overdue_at() const;
   Instant send_at(bool direct, Instant now) const;
   std::vector<Neighbour*> by_turns(bool only_close);
-  Neighbour* witness() const;
+  Neighbour* last_to_answer(Instant now) const;
   void ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now);
   const RelayPath& choose_relay(const std::vector<RelayPath>& relays, Instant now) const;
-  void send(bool direct, Instant now);
+  void send(bool direct, bool sends_up, Instant now);
 
   const Setup& setup_;
   Neighbourhood& neighbourhood_;
-  Vigil& vigil_;
   size_t places_ = 4;
   std::optional<transfer::AttestationBatch> waiting_;
   std::list<Request> requests_;  // the oldest first
@@ -89,6 +90,7 @@ class Chain {
   Instant settled_ = kLongAgo;   // when the last that got a sound answer was sent
   Instant attested_ = kLongAgo;  // and the last that a relay which hears half has answered
   Instant carried_ = kLongAgo;   // when an answer last skipped an asker
+  Instant split_ = kLongAgo;
   Instant sent_ = kLongAgo;
   Instant explored_ = kLongAgo;
   uint32_t rounds_ = 0;

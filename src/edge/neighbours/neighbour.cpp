@@ -75,6 +75,12 @@ void Neighbour::on_watching(const wire::Watching& watching, Instant arrived) {
   poll_at_ = polled_ + (interest_ == Interest::news ? kGuidePeriod : kWatchPeriod);
 }
 
+void Neighbour::on_have(Instant arrived) {
+  if (unanswered_ > 0 || poll_at_ < polled_ + kWatchPeriod) return;
+  const Instant latest = std::min(polled_ + 2 * kWatchPeriod, greeted_ + kGreetPeriod);
+  poll_at_ = std::max(poll_at_, std::min(arrived + kWatchPeriod, latest));
+}
+
 bool Neighbour::may_have_checked(Instant now) {
   if (checks_.free_at() > now + 500ms) return false;
   checks_.charge(1, now);

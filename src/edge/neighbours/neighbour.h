@@ -1,7 +1,7 @@
 // A client's session with one serving port, and the polls that keep it ready.
 //
-// A neighbour that is watched is polled every 20 s, which also keeps a NAT's mapping. One in
-// reserve is only greeted before its secret runs out.
+// A neighbour that is watched is polled after 20 s without a Have, which also keeps a NAT's
+// mapping, and every 40 s in any case. One in reserve is only greeted before its secret runs out.
 #pragma once
 
 #include "neighbours/setup.h"
@@ -48,6 +48,8 @@ class Neighbour {
   // False if it answers no greeting of this session.
   bool on_greeting(const wire::Greeting& greeting, Instant arrived);
   void on_watching(const wire::Watching& watching, Instant arrived);
+  // It shows that the watch stands.
+  void on_have(Instant arrived);
   // Whether one more signature from it may be checked now. It must not keep the client busy.
   bool may_have_checked(Instant now);
 

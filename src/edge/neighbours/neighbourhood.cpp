@@ -128,6 +128,10 @@ void Neighbourhood::set_needs(const Needs& needs, Instant now) {
   if (const ledger::Entry* tip = &setup_.host.tip(); std::exchange(tip_, tip) != tip)
     tips_moved_.push_back(now);
   if (needs == needs_) return;
+  // What has taken a relay may have taken those that are close, which must then make way.
+  for (const auto& member : members_) {
+    if (member->close && needs.watches_all && !needs_.watches_all) member->poll_within(1s);
+  }
   needs_ = needs;
   choose_watched();
 }
@@ -151,7 +155,7 @@ void Neighbourhood::choose_watched() {
     // One that is close stays so until another is clearly better.
     const Duration time = neighbour->source->path.expected_time();
     return std::tuple(!neighbour->answers(), neighbour->discredited(),
-                      neighbour->close ? time * 3 / 4 : time);
+                      neighbour->source->path.misses() > 1, neighbour->close ? time * 3 / 4 : time);
   });
   answering_ = std::ranges::count_if(ranked, &Neighbour::answers);
   const auto is_near = [](const Neighbour* each) {
@@ -164,10 +168,11 @@ void Neighbourhood::choose_watched() {
     size_t& left = is_near(neighbour) && near_left > 0 ? near_left : others_left;
     neighbour->close = neighbour->answers() && (left > 0 || neighbour->origin.kind == Kind::named);
     if (neighbour->close && left > 0) --left;
-    const bool watched = neighbour->close || (needs_.watches_all && neighbour->answers());
+    const bool watched = needs_.watches_all && neighbour->answers();
     neighbour->source->handicap = needs_.direct ? kHandicapBesideRelays : 0s;
     neighbour->set_interest(neighbour == needs_.guide ? Interest::news
-                            : watched                 ? Interest::blocks
+                            : neighbour->close        ? Interest::blocks
+                            : watched                 ? Interest::late
                                                       : Interest::none);
   }
 }
@@ -180,7 +185,7 @@ Instant Neighbourhood::advance(const std::function<wire::Watch()>& terms, Instan
     if (now >= member->poll_at()) {
       const bool answered = member->answers();
       member->poll(watch ? *watch : watch.emplace(terms()), now);
-      if (answered && !member->answers()) choose_watched();
+      if (answered && (!member->answers() || member->source->path.misses() > 1)) choose_watched();
     }
     due_ = std::min(due_, member->poll_at());
   }

@@ -8,7 +8,9 @@
 // 4. No relay's list takes places from one that has fewer, but for failed ones until it has half.
 // 5. It always watches those that are *close*: the four that answer soonest while a relay is in
 //    reach, and otherwise eight, or twelve if it serves. Half of the first eight are from its own
-//    AS. Vigil says when it watches all.
+//    AS.
+// 6. While it misses any relay, or a block is overdue, it watches the others too. They tell late,
+//    since they are seldom needed.
 #pragma once
 
 #include <boost/circular_buffer.hpp>

@@ -10,12 +10,14 @@ constexpr Duration kChasePeriod = 400ms;
 // In a herd a block may be a second late in starting, with nothing wrong.
 constexpr Duration kRelaysGrace = 1200ms;
 // Relays that have failed a client may answer now and then, and fail it again. It keeps its chain
-// for this long, so that it need not search each time.
+// and its watches for this long, so that it need not search each time.
 constexpr Duration kWariness = 5s;
 // After the first relay has answered, those of the other family have had their chance.
 constexpr uint64_t kReviewsForAFamily = 4;
-// Under load relays drop out of reach and back, and each change costs a watch for every neighbour.
-constexpr Duration kLeastWatch = 1s;
+// A lost poll or a late reply must not cost a watch at every neighbour. But a relay that is seldom
+// polled may have had a block since its last answer, which needs the last of its 5 s.
+constexpr Duration kLateReply = 300ms;
+constexpr Duration kLongestUnheard = 4s;
 
 }  // namespace
 
@@ -50,9 +52,10 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
   return wire::dispatch(
       sealed,
       [&](const wire::Have& have) {
+        neighbour.on_have(now);
         const auto news = follows_ ? news_.on_have(neighbour, have, now) : std::nullopt;
         if (!news) return;
-        on_announcement(*news, have.announcement);
+        on_announcement(*news, have.announcement, neighbour.interest() == Interest::late);
         unnamed_sides_.on_announcement(*news);
       },
       [&](const wire::SignedSizes& sizes) {
@@ -85,12 +88,12 @@ void Neighbours::on_sizes(const wire::SignedSizes& sizes, Instant now) {
 }
 
 void Neighbours::on_announcement(const wire::Announcement& announcement,
-                                 ByteView signed_announcement) {
+                                 ByteView signed_announcement, bool late) {
   heard_work_ = std::max(heard_work_, announcement.holdings.work);
   bodies_.on_announcement(announcement, signed_announcement);
   withheld_.on_announcement(announcement);
   if (!neighbourhood_.members().empty()) news_.on_signed(announcement);
-  if (server_) server_->watchers.on_announcement(announcement, signed_announcement);
+  if (server_) server_->watchers.on_announcement(announcement, signed_announcement, late);
 }
 
 Neighbourhood::Members Neighbours::upstream(Instant now) const {
@@ -131,7 +134,7 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
 std::vector<transfer::Source*> Neighbours::ways_to_words(Instant now) const {
   std::vector<transfer::Source*> ways = ways_up(now);
   const Reach reach = setup_.host.reach();
-  if ((reach.all && reach.hear_all) || !upstream(now).empty()) return ways;
+  if ((reach.all() && reach.hear_all) || !upstream(now).empty()) return ways;
   Neighbourhood::Members answering;
   std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(answering),
                        &Neighbour::answers);
@@ -181,9 +184,25 @@ Instant Neighbours::chase(bool direct, Instant now) {
     if (Neighbour* guide = chain_.guide()) neighbourhood_.poll_within(*guide, kChasePeriod);
     poll_close();
     poll_by_turns(now);
-    vigil_.watch_until(now + kWariness);
+    watches_all_until_ = now + kWariness;
   }
   return behind ? chase_at_ : kNever;
+}
+
+// Any relay that is missed may be the one honest relay, and any neighbour the one way to it.
+Instant Neighbours::mind_missed_relays(bool in_reach, Instant now) {
+  const Reach reach = setup_.host.reach();
+  if ((in_reach && reach.all()) || neighbourhood_.members().empty())
+    return misses_a_relay_since_ = kNever;
+  misses_a_relay_since_ = std::min(misses_a_relay_since_, now);
+  // One that has never answered may be admitting the client just now.
+  const Instant due = reach.others_heard == kLongAgo
+                          ? misses_a_relay_since_ + kLongestUnheard / 2
+                          : std::min(misses_a_relay_since_ + kLateReply,
+                                     std::min(reach.others_heard, now) + kLongestUnheard);
+  if (now < due) return due;
+  watches_all_until_ = now + kWariness;
+  return kNever;
 }
 
 void Neighbours::choose_family(const wire::Endpoint& remote) {
@@ -220,26 +239,23 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   if ((!in_reach && direct_until != kLongAgo) || stalled) wary_until_ = now + kWariness;
   const bool direct = this->direct(now);
 
-  const Reach reach = setup_.host.reach();
-  const bool two_in_reach = in_reach && (reach.all || reach.relays > 1);
-  if (two_in_reach) vigil_.on_two_in_reach(now);
-  if (!reach.hear_all) vigil_.watch_until(now + kLeastWatch);
+  const Instant missed_at = mind_missed_relays(in_reach, now);
   const auto set_needs = [&] {
-    const bool watches_all = follows_ && vigil_.watches_all(now);
+    const bool watches_all = follows_ && now < watches_all_until_;
     neighbourhood_.set_needs({direct, server_ != nullptr, watches_all, chain_.guide(),
                               setup_.fetcher.counters().failed_checks},
                              now);
   };
   set_needs();  // A search begins with those that are watched.
   Instant next = server_ ? server_->advance(now, wall) : kNever;
+  const bool sends_up = setup_.pool || stalled || passes_up(now);
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
-  next = std::min(next, chain_.advance(direct && !passes_up(now), now));
+  next = std::min(next, chain_.advance(direct && !passes_up(now), sends_up, now));
   if (neighbourhood_.members().empty()) return next;
-  if (!vigil_.watches_all(now) && !two_in_reach) next = std::min(next, vigil_.seconded_until());
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();
   if (in_reach) next = std::min(next, direct_until);
-  if (follows_) next = std::min({next, chase(direct, now), unnamed_sides_.advance(now)});
+  if (follows_) next = std::min({next, missed_at, chase(direct, now), unnamed_sides_.advance(now)});
   set_needs();
   return std::min(next, neighbourhood_.advance([&] { return news_.terms(now); }, now));
 }

@@ -27,7 +27,6 @@ class Neighbours {
   Server* server() const { return server_.get(); }
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
-  const Vigil& vigil() const { return vigil_; }
   const Chain& chain() const { return chain_; }
   double herd_seconds_per_byte() const { return finder_.herd_seconds_per_byte(); }
   Bodies& bodies() { return bodies_; }
@@ -41,8 +40,9 @@ class Neighbours {
   bool from_relay(wire::RelayId relay, const wire::Endpoint& from, const wire::Sealed& sealed,
                   Instant now);
   bool from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now);
-  // It is validly signed.
-  void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
+  // It is validly signed. `late`: a neighbour has let it wait.
+  void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement,
+                       bool late = false);
 
   Instant advance(Instant now, WallTime wall);
   // Call it about once a second, before advance().
@@ -63,6 +63,7 @@ class Neighbours {
   std::vector<transfer::Source*> ways_to_words(Instant now) const;
   // Whether the relays alone give the client all that it needs.
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
+  Instant mind_missed_relays(bool in_reach, Instant now);
   Instant chase(bool direct, Instant now);
   void review_family(uint64_t turn, Instant now);
   void poll_close();
@@ -72,9 +73,8 @@ class Neighbours {
   bool follows_;
   bool finds_;
   bool family_chosen_ = false;
-  Vigil vigil_;
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
-  Chain chain_{setup_, neighbourhood_, vigil_};
+  Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
   News news_{setup_, bodies_};
@@ -83,6 +83,8 @@ class Neighbours {
   std::unique_ptr<Server> server_;
   ledger::Work heard_work_;  // the most that has been signed for
   Instant wary_until_ = kLongAgo;
+  Instant misses_a_relay_since_ = kNever;
+  Instant watches_all_until_ = kLongAgo;
   Instant behind_since_ = kLongAgo;
   Instant chase_at_ = kLongAgo;
 };

@@ -32,9 +32,10 @@ struct RelaysTip {
 
 // The relays that answer directly.
 struct Reach {
-  size_t relays = 0;
-  bool all = true;       // of the roster
-  bool hear_all = true;  // Each of them does.
+  Instant others_heard = kNever;  // the earliest of the other relays' last answers
+  bool hear_all = true;           // Each of them does.
+
+  bool all() const { return others_heard == kNever; }
 };
 
 class Host {

@@ -16,6 +16,8 @@ constexpr Duration kWavesAhead = 1500ms;
 // that of a lesser one keeps this far from a large wave.
 constexpr size_t kLargeWave = 32;
 constexpr Duration kRestAfterWave = 1s;
+// By then most clients have the block, and the wave takes nothing from its delivery.
+constexpr Duration kLateness = 500ms;
 // A path that returns leaves the block 3 s of its 5. By the end the watcher has polled.
 constexpr Duration kLongestRepeatGap = 2s;
 constexpr Duration kRepeatedFor = wire::kWatchLife / 3;
@@ -35,8 +37,8 @@ bool Watchers::misdescribes(const Item& item) const {
   return own && (own->body_bytes != item.info.body_bytes || own->digests != item.info.digests);
 }
 
-void Watchers::on_announcement(const wire::Announcement& announcement,
-                               ByteView signed_announcement) {
+void Watchers::on_announcement(const wire::Announcement& announcement, ByteView signed_announcement,
+                               bool late) {
   const wire::Holdings& holdings = announcement.holdings;
   if (is_false(holdings)) return;
   auto& latest = latest_[announcement.relay];
@@ -49,8 +51,10 @@ void Watchers::on_announcement(const wire::Announcement& announcement,
   for (Item& item : items_) item.relays &= ~relay;
   const uint64_t mark = mark_of(holdings);
   auto same = std::ranges::find(items_, mark, &Item::mark);
-  if (same == items_.end())
+  if (same == items_.end()) {
     same = items_.insert(same, {0, mark, holdings.tip.header.hash(), holdings.tip, holdings.work});
+    same->came_late = late;
+  }
   same->relays |= relay;
   same->sides.assign(holdings.sides.begin(), holdings.sides.end());
   std::erase_if(same->words, [&](const Word& each) { return each.relay == announcement.relay; });
@@ -100,7 +104,7 @@ bool Watchers::tells_of_side_above(const ledger::Entry& entry) const {
 std::vector<wire::Endpoint> Watchers::dependents(Instant now) const {
   std::vector<wire::Endpoint> addresses;
   for (const Watcher& watcher : watchers_) {
-    if (now < watcher.expires && watcher.interest >= Interest::news)
+    if (now < watcher.expires && wants_news(watcher.interest))
       addresses.push_back(watcher.channel.path.remote);
   }
   return addresses;
@@ -130,7 +134,7 @@ void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instan
     if (wants(watch.interest, item) && (item.work >= watch.work || lost) &&
         std::ranges::count(watch.settled, item.mark) == 0 && !misdescribes(item)) {
       channel.send(have_of(item, watch.nonce));
-      if (watch.interest >= Interest::news && item.words.size() > 1)
+      if (wants_news(watch.interest) && item.words.size() > 1)
         channel.send(have_of(item, watch.nonce + 1));
       await_note(*watcher, item, now);
     }
@@ -180,6 +184,22 @@ Instant Watchers::repeat(Instant now) {
   return next;
 }
 
+// The time is the port's and not an item's, which a run of blocks would replace before it came.
+Instant Watchers::tell_the_rest(Instant now) {
+  if (now < late_wave_at_) return late_wave_at_;
+  for (Item& item : items_) {
+    const std::optional<size_t> word = std::exchange(item.late_word, std::nullopt);
+    if (!word) continue;
+    const wire::Have have = have_of(item, *word);
+    for (Watcher& watcher : watchers_) {
+      if (now >= watcher.expires || watcher.interest != Interest::late) continue;
+      port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
+      await_note(watcher, item, now);
+    }
+  }
+  return late_wave_at_ = kNever;
+}
+
 Instant Watchers::advance(Instant now) {
   Instant next = kNever;
   for (Item& item : items_) {
@@ -209,16 +229,21 @@ Instant Watchers::advance(Instant now) {
     item.seconded |= signer->relay != item.first_told;
     if (misdescribes(item)) continue;
     const wire::Have have = have_of(item, signer - item.words.begin());
+    if (due == Told::whole && !only_seconds) {
+      item.late_word = signer - item.words.begin();
+      late_wave_at_ = std::min(late_wave_at_, item.came_late ? now : now + kLateness);
+    }
     size_t told = 0;
     for (Watcher& watcher : watchers_) {
       if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
-      if (only_seconds && watcher.interest < Interest::news) continue;
+      if (watcher.interest == Interest::late || (only_seconds && !wants_news(watcher.interest)))
+        continue;
       port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
       if (!only_seconds) await_note(watcher, item, now);
       if (++told == kLargeWave && due == Told::whole) rested_ = now + kRestAfterWave;
     }
   }
-  return std::min(next, repeat(now));
+  return std::min({next, tell_the_rest(now), repeat(now)});
 }
 
 }  // namespace tessera::neighbours

@@ -1,7 +1,8 @@
 // Tells the clients that watch a serving port what it has, as it gets it.
 //
 // It keeps each relay's latest announcement, and passes one on at once to those who want news, and
-// to all once it can serve the whole of that announcement's tip. Watchers have Places, and what
+// to all once it can serve the whole of that announcement's tip. Those who can wait are told half a
+// second later, unless the word has come here late itself. Watchers have Places, and what
 // they are told is rationed like any reply. While most relays have a block, a watcher also learns
 // of it from its own relays or guide. Otherwise this port may be its only way, so word of a whole
 // block is repeated until the watcher has noted it, or its next poll is due. Those who want news
@@ -26,7 +27,8 @@ class Watchers {
       : setup_(setup), port_(port), stock_(stock), requests_(requests) {}
 
   // It is validly signed. One that this client can see to be a lie is not passed on.
-  void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement);
+  void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement,
+                       bool late);
   void on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now);
   void on_noted(const wire::Path& path, const wire::Noted& noted);
   Instant advance(Instant now);
@@ -72,6 +74,8 @@ class Watchers {
     std::vector<ledger::Hash> sides{};
     std::optional<wire::RelayId> first_told{};  // whose word went first
     bool seconded = false;                      // Another's has followed.
+    bool came_late = false;
+    std::optional<size_t> late_word{};  // for those who are still to be told late
   };
 
   // Null if it wants nothing.
@@ -82,8 +86,12 @@ class Watchers {
   wire::Have have_of(const Item& item, uint64_t lot) const;
   void await_note(Watcher& watcher, const Item& item, Instant now) const;
   Instant repeat(Instant now);
+  Instant tell_the_rest(Instant now);
+  static bool wants_news(Interest interest) {
+    return interest >= Interest::news && interest != Interest::late;
+  }
   static bool wants(Interest interest, const Item& item) {
-    return interest >= (item.told == Told::whole ? Interest::blocks : Interest::news);
+    return item.told == Told::whole ? interest != Interest::none : wants_news(interest);
   }
 
   const Setup& setup_;
@@ -92,6 +100,7 @@ class Watchers {
   const Requests& requests_;
   Places<Watcher> watchers_{kMostWatchers};
   std::vector<Item> items_;
+  Instant late_wave_at_ = kNever;
   Instant rested_ = kLongAgo;                                          // from the last large wave
   std::map<wire::RelayId, std::pair<ledger::Work, uint64_t>> latest_;  // its work and seq
   std::map<wire::RelayId, transfer::Pacer> waves_;                     // of what each has signed

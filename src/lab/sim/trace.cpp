@@ -145,7 +145,7 @@ std::string describe_neighbourly(Type type, ByteView payload) {
                            [](const auto& m) { return fmt::format("hops {}", m.hops); });
     case Type::watch:
       return say<Watch>("watch", payload, [](const auto& m) {
-        return named(m.interest, {"none", "blocks", "segments", "first", "sketch"});
+        return named(m.interest, {"none", "blocks", "news", "late"});
       });
     case Type::ask_sizes:
       return "ask-sizes";

@@ -597,6 +597,14 @@ void Contact::poll_unless_polled_since(Instant sent, Instant now) {
   }
 }
 
+void Contact::on_other_found(Instant now) {
+  if (!covered_ || best_source(now) != nullptr) return;
+  for (Polling& polling : polling_) {
+    if (now >= polling.polled + kHurriedPeriod) polling.phase = now - kCrowdedPeriods * kPollPeriod;
+  }
+  due_ = kLongAgo;
+}
+
 bool Contact::advertises(Instant now) const {
   return best_source(now) != nullptr && silent_since_ == kNever && announcement_;
 }

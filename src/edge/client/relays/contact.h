@@ -126,6 +126,8 @@ class Contact {
   bool serves_directly() const { return serves_directly_; }
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
+  // If it is out of reach and seldom polled, it is polled at once.
+  void on_other_found(Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   ByteView signed_announcement() const { return highest_; }
