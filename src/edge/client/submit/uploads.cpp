@@ -270,17 +270,6 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
   });
 }
 
-// Neighbours are offered a block when the relays take none. One that data has reached must not wait
-// behind those relays' samples, as it would whenever its request crosses a reply.
-bool Uploads::is_doubtful(const Route& route, const Account& account) const {
-  const auto has_reached = [&](const auto& entry) {
-    const auto its = entry.second.accounts.find(route.path);
-    return entry.second.urgent() && its != entry.second.accounts.end() &&
-           its->second.acknowledged > 0;
-  };
-  return account.awaited && (route.taker->relay() || std::ranges::none_of(items_, has_reached));
-}
-
 void Uploads::on_request(const Route& route, const wire::UploadRequest& message, Instant now) {
   const wire::Request& request = message.request;
   transfer::Source& path = *route.path;
@@ -344,12 +333,14 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   if (!affords(route, *item, datagrams, now)) return refuse(request, path);
   // A thin uplink's queue may be nearly full with the last train of a push.
   const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
+  // A neighbour is offered a block when the relays take none, so it must not wait for their
+  // samples.
+  const bool doubtful = account.awaited && route.taker->relay();
   if (at_once) {
     send(crowded ? Priority::push : Priority::burst, std::move(reply), now);
-  } else if (!queue_.on_request(
-                 path.channel, granted,
-                 lane_of(is_doubtful(route, account) ? Priority::doubtful : Priority::spare),
-                 std::move(reply), now)) {
+  } else if (!queue_.on_request(path.channel, granted,
+                                lane_of(doubtful ? Priority::doubtful : Priority::spare),
+                                std::move(reply), now)) {
     return;
   }
   account.note_sent(route, datagrams);

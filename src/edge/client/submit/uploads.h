@@ -173,7 +173,6 @@ class Uploads {
   // Takes out what waits for that taker, of one block or of all.
   void cancel(const Taker& taker, const ledger::Hash* block = nullptr);
   bool bars(const Route& route, const Item& item, Instant now) const;
-  bool is_doubtful(const Route& route, const Account& account) const;
   void update_lease(const Route& route, Item& item, uint32_t bytes, Instant now);
   void grant(const Route& route, bool urgent, Instant now);
 
