@@ -72,7 +72,7 @@ void Neighbour::on_watching(const wire::Watching& watching, Instant arrived) {
   unanswered_ = 0;
   if (poll_at_ == kLongAgo) return;
   watch_owed_ = false;
-  poll_at_ = polled_ + (interest_ == Interest::news ? kGuidePeriod : kWatchPeriod);
+  poll_at_ = polled_ + kWatchPeriod;
 }
 
 void Neighbour::on_have(Instant arrived) {

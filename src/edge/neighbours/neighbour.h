@@ -11,9 +11,6 @@ namespace tessera::neighbours {
 
 using Interest = wire::Watch::Interest;
 
-// A client with no relay polls its guide often enough to learn of a side block in time.
-inline constexpr Duration kGuidePeriod = 3s;
-
 // How a neighbour came to be known.
 struct Origin {
   enum class Kind : uint8_t { named, near, far };
@@ -35,8 +32,8 @@ class Neighbour {
   }
   bool answers() const { return source->usable; }
   bool has_session(Instant now) const { return now < greeted_ + wire::kGreetingLife; }
-  // It has had its chance to answer.
-  bool given_up() const { return unanswered_ > kQuickPolls; }
+  // It has had its chance to answer. In a hijack, whole lists never do.
+  bool given_up() const { return unanswered_ > (greeted_ == kLongAgo ? 1 : kQuickPolls); }
   bool discredited() const { return source->lied || source->backoff.failing; }
   // When it last brought a block's bytes, a new tip or an attestation.
   Instant last_of_use() const { return std::max(source->delivered, attested); }

@@ -7,6 +7,8 @@ namespace {
 
 // Attestations tell of a tip. If nothing of that has come for this long, neighbours are polled.
 constexpr Duration kChasePeriod = 400ms;
+// Each but the guide is so asked three times within a block's 5 s.
+constexpr Duration kPollingRest = 1500ms;
 // In a herd a block may be a second late in starting, with nothing wrong.
 constexpr Duration kRelaysGrace = 1200ms;
 // Relays that have failed a client may answer now and then, and fail it again. It keeps its chain
@@ -147,14 +149,14 @@ std::vector<transfer::Source*> Neighbours::ways_to_words(Instant now) const {
 void Neighbours::poll_close() {
   for (const auto& member : neighbourhood_.members()) {
     if (member->close || member.get() == chain_.guide() || member->given_up())
-      neighbourhood_.poll_within(*member, kGuidePeriod / 2);
+      neighbourhood_.poll_within(*member, kPollingRest);
   }
 }
 
 // One of the others: first those that have lately shown a way to the relays.
 void Neighbours::poll_by_turns(Instant now) {
   const auto turn = [&](const std::shared_ptr<Neighbour>& each) {
-    const bool rests = each->close || !each->answers() || now < each->polled() + kGuidePeriod / 2;
+    const bool rests = each->close || !each->answers() || now < each->polled() + kPollingRest;
     return std::tuple(rests, now >= each->attested + kWariness, each->polled());
   };
   const auto& next = *std::ranges::min_element(neighbourhood_.members(), {}, turn);
@@ -227,6 +229,9 @@ void Neighbours::review(uint64_t turn, Instant now) {
   if (finds_) finder_.review(turn, now);
   if (server_) server_->enlister.review(turn, now);
   neighbourhood_.review(turn);
+  // Attestations show that any other Have has been lost.
+  if (Neighbour* guide = chain_.guide(); guide != nullptr && news_.awaits_any(now))
+    neighbourhood_.poll_within(*guide, 2 * kPollingRest);
   if (const wire::AskSizes doubts = bodies_.take_doubts(); !doubts.blocks.empty()) {
     for (transfer::Source* way : ways_to_words(now)) way->channel.send(doubts);
   }

@@ -91,6 +91,10 @@ std::optional<wire::Announcement> News::on_have(Neighbour& neighbour, const wire
   return news;
 }
 
+bool News::awaits_any(Instant now) const {
+  return signed_.empty() || awaits_second(signed_.back(), now) || !settled(signed_.back().blocks);
+}
+
 wire::Watch News::terms(Instant now) const {
   wire::Watch watch{.work = setup_.host.tip().work};
   for (const Signed& each : signed_) {

@@ -22,6 +22,8 @@ class News {
   // Returns the announcement, if it is validly signed and its holdings are new to this client.
   std::optional<wire::Announcement> on_have(Neighbour& neighbour, const wire::Have& have,
                                             Instant now);
+  // The latest news is not settled, or lacks its second relay.
+  bool awaits_any(Instant now) const;
   // What a poll says of this client.
   wire::Watch terms(Instant now) const;
 
