@@ -503,14 +503,14 @@ Instant Client::Impl::advance_contacts(Instant now) {
       !carriers_.empty() && !neighbours_.one_way() && now < freshness_.direct_until() + kLastChance;
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
-  const Contact::Company company{
-      .alone = std::ranges::none_of(contacts_, &Contact::serves),
-      .submitting = !submitter_.idle(),
-      .last_chance = last_chance,
-      .mesh_is_whole = neighbours_.mesh_is_whole(now) && !neighbours_.way_fails(now),
-      .near = subscriptions_.nearest(),
-      .needs_all =
-          options_.pool_key || !submitter_.idle() || freshness_.doubts_a_tip(progress_.tip().work)};
+  const Contact::Company company{.alone = std::ranges::none_of(contacts_, &Contact::serves),
+                                 .submitting = !submitter_.idle(),
+                                 .last_chance = last_chance,
+                                 .has_a_way = neighbours_.hops(now) && !neighbours_.way_fails(now),
+                                 .mesh_is_whole = neighbours_.mesh_is_whole(now),
+                                 .near = subscriptions_.nearest(),
+                                 .needs_all = options_.pool_key || !submitter_.idle() ||
+                                              freshness_.doubts_a_tip(progress_.tip().work)};
   // The near relay's news decides how the others are polled, so it goes first. They take turns.
   boost::container::small_vector<Contact*, 16> rota;
   for (Contact& contact : contacts_) rota.push_back(&contact);

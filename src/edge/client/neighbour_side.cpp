@@ -343,7 +343,7 @@ neighbours::Reach NeighbourSide::reach() const {
 }
 
 bool NeighbourSide::mesh_is_whole(Instant now) const {
-  return hops(now) && reach().hear_all && !neighbours_.chain().tells_of_a_split(now);
+  return reach().hear_all && !neighbours_.chain().tells_of_a_split(now);
 }
 
 void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant now) {

@@ -70,7 +70,7 @@ class NeighbourSide final : neighbours::Host {
   bool one_way() const;
   // A neighbour has lately passed on an attestation.
   bool has_chain(Instant now) const;
-  // Relays have lately said that they hear all others, and none that it does not.
+  // No relay has lately said that it misses another.
   bool mesh_is_whole(Instant now) const;
   // An attestation or a block is overdue, on its way down or up.
   bool way_fails(Instant now) const;

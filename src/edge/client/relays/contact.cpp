@@ -9,8 +9,9 @@ namespace {
 constexpr uint32_t kPollsOfACut = 3;
 // A path that has not answered for this long is not asked for data. Its pass lasts 8.6 s or more.
 constexpr Duration kPathLife = 8500ms;
-// A relay that the client can do without is asked about its key every 12 s.
-constexpr uint32_t kPollsPerHello = 4;
+// While the roster has no other key for a relay, a hello can only explain its silence. A client
+// that has another way asks every 30 to 90 s.
+constexpr uint32_t kPollsPerHello = 30;
 constexpr Duration kReplyLife = 3s;
 constexpr Duration kLeastMargin = 100ms;
 // Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
@@ -533,8 +534,8 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
-  const bool dispensable = company.mesh_is_whole && near != nullptr && near != this &&
-                           announcement_ && now >= cookie_came_ + kPathLife &&
+  const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
+                           near != this && announcement_ && now >= cookie_came_ + kPathLife &&
                            best_source(now) == nullptr;
   if (std::exchange(dispensable_, dispensable) != dispensable) due_ = kLongAgo;
   if (now >= due_) update_steady();
@@ -579,7 +580,12 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (unanswered <= kQuickRepeats) return due_;
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
-  if (dispensable && has_session() && unanswered % kPollsPerHello != 0) return due_;
+  const auto ticket = identity_.ticket();
+  const bool one_key =
+      ticket && !relay_.keys.next && ticket->credential.epoch == relay_.keys.current.epoch();
+  if (company.has_a_way && one_key && announcement_ && now >= cookie_came_ + kPathLife &&
+      unanswered % kPollsPerHello != 0)
+    return due_;
   const Instant hello_at = identity_.advance(context_.outbox, routes_, company.alone, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;

@@ -109,7 +109,8 @@ class Contact {
     bool alone = false;             // No relay serves the client.
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
-    bool mesh_is_whole = false;     // Two relays have just said so, by a way that works.
+    bool has_a_way = false;         // to some relay, and it works
+    bool mesh_is_whole = false;     // as that says
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
