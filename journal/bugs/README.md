@@ -107,7 +107,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-9](client-9-shaper-flood.md) | Behind a token bucket, a client flooded its own line |  |
 | [client-10](client-10-stops-and-reloads.md) | A stop drops hooks, SIGHUP lacks an address family, and `submit` says what it did not do |  |
 | [client-11](client-11-slow-clock-and-side-ration.md) | A slow clock held a block up, and a shorter branch spent the side ration |  |
-| [client-12](client-12-stray-answers-and-false-stale.md) | Slow answers give a false `stale`, and stray ones seemed to pass as proof | yes |
+| [client-12](client-12-stray-answers-and-false-stale.md) | Slow answers give a false `stale`, and stray ones seemed to pass as proof |  |
 | [client-13](client-13-bridge-tip-falls.md) | A bridge's tip fell across a restart after a full disk |  |
 | [client-14](client-14-saved-though-pruned.md) | `submit` says `saved` of blocks that the relays have pruned |  |
 | [client-20](client-20-deaf-pool-after-key-change.md) | After a relay's key change, a pool that hears nothing cannot get its block out |  |

@@ -14,14 +14,15 @@ fall between them.
 
 `StrayAnswers.PutOffStaleOnlyWhileTheyBringWhatIsNew` checks that, and replaces a test that assumed that nothing new could come.
 
-## A false `stale`: partly open
+## A false `stale`
 
-- **Mended.** With answers that are held up for 2 s, a client said `stale` at times although all of them came. A confirmation takes two round trips
+- With answers that are held up for 2 s, a client said `stale` at times although all of them came. A confirmation takes two round trips
   and 0.4 s, and lasts 4.7 s from the first question. Polling three times a second would move the limit from 1.5 s to only 2 s. But an attestation
   needs no confirmation, and a client with neighbours asked for those already. Now any client does, while a relay is over a second away.
 - Five of eight blocks that took 4 s made the client `stale` until they were there. It cannot tell when between two polls a block came,
   since a notice may have been held up, and an announcement has the time of its latest signing. So it counts from the first poll.
-  An announcement now gives its tip's age, but only a poll's answer dates that, and it has none if the notice came first. Polling for it again
-  would move the limit from 3.5 s to about 4.1. That was not tried.
+  An announcement gives its tip's age, but only a poll's answer dates that, and it has none if the notice came first. So a client that has lacked a block
+  for a second polls for the whole announcement again. The tip before then counts as proven until the new one came, less the 0.4 s for which a signature may stand.
+  That moves the limit from 3.5 s to 4.1 s, of the 4.5 s after which it must give up. An attestation has no age, so behind neighbours the limit is still 3.5 s.
 
-**Tests.** `Proofs.ComeInTimeOverARoundTripOfTwoSeconds` failed before. `Proofs.OutlastABlockThatTakesFourSeconds` is expected to fail.
+**Tests.** `Proofs.ComeInTimeOverARoundTripOfTwoSeconds` and `Proofs.OutlastABlockThatTakesFourSeconds` failed before.

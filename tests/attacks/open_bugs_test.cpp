@@ -33,7 +33,7 @@ TEST_F(Proofs, OutlastABlockThatTakesFourSeconds) {
     ASSERT_EQ(node.tip(), &block);
     ASSERT_EQ(node.status(), Status::fresh);
   }
-  known_bug("client-12", [&] { EXPECT_EQ(false_alarms, 0); });
+  EXPECT_EQ(false_alarms, 0);
 }
 
 class OneServer : public ChainStory {

@@ -366,8 +366,10 @@ void Client::Impl::on_announced(size_t index, const transfer::Tracker::Push& pus
 // A poll often overtakes the push, while the relay is still pushing to others.
 void Client::Impl::on_polled_news(size_t index, Instant now) {
   const Instant signed_after = contacts_[index].proof().answered() - wire::kRefreshDue;
-  if (options_.follow)
-    freshness_.on_told(index, *contacts_[index].announcement(), signed_after, now);
+  if (const auto& said = contacts_[index].announcement(); said && options_.follow) {
+    freshness_.on_told(index, *said, signed_after, now);
+    freshness_.on_dated(index, *said, signed_after);
+  }
   on_announced(index, {}, now);
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     if (job.urgent && job.download->started() == now)
@@ -503,14 +505,16 @@ Instant Client::Impl::advance_contacts(Instant now) {
       !carriers_.empty() && !neighbours_.one_way() && now < freshness_.direct_until() + kLastChance;
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
-  const Contact::Company company{.alone = std::ranges::none_of(contacts_, &Contact::serves),
-                                 .submitting = !submitter_.idle(),
-                                 .last_chance = last_chance,
-                                 .has_a_way = neighbours_.hops(now) && !neighbours_.way_fails(now),
-                                 .mesh_is_whole = neighbours_.mesh_is_whole(now),
-                                 .near = subscriptions_.nearest(),
-                                 .needs_all = options_.pool_key || !submitter_.idle() ||
-                                              freshness_.doubts_a_tip(progress_.tip().work)};
+  const Contact::Company company{
+      .alone = std::ranges::none_of(contacts_, &Contact::serves),
+      .submitting = !submitter_.idle(),
+      .last_chance = last_chance,
+      .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,
+      .has_a_way = neighbours_.hops(now) && !neighbours_.way_fails(now),
+      .mesh_is_whole = neighbours_.mesh_is_whole(now),
+      .near = subscriptions_.nearest(),
+      .needs_all =
+          options_.pool_key || !submitter_.idle() || freshness_.doubts_a_tip(progress_.tip().work)};
   // The near relay's news decides how the others are polled, so it goes first. They take turns.
   boost::container::small_vector<Contact*, 16> rota;
   for (Contact& contact : contacts_) rota.push_back(&contact);

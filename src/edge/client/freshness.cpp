@@ -93,6 +93,20 @@ void Freshness::on_told(size_t relay, const wire::Announcement& announcement, In
     tip.untold_due = its.last_word() + kLongestUnheard;
 }
 
+void Freshness::on_dated(size_t relay, const wire::Announcement& announcement,
+                         Instant signed_after) {
+  if (twin_) twin_->on_dated(relay, announcement, signed_after);
+  std::vector<Tip>& tips = relays_[relay].tips;
+  if (tips.size() < 2 || tips.back().header != announcement.holdings.tip.header) return;
+  Tip& before = tips[tips.size() - 2];
+  if (before.work != tips.back().work_below()) return;
+  const Instant born = signed_after - wire::tip_age(announcement);
+  Until until = Until::of(born + kWordLife, announcement.hears_half());
+  // Where a poll between has proved nothing, the relay may have been behind.
+  until.limit({before.proven.any + kPollPeriod, before.proven.well + kPollPeriod});
+  before.proven.extend(until);
+}
+
 void Freshness::on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due) {
   if (twin_) twin_->on_polled(relay, proof, hears_half, answer_due);
   if (proof.answered() == kLongAgo) return;

@@ -19,8 +19,9 @@
 //   5. A polled relay must also go on answering: see Proof.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
-// freshness earlier than it must, by the time between two polls. It keeps 16 tips of each relay.
-// A silent relay's block of which no other has told cannot count: that relay may as well be dead.
+// freshness earlier than it must, by 0.4 s, or by the time between two attestations. It keeps 16
+// tips of each relay. A silent relay's block of which no other has told cannot count: that relay
+// may as well be dead.
 #pragma once
 
 #include <memory>
@@ -43,6 +44,8 @@ class Freshness {
   // The same, from the relay itself.
   void on_told(size_t relay, const wire::Announcement& announcement, Instant signed_after,
                Instant now);
+  // Its relay signed it after that instant for certain. Its tip's age then proves the tip before.
+  void on_dated(size_t relay, const wire::Announcement& announcement, Instant signed_after);
   // How the polls of that relay stand, by whatever ways they went. It may be repeated. If no answer
   // has come by `answer_due`, a regular poll and its repeat have been lost.
   void on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due);

@@ -25,7 +25,7 @@
 // 14  holdings      HeaderSync        describe, get_headers,  Retry, while a holder's holdings do
 //                                     ask for a checkpoint    not connect
 // 15  headers       HeaderReader      get_headers, get_chain  Retry
-// 16  watch         Neighbour         watch, greet            21 s, or 3 s for the guide; the
+// 16  watch         Neighbour         watch, greet            21 s after the last Have; the
 //                                                             path's timeout if lost
 // 17  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
 // 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
@@ -49,6 +49,7 @@
 //     Report by a detour                              SelfReport     7; 4 for a pool
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
+//     Poll the guide while news is open               Neighbours     3
 //     Ask the size of a body that no word covers      Neighbours     1
 //     Choose parents; tell or renew their lanes       Lanes          1; each parent's in 10 or 22
 //     Renew the listings                              Enlister       32; more until one is answered

@@ -382,7 +382,9 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
     symptoms_.on_bad_announcement(claimed ? Reason::wrong_keys : Reason::other_version);
     return false;
   }
-  if (announcement_ && claimed->edition == announcement_->edition) return false;
+  if (announcement_ && claimed->edition == announcement_->edition &&
+      !(asks_age_ && undated_ && current_at))
+    return false;
   const auto verified = context_.assembler.verify_announcement(bytes, *context_.options.roster);
   if (!verified) {
     // The seal proves who sent it, and a ticket names the key that it signs with. What else the
@@ -408,6 +410,7 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   for (const transfer::SourcePtr& source : sources_)
     source->path.on_rate(transfer::mbit_to_bytes_per_s(std::max(verified->port_mbit, 1U)));
   announcement_arrived_ = arrived;
+  undated_ = !current_at;
   held_tip_ = verified->holdings.tip.header.hash();
   return true;
 }
@@ -534,6 +537,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
+  asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&
                            best_source(now) == nullptr;

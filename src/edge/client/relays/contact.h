@@ -109,6 +109,7 @@ class Contact {
     bool alone = false;             // No relay serves the client.
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
+    bool lacks_a_block = false;     // It has done so for a second.
     bool has_a_way = false;         // to some relay, and it works
     bool mesh_is_whole = false;     // as that says
     const Contact* near = nullptr;  // the relay that the client relies on, if any
@@ -134,7 +135,7 @@ class Contact {
   ByteView signed_announcement() const { return highest_; }
   // Every poll is made here, so that none can be answered with less work than was heard.
   wire::Poll poll_with(uint64_t nonce) const {
-    return {nonce, announcement_ ? announcement_->edition : 0, heard_work_};
+    return {nonce, announcement_ && !asks_age_ ? announcement_->edition : 0, heard_work_};
   }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
@@ -215,9 +216,11 @@ class Contact {
   bool serves_directly_ = false;
   bool submitting_ = false;
   bool last_chance_ = false;
+  bool asks_age_ = false;
 
   std::optional<wire::Announcement> announcement_;
   Instant announcement_arrived_ = kLongAgo;
+  bool undated_ = false;  // Only a notice has brought it, which may have been held up.
   boost::circular_buffer<uint64_t> seen_editions_{8};
   Bytes highest_;  // the signed announcement with most work
   ledger::Work heard_work_{};
