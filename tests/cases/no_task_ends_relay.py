@@ -15,7 +15,7 @@ from kit.meters import child
 
 init()
 relay(0)
-for name in ("tessera-relay", "tessera-fast", "tessera-slow"):
+for name in ("tessera-relay", "tessera-fast", "tessera-front", "tessera-slow"):
     shutil.copy(BIN / name, DIR)
 user = str(50000 + os.getpid() % 10000)
 sh(f"chmod a+rx {DIR}; chown -R {user} {DIR}/net/relay-1")

@@ -24,7 +24,7 @@ class Reload : public Network {
   }
   void expect_no_restart() const {
     for (const auto& [relay, process] : relays_) {
-      EXPECT_EQ(status(relay)["restarts"], (Json{{"fast", 0}, {"slow", 0}}));
+      EXPECT_EQ(status(relay)["restarts"], (Json{{"fast", 0}, {"front", 0}, {"slow", 0}}));
     }
   }
 };

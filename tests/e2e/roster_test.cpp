@@ -181,7 +181,7 @@ TEST_F(SignedRoster, EveryoneFollowsARelayThatMoves) {
     EXPECT_TRUE(relay_takes(1, serial));
     EXPECT_TRUE(prints(node, "roster", {{"serial", serial}}));
     ASSERT_TRUE(eventually([&] { return status(0).value("slow_pid", former_pid) != former_pid; }));
-    EXPECT_EQ(status(0)["restarts"], (Json{{"fast", 0}, {"slow", 0}}));
+    EXPECT_EQ(status(0)["restarts"], (Json{{"fast", 0}, {"front", 0}, {"slow", 0}}));
     EXPECT_TRUE(prints(node, "announce", {{"relay", 0}, {"hash", extend().hash.hex()}}));
   }
 }

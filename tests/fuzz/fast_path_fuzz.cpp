@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static Rig rig;
   static Caller client = rig.admit(address_number(1));
   const ByteView input(data, size);
-  rig.cache.publish(block, Bytes(100), true);
+  rig.cache.publish(*block.block(), Bytes(100), true);
   rig.now += 1ms;
   rig.prove(client);
 

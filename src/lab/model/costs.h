@@ -30,14 +30,17 @@ inline constexpr Duration kRelayReceive = 750ns;
 inline constexpr Duration kRelaySend = 3900ns;
 inline constexpr PerByte kRelaySendByte{250};  // *
 
-// The slow path's loop, for a send that it hands to another thread, and its bytes.
+// The front's loop, for a send that it hands to another thread, and its bytes.
 inline constexpr Duration kHandOver = 300ns;  // *
 inline constexpr PerByte kHandOverByte{130};
 
-// The fast path, without reading and sending: a join, any other datagram, a turn at serving.
-inline constexpr Duration kFastJoin = 35us;
+// The fast path, without reading and sending: a datagram, and a turn at serving.
 inline constexpr Duration kFastDatagram = 1us;  // *
 inline constexpr Duration kFastServe = 1us;     // *
+
+// The front's loop, likewise: a call of advance(); reading, parsing and describing a block.
+inline constexpr Duration kFrontTurn = 1us;  // *
+inline constexpr PerByte kFedByte{2300};     // *
 
 // The slow path's loop, likewise: a call of advance(), and a datagram with its bytes.
 inline constexpr Duration kSlowTurn = 5us;         // *
@@ -54,6 +57,8 @@ inline constexpr PerByte kStoredByte{3800};
 inline constexpr PerByte kLoadedByte{3100};
 inline constexpr PerByte kCodedByte{1780};
 inline constexpr Duration kSync = 1ms;  // *
+
+inline constexpr Duration kJoin = 35us;
 
 // From a relay's launch until its sockets are open, and from a child's launch until it runs.
 inline constexpr Duration kRelayStart = 300ms;  // *

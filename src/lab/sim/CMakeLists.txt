@@ -1,4 +1,4 @@
-tessera_library(sim tessera_client tessera_slowpath tessera_fastpath tessera_store tessera_miner
+tessera_library(sim tessera_client tessera_front tessera_slowpath tessera_fastpath tessera_store tessera_miner
   tessera_adversary tessera_check tessera_swarm)
 
 # A tool for developers, so it is not installed.

@@ -9,15 +9,21 @@
 namespace tessera::sim {
 namespace {
 
+constexpr size_t kSocketDatagrams = 2000;
 constexpr Line kRelayLine{10'000, 10'000};
 
 size_t cache_bytes(const World& world) {
   return world.options.cached_blocks * world.options.block_bytes + 20'000;
 }
 
+Bytes take_all(const feed::LinePtr& line) {
+  const ByteView bytes = line ? line->out.take(line->out.size()) : ByteView();
+  return {bytes.begin(), bytes.end()};
+}
+
 }  // namespace
 
-// What the two processes share. It lasts until both have died.
+// The front, and what the processes share. It lasts until both paths have died.
 struct RelayHost::Memory {
   Memory(World& world, wire::RelayId id)
       : bytes(fastpath::Cache::memory_for(cache_bytes(world))),
@@ -34,6 +40,8 @@ struct RelayHost::Memory {
   std::vector<fastpath::ShareLine> accounts;
   fastpath::Order order{state, accounts, cache, keyring.pass_key()};
   transfer::Port port;
+  std::optional<front::Front> front;
+  std::deque<std::tuple<wire::Path, Bytes, Instant>> front_socket;
 };
 
 RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)
@@ -46,8 +54,14 @@ RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)
       mesh_(world.network, host_, listed.mesh_addresses),
       fast_process_(world.scheduler, clock_,
                     [this] { return fast_->advance(clock_.now(), clients_); }),
+      front_process_(world.scheduler, clock_, [this] { return advance_front(); }),
       slow_process_(
-          world.scheduler, clock_, [this] { return slow_->advance(clock_.now(), clock_.wall()); },
+          world.scheduler, clock_,
+          [this] {
+            const Instant next = slow_->advance(clock_.now(), clock_.wall());
+            feed_front();
+            return next;
+          },
           [this] { cut_power(); }) {
   clients_.listen(std::bind_front(&RelayHost::receive_from_client, this));
   mesh_.listen(std::bind_front(&RelayHost::receive_from_peer, this));
@@ -74,16 +88,48 @@ void RelayHost::receive_from_client(const wire::Path& path, const Packet& packet
     world_.observer.polled(*this,
                            world_.network.host_at(delivery.path.remote).value_or(packet.from));
   if (!heeds_clients && type == wire::Type::witness) return;
-  if (fastpath::is_for_slow_path(packet.bytes)) {
-    if (witnesses_) return witnesses_->receive(path, packet.bytes, clock_.now());
-    slow_process_.post_datagram([this, path, bytes = packet.bytes, arrived = clock_.now()] {
-      slow_->receive_from_client(path, bytes, arrived);
-    });
+  if (type == wire::Type::join || fastpath::is_for_slow_path(packet.bytes)) {
+    if (!fronts_ || memory_->front_socket.size() >= kSocketDatagrams) return;
+    memory_->front_socket.emplace_back(path, packet.bytes, clock_.now());
+    front_process_.post_datagram([this] { read_front_socket(); });
   } else {
     fast_process_.post_datagram([this, path, bytes = packet.bytes] {
       fast_->receive(path, bytes, clock_.now(), clients_);
     });
   }
+}
+
+void RelayHost::read_front_socket() {
+  front::Front& front = memory_->front.value();
+  for (auto& socket = memory_->front_socket;
+       !socket.empty() && front.room(feed::Rank::pools, clock_.now()) > 0; socket.pop_front()) {
+    const auto& [path, bytes, arrived] = socket.front();
+    front.receive(feed::Rank::pools, path, bytes, arrived);
+  }
+}
+
+Instant RelayHost::advance_front() {
+  const Instant next = memory_->front.value().advance(clock_.now());
+  const size_t waited = memory_->front_socket.size();
+  read_front_socket();
+  if (const Bytes bytes = take_all(front_line_); !bytes.empty()) {
+    if (witnesses_) {
+      slow_line_->in.append(bytes);
+      witnesses_->receive(clock_.now());
+      feed_front();
+    }
+    slow_process_.post([this, bytes] {
+      slow_line_->in.append(bytes);
+      slow_->receive_from_fronts(clock_.now());
+    });
+  }
+  return memory_->front_socket.size() < waited ? clock_.now() : next;
+}
+
+void RelayHost::feed_front() {
+  if (slow_line_->closed) throw std::logic_error("a front has broken a rule of its feed");
+  if (Bytes bytes = take_all(slow_line_); !bytes.empty())
+    front_process_.post([line = front_line_, bytes = std::move(bytes)] { line->in.append(bytes); });
 }
 
 void RelayHost::receive_from_peer(const wire::Path& path, const Packet& packet) {
@@ -94,7 +140,7 @@ void RelayHost::receive_from_peer(const wire::Path& path, const Packet& packet) 
 }
 
 void RelayHost::start() {
-  if (!memory_) memory_ = std::make_unique<Memory>(world_, id_);
+  if (!memory_) start_front();
   if (!fast_) start_fast();
   try {
     if (!slow_) start_slow();
@@ -106,14 +152,16 @@ void RelayHost::start() {
     end_slow_path();
     world_.scheduler.after(1s, [this] { start(); });
   }
+  if (fast_running() || slow_running()) front_process_.resume();
   world_.observer.review();
 }
 
 void RelayHost::start_slowly(Duration opening) {
-  if (!memory_) memory_ = std::make_unique<Memory>(world_, id_);
+  if (!memory_) start_front();
   if (!fast_) start_fast();
-  witnesses_.emplace(slowpath::Identity{world_.roster, id_, {world_.relay_keys[id_]}},
-                     memory_->cache, memory_->keyring, clock_.now());
+  open_feed();
+  witnesses_.emplace(slowpath::Identity{world_.roster, id_, {world_.relay_keys[id_]}}, *fronts_,
+                     clock_.now());
   world_.run_for(opening);
   start();
   witnesses_.reset();
@@ -128,7 +176,28 @@ void RelayHost::start_fast() {
   fast_process_.start();
 }
 
+void RelayHost::start_front() {
+  memory_ = std::make_unique<Memory>(world_, id_);
+  memory_->front.emplace(front::Context{memory_->keyring, memory_->cache, memory_->state,
+                                        memory_->order, memory_->port, clients_});
+  front_process_.start();
+}
+
+void RelayHost::open_feed() {
+  fronts_ = std::make_unique<slowpath::Fronts>(
+      slowpath::Identity{world_.roster, id_, {world_.relay_keys[id_]}}, memory_->keyring,
+      memory_->state, memory_->port, [this](size_t /*joins*/, const auto& work, const auto& done) {
+        work();
+        done(clock_.now());
+      });
+  fronts_->attach("", slow_line_ = std::make_shared<feed::Line>());
+  front_line_ = std::make_shared<feed::Line>();
+  front_process_.post(
+      [this, line = front_line_] { memory_->front.value().attach(line, clock_.now()); });
+}
+
 void RelayHost::start_slow() {
+  if (!fronts_) open_feed();
   world_.trace.event("r{} starts its slow path", id_);
   chain_ = std::make_unique<store::Chain>(disk_, world_.blocks.params(), store_options);
   world_.observer.relay_started(*this);
@@ -137,12 +206,11 @@ void RelayHost::start_slow() {
   slow_ = std::make_unique<slowpath::SlowPath>(
       slowpath::Setup{.identity = {world_.roster, id_, {world_.relay_keys[id_]}},
                       .chain = *chain_,
-                      .cache = memory_->cache,
+                      .fronts = *fronts_,
                       .keyring = memory_->keyring,
                       .fast = memory_->state,
                       .order = memory_->order,
                       .port = memory_->port,
-                      .clients = clients_,
                       .mesh = mesh_,
                       .host = *this,
                       .seed = world_.random.roll(),
@@ -153,6 +221,8 @@ void RelayHost::start_slow() {
 // A killed process runs no destructor, so whatever they write is undone.
 void RelayHost::end_slow_path() {
   slow_process_.kill();
+  if (front_line_) front_line_->closed = true;
+  const std::unique_ptr<slowpath::Fronts> outlives_it = std::move(fronts_);
   disk_.end_process();
   if (!chain_) return;
   const store::MemoryDisk at_death = disk_;
@@ -169,7 +239,9 @@ void RelayHost::kill(Part part) {
     end_slow_path();
     world_.observer.relay_stopped(*this);
   }
-  if (!fast_ && !slow_) memory_.reset();
+  if (fast_ || slow_) return;
+  front_process_.kill();
+  memory_.reset();
 }
 
 void RelayHost::cut_power() {
@@ -195,6 +267,7 @@ void RelayHost::for_part(Part part, std::string_view verb, void (Process::*chang
   world_.trace.event("r{}{} {}", id_, kParts.at(static_cast<size_t>(part)), verb);
   if (part != Part::slow) (fast_process_.*change)();
   if (part != Part::fast) (slow_process_.*change)();
+  fast_running() || slow_running() ? front_process_.resume() : front_process_.pause();
   world_.observer.review();
 }
 

@@ -1,10 +1,11 @@
-// A machine that runs a relay: the production fast path and slow path as two processes around one
-// cache, and the production store on a disk in memory.
+// A machine that runs a relay: the production fast path, front and slow path as three processes,
+// and the production store on a disk in memory.
 #pragma once
 
 #include <set>
 
 #include "fastpath/fast_path.h"
+#include "front/front.h"
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "sim/process.h"
@@ -86,6 +87,11 @@ class RelayHost final : slowpath::Host {
   ledger::Work most_work_on_disk() const;
   ledger::Work floor_on_disk() const;
   void start_fast();
+  void start_front();
+  void open_feed();
+  Instant advance_front();
+  void read_front_socket();
+  void feed_front();
   void start_slow();
   void end_slow_path();
   void receive_from_client(const wire::Path& path, const Packet& packet);
@@ -105,10 +111,14 @@ class RelayHost final : slowpath::Host {
   std::optional<Duration> outage_;
   std::unique_ptr<Memory> memory_;
   std::unique_ptr<fastpath::FastPath> fast_;
+  std::unique_ptr<slowpath::Fronts> fronts_;
+  feed::LinePtr front_line_;
+  feed::LinePtr slow_line_;
   std::optional<slowpath::EarlyWitnesses> witnesses_;  // while the store opens
   std::unique_ptr<store::Chain> chain_;
   std::unique_ptr<slowpath::SlowPath> slow_;
   Process fast_process_;
+  Process front_process_;  // It is killed and paused only with both others.
   Process slow_process_;
   std::array<Time, 3> worker_free_at_{};
 };

@@ -8,8 +8,10 @@
 #include "config/key_file.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
+#include "daemon/front_status.h"
 #include "daemon/host_check.h"
 #include "daemon/status.h"
+#include "daemon/twin_search.h"
 #include "monitor/logging.h"
 #include "overview/views/document.h"
 #include "supervisor/supervisor.h"
@@ -54,6 +56,19 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
   return key == listed.next ? "next" : "not on the roster";
 }
 
+int check_front(const fs::path& config_file) {
+  const settings::FrontConfig config = settings::load_front_config(config_file);
+  const Judgement judged = check_host(config, addresses_held(config.control_socket));
+  fmt::print(
+      "{} is sound.\nfront of the relay at {}\nclients  {}\nuplink   {}\nmonitor  {}\nkey      "
+      "{}\n",
+      config_file.string(), to_string(config.feed), config::to_text(judged.ports.clients),
+      judged.ports.uplink, config.monitor ? to_string(*config.monitor) : "off",
+      config::to_text(config.key));
+  for (const std::string& remark : judged.remarks) fmt::print("note     {}\n", remark);
+  return EXIT_SUCCESS;
+}
+
 }  // namespace
 
 int ask_relay(const fs::path& config_file, const monitor::Request& request, Duration timeout,
@@ -81,10 +96,19 @@ int run_relay(const fs::path& config_file) {
   });
 }
 
+int run_front(const fs::path& config_file) {
+  monitor::start_logging("supervisor");
+  const settings::FrontConfig config = settings::load_front_config(config_file);
+  check_host(config, [](const wire::Endpoint&) { return false; });
+  return supervisor::supervise(config);
+}
+
 int check(const fs::path& config_file) {
+  if (settings::is_front_file(config_file)) return check_front(config_file);
   const settings::RelayConfig config = settings::load_relay_config(config_file);
   auto [ports, prefixes, remarks] = check_host(config, addresses_held(config.control_socket));
   if (const auto remark = check_stored_data(config)) remarks.push_back(*remark);
+  refuse_twin(config, ports.mesh);
 
   fmt::print("{} is sound.\nrelay {} of {} on chain {}; pools: {}\n", config_file.string(),
              config.id, config.roster->relays.size(), config.roster->chain.name,
@@ -95,6 +119,10 @@ int check(const fs::path& config_file) {
   for (const wire::SecretKey& key : config.keys) {
     fmt::print("key      {} ({})\n", config::to_text(key.public_key()),
                role_of(key.public_key(), config.roster->find(config.id)->keys));
+  }
+  if (config.feed.listen) {
+    fmt::print("feed     {}, with the key {}; fronts: {}\n", to_string(*config.feed.listen),
+               config::to_text(config.feed.key), config.feed.fronts.size());
   }
   if (prefixes > 0) fmt::print("AS map   {} prefixes\n", prefixes);
   if (const std::string edition = describe_edition(config); !edition.empty()) {
@@ -114,6 +142,8 @@ int show_status(const fs::path& config_file, bool as_json, bool all, Duration wa
     const Status status = Status::parse(body);
     // Between an upgrade and the restart, the relay's document has other fields.
     const bool readable = status.value("version", "") == TESSERA_VERSION;
+    if (all && status.contains("feed"))
+      throw InputError("a front has no view of the network; ask its relay");
     if (all && !status.contains("network")) {
       throw InputError(
           "the relay has no view of the network: it is starting, or of an earlier release");
@@ -123,13 +153,36 @@ int show_status(const fs::path& config_file, bool as_json, bool all, Duration wa
       fmt::print("{}", as_json ? overview::to_text(network) + '\n'
                                : for_terminal(overview::describe_network(network)));
     } else {
-      fmt::print("{}", as_json || !readable ? body : describe(status));
+      fmt::print("{}", as_json || !readable      ? body
+                       : status.contains("feed") ? describe_front(status)
+                                                 : describe(status));
     }
     return status.value("ready", status.value("advertising", false)) ? EXIT_SUCCESS : kExitSilent;
   });
 }
 
+int drain(const fs::path& config_file, bool cancel) {
+  constexpr Duration kPatience = 1min;
+  const monitor::Request order{"POST", "/drain", cancel ? "false" : "true"};
+  for (const Instant end = monotonic_now() + kPatience; monotonic_now() < end;) {
+    const int code = ask_relay(config_file, order, 10s, [&](const std::string& body) {
+      if (cancel) return print("It takes clients again.\n");
+      return Status::parse(body).at("drained") ? print("Drained. It can be stopped.\n")
+                                               : kExitSilent;
+    });
+    if (code != kExitSilent) return code;
+    std::this_thread::sleep_for(100ms);
+  }
+  log_line(
+      "Clients still come here: no other front serves, or the router has not taken this one out of "
+      "the shared address. It goes on draining until `drain --cancel`.");
+  return kExitSilent;
+}
+
 int reload(const fs::path& config_file) {
+  if (settings::is_front_file(config_file))
+    throw InputError(
+        "a front has nothing to reload; for new settings, drain it and start it again");
   return ask_relay(config_file, {"POST", "/reload"}, 30s, print);
 }
 

@@ -13,8 +13,9 @@ namespace tessera::daemon {
 inline constexpr int kExitSilent = 1;
 inline constexpr int kExitNotRunning = 3;
 
-// Call it before any thread is started.
+// Call either before any thread is started.
 int run_relay(const std::filesystem::path& config_file);
+int run_front(const std::filesystem::path& config_file);
 
 // Reads every file that `run` would, tries the host, and changes nothing.
 int check(const std::filesystem::path& config_file);
@@ -27,6 +28,8 @@ int ask_relay(const std::filesystem::path& config_file, const monitor::Request& 
 // With `all` it shows every relay.
 int show_status(const std::filesystem::path& config_file, bool as_json, bool all, Duration wait);
 int reload(const std::filesystem::path& config_file);
+// Returns once the relay or the front can be stopped, or with kExitSilent if its clients stay.
+int drain(const std::filesystem::path& config_file, bool cancel);
 int export_roster(const std::filesystem::path& config_file);
 
 struct SnapshotOrder {

@@ -138,7 +138,6 @@ void run_fast_path(supervisor::ChildResources& resources) {
       std::thread(&FastServer::help, &server, reader).detach();
   }
   for (unsigned i = 0; i < resources.threads(); ++i) {
-    std::thread(&FastServer::read, &server, kJoinReader).detach();
     std::thread(&FastServer::serve, &server).detach();
   }
   for (;;) pause();

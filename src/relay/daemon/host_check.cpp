@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "directory/as_map.h"
 #include "fastpath/keyring.h"
+#include "feed/messages.h"
 #include "net/interfaces.h"
 #include "net/udp.h"
 #include "rpc/credentials.h"
@@ -41,8 +42,8 @@ fs::path nearest_existing(fs::path folder) {
 
 class HostCheck {
  public:
-  HostCheck(const settings::RelayConfig& config, const MayHold& may_hold)
-      : config_(config), may_hold_(may_hold) {}
+  HostCheck(const settings::MachineConfig& config, fs::path data_dir, const MayHold& may_hold)
+      : config_(config), data_dir_(std::move(data_dir)), may_hold_(may_hold) {}
 
   void address(std::string_view key, const wire::Endpoint& address, int type) {
     const int error = try_to_bind(address, type);
@@ -68,19 +69,19 @@ class HostCheck {
                        cause == EROFS ? " (under systemd, add it to ReadWritePaths=)" : ""));
   }
 
-  void data_dir() const { folder("data_dir", nearest_existing(config_.data_dir)); }
+  void data_dir() const { folder("data_dir", nearest_existing(data_dir_)); }
 
-  void floor_dir() {
+  void floor_dir(const settings::RelayConfig& relay) {
     for (const char* suffix : {"", "-block"}) {
-      const fs::path copy = config_.copy_of("floor", config_.roster->chain) += suffix;
+      const fs::path copy = relay.copy_of("floor", relay.roster->chain) += suffix;
       if (access(copy.c_str(), R_OK) != 0 && errno == EACCES)
         refuse("floor_dir", copy.string(), std::strerror(errno));
     }
-    if (access(nearest_existing(config_.floor_dir).c_str(), W_OK | X_OK) == 0) return;
+    if (access(nearest_existing(relay.floor_dir).c_str(), W_OK | X_OK) == 0) return;
     remarks.push_back(fmt::format(
         "cannot write to {}: {}. Until floor_dir can be written, a lost data directory also costs "
         "the floor and the roster's editions",
-        config_.floor_dir.string(), std::strerror(errno)));
+        relay.floor_dir.string(), std::strerror(errno)));
   }
 
   void xdp_interface(const std::string& name) const {
@@ -88,7 +89,7 @@ class HostCheck {
   }
 
   void new_file(std::string_view key, const fs::path& file) const {
-    if (file.parent_path() / "" != config_.data_dir / "") folder(key, file.parent_path());
+    if (file.parent_path() / "" != data_dir_ / "") folder(key, file.parent_path());
   }
 
   void control_socket() const {
@@ -101,6 +102,15 @@ class HostCheck {
     if (file.filename().native().size() > kLongestSocketName) {
       refuse("control_socket", file.string(), "its name is too long");
     }
+  }
+
+  void machine(const settings::Ports& ports) {
+    control_socket();
+    for (const std::string& name : config_.xdp_interfaces) xdp_interface(name);
+    if (!config_.lab.trace.empty()) new_file("lab.trace", config_.lab.trace);
+    for (const wire::Endpoint& each : ports.clients) address("listen", each, SOCK_DGRAM);
+    for (const wire::Endpoint& each : ports.mesh) address("mesh_listen", each, SOCK_DGRAM);
+    if (config_.monitor) address("monitor", *config_.monitor, SOCK_STREAM);
   }
 
   void credentials(const fs::path& file) {
@@ -117,7 +127,8 @@ class HostCheck {
     throw InputError("{}: cannot use {} for {}: {}", config_.file.string(), what, key, why);
   }
 
-  const settings::RelayConfig& config_;
+  const settings::MachineConfig& config_;
+  fs::path data_dir_;
   const MayHold& may_hold_;
 };
 
@@ -129,20 +140,28 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
   std::make_unique<fastpath::Keyring>(wire::Secret{})->load(*config.roster, config.id, config.keys);
   const size_t prefixes = directory::AsMap::read(config.prefix_to_as).prefixes();
   const settings::Ports ports = settings::choose_ports(config);
-  HostCheck check(config, may_hold);
+  HostCheck check(config, config.data_dir, may_hold);
   if (config.validator && !config.validator->credentials_file.empty()) {
     check.credentials(config.validator->credentials_file);
   }
   check.data_dir();
-  check.floor_dir();
-  check.control_socket();
-  for (const std::string& name : config.xdp_interfaces) check.xdp_interface(name);
-  if (!config.lab.trace.empty()) check.new_file("lab.trace", config.lab.trace);
-  for (const wire::Endpoint& address : ports.clients) check.address("listen", address, SOCK_DGRAM);
-  for (const wire::Endpoint& address : ports.mesh)
-    check.address("mesh_listen", address, SOCK_DGRAM);
-  if (config.monitor) check.address("monitor", *config.monitor, SOCK_STREAM);
+  check.floor_dir(config);
+  check.machine(ports);
+  if (config.feed.listen) check.address("feed_listen", *config.feed.listen, SOCK_STREAM);
+  if (!config.feed.fronts.empty() &&
+      !feed::has_several_of_each_family(config.roster->find(config.id)->addresses)) {
+    check.remarks.emplace_back(
+        "clients know only one address of this relay, so only a router can take them off a failed "
+        "front. List several ports of that address in the roster, and they leave it by themselves");
+  }
   return {ports, prefixes, std::move(check.remarks)};
+}
+
+Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hold) {
+  const settings::Ports ports = settings::choose_ports(config);
+  HostCheck check(config, {}, may_hold);
+  check.machine(ports);
+  return {.ports = ports, .remarks = std::move(check.remarks)};
 }
 
 std::optional<std::string> check_stored_data(const settings::RelayConfig& config) {

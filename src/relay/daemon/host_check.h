@@ -21,6 +21,7 @@ struct Judgement {
 // running relay `may_hold` it.
 using MayHold = std::function<bool(const wire::Endpoint&)>;
 Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold);
+Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hold);
 
 // What the slow path would refuse as it opens the store: data of another version, chain or kind of
 // validator. No reload can change any of these. A disk error that the slow path would outlast is

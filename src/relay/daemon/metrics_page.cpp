@@ -7,13 +7,11 @@
 namespace tessera::daemon {
 namespace {
 
-// Turns {"a": {"b": 1}} into NAME{OUTER="a", INNER="b"} 1.
-void add_counts(monitor::Metrics& metrics, std::string_view name, std::string_view help,
-                const Status& counts, const std::string& outer, const std::string& inner) {
-  for (const auto& [place, group] : counts.items()) {
-    for (const auto& [label, count] : group.items()) {
-      metrics.counter(name, help, count.get<double>(), {{outer, place}, {inner, label}});
-    }
+void add_fronts(monitor::Metrics& metrics, const Status& fronts) {
+  for (const Status& front : fronts) {
+    const monitor::Metrics::Labels labels{{"front", front["name"]}};
+    metrics.gauge("tessera_relay_front_heard", "1 while the front answers on its feed.",
+                  front["heard"] == true ? 1 : 0, labels);
   }
 }
 
@@ -57,6 +55,15 @@ prometheus::MetricFamily family_of(const StageTimes& times) {
 }
 
 }  // namespace
+
+void add_counts(monitor::Metrics& metrics, std::string_view name, std::string_view help,
+                const Status& counts, const std::string& outer, const std::string& inner) {
+  for (const auto& [place, group] : counts.items()) {
+    for (const auto& [label, count] : group.items()) {
+      metrics.counter(name, help, count.get<double>(), {{outer, place}, {inner, label}});
+    }
+  }
+}
 
 monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   monitor::Metrics metrics;
@@ -123,6 +130,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
           peer["roster"] == status["roster"]["digest"], labels);
   }
   add_pools(metrics, status["pools"]);
+  add_fronts(metrics, status["fronts"]);
   add_network(metrics, status);
   metrics.include({family_of(times)});
   for (const auto& [part, count] : status["restarts"].items()) {

@@ -10,7 +10,7 @@ const monitor::ServerLimits kControlLimits{.reply_within = 1h};
 
 }  // namespace
 
-Pages::Pages(const settings::RelayConfig& config, const monitor::Handler& both)
+Pages::Pages(const settings::MachineConfig& config, const monitor::Handler& both)
     : on_control_(both), on_monitor_(both) {
   control_.emplace(config.control_socket, current(on_control_), kControlLimits);
   try {

@@ -1,18 +1,18 @@
-// A relay's control socket and its monitoring port. They answer from the start of the slow path's
-// process, so what answers them changes once the store is open.
+// A machine's control socket and its monitoring port. A relay's answer from the start of the slow
+// path's process, so what answers them changes once the store is open.
 #pragma once
 
 #include <mutex>
 
 #include "monitor/http.h"
-#include "settings/relay_config.h"
+#include "settings/machine_config.h"
 
 namespace tessera::daemon {
 
 class Pages {
  public:
   // Throws InputError if it cannot listen.
-  Pages(const settings::RelayConfig& config, const monitor::Handler& both);
+  Pages(const settings::MachineConfig& config, const monitor::Handler& both);
 
   void answer_with(monitor::Handler control, monitor::Handler monitor);
   // No handler runs after this.

@@ -2,7 +2,7 @@
 // go by the same tables.
 #pragma once
 
-#include "supervisor/child_resources.h"
+#include "feed/messages.h"
 
 namespace tessera::daemon {
 
@@ -33,11 +33,10 @@ inline constexpr std::array kReaders{
     QueueReader{gate::Queue::juniors, "juniors", 2, 400us, true},
     QueueReader{gate::Queue::over_share, "over-share", 2, 1ms},
 };
-// A join is 50 us of arithmetic, so this reader has as many threads as serving has.
-inline constexpr QueueReader kJoinReader{gate::Queue::joins, "joins", 5, 0us};
 
-// Batches of 64 datagrams that one socket gets in a turn: the mesh, then supervisor::kSlowQueues.
+// Batches of 64 datagrams that one socket gets in a turn: of the slow path's loop for the mesh, and
+// of the front's for feed::kQueues.
 inline constexpr size_t kMeshBatches = 8;
-inline constexpr std::array<size_t, supervisor::kSlowQueues.size()> kClientBatches{8, 2, 1};
+inline constexpr std::array<size_t, feed::kQueues.size()> kClientBatches{8, 2, 1, 2};
 
 }  // namespace tessera::daemon

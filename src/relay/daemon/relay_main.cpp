@@ -22,6 +22,7 @@ constexpr auto kDefaultConfig = "/etc/tessera/relay.toml";
 // Each command reads the few that it declares.
 struct Arguments {
   std::string config = kDefaultConfig;
+  std::string front_config = "/etc/tessera/front.toml";
   std::string file;
   std::string old_file;
   std::string chain = "tessera";
@@ -36,6 +37,7 @@ struct Arguments {
   SnapshotOrder snapshot{.depth = wire::kForkWindow};
   bool json = false;
   bool all = false;
+  bool cancel = false;
   bool dry_run = false;
   std::string since = "30d";
   std::string page;
@@ -75,6 +77,14 @@ CLI::App* add_relay_command(CLI::App& app, Arguments& args, const char* name, co
 void add_relay_commands(CLI::App& app, Arguments& args) {
   const auto command = std::bind_front(add_relay_command, std::ref(app), std::ref(args));
   command("run", "Run a relay in the foreground", [&] { return run_relay(args.config); });
+  app.add_subcommand("front", "Run a further machine of a relay, with no signing key")
+      ->callback([&] { args.exit_code = run_front(args.front_config); })
+      ->add_option("--config", args.front_config, "The front's settings")
+      ->capture_default_str();
+  command("drain",
+          "Send a relay's or a front's clients elsewhere, and wait until it can be stopped",
+          [&] { return drain(args.config, args.cancel); })
+      ->add_flag("--cancel", args.cancel, "Take clients again");
   command("check", "Check the settings, the roster and the keys",
           [&] { return check(args.config); });
   CLI::App* status = command("status", "Show a running relay's tip, peers, clients and drops", [&] {
@@ -282,7 +292,8 @@ int run(int argc, char** argv) {
       *app.add_subcommand("roster", "Build or change a roster file")->require_subcommand(1);
   add_member_commands(roster, args);
   add_signing_commands(roster, args);
-  app.parse_complete_callback([&] { hold_hangup(app.got_subcommand("run")); });
+  app.parse_complete_callback(
+      [&] { hold_hangup(app.got_subcommand("run") || app.got_subcommand("front")); });
   if (const auto exit_code = parse_command_line(app, argc, argv)) return *exit_code;
   return args.exit_code;
 }

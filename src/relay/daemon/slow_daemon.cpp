@@ -11,10 +11,10 @@
 #include <thread>
 
 #include "base/error.h"
-#include "base/spare_bytes.h"
 #include "config/roster_file.h"
 #include "daemon/change_log.h"
 #include "daemon/edition_search.h"
+#include "daemon/feed_server.h"
 #include "daemon/opening.h"
 #include "daemon/overview_desk.h"
 #include "daemon/pages.h"
@@ -23,8 +23,9 @@
 #include "daemon/signed_roster.h"
 #include "daemon/snapshots.h"
 #include "daemon/status.h"
+#include "daemon/twin_search.h"
 #include "monitor/logging.h"
-#include "net/send_crew.h"
+#include "net/udp.h"
 #include "overview/views/summary.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "validator/rpc_validator.h"
@@ -38,14 +39,12 @@ using monitor::Reply;
 constexpr Duration kWatchPeriod = 100ms;
 // For the answer to a reload to leave, before the process ends to take up new addresses.
 constexpr Duration kLastWords = 100ms;
-// Its clients are stale soon after.
-constexpr Duration kFastPathHangs = 6 * supervisor::kFastPulse;
 // A relay that hears every peer for so long has been shown each one's serial afresh: a peer that
 // is cut off counts as heard for 2 s, and each asks for the next edition once a second.
 constexpr Duration kTimeToLearnEditions = 3500ms;
 constexpr Duration kKeepRosterRetry = 2s;
 // How often the thread that listens while the store opens looks whether that is over.
-constexpr int kOpeningPollMs = 10;
+constexpr Duration kOpeningTurn = 10ms;
 
 Descriptor take_signals() {
   sigset_t signals;
@@ -77,11 +76,6 @@ class SlowDaemon {
     // A plain restart does not wait for these syncs.
     shows_roster(config_) ? keep_roster_again()
                           : on_roster_kept(keep_roster(config_), monotonic_now());
-    watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
-    add_inputs(resources_.mesh_sockets(), kMeshBatches, true);
-    for (size_t i = 0; i < supervisor::kSlowQueues.size(); ++i) {
-      add_inputs(resources_.client_sockets(supervisor::kSlowQueues[i]), kClientBatches[i], false);
-    }
     pages_.answer_with(on_loop(&SlowDaemon::control), on_loop(&SlowDaemon::show));
   }
   ~SlowDaemon() {
@@ -98,11 +92,15 @@ class SlowDaemon {
     while (!exit_code_) {
       const Instant next = advance();
       mesh_.flush();
-      clients_.flush();
-      wait_until(next);
-      for (const Input& input : inputs_) {
-        if (watched_[input.watch].revents != 0) drain(input);
+      watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
+      for (const int socket : mesh_sockets_) watched_.push_back({socket, POLLIN});
+      feeds_.flush(watched_, monotonic_now());
+      wait_until(next, watched_);
+      for (size_t local = 0; local < mesh_sockets_.size(); ++local) {
+        if (watched_[kFirstMeshWatch + local].revents != 0) drain_mesh(local);
       }
+      feeds_.read(watched_, monotonic_now());
+      logic_ ? logic_->receive_from_fronts(monotonic_now()) : witnesses_.receive(monotonic_now());
       if (watched_[kMailWatch].revents != 0) mailbox_.deliver();
       if (watched_[kSignalWatch].revents != 0) take_signal();
     }
@@ -112,47 +110,22 @@ class SlowDaemon {
  private:
   static constexpr size_t kSignalWatch = 0;
   static constexpr size_t kMailWatch = 1;
-  struct Input {
-    size_t watch;
-    uint16_t local;
-    size_t batches;
-    bool mesh;
-  };
+  static constexpr size_t kFirstMeshWatch = 2;
 
-  void add_inputs(const std::vector<int>& sockets, size_t batches, bool mesh) {
-    for (uint16_t local = 0; const int socket : sockets) {
-      inputs_.push_back({watched_.size(), local++, batches, mesh});
-      watched_.push_back({socket, POLLIN});
-    }
-  }
-
-  void wait_until(Instant next) {
-    keep_spare_bytes();
-    const Instant now = monotonic_now();
-    const Duration wait = std::max(next, now) - now;
-    const timespec timeout{wait / 1s, (wait % 1s).count()};
-    if (ppoll(watched_.data(), watched_.size(), &timeout, nullptr) >= 0) return;
-    if (errno != EINTR && errno != ENOMEM) throw_errno("ppoll");
-    for (pollfd& watch : watched_) watch.revents = 0;
-  }
-
-  void drain(const Input& input) {
+  void drain_mesh(uint16_t local) {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
-      if (input.mesh) editions_.overhear(path, datagram, arrived);
-      if (input.mesh && Snapshots::takes(datagram)) {
+      if (TwinSearch::takes(datagram)) return twins_.receive(path, datagram, arrived);
+      editions_.overhear(path, datagram, arrived);
+      if (Snapshots::takes(datagram)) {
         snapshots_.receive(path, datagram, arrived);
-      } else if (logic_ && input.mesh) {
-        logic_->receive_from_peer(path, datagram, arrived);
       } else if (logic_) {
-        logic_->receive_from_client(path, datagram, arrived);
-      } else if (input.mesh) {
-        editions_.receive(path, datagram, arrived);
+        logic_->receive_from_peer(path, datagram, arrived);
       } else {
-        witnesses_.receive(path, datagram, arrived);
+        editions_.receive(path, datagram, arrived);
       }
     };
-    for (size_t batch = 0; batch < input.batches; ++batch) {
-      if (receiver_.receive(watched_[input.watch].fd, input.local, take) < receiver_.batch()) break;
+    for (size_t batch = 0; batch < kMeshBatches; ++batch) {
+      if (receiver_.receive(mesh_sockets_[local], local, take) < receiver_.batch()) break;
     }
   }
 
@@ -201,7 +174,8 @@ class SlowDaemon {
     return [this, config = config_](const monitor::Request& request, const Reply& reply) {
       const std::string doing = opening_.doing();
       if (request.target == "/reload" || request.target == "/snapshot" ||
-          request.target == "/roster" || OverviewDesk::has_page(request.target))
+          request.target == "/roster" || request.target == "/drain" ||
+          OverviewDesk::has_page(request.target))
         return reply({400, "the relay cannot do that yet: " + doing});
       const Status status = make_status(config, {.silent_because = doing}, shared_, nullptr, 0, {},
                                         disk_of(config.data_dir));
@@ -210,29 +184,23 @@ class SlowDaemon {
   }
 
   void hear_witnesses(const std::stop_token& stop) {
-    std::vector<pollfd> sockets;
-    for (const gate::Queue queue : supervisor::kSlowQueues) {
-      for (const int socket : resources_.client_sockets(queue)) sockets.push_back({socket, POLLIN});
-    }
-    net::Receiver receiver;
     ChangeLog changes;
     while (!stop.stop_requested()) {
       changes.log({.silent_because = opening_.doing()}, monotonic_now());
       witnesses_.advance(monotonic_now());
-      if (poll(sockets.data(), sockets.size(), kOpeningPollMs) <= 0) continue;
-      for (const pollfd& socket : sockets) {
-        if (socket.revents == 0) continue;
-        receiver.receive(socket.fd, 0,
-                         std::bind_front(&slowpath::EarlyWitnesses::receive, &witnesses_));
-      }
+      std::vector<pollfd> watched;
+      feeds_.flush(watched, monotonic_now());
+      wait_until(monotonic_now() + kOpeningTurn, watched);
+      feeds_.read(watched, monotonic_now());
+      witnesses_.receive(monotonic_now());
     }
   }
 
   void start_logic() {
     std::random_device random;
     logic_.emplace(
-        slowpath::Setup{identity(), chain_, resources_.cache(), resources_.keyring(), shared_.fast,
-                        resources_.order(), shared_.port, clients_, mesh_, host_,
+        slowpath::Setup{identity(), chain_, feeds_.fronts, resources_.keyring(), shared_.fast,
+                        resources_.order(), shared_.port, mesh_, host_,
                         uint64_t{random()} << 32 | random(), config_.validator.has_value(),
                         witnesses_.witnessed(), host_.stored_certificate(), shared_.limits},
         monotonic_now());
@@ -262,10 +230,10 @@ class SlowDaemon {
     if (!logic_) return {.silent_because = std::move(snapshot)};
     slowpath::Report report = logic_->report(monotonic_now());
     if (!snapshot.empty()) report.held_back_because = std::move(snapshot);
-    if (report.advertising && monotonic_now() > shared_.fast_pulse.load() + kFastPathHangs) {
+    if (const auto hung = hung_child(shared_, monotonic_now());
+        report.advertising && !hung.empty()) {
       report.advertising = false;
-      report.silent_because =
-          "tessera-fast answers no polls; if it runs, kill it to have it restarted";
+      report.silent_because = hung;
     }
     return report;
   }
@@ -273,6 +241,7 @@ class SlowDaemon {
   void watch() {
     const slowpath::Report now = report();
     changes_.log(now, monotonic_now());
+    twins_.advance(monotonic_now());
     snapshots_.observe(now, monotonic_now());
     host_.block_lines().advance(monotonic_now());
     if (logic_) desk_.watch(logic_->overview());
@@ -312,18 +281,21 @@ class SlowDaemon {
     }
     const auto fresh = std::make_shared<settings::RelayConfig>();
     const auto kept = std::make_shared<bool>();
+    const auto keys = std::make_shared<Bytes>();
     const uint64_t applied = shared_.reloads.applied.through;
     host_.run(
         Host::Worker::archive,
-        [this, fresh, kept] {
+        [this, fresh, kept, keys] {
           *fresh = read_config();
+          *keys = FeedServer::client_keys(*fresh);
           *kept = keep_roster(*fresh);
         },
-        [this, fresh, kept, applied](Instant now) {
+        [this, fresh, kept, keys, applied](Instant now) {
           if (resources_.has_old_sockets()) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
           on_roster_kept(*kept, now);
           editions_.reload();
+          feeds_.reload(config_, identity(), std::move(*keys));
           up_to_date_at_ = kNever;
           if (logic_) logic_->reload(identity(), now);
           if (logic_) logic_->overview().set_pool_percent(config_.pool_percent);
@@ -358,8 +330,8 @@ class SlowDaemon {
 
   void show(const monitor::Request& request, const Reply& reply) {
     Status status =
-        make_status(config_, report(), shared_, &chain_, mesh_.failures() + clients_.failures(),
-                    host_.stage_times(), disk_use_);
+        make_status(config_, report(), shared_, &chain_,
+                    mesh_.failures() + shared_.front_send_failures, host_.stage_times(), disk_use_);
     status["addresses"] = addresses();
     if (logic_ && (request.target == "/status" || request.target == "/metrics"))
       add_summary(status, summary_of(logic_->overview(), monotonic_now()));
@@ -369,14 +341,20 @@ class SlowDaemon {
   // All that the relay is bound to.
   std::set<std::string> addresses() const {
     std::set<std::string> bound;
-    for (const Input& input : inputs_)
-      bound.insert(to_string(net::local_address(watched_[input.watch].fd)));
+    for (const wire::Endpoint& address : resources_.client_addresses())
+      bound.insert(to_string(address));
+    for (const int socket : mesh_sockets_) bound.insert(to_string(net::local_address(socket)));
     if (config_.monitor) bound.insert(to_string(*config_.monitor));
+    if (config_.feed.listen) bound.insert(to_string(*config_.feed.listen));
     return bound;
   }
 
   void control(const monitor::Request& request, const Reply& reply) {
     if (request.target == "/reload") return reload(reply);
+    if (request.target == "/drain") {
+      shared_.fast.drains = request.body == "true";
+      return show({.target = "/status"}, reply);
+    }
     if (request.target == "/roster") return export_roster(reply);
     if (request.target == "/snapshot") return make_snapshot(request.body, reply);
     if (!OverviewDesk::has_page(request.target)) return show(request, reply);
@@ -424,22 +402,21 @@ class SlowDaemon {
   supervisor::SharedState& shared_ = resources_.shared();
   settings::RelayConfig config_ = read_config();
   std::unique_ptr<store::Disk> disk_ = store::open_directory(config_.data_dir);
-  slowpath::EarlyWitnesses witnesses_{identity(), resources_.cache(), resources_.keyring(),
-                                      monotonic_now()};
+  FeedServer feeds_{config_, identity(), resources_};
+  slowpath::EarlyWitnesses witnesses_{identity(), feeds_.fronts, monotonic_now()};
   Opening opening_{*disk_};
   Pages pages_{config_, while_opening()};
   store::Chain chain_ = open_chain();
 
   std::vector<pollfd> watched_;
-  std::vector<Input> inputs_;
+  const std::vector<int> mesh_sockets_ = resources_.mesh_sockets();
   net::Receiver receiver_;
-  net::UdpOutbox mesh_{resources_.mesh_sockets()};
-  net::SendCrew clients_{resources_.client_sockets(supervisor::kSlowQueues.front()),
-                         resources_.threads()};
+  net::UdpOutbox mesh_{mesh_sockets_};
 
   Mailbox mailbox_;
   Host host_{config_, chain_, mailbox_, resources_.editions_file(), opening_};
   PeerChannels peers_{config_, resources_.keyring(), mesh_};
+  TwinSearch twins_{config_, peers_, mesh_, shared_.started};
   EditionSearch editions_{config_, peers_, host_};
   Snapshots snapshots_{{config_, chain_, peers_, shared_.port, host_, mailbox_, logic_}};
   Scrub scrub_{chain_};

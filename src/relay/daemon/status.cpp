@@ -15,23 +15,6 @@ using fastpath::Verdict;
 // As in the alert TesseraLargePoolSilent.
 constexpr int kPoolSilentSeconds = 45;
 
-Status drops_of(const fastpath::VerdictCounters& verdicts) {
-  Status drops;
-  for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
-    const auto verdict = static_cast<Verdict>(i);
-    if (verdict != Verdict::accepted) drops[fastpath::kVerdictNames[i]] = verdicts[verdict];
-  }
-  return drops;
-}
-
-Status events_of(const fastpath::State& fast) {
-  Status events;
-  for (size_t i = 0; i < fastpath::kEventNames.size(); ++i) {
-    events[std::string(fastpath::kEventNames[i])] = fast.events[static_cast<fastpath::Event>(i)];
-  }
-  return events;
-}
-
 Status counts_of(const std::map<std::string_view, uint64_t>& counts) {
   Status object = Status::object();
   for (const auto& [name, count] : counts) object[std::string(name)] = count;
@@ -72,6 +55,31 @@ Status pool_of(const slowpath::Report::Pool& pool) {
           {"blocks", pool.blocks}};
 }
 
+// Those that the settings list, behind the one on this machine.
+Status fronts_of(const settings::RelayConfig& config, const slowpath::Report& report) {
+  Status fronts = Status::array();
+  const auto add = [&](const std::string& name) {
+    const auto found = std::ranges::find(report.fronts, name, &slowpath::Report::Front::name);
+    const bool heard = found != report.fronts.end() && found->heard;
+    fronts.push_back({{"name", name}, {"heard", heard}});
+    fronts.back().update(status_of(heard ? found->vitals : feed::Vitals{}));
+  };
+  add("");
+  for (const settings::FeedSettings::Front& front : config.feed.fronts) add(front.name);
+  return fronts;
+}
+
+std::string describe_listed_front(const Status& front) {
+  const std::string name =
+      front["name"].get<std::string>().empty() ? "its own" : front["name"].dump();
+  if (!front["heard"]) return name + ": not heard";
+  return fmt::format("{}: nodes {}, pools {}{}{}", name, front["nodes"].dump(),
+                     front["pools"].dump(), front["crowded"] ? "; crowded" : "",
+                     front["drained"]    ? "; drained"
+                     : front["draining"] ? "; draining"
+                                         : "");
+}
+
 Status census_of(const slowpath::Report::Census& census) {
   Status counts = Status::object();
   for (const auto& [serial, count] : census.by_serial) counts[std::to_string(serial)] = count;
@@ -99,6 +107,7 @@ std::string describe_state(const Status& status) {
   if (status["advertising"] && 2 * (heard + 1) < status["roster"]["relays"]) {
     state += "; isolated: it hears less than half of the roster";
   }
+  if (status.value("draining", false)) state += status["drained"] ? "; drained" : "; draining";
   if (held_back.empty() || state.ends_with(held_back)) return state;
   return state + "; holding blocks back: " + held_back;
 }
@@ -164,6 +173,48 @@ std::string describe_stages(const Status& seconds) {
 
 }  // namespace
 
+Status drops_of(const fastpath::VerdictCounters& verdicts) {
+  Status drops;
+  for (size_t i = 0; i < fastpath::kVerdicts; ++i) {
+    const auto verdict = static_cast<Verdict>(i);
+    if (verdict != Verdict::accepted) drops[fastpath::kVerdictNames[i]] = verdicts[verdict];
+  }
+  return drops;
+}
+
+Status events_of(const fastpath::State& fast) {
+  Status events;
+  for (size_t i = 0; i < fastpath::kEventNames.size(); ++i) {
+    events[std::string(fastpath::kEventNames[i])] = fast.events[static_cast<fastpath::Event>(i)];
+  }
+  return events;
+}
+
+Status limits_of(std::span<const fastpath::Load::Limit> limits) {
+  Status all = Status::object();
+  for (const fastpath::Load::Limit& limit : limits)
+    all[limit.name] = {{"used", limit.used}, {"most", limit.most}, {"reached", limit.reached()}};
+  return all;
+}
+
+Status status_of(const feed::Vitals& front) {
+  return {{"draining", front.draining},    {"drained", front.drained},
+          {"crowded", front.crowded},      {"nodes", front.nodes},
+          {"pools", front.pools},          {"polls", front.polls},
+          {"joins", front.joins},          {"port_mbit", front.port_mbit},
+          {"sent_bytes", front.sent_bytes}};
+}
+
+std::string_view hung_child(const supervisor::SharedState& shared, Instant now) {
+  // Its clients are stale soon after.
+  constexpr Duration kHangs = 6 * supervisor::kFastPulse;
+  if (now > shared.fast_pulse.load() + kHangs)
+    return "tessera-fast answers no polls; if it runs, kill it to have it restarted";
+  if (now > shared.front_pulse.load() + kHangs)
+    return "tessera-front does not read its feed; if it runs, kill it to have it restarted";
+  return {};
+}
+
 Status disk_of(const std::filesystem::path& data_dir) {
   std::error_code error;
   uintmax_t bytes = 0;
@@ -197,56 +248,62 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
   for (const slowpath::Report::Peer& peer : report.peers) peers.push_back(peer_of(peer));
   Status pools = Status::array();
   for (const slowpath::Report::Pool& pool : report.pools) pools.push_back(pool_of(pool));
-  Status limits = Status::object();
-  for (const slowpath::Report::Limit& limit : report.limits)
-    limits[limit.name] = {{"used", limit.used}, {"most", limit.most}, {"reached", limit.reached()}};
-  return {
-      {"relay", config.id},
-      {"version", TESSERA_VERSION},
-      {"slow_pid", getpid()},
-      {"ready", report.advertising && report.behind_because.empty()},
-      {"advertising", report.advertising},
-      {"silent_because", report.silent_because},
-      {"behind_because", report.behind_because},
-      {"held_back_because", report.held_back_because},
-      {"tip",
-       {{"hash", report.tip.hex()},
-        {"height", report.height},
-        {"work", report.work.hex()},
-        {"age_s", to_seconds(report.tip_age)}}},
-      {"last_block_s", last_block_of(times)},
-      {"disk", disk},
-      {"block_interval_s", config.roster->chain.block_interval_s},
-      {"roster",
-       {{"relays", config.roster->relays.size()},
-        {"pools", config.roster->pools.size()},
-        {"serial", config.roster->serial()},
-        {"as_signed", wire::is_as_signed(*config.roster)},
-        {"clients", census_of(report.census)},
-        {"all_counted", report.census.complete},
-        {"digest", to_hex(about(*config.roster).roster)}}},
-      {"key", to_hex(config.roster->find(config.id)->keys.current.bytes)},
-      {"peers", peers},
-      {"pools", pools},
-      {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
-      {"carried_clients", {{"node", report.carried_nodes}, {"pool", report.carried_pools}}},
-      {"seniors", report.seniors},
-      {"crowded", report.crowded},
-      {"limits", limits},
-      {"mempool_transactions", report.mempool_transactions},
-      {"listed_servers", report.listed_servers},
-      {"quarantined_blocks", report.quarantined_blocks},
-      {"store", store_status(chain)},
-      {"gate_loaded", shared.gate_loaded.load()},
-      {"restarts", {{"fast", shared.fast_restarts.load()}, {"slow", shared.slow_restarts.load()}}},
-      {"failed_reloads", shared.failed_reloads.load()},
-      {"send_failures", send_failures},
-      {"fast_send_failures", shared.fast_send_failures.load()},
-      {"drops",
-       {{"gate", drops_of(shared.gate)},
-        {"fast", drops_of(shared.fast.verdicts)},
-        {"slow", counts_of(report.drops)}}},
-      {"events", {{"fast", events_of(shared.fast)}, {"slow", counts_of(report.events)}}}};
+  const bool draining = shared.fast.drains;
+  const auto is_drained = [](const slowpath::Report::Front& front) {
+    return !front.heard || front.vitals.drained;
+  };
+  return {{"relay", config.id},
+          {"version", TESSERA_VERSION},
+          {"slow_pid", getpid()},
+          {"ready", report.advertising && report.behind_because.empty() && !draining},
+          {"advertising", report.advertising},
+          {"silent_because", report.silent_because},
+          {"behind_because", report.behind_because},
+          {"held_back_because", report.held_back_because},
+          {"tip",
+           {{"hash", report.tip.hex()},
+            {"height", report.height},
+            {"work", report.work.hex()},
+            {"age_s", to_seconds(report.tip_age)}}},
+          {"last_block_s", last_block_of(times)},
+          {"disk", disk},
+          {"block_interval_s", config.roster->chain.block_interval_s},
+          {"roster",
+           {{"relays", config.roster->relays.size()},
+            {"pools", config.roster->pools.size()},
+            {"serial", config.roster->serial()},
+            {"as_signed", wire::is_as_signed(*config.roster)},
+            {"clients", census_of(report.census)},
+            {"all_counted", report.census.complete},
+            {"digest", to_hex(about(*config.roster).roster)}}},
+          {"key", to_hex(config.roster->find(config.id)->keys.current.bytes)},
+          {"peers", peers},
+          {"pools", pools},
+          {"clients", {{"node", report.node_subscribers}, {"pool", report.pool_subscribers}}},
+          {"carried_clients", {{"node", report.carried_nodes}, {"pool", report.carried_pools}}},
+          {"seniors", report.seniors},
+          {"crowded", report.crowded},
+          {"limits", limits_of(report.limits)},
+          {"fronts", fronts_of(config, report)},
+          {"draining", draining},
+          {"drained", draining && std::ranges::all_of(report.fronts, is_drained)},
+          {"mempool_transactions", report.mempool_transactions},
+          {"listed_servers", report.listed_servers},
+          {"quarantined_blocks", report.quarantined_blocks},
+          {"store", store_status(chain)},
+          {"gate_loaded", shared.gate_loaded.load()},
+          {"restarts",
+           {{"fast", shared.fast_restarts.load()},
+            {"front", shared.front_restarts.load()},
+            {"slow", shared.slow_restarts.load()}}},
+          {"failed_reloads", shared.failed_reloads.load()},
+          {"send_failures", send_failures},
+          {"fast_send_failures", shared.fast_send_failures.load()},
+          {"drops",
+           {{"gate", drops_of(shared.gate)},
+            {"fast", drops_of(shared.fast.verdicts)},
+            {"slow", counts_of(report.drops)}}},
+          {"events", {{"fast", events_of(shared.fast)}, {"slow", counts_of(report.events)}}}};
 }
 
 void add_summary(Status& status, Status summary) {
@@ -262,22 +319,49 @@ void add_summary(Status& status, Status summary) {
 }
 
 monitor::Response page(std::string_view target, const Status& status, const StageTimes& times) {
-  if (target == "/metrics") return metrics_page(status, times);
+  return target == "/metrics" ? metrics_page(status, times)
+                              : plain_page(target, status, describe_state(status));
+}
+
+monitor::Response plain_page(std::string_view target, const Status& status,
+                             const std::string& state) {
   if (target == "/status") {
     return {.body = status.dump(2, ' ', false, Status::error_handler_t::replace) + "\n",
             .content_type = "application/json"};
   }
   if (target == "/healthz") return {.body = "ok\n"};
   if (target == "/readyz") {
-    return {status["ready"] ? 200U : 503U, describe_state(status) + "\n"};
+    return {status["ready"] ? 200U : 503U, state + "\n"};
   }
   return {404, "The pages are /metrics, /status, /healthz and /readyz.\n"};
+}
+
+std::string row(std::string_view name, const std::string& value) {
+  return fmt::format("{:<9} {}\n", name, value);
+}
+
+std::string describe_load(const Status& status) {
+  std::string text;
+  if (status.value("crowded", false))
+    text += row("load", "crowded: its port or its polls are at their limit");
+  const Status limits = status.value("limits", Status::object());
+  for (const auto& [name, limit] : limits.items()) {
+    if (limit["reached"] == true)
+      text += row("limit", fmt::format("{} reached {} of {}", name, limit["used"].dump(),
+                                       limit["most"].dump()));
+  }
+  return text;
+}
+
+std::string describe_gate(const Status& status) {
+  return row("gate", status["gate_loaded"] ? "loaded" : "not loaded, so a flood is not filtered") +
+         row("drops", describe_drops(status["drops"]));
 }
 
 std::string describe(const Status& status) {
   std::string text;
   const auto row = [&](std::string_view name, const std::string& value) {
-    text += fmt::format("{:<9} {}\n", name, value);
+    text += daemon::row(name, value);
   };
   const Status& tip = status["tip"];
   row("relay " + status["relay"].dump(), describe_state(status));
@@ -292,6 +376,9 @@ std::string describe(const Status& status) {
   if (status["roster"]["serial"] != 0) row("roster", describe_roster(status["roster"]));
   for (const Status& peer : status["peers"]) {
     row("peer " + peer["relay"].dump(), describe_peer(peer, status["roster"]["digest"]));
+  }
+  if (const Status fronts = status.value("fronts", Status::array()); fronts.size() > 1) {
+    for (const Status& front : fronts) row("front", describe_listed_front(front));
   }
   // A pool may be several clients.
   const auto pools_heard = std::ranges::count_if(status["pools"], [](auto& pool) {
@@ -312,21 +399,13 @@ std::string describe(const Status& status) {
         row("  site", describe_site(site));
     }
   }
-  if (status.value("crowded", false))
-    row("load", "crowded: its port or its polls are at their limit");
-  const Status limits = status.value("limits", Status::object());
-  for (const auto& [name, limit] : limits.items()) {
-    if (limit["reached"] == true)
-      row("limit",
-          fmt::format("{} reached {} of {}", name, limit["used"].dump(), limit["most"].dump()));
-  }
+  text += describe_load(status);
   const Status& scrub = status["store"]["scrub"];
   row("scrub", fmt::format("{} of {} blocks read, passes {}, faults {}, blocks still damaged {}",
                            scrub["blocks_checked"].dump(), scrub["blocks_in_pass"].dump(),
                            scrub["passes"].dump(), scrub["faults_found"].dump(),
                            status["store"]["damaged_blocks"].dump()));
-  row("gate", status["gate_loaded"] ? "loaded" : "not loaded, so a flood is not filtered");
-  row("drops", describe_drops(status["drops"]));
+  text += describe_gate(status);
   return text;
 }
 

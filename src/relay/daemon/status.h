@@ -33,4 +33,18 @@ monitor::Response page(std::string_view target, const Status& status, const Stag
 // For a terminal.
 std::string describe(const Status& status);
 
+// The parts that a front's status has too.
+Status drops_of(const fastpath::VerdictCounters& verdicts);
+Status events_of(const fastpath::State& fast);
+Status limits_of(std::span<const fastpath::Load::Limit> limits);
+Status status_of(const feed::Vitals& front);
+// What to do about it. Empty if none hangs.
+std::string_view hung_child(const supervisor::SharedState& shared, Instant now);
+// Any but /metrics.
+monitor::Response plain_page(std::string_view target, const Status& status,
+                             const std::string& state);
+std::string row(std::string_view name, const std::string& value);
+std::string describe_load(const Status& status);
+std::string describe_gate(const Status& status);
+
 }  // namespace tessera::daemon

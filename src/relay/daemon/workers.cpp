@@ -8,8 +8,19 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "base/error.h"
+#include "base/spare_bytes.h"
 
 namespace tessera::daemon {
+
+void wait_until(Instant next, std::span<pollfd> watched) {
+  keep_spare_bytes();
+  const Instant now = monotonic_now();
+  const Duration wait = std::max(next, now) - now;
+  const timespec timeout{wait / 1s, (wait % 1s).count()};
+  if (ppoll(watched.data(), watched.size(), &timeout, nullptr) >= 0) return;
+  if (errno != EINTR && errno != ENOMEM) throw_errno("ppoll");
+  for (pollfd& watch : watched) watch.revents = 0;
+}
 
 Mailbox::Mailbox() : bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {}
 

@@ -1,6 +1,8 @@
 // The threads around an event loop: what blocks runs on them, and its result comes back by mail.
 #pragma once
 
+#include <poll.h>
+
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -16,6 +18,9 @@ class thread_pool;
 namespace tessera::daemon {
 
 using Callback = std::function<void(Instant now)>;
+
+// Waits until then, or until one of these is ready.
+void wait_until(Instant next, std::span<pollfd> watched);
 
 // Carries calls from any thread to the loop's.
 class Mailbox {

@@ -7,6 +7,14 @@
 
 namespace tessera::fastpath {
 
+Bulletin Bulletin::of(ByteView signed_announcement, uint64_t edition, const wire::Silence& silence,
+                      Instant signed_at, std::optional<wire::Behind> behind) {
+  Bulletin made{signed_at, edition, silence, static_cast<uint32_t>(signed_announcement.size())};
+  copy_bytes(signed_announcement, made.bytes);
+  made.behind = behind;
+  return made;
+}
+
 struct Cache::Slot {
   // Unique to one stay of one block, and larger for later ones. 0 while the slot is empty or being
   // written.
@@ -107,8 +115,8 @@ Cache::Slot* Cache::copy_in(const ledger::Block& block, ByteView sketch, ByteVie
   return &slot;
 }
 
-bool Cache::publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair) {
-  const Slot* slot = copy_in(*block.block(), sketch, repair, false);
+bool Cache::publish(const ledger::Block& block, ByteView sketch, bool is_tip, ByteView repair) {
+  const Slot* slot = copy_in(block, sketch, repair, false);
   if (slot != nullptr && is_tip) index_->tip_serial = slot->serial;
   return slot != nullptr;
 }
@@ -126,9 +134,7 @@ void Cache::announce(ByteView signed_announcement, uint64_t edition, const ledge
     for (Slot& slot : index_->slots) slot.due_from = std::min(slot.due_from.load(), now);
   }
   index_->bulletin.write([&](Bulletin& next) {
-    next = {now, edition, {work, tip}, static_cast<uint32_t>(signed_announcement.size())};
-    copy_bytes(signed_announcement, next.bytes);
-    next.behind = behind;
+    next = Bulletin::of(signed_announcement, edition, {work, tip}, now, behind);
   });
 }
 

@@ -1,5 +1,5 @@
-// The recent validated blocks and the current announcement, in memory that the slow path writes and
-// the fast path only reads.
+// The recent validated blocks and the current announcement, in memory that a front writes from its
+// feed and its fast path only reads.
 //
 // A Cache is a view of that memory and has no state of its own, so either process may restart.
 // Zeroed memory is an empty cache. The one writer may die between any two instructions: readers
@@ -7,7 +7,6 @@
 // except the tip, which stays.
 #pragma once
 
-#include "store/chain.h"
 #include "transfer/coding/prepared_block.h"
 #include "wire/forecast.h"
 
@@ -27,6 +26,8 @@ struct Bulletin {
   std::array<uint8_t, wire::kMaxStatementBytes> bytes;
   std::optional<wire::Behind> behind;
 
+  static Bulletin of(ByteView signed_announcement, uint64_t edition, const wire::Silence& silence,
+                     Instant signed_at, std::optional<wire::Behind> behind);
   ByteView announcement() const { return ByteView(bytes).first(size); }
   bool advertising(Instant now) const { return size > 0 && now - refreshed <= kAnnouncementLife; }
 };
@@ -45,7 +46,7 @@ class Cache {
   // The writer's side.
 
   // Copies the block in, unless it is there. False if it is too large for this cache.
-  bool publish(const store::ValidBlock& block, ByteView sketch, bool is_tip, ByteView repair = {});
+  bool publish(const ledger::Block& block, ByteView sketch, bool is_tip, ByteView repair = {});
   // The same for a page of the forecast. Pages leave kMaxBlocks - kMaxPages slots to blocks.
   bool publish_page(const transfer::PreparedBlock& page);
   void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "fastpath/misses.h"
 #include "fastpath/scheduler.h"
 #include "fastpath/seniority.h"
 #include "wire/recent_seals.h"
@@ -38,6 +39,8 @@ class Budget {
 // 85,000 cookies a second for each Gbit/s.
 constexpr double kCookiePart = 0.056;
 constexpr double kJuniorPart = 0.08;
+// A client asks again after a third of this, and a front knows more with its next lease.
+constexpr uint16_t kComingMs = 150;
 constexpr size_t kSealBytes = sizeof(wire::Envelope) + wire::kMacBytes;
 
 wire::Channel channel_to(const wire::Session& session, const Visit& visit) {
@@ -117,10 +120,10 @@ class FastPath::Impl {
     const ByteView datagram = delivery.datagram;
     if (!wire::type_of(datagram)) return Verdict::malformed;
     const auto type = static_cast<Type>(datagram[1]);
-    if (delivery.voucher && (type == Type::hello || type == Type::join))
+    if (delivery.voucher && type == Type::hello) return Verdict::misdirected;
+    if ((type == Type::hello || type == Type::poll) && visit.now >= state_.answers_until.load())
       return Verdict::misdirected;
     if (type == Type::hello) return on_hello(wire::unsealed_payload(datagram), visit);
-    if (type == Type::join) return on_join(wire::unsealed_payload(datagram), visit);
     if (type != Type::poll && type != Type::request) return Verdict::misdirected;
 
     const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
@@ -150,27 +153,6 @@ class FastPath::Impl {
     send(visit, wire::frame(buffer, cookie));
     state_.events.add(Event::cookies);
     return Verdict::accepted;
-  }
-
-  Verdict on_join(ByteView payload, const Visit& visit) {
-    const auto join = wire::parse<wire::Join>(payload);
-    if (!join) return Verdict::malformed;
-    if (!keyring_.accepts(join->cookie, visit.path.remote, 0, visit.now)) return Verdict::unproven;
-    const std::optional<wire::Session> carrier = keyring_.join(join->epoch, join->one_time_public);
-    if (!carrier) return Verdict::forged;
-    const std::optional<wire::Credential> former = keyring_.former_ticket(*join);
-    const wire::Credential newcomer{carrier->credential.id, seniority_.admission_time(visit.now)};
-    welcome(*carrier, former.value_or(newcomer), visit);
-    state_.events.add(former ? Event::renewals : Event::joins);
-    return Verdict::accepted;
-  }
-
-  // The ticket has the id and the age of `like`.
-  void welcome(const wire::Session& carrier, const wire::Credential& like, const Visit& visit) {
-    const auto [ticket, secret] = keyring_.issue(like.id, like.admitted);
-    send(visit, carrier,
-         wire::Welcome{ticket, wire::toggle_hidden(secret, carrier.secret, ticket),
-                       keyring_.pass_for(visit.path.remote, ticket.id, visit.now)});
   }
 
   Verdict on_poll(const wire::Sealed& sealed, const Sender& sender, bool carried,
@@ -214,7 +196,8 @@ class FastPath::Impl {
     state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
-      welcome(sender.session, credential, visit);
+      send(visit, sender.session,
+           keyring_.welcome(sender.session, credential, visit.path.remote, visit.now));
       state_.events.add(Event::renewals);
     }
     return Verdict::accepted;
@@ -252,6 +235,12 @@ class FastPath::Impl {
     const std::optional<Cache::Found> found = cache_.find(job.request.block);
     const size_t part_bytes = found ? found->part(job.request.part).size() : 0;
     if (transfer::ranges_fit(job.request.range_span(), part_bytes)) return found;
+    if (!found && misses_.may_be_coming(job.request.block, state_.up_to_date_at, visit.now)) {
+      tell({job.path, job.session, {job.request.token, Status::busy, kComingMs}}, visit.now,
+           visit.outbox);
+      state_.events.add(Event::requests_busy);
+      return std::nullopt;
+    }
     // Only the slow path has repair data.
     const bool elsewhere = !found || job.request.part > wire::Part::sketch;
     decline(job, elsewhere ? Status::uncached : Status::absent, visit);
@@ -301,6 +290,7 @@ class FastPath::Impl {
   // 4 MB: a pass lasts 13 s at most, in which a herd of 14,000 makes half a million requests.
   wire::RecentSeals recent_{1 << 20, keyring_.pass_key()};
   Seniority seniority_;
+  Misses misses_;
   std::mutex upkeep_mutex_;
   // Guards the scheduler. Nothing is sent while it is held.
   std::mutex mutex_;

@@ -1,4 +1,4 @@
-// A relay's fast path: it admits clients, answers polls, and serves the cache.
+// A relay's fast path: it gives cookies, answers polls, and serves the cache.
 //
 // It does no I/O, reads no clock, holds nothing per client and allocates only in its constructor.
 // A sender whose address is unproven never gets more bytes than it sent. Any number of threads may
@@ -19,7 +19,7 @@ namespace tessera::fastpath {
 struct Setup {
   const Keyring& keyring;
   const Cache& cache;
-  transfer::Port& port;  // shared with the slow path
+  transfer::Port& port;  // shared with the rest of the machine
   State& state;
   const Order& order;
   Sizes sizes;

@@ -10,7 +10,19 @@ namespace {
 
 using wire::SecretKey;
 
+struct PoolSession {
+  uint64_t id;
+  wire::Secret secret;
+  uint64_t number;
+};
+
 uint64_t tick_of(Instant now) { return wire::tick_at(now.time_since_epoch().count()); }
+
+// Of a valid pass.
+Instant end_of(wire::Pass pass, Instant now) {
+  const uint64_t issued = tick_of(now) - ((tick_of(now) - pass) & 3);
+  return Instant(Duration((issued + 3) << 32));
+}
 
 // The distinct keys, with the one that signs first.
 std::vector<SecretKey> order_keys(const wire::Roster& roster, wire::RelayId id,
@@ -54,7 +66,9 @@ std::vector<KeyTable::Member> member_sessions(const wire::Roster& roster, wire::
     }
   };
   for (const wire::RosterRelay& relay : roster.relays) {
-    if (relay.id != id) add(relay.keys, SenderKind::peer, relay.id);
+    // The relay's session with itself finds a second slow path.
+    add(relay.id == id ? wire::KeyPair{relay.keys.current} : relay.keys, SenderKind::peer,
+        relay.id);
   }
   for (size_t i = 0; i < roster.pools.size(); ++i) add(roster.pools[i].keys, SenderKind::pool, i);
   if (members.size() > KeyTable::kMaxSessions) {
@@ -84,20 +98,43 @@ void insert(KeyTable& table, const KeyTable::Member& member) {
 }  // namespace
 
 Keyring::Keyring(const wire::Secret& pass_key) : pass_key_(pass_key) {
-  keys_.write([](Keys& keys) { clear(keys.table, 0); });
+  keys_.write([](KeyTable& keys) { clear(keys, 0); });
 }
 
 void Keyring::load(const wire::Roster& roster, wire::RelayId id, std::span<const SecretKey> keys) {
   const std::vector<SecretKey> held = order_keys(roster, id, keys);
   const std::vector<KeyTable::Member> members = member_sessions(roster, id, held);
-  keys_.write([&](Keys& next) {
-    clear(next.table, members.size());
-    next.held = {};
+  keys_.write([&](KeyTable& next) {
+    clear(next, members.size());
     for (size_t i = 0; i < held.size(); ++i) {
-      next.held[i] = held[i];
-      next.table.masters[i] = {held[i].master_secret(), held[i].public_key().epoch()};
+      next.masters[i] = {held[i].master_secret(), held[i].public_key().epoch()};
     }
-    for (const KeyTable::Member& member : members) insert(next.table, member);
+    for (const KeyTable::Member& member : members) insert(next, member);
+  });
+}
+
+Bytes Keyring::client_keys() const {
+  return keys_.read([](const KeyTable& keys) {
+    Bytes bytes;
+    append_plain(bytes, std::to_array(keys.masters));
+    for (const KeyTable::Member& member :
+         std::span(keys.members).first((keys.slot_mask & (KeyTable::kSlots - 1)) + 1)) {
+      if (member.kind == SenderKind::pool)
+        append_plain(bytes, PoolSession{member.id, member.secret, member.number});
+    }
+    return bytes;
+  });
+}
+
+void Keyring::load_client_keys(ByteView keys) {
+  keys_.write([&](KeyTable& next) {
+    clear(next, std::min<size_t>(keys.size() / sizeof(PoolSession), KeyTable::kMaxSessions));
+    Reader in(keys);
+    for (KeyTable::Master& master : next.masters) master = in.get<KeyTable::Master>();
+    while (!in.rest().empty()) {
+      const auto [id, secret, number] = in.get<PoolSession>();
+      insert(next, {id, secret, static_cast<uint16_t>(number), SenderKind::pool});
+    }
   });
 }
 
@@ -105,17 +142,17 @@ std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endp
                                     Instant now) const {
   if (sealed.to_client()) return std::nullopt;
   const wire::Credential credential = sealed.credential();
-  std::optional<Sender> sender = keys_.read([&](const Keys& keys) -> std::optional<Sender> {
-    if (const KeyTable::Master* master = keys.table.master(credential.epoch)) {
+  std::optional<Sender> sender = keys_.read([&](const KeyTable& keys) -> std::optional<Sender> {
+    if (const KeyTable::Master* master = keys.master(credential.epoch)) {
       return Sender{.session = {credential, wire::derive_secret(master->secret, credential)}};
     }
-    const KeyTable::Member* member = keys.table.member(credential.id);
+    const KeyTable::Member* member = keys.member(credential.id);
     if (credential.epoch != 0 || member == nullptr) return std::nullopt;
     return Sender{{{.id = credential.id}, member->secret}, member->kind, member->number};
   });
   if (!sender || !sealed.authentic(sender->session.secret)) return std::nullopt;
-  sender->pass = sealed.envelope.pass;
-  sender->proven = accepts(sender->pass, from, credential.id, now);
+  sender->proven = accepts(sealed.envelope.pass, from, credential.id, now);
+  if (sender->proven) sender->proven_until = end_of(sealed.envelope.pass, now);
   return sender;
 }
 
@@ -123,15 +160,15 @@ std::optional<Sender> Keyring::open_delivered(const wire::Sealed& sealed,
                                               const wire::Delivery& delivery, Instant now) const {
   std::optional<Sender> sender = open(sealed, delivery.path.remote, now);
   if (!sender || !delivery.voucher) return sender;
-  sender->vouched = keys_.read([&](const Keys& keys) {
-    return keys.table.vouches(*delivery.voucher, delivery.path.remote, sealed.envelope.id);
+  sender->vouched = keys_.read([&](const KeyTable& keys) {
+    return keys.vouches(*delivery.voucher, delivery.path.remote, sealed.envelope.id);
   });
   sender->proven &= sender->vouched;
   return sender;
 }
 
 uint64_t Keyring::voucher_for(const wire::Endpoint& host, uint64_t id) const {
-  return keys_.read([](const Keys& keys) { return keys.table.masters[0]; }).voucher_for(host, id);
+  return keys_.read([](const KeyTable& keys) { return keys.masters[0]; }).voucher_for(host, id);
 }
 
 wire::Pass Keyring::pass_for(const wire::Endpoint& from, uint64_t id, Instant now) const {
@@ -144,32 +181,27 @@ bool Keyring::accepts(wire::Pass pass, const wire::Endpoint& from, uint64_t id, 
 
 uint16_t Keyring::signing_epoch() const {
   return keys_.read(
-      [](const Keys& keys) { return static_cast<uint16_t>(keys.table.masters[0].epoch); });
+      [](const KeyTable& keys) { return static_cast<uint16_t>(keys.masters[0].epoch); });
 }
 
 wire::Session Keyring::issue(uint64_t id, uint32_t admitted) const {
-  const auto master = keys_.read([](const Keys& keys) { return keys.table.masters[0]; });
+  const auto master = keys_.read([](const KeyTable& keys) { return keys.masters[0]; });
   const wire::Credential ticket{id, admitted, static_cast<uint16_t>(master.epoch)};
   return {ticket, wire::derive_secret(master.secret, ticket)};
 }
 
-std::optional<wire::Session> Keyring::join(uint16_t epoch,
-                                           const wire::Seed& one_time_public) const {
-  const auto key = keys_.read([&](const Keys& keys) -> std::optional<SecretKey> {
-    const KeyTable::Master* master = keys.table.master(epoch);
-    if (master == nullptr) return std::nullopt;
-    return keys.held[master - keys.table.masters];
-  });
-  const std::optional<wire::Seed> shared = key ? key->agree_once(one_time_public) : std::nullopt;
-  if (!shared) return std::nullopt;
-  return wire::join_session(*shared, one_time_public);
+wire::Welcome Keyring::welcome(const wire::Session& carrier, const wire::Credential& like,
+                               const wire::Endpoint& to, Instant now) const {
+  const auto [ticket, secret] = issue(like.id, like.admitted);
+  return {ticket, wire::toggle_hidden(secret, carrier.secret, ticket),
+          pass_for(to, ticket.id, now)};
 }
 
 std::optional<wire::Credential> Keyring::former_ticket(const wire::Join& join) const {
   const wire::FormerTicket shown = wire::FormerTicket::in(join);
-  return keys_.read([&](const Keys& keys) -> std::optional<wire::Credential> {
-    const KeyTable::Master* master = keys.table.master(shown.credential.epoch);
-    if (master == nullptr || master == keys.table.masters) return std::nullopt;
+  return keys_.read([&](const KeyTable& keys) -> std::optional<wire::Credential> {
+    const KeyTable::Master* master = keys.master(shown.credential.epoch);
+    if (master == nullptr || master == keys.masters) return std::nullopt;
     const wire::Session ticket{shown.credential,
                                wire::derive_secret(master->secret, shown.credential)};
     if (wire::FormerTicket::of(ticket, join.one_time_public).proof != shown.proof)
@@ -179,8 +211,8 @@ std::optional<wire::Credential> Keyring::former_ticket(const wire::Join& join) c
 }
 
 void Keyring::copy_table(KeyTable& out) const {
-  keys_.read([&](const Keys& keys) {
-    out = keys.table;
+  keys_.read([&](const KeyTable& keys) {
+    out = keys;
     return true;
   });
 }

@@ -1,4 +1,5 @@
-// Everything that a relay needs to tell who sealed a datagram, and to admit newcomers.
+// Everything that a relay needs to tell who sealed a datagram, and to issue tickets. It is derived
+// from the relay's keys one way, so nothing in it can sign.
 //
 // It is plain memory without pointers (2 MB, touched in proportion to the roster), so processes may
 // share it. One writer may load() while any number of threads read. It holds nothing per client.
@@ -15,9 +16,9 @@ struct Sender {
   using Kind = SenderKind;
   wire::Session session;
   Kind kind = Kind::node;
-  uint16_t member = 0;  // pool index or relay id
-  wire::Pass pass = 0;
-  bool proven = false;  // its pass is valid for the address that it sends from
+  uint16_t member = 0;              // pool index or relay id
+  Instant proven_until = kLongAgo;  // when its pass ends
+  bool proven = false;              // its pass is valid for the address that it sends from
   bool vouched = true;  // False if it was carried, and names a host that it has never proven.
 };
 
@@ -29,6 +30,11 @@ class Keyring {
   // `keys` are those that relay `id` holds, its current one in the roster among them. Throws
   // InputError, and changes nothing, if they or the roster's keys cannot be used.
   void load(const wire::Roster& roster, wire::RelayId id, std::span<const wire::SecretKey> keys);
+  // All that opens clients' datagrams, and none of what opens peers'. It is for a front's keyring.
+  Bytes client_keys() const;
+  void load_client_keys(ByteView keys);
+  // It is 1 before the first load, and grows with each.
+  uint64_t version() const { return keys_.version(); }
 
   // Nothing if the datagram is forged, from an unknown sender, or marked as meant for a client.
   std::optional<Sender> open(const wire::Sealed& sealed, const wire::Endpoint& from,
@@ -47,9 +53,9 @@ class Keyring {
   uint16_t signing_epoch() const;
   // The ticket with this id and admission time under the signing key.
   wire::Session issue(uint64_t id, uint32_t admitted) const;
-  // The relay's side of a join, about 50 us of work. Nothing for an unknown epoch or an unsound
-  // key.
-  std::optional<wire::Session> join(uint16_t epoch, const wire::Seed& one_time_public) const;
+  // To be sealed in `carrier`. The ticket has the id and the age of `like`.
+  wire::Welcome welcome(const wire::Session& carrier, const wire::Credential& like,
+                        const wire::Endpoint& to, Instant now) const;
   // The ticket that a join shows, if it is genuine and from a held key that signs no more.
   std::optional<wire::Credential> former_ticket(const wire::Join& join) const;
 
@@ -57,12 +63,8 @@ class Keyring {
   void copy_table(KeyTable& out) const;
 
  private:
-  struct Keys {
-    std::array<wire::SecretKey, KeyTable::kMaxEpochs> held;  // in the order of table.masters
-    KeyTable table;
-  };
   wire::Secret pass_key_;
-  Published<Keys> keys_;
+  Published<KeyTable> keys_;
 };
 
 }  // namespace tessera::fastpath

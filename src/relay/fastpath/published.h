@@ -30,6 +30,7 @@ class Published {
       if (version_.load(std::memory_order_relaxed) == version) return result;
     }
   }
+  uint64_t version() const { return version_; }
 
  private:
   std::atomic<uint64_t> version_{0};

@@ -44,9 +44,7 @@ Seniority::Seniority(const Setup& setup, Instant now, WallTime wall)
   setup_.state.admission_offset = std::clamp<int64_t>(start, 1, INT32_MAX) - ticks(now);
 }
 
-uint32_t Seniority::admission_time(Instant now) const {
-  return static_cast<uint32_t>(ticks(now) + setup_.state.admission_offset);
-}
+uint32_t Seniority::admission_time(Instant now) const { return setup_.state.admission_time(now); }
 
 Seniority::Slot& Seniority::slot_of(const wire::Credential& ticket) {
   return slots_[wire::siphash(setup_.keyring.pass_key(), bytes_of(ticket.id)) % slots_.size()];

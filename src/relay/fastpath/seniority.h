@@ -18,8 +18,7 @@ namespace tessera::fastpath {
 
 class Seniority {
  public:
-  // The unit of the admission clock, which tickets record.
-  static constexpr Duration kTick = 250ms;
+  static constexpr Duration kTick = kAdmissionTick;
 
   Seniority(const Setup& setup, Instant now, WallTime wall);
 

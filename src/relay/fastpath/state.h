@@ -97,7 +97,14 @@ struct Usage {
   wire::Taken taken;
 };
 
+// The unit of the admission clock, which tickets record.
+inline constexpr Duration kAdmissionTick = 250ms;
+
 struct State {
+  uint32_t admission_time(Instant now) const {
+    return static_cast<uint32_t>(now.time_since_epoch() / kAdmissionTick + admission_offset);
+  }
+
   Counters<Event, kEventNames.size()> events;
   VerdictCounters verdicts;
   // The admission clock less the monotonic clock, in quarter seconds. 0: not set yet.
@@ -109,9 +116,15 @@ struct State {
   std::atomic<uint32_t> tickets{0};
   std::atomic<uint32_t> seniors{0};
   std::atomic<size_t> waiting{0};
+  // The operator has asked this machine's front, or its whole relay, to drain.
+  std::atomic<bool> drains{false};
+  // From then on hellos and polls get no answer: see front/standing.h.
+  std::atomic<Instant> answers_until{kNever};
+  // The cache has all that any other front had then.
+  std::atomic<Instant> up_to_date_at{kNever};
   // From the slow path.
   std::atomic<uint32_t> peers_heard{0};
-  // For the slow path to tell the peers. What finds it full is not told.
+  // For the other fronts and relays. What finds it full is not told.
   boost::lockfree::spsc_queue<Usage, boost::lockfree::capacity<8192>> untold;
   // For the gate: tickets whose requests for blocks are background work.
   boost::lockfree::spsc_queue<uint64_t, boost::lockfree::capacity<8192>> overdrawn;

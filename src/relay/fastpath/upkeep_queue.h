@@ -1,4 +1,5 @@
-// Polls with riders, on their way from the fast path to the slow path, which checks each again.
+// Polls with riders, on their way from the fast path to the rest of its front, which checks each
+// again.
 //
 // It is plain memory, so processes may share it, and either may die at any moment. One thread at a
 // time may push, and one pop.

@@ -10,13 +10,13 @@ namespace tessera::gate {
 enum class Queue : uint8_t {
   // The fast path reads these.
   hellos,
-  joins,
   unproven,    // polls of pools and senior nodes, without a valid pass
   polls,       // of pools and senior nodes
   requests,    // of pools and senior nodes
   juniors,     // polls and requests of the recently admitted
   over_share,  // any of these from a sender that has had its share
-  // The slow path reads these.
+  // The rest of the front reads these, and passes most on to the slow path.
+  joins,
   slow_pools,
   slow_nodes,
   slow_crowd,  // juniors, senders that have had their share, and nodes' uploads without a pass

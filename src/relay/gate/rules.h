@@ -307,7 +307,9 @@ Queue choose_queue(Datagram packet) {
   const Verdict form = read_claim(packet, now, claim);
   if (form != Verdict::accepted || claim.queue == Queue::hellos) return Queue::hellos;
   claim.tariff.cost = 0;
-  return charge(claim, now);
+  const Queue queue = charge(claim, now);
+  // The fast path takes no joins.
+  return claim.queue == Queue::joins && queue != Queue::joins ? Queue::slow_crowd : queue;
 }
 
 inline void count(Verdict verdict, uint32_t cpu) {

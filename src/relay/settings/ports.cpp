@@ -42,12 +42,30 @@ Addresses public_addresses_of_peers(const RelayConfig& config) {
   return all;
 }
 
+void choose_uplink(const MachineConfig& config, const Addresses& far, Ports& ports) {
+  if (config.uplink_mbit) {
+    ports.uplink_mbit = *config.uplink_mbit;
+    ports.uplink = ports.uplink_mbit > 0 ? fmt::format("{} Mbit/s", ports.uplink_mbit) : "uncapped";
+  } else if (const auto speed = net::speed_behind(ports.clients, far)) {
+    ports.uplink_mbit = speed->mbit;
+    ports.uplink = fmt::format("{} Mbit/s, the speed of {}; set uplink_mbit if the path has less",
+                               speed->mbit, speed->name);
+  } else {
+    ports.uplink =
+        "uncapped, as the interface reports no speed; set uplink_mbit, so that pools go first";
+  }
+}
+
+void refuse_too_many(const MachineConfig& config, const Ports& ports) {
+  if (std::max(ports.clients.size(), ports.mesh.size()) > kMaxAddresses) {
+    throw InputError("{}: a relay can listen on at most {} addresses of each kind",
+                     config.file.string(), kMaxAddresses);
+  }
+}
+
 void refuse_unworkable(const RelayConfig& config, const Ports& ports) {
   const std::string file = config.file.string();
-  if (std::max(ports.clients.size(), ports.mesh.size()) > kMaxAddresses) {
-    throw InputError("{}: a relay can listen on at most {} addresses of each kind", file,
-                     kMaxAddresses);
-  }
+  refuse_too_many(config, ports);
   const auto both = std::ranges::find_first_of(ports.clients, ports.mesh, overlap);
   if (both != ports.clients.end()) {
     throw InputError("{}: clients and the mesh cannot share {}; give each a port of its own", file,
@@ -77,18 +95,14 @@ Ports choose_ports(const RelayConfig& config) {
   Ports ports{.clients = to_bind(config.listen, self.addresses),
               .mesh = to_bind(config.mesh_listen, self.mesh_addresses)};
   refuse_unworkable(config, ports);
-  if (config.uplink_mbit) {
-    ports.uplink_mbit = *config.uplink_mbit;
-    ports.uplink = ports.uplink_mbit > 0 ? fmt::format("{} Mbit/s", ports.uplink_mbit) : "uncapped";
-  } else if (const auto speed =
-                 net::speed_behind(ports.clients, public_addresses_of_peers(config))) {
-    ports.uplink_mbit = speed->mbit;
-    ports.uplink = fmt::format("{} Mbit/s, the speed of {}; set uplink_mbit if the path has less",
-                               speed->mbit, speed->name);
-  } else {
-    ports.uplink =
-        "uncapped, as the interface reports no speed; set uplink_mbit, so that pools go first";
-  }
+  choose_uplink(config, public_addresses_of_peers(config), ports);
+  return ports;
+}
+
+Ports choose_ports(const FrontConfig& config) {
+  Ports ports{.clients = to_bind(config.listen, {})};
+  refuse_too_many(config, ports);
+  choose_uplink(config, {}, ports);
   return ports;
 }
 

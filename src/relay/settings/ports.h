@@ -1,6 +1,7 @@
 // What a relay's settings come to on this server: the sockets to open, and the rate to pace to.
 #pragma once
 
+#include "settings/front_config.h"
 #include "settings/relay_config.h"
 
 namespace tessera::settings {
@@ -23,6 +24,7 @@ bool overlap(const wire::Endpoint& a, const wire::Endpoint& b);
 
 // Throws InputError if a relay could not work on them.
 Ports choose_ports(const RelayConfig& config);
+Ports choose_ports(const FrontConfig& config);
 
 // For each bound mesh address, the one to send from. A peer's firewall may admit only the roster's.
 std::vector<wire::Endpoint> mesh_sources(const RelayConfig& config,

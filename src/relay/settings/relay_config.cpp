@@ -1,7 +1,6 @@
 #include "settings/relay_config.h"
 
 #include <fmt/ranges.h>
-#include <sched.h>
 
 #include <algorithm>
 
@@ -11,7 +10,7 @@
 #include "config/key_file.h"
 #include "config/roster_file.h"
 #include "config/roster_signing.h"
-#include "settings/shared_file.h"
+#include "settings/front_config.h"
 
 namespace tessera::settings {
 
@@ -20,20 +19,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr unsigned kMaxThreads = 256;
-// A few threads fill any port; more only take cores from validation.
-constexpr unsigned kMostServingThreadsByDefault = 4;
 // Forks are taken within 100 blocks of the tip, so that many must stay.
 constexpr uint32_t kLeastRetainedBlocks = 100;
-constexpr double kLeastUplinkMbit = 0.001;
-constexpr double kMaxUplinkMbit = 10'000'000;
 constexpr double kMaxSkewSeconds = 30 * 365 * 86'400.0;
-
-unsigned usable_cores() {
-  cpu_set_t cores;
-  checked(sched_getaffinity(0, sizeof cores, &cores), "cannot count the cores");
-  return static_cast<unsigned>(CPU_COUNT(&cores));
-}
 
 fs::path read_data_dir(const Table& top, const fs::path& file) {
   return top.get("data_dir", fs::absolute(file).parent_path() / "data");
@@ -48,25 +36,15 @@ fs::path read_control_socket(const Table& top, const fs::path& file) {
   return top.get("control_socket", read_data_dir(top, file) / "control.sock");
 }
 
-std::string read_public_text(const fs::path& file) { return read_text(file); }
-
 std::string read_if_there(const fs::path& file) {
   const Bytes bytes = read_kept(file);
   return {bytes.begin(), bytes.end()};
 }
 
-// Reads the file only if the settings do not have its text yet.
-const std::string& source(RelayConfig& config, const fs::path& file,
-                          std::string (*read)(const fs::path&) = read_public_text) {
-  if (!config.sources.contains(file)) config.sources.emplace(file, read(file));
-  return config.sources.at(file);
-}
-
 std::vector<wire::SecretKey> read_keys(RelayConfig& config, const Value& list) {
   std::vector<wire::SecretKey> keys;
   for (const Value& value : list.list()) {
-    const auto file = value.as<fs::path>();
-    const wire::SecretKey key = parse_key(source(config, file, read_private_text), file);
+    const wire::SecretKey key = read_key(config, value);
     for (const wire::SecretKey& other : keys) {
       if (other.public_key().epoch() != key.public_key().epoch()) continue;
       value.fail("names one key twice, or two keys with the same ticket epoch");
@@ -102,33 +80,48 @@ void require_current_key(RelayConfig& config, const Value& list, bool may_await)
 
 std::vector<wire::Endpoint> read_listen(const Table& top, std::string_view key,
                                         const std::vector<wire::Endpoint>& fallback) {
-  if (!top.find(key)) return fallback;
-  std::vector<wire::Endpoint> addresses;
-  for (const Value& value : top.list(key)) addresses.push_back(read_address(value));
-  if (addresses.empty()) top.at(key).fail("must hold at least one address");
-  return addresses;
+  return top.find(key) ? read_addresses(top.at(key)) : fallback;
 }
 
-std::optional<wire::Endpoint> read_monitor(const std::optional<Value>& value) {
-  if (!value) return wire::parse_endpoint(kDefaultMonitor);
-  if (value->as<std::string>() == "off") return std::nullopt;
-  return read_address(*value);
+bool is_plain_name(const std::string& name) {
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
+  });
+}
+
+void read_feed(const Table& top, RelayConfig& config) {
+  const std::vector<Table> tables = top.tables("front", {"name", "key"});
+  if (tables.empty() && !top.find("feed_listen") && !top.find("feed_key")) return;
+  const auto& members = wire::owners_of(*config.roster);
+  const auto require_spare = [&](const wire::PublicKey& key, const Value& value) {
+    if (members.contains(key) ||
+        std::ranges::count(config.keys, key, &wire::SecretKey::public_key) > 0)
+      value.fail("must not be a relay's or a pool's key; make another with `tessera-relay keygen`");
+  };
+  FeedSettings& feed = config.feed;
+  feed.listen = read_address(top.at("feed_listen"));
+  const wire::SecretKey own = read_key(config, top.at("feed_key"));
+  require_spare(feed.key = own.public_key(), top.at("feed_key"));
+  for (const Table& table : tables) {
+    const wire::PublicKey key = read_public_key(table.at("key"));
+    require_spare(key, table.at("key"));
+    const FeedSettings::Front front{table.get<std::string>("name"), own.agree(key).value()};
+    if (!is_plain_name(front.name))
+      table.at("name").fail("must be 1 to 64 letters, digits, dots, dashes or underscores");
+    if (key == feed.key) table.at("key").fail("is feed_key's; each front needs a key of its own");
+    for (const FeedSettings::Front& other : feed.fronts) {
+      if (other.name == front.name || other.secret == front.secret)
+        table.fail(fmt::format("this front has the name or the key of front {}", other.name));
+    }
+    if (feed.fronts.size() == kMostFronts)
+      table.fail(fmt::format("a relay can have {} fronts at most", kMostFronts));
+    feed.fronts.push_back(front);
+  }
 }
 
 void read_limits(const Table& top, RelayConfig& config) {
-  const unsigned cores = std::min(usable_cores(), kMaxThreads);
-  const unsigned serving = std::clamp(cores / 8, 1U, kMostServingThreadsByDefault);
-  if (const std::optional<Value> uplink = top.find("uplink_mbit")) {
-    config.uplink_mbit =
-        uplink->as<double>() == 0 ? 0 : uplink->between(kLeastUplinkMbit, kMaxUplinkMbit);
-  }
-  if (const std::optional<Value> clients = top.find("expected_clients"))
-    config.expected_clients = clients->between(uint32_t{1000}, kMostClients);
-  config.serving_threads = top.get("serving_threads", serving, 1U, kMaxThreads);
-  config.validation_threads = top.get("validation_threads", cores, 1U, kMaxThreads);
-  for (const Value& name : top.list("xdp_interfaces")) {
-    config.xdp_interfaces.push_back(name.as<std::string>());
-  }
+  read_serving(top, config);
+  config.validation_threads = top.get("validation_threads", usable_cores(), 1U, kMaxThreads);
   config.retain_blocks = top.get("retain_blocks", 0U);
   if (config.retain_blocks != 0 && config.retain_blocks < kLeastRetainedBlocks) {
     top.at("retain_blocks")
@@ -200,31 +193,35 @@ void read_pool_percent(const Table& top, RelayConfig& config) {
 // Takes settings that have their file's name, and perhaps their sources.
 RelayConfig complete(RelayConfig config, Reading reading) {
   const fs::path file = config.file;
-  const Table top = Table::parse(source(config, file), file,
-                                 {"id",
-                                  "roster",
-                                  "keys",
-                                  "data_dir",
-                                  "floor_dir",
-                                  "control_socket",
-                                  "listen",
-                                  "mesh_listen",
-                                  "monitor",
-                                  "uplink_mbit",
-                                  "expected_clients",
-                                  "serving_threads",
-                                  "validation_threads",
-                                  "retain_blocks",
-                                  "xdp_interfaces",
-                                  "prefix_to_as",
-                                  "on_incident",
-                                  "pool_percent",
-                                  "validator",
-                                  "lab"});
+  const Table top = Table::parse(source(config, file), file);
+  if (top.find("feed") && !top.find("roster"))
+    throw InputError("{} is a front's; run it with `tessera-relay front`", file.string());
+  top.allow_only({"id",
+                  "roster",
+                  "keys",
+                  "data_dir",
+                  "floor_dir",
+                  "control_socket",
+                  "listen",
+                  "mesh_listen",
+                  "feed_listen",
+                  "feed_key",
+                  "front",
+                  "monitor",
+                  "uplink_mbit",
+                  "expected_clients",
+                  "serving_threads",
+                  "validation_threads",
+                  "retain_blocks",
+                  "xdp_interfaces",
+                  "prefix_to_as",
+                  "on_incident",
+                  "pool_percent",
+                  "validator",
+                  "lab"});
   config.id = top.at("id").between<wire::RelayId>(0, wire::kMaxRelays - 1);
   config.data_dir = read_data_dir(top, file);
   config.control_socket = read_control_socket(top, file);
-  config.monitor = read_monitor(top.find("monitor"));
   read_limits(top, config);
   if (const auto files = top.find("prefix_to_as")) {
     for (const Value& each : files->is_list() ? files->list() : std::vector{*files}) {
@@ -249,6 +246,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   const bool from_copy = reading.starts && take_copy(config, own);
   choose_roster(config, own);
   read_pool_percent(top, config);
+  read_feed(top, config);
   const wire::RosterRelay* self = config.roster->find(config.id);
   if (self == nullptr) {
     const std::string roster =
@@ -273,40 +271,15 @@ fs::path RelayConfig::copy_of(std::string_view name, const ledger::ChainParams& 
 }
 
 RelayConfig load_relay_config(const fs::path& file) {
-  return complete({.file = fs::absolute(file)}, {.starts = true});
-}
-
-void share_config(int memory_file, const RelayConfig& config) {
-  Bytes bytes;
-  const auto put = [&](std::string_view text) {
-    append_compact_size(bytes, text.size());
-    append(bytes, bytes_of_text(text));
-  };
-  put(config.file.native());
-  for (const auto& [file, text] : config.sources) {
-    put(file.native());
-    put(text);
-  }
-  write_shared(memory_file, bytes);
+  return complete({{.file = fs::absolute(file)}}, {.starts = true});
 }
 
 RelayConfig read_shared_config(int memory_file) {
-  const Bytes bytes = read_shared(memory_file);
-  Reader in(bytes);
-  const auto take = [&] {
-    const ByteView text = in.take(in.compact_size());
-    return std::string(text.begin(), text.end());
-  };
-  RelayConfig config{.file = take()};
-  while (!in.rest().empty()) {
-    const fs::path file = take();
-    config.sources[file] = take();
-  }
-  return complete(std::move(config), {.may_await_key = true});
+  return complete({read_shared_sources(memory_file)}, {.may_await_key = true});
 }
 
 RelayConfig reload_relay_config(const RelayConfig& running) {
-  RelayConfig fresh{.file = running.file};
+  RelayConfig fresh{{.file = running.file}};
   // The editions in force count, even if the disk could not keep them.
   if (running.roster->serial() > 0) set_kept(fresh, running.data_dir, keep_roster(*running.roster));
   fresh = complete(std::move(fresh), {.may_await_key = running.awaits_key()});
@@ -351,7 +324,7 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
 }
 
 RelayConfig with_editions(const RelayConfig& running, ByteView editions) {
-  RelayConfig fresh{.file = running.file, .sources = running.sources};
+  RelayConfig fresh{{.file = running.file, .sources = running.sources}};
   set_kept(fresh, running.data_dir, editions);
   fresh = complete(std::move(fresh), {.may_await_key = running.awaits_key()});
   // A reload may have come between the slow path's fetching them and now.
@@ -367,7 +340,8 @@ std::string describe_edition(const RelayConfig& config) {
 }
 
 fs::path control_socket_of(const fs::path& file) {
-  return read_control_socket(Table::parse(read_text(file), file), file);
+  const Table top = Table::parse(read_text(file), file);
+  return top.find("feed") ? front_control_socket(top, file) : read_control_socket(top, file);
 }
 
 }  // namespace tessera::settings

@@ -1,18 +1,13 @@
 // One relay's settings: relay.toml, with the roster and the keys that it names.
 #pragma once
 
-#include <filesystem>
-#include <map>
-
-#include "base/time.h"
+#include "settings/machine_config.h"
 #include "wire/roster.h"
 
 namespace tessera::settings {
 
-inline constexpr std::string_view kDefaultMonitor = "127.0.0.1:8402";
-// For `expected_clients`. The gate's memory, which is fixed when it is built, is enough for so
-// many.
-inline constexpr uint32_t kMostClients = 400'000;
+// On other machines. The slow path sends each every block.
+inline constexpr size_t kMostFronts = 32;
 
 // A full node that validates in place of the built-in rules, over JSON-RPC.
 struct ValidatorSettings {
@@ -22,16 +17,18 @@ struct ValidatorSettings {
   bool operator==(const ValidatorSettings&) const = default;
 };
 
-// For rehearsals only.
-struct LabSettings {
-  std::filesystem::path trace;  // Milestones are appended to it as JSON lines. Empty: none.
-  Duration clock_skew{};        // Added to the wall clock.
-  bool allow_no_gate = false;   // Run on even if the kernel gate cannot be loaded.
+// For fronts on other machines.
+struct FeedSettings {
+  struct Front {
+    std::string name;
+    wire::Seed secret{};  // that its key shares with `feed_key`
+  };
+  std::optional<wire::Endpoint> listen;
+  wire::PublicKey key;
+  std::vector<Front> fronts;
 };
 
-// Every path is absolute.
-struct RelayConfig {
-  std::filesystem::path file;
+struct RelayConfig : MachineConfig {
   wire::RelayId id = 0;  // On the roster.
   std::filesystem::path roster_file;
   wire::RosterPtr roster;  // The file's, or a later edition that the data directory keeps.
@@ -47,32 +44,20 @@ struct RelayConfig {
   std::string awaits_key_because;
   std::filesystem::path data_dir;
   std::filesystem::path floor_dir;  // For the copies that outlive `data_dir`.
-  std::filesystem::path control_socket;
 
-  // Never empty: the roster's addresses unless the file names others. See settings/ports.h.
-  std::vector<wire::Endpoint> listen;
+  // As `listen`, the roster's addresses unless the file names others.
   std::vector<wire::Endpoint> mesh_listen;
   std::vector<wire::Endpoint> mesh_sources;  // Only in a running slow path: one for each socket.
-  std::optional<wire::Endpoint> monitor;     // HTTP: metrics and health.
+  FeedSettings feed;
 
-  std::optional<double> uplink_mbit;         // 0: uncapped. Nothing: the interface's speed.
-  std::optional<uint32_t> expected_clients;  // of the whole network
-  unsigned serving_threads = 1;     // At least 1. The default depends on the machine's cores.
-  unsigned validation_threads = 1;  // Likewise.
-  // The gate also runs in their drivers, which should spare a flooded relay the IP layer. Off since
-  // it loses on veth, the only device measured (journal/gate.md). Try it if floods fill the cores.
-  std::vector<std::string> xdp_interfaces;
-  uint32_t retain_blocks = 0;  // 0: every block.
+  unsigned validation_threads = 1;  // At least 1. The default is the machine's cores.
+  uint32_t retain_blocks = 0;       // 0: every block.
   // CAIDA prefix-to-AS files, for the directory. They are too large to be among `sources`.
   std::vector<std::filesystem::path> prefix_to_as;
   std::string on_incident;  // A command for /bin/sh. Empty: none.
   // Percent of the mining power by pool, which counts until the relays have seen a day of blocks.
   std::map<std::string, double> pool_percent;
   std::optional<ValidatorSettings> validator;
-  LabSettings lab;
-
-  // The text of each file that all this was read from, secret keys included.
-  std::map<std::filesystem::path, std::string> sources;
 
   std::filesystem::path copy_of(std::string_view name, const ledger::ChainParams& chain) const;
   bool awaits_key() const { return !awaits_key_because.empty(); }
@@ -85,23 +70,20 @@ struct RelayConfig {
 RelayConfig load_relay_config(const std::filesystem::path& file);
 
 // Reads the file of a running relay again. It also throws if a setting changed that needs a
-// restart: anything but the roster's members and snapshot, the addresses, the keys, and
+// restart: anything but the roster's members and snapshot, the addresses, the keys, the fronts, and
 // lab.clock_skew_s; or if the roster file has new changes that a later edition would override.
 RelayConfig reload_relay_config(const RelayConfig& running);
 // Takes what config::keep_roster() gave. It reads no file, so that no edit is applied, and neither
 // an edit nor a full disk is in the way.
 RelayConfig with_editions(const RelayConfig& running, ByteView editions);
 
-// Hand accepted settings to a child process through a memory file. A child that is restarted thus
-// gets the settings in force, whatever has since been done to the files. Either may run at any
-// time.
-void share_config(int memory_file, const RelayConfig& config);
+// What share_config() has handed on.
 RelayConfig read_shared_config(int memory_file);
 
 // A line for the operator: which edition is in force. Empty for a roster without signers.
 std::string describe_edition(const RelayConfig& config);
 
-// Reads only what is needed to reach a running relay, so it works while the rest is wrong.
+// Reads only what is needed to reach a running relay or front, so it works while the rest is wrong.
 std::filesystem::path control_socket_of(const std::filesystem::path& file);
 
 }  // namespace tessera::settings

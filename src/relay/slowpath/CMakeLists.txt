@@ -1,1 +1,1 @@
-tessera_library(slowpath tessera_directory tessera_fastpath tessera_overview tessera_store tessera_transfer)
+tessera_library(slowpath tessera_directory tessera_feed tessera_overview tessera_store tessera_transfer)

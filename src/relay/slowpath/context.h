@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "slowpath/slow_path.h"
+#include "slowpath/clients/fronts.h"
 
 namespace tessera::slowpath {
 

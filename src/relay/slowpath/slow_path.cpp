@@ -16,7 +16,6 @@
 #include "slowpath/mesh/lookout.h"
 #include "slowpath/mesh/right_of_way.h"
 #include "slowpath/mesh/roster_watch.h"
-#include "slowpath/mesh/usage_exchange.h"
 #include "wire/dispatch.h"
 #include "wire/recent_seals.h"
 
@@ -30,8 +29,6 @@ using wire::Type;
 
 // For what the scrub finds, and for damaged blocks that no peer could give before.
 constexpr Duration kDamageCheckPeriod = 2s;
-// Polls with riders that each queue gets in a turn, which takes a quarter of a millisecond.
-constexpr size_t kUpkeepBatch = 256;
 
 // A copy of such a question must not be answered again.
 bool draws_many(Type type) {
@@ -47,10 +44,10 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
  public:
   Impl(Setup setup, Instant now);
 
+  void from_fronts(Instant now);
   // Both return the reason for which the datagram was dropped, if it was.
   // A `rider` of the datagram is taken in place of its message.
-  std::string_view from_client(const wire::Delivery& delivery, Instant now,
-                               const wire::Rider* rider = nullptr);
+  std::string_view from_client(const feed::Datagram& passed, const wire::Rider* rider = nullptr);
   // Without a path, it came by a detour.
   std::string_view from_peer(ByteView datagram, const wire::Path* path, Instant now);
   Instant advance(Instant now, WallTime wall);
@@ -87,10 +84,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   bool is_costly_repeat(const wire::Sealed& sealed, const wire::Path& path);
   bool from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    wire::Channel& channel, Instant now);
-  Instant take_upkeep(Instant now);
   void refetch_damaged();
   std::string floor_obstacle() const;
-  overview::Vitals vitals() const;
+  overview::Vitals vitals(const feed::Vitals& fronts) const;
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override {
     lookout_.on_download_ended(*job.download);
@@ -144,16 +140,15 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   transfer::SendQueue to_peers_{context_.port, {}};  // It waits for nothing else on the port.
   Mesh mesh_{context_, inventory_, tracker_};
   RightOfWay right_of_way_{mesh_, context_.port};
-  UsageExchange usage_{context_, mesh_};
   Detours detours_{context_, mesh_};
   Resync resync_;
   Forecast forecast_{context_, mempool_};
-  Subscribers subscribers_{context_, forecast_};
   Quarantine quarantine_{context_, inventory_, floor_, *this};
   RejectedBranches rejected_{context_, inventory_};
   Lag lag_{context_, inventory_, mesh_, quarantine_, rejected_};
-  Load load_{context_.limits, context_.fast, context_.port};
-  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, subscribers_, load_};
+  fastpath::Load load_{context_.limits, context_.fast, context_.port,
+                       directory::Directory::trimmed_from(context_.limits.servers)};
+  Announcer announcer_{context_, inventory_, mesh_, floor_, resync_, lag_, forecast_};
   Receipts receipts_{context_, inventory_, quarantine_, mesh_};
   Splits splits_{mempool_, recent_transactions_};
   Intake intake_{context_,  inventory_,           mesh_,  quarantine_, receipts_, fetcher_,
@@ -270,14 +265,15 @@ bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sen
       });
 }
 
-std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Instant now,
+std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
                                              const wire::Rider* rider) {
+  const wire::Delivery delivery = wire::Delivery::unwrap(passed.path, passed.bytes);
+  const Instant now = passed.arrived;
   const wire::Path& path = delivery.path;
   std::optional<wire::Sealed> sealed = wire::Sealed::split(delivery.datagram);
   if (!sealed) return "malformed";
-  const std::optional<fastpath::Sender> sender =
-      context_.keyring.open_delivered(*sealed, delivery, now);
-  if (!sender || sender->kind == SenderKind::peer) return "forged";
+  const std::optional<fastpath::Sender> sender = context_.fronts.open(*sealed, delivery, passed);
+  if (!sender) return "forged";
   if (rider != nullptr) {
     sealed->envelope.type = static_cast<uint8_t>(rider->type);
     sealed->payload = rider->message;
@@ -289,7 +285,7 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
   const bool carried = delivery.voucher.has_value();
   if (pool && sender->proven) pools_.on_heard(sender->member, carried, now);
 
-  wire::Channel channel{.outbox = &context_.clients,
+  wire::Channel channel{.outbox = &context_.fronts,
                         .path = path,
                         .session = sender->session,
                         .to_client = true,
@@ -303,21 +299,16 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
             intake_.on_client_offer(*sender, channel, offer, now);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
-          [&](const wire::Subscribe& terms) {
-            subscribers_.on_subscribe(channel, pool, terms, now, carried);
+          [&](const wire::Subscribe& /*terms*/) {
             census_.on_subscribe(channel, now);
             if (pool) pools_.probe(sender->member, channel, now);
-          },
-          [&](const wire::HoldLanes& hold) { subscribers_.pusher().on_hold(channel, hold, now); },
-          [&](const wire::AskStripe& ask) {
-            subscribers_.pusher().on_ask(channel.path.remote, ask, now);
           },
           [&](const wire::Enlist& enlist) {
             if (!pool) listing_.on_enlist(channel, enlist, now);
           },
           // Each node subscribes at two relays.
           [&](const wire::AskNeighbours& ask) {
-            listing_.on_ask(channel, ask, subscribers_.nodes() / 2, now);
+            listing_.on_ask(channel, ask, context_.fronts.most_nodes(now) / 2, now);
           },
           [&](const wire::AskRoster& ask) {
             census_.on_ask(channel, ask, now);
@@ -341,26 +332,29 @@ std::string_view SlowPath::Impl::from_client(const wire::Delivery& delivery, Ins
           [&](const wire::AskCatalogue& ask) {
             receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
           },
-          [&](const wire::Follow& follow) { subscribers_.on_follow(channel, pool, follow, now); },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
   return taken ? "" : "unexpected";
 }
 
-// Nothing wakes the slow path for riders. They can wait for a heartbeat.
-Instant SlowPath::Impl::take_upkeep(Instant now) {
-  Instant next = kNever;
-  for (fastpath::UpkeepQueue& queue : context_.fast.upkeep) {
-    size_t left = kUpkeepBatch;
-    for (fastpath::UpkeepQueue::Item poll; left > 0 && queue.pop(poll); --left) {
-      // A copy of the poll has had its one answer.
-      const std::optional<wire::Sealed> sealed = wire::Sealed::split(poll.datagram());
-      if (!sealed || recent_.repeats(*sealed, poll.path)) continue;
-      for (const wire::Rider& rider : wire::riders_of(poll.datagram()))
-        count_drop(from_client({poll.path, poll.datagram()}, poll.arrived, &rider));
-    }
-    if (left == 0) next = now;
-  }
-  return next;
+void SlowPath::Impl::from_fronts(Instant now) {
+  context_.fronts.receive(
+      [this](const feed::Datagram& passed) {
+        const wire::Riders riders = wire::type_of(passed.bytes) == Type::poll
+                                        ? wire::riders_of(passed.bytes)
+                                        : wire::Riders{};
+        if (riders.empty()) count_drop(from_client(passed));
+        for (const wire::Rider& rider : riders) {
+          // The front has taken these.
+          if (rider.type != Type::hold_lanes && rider.type != Type::forecast)
+            count_drop(from_client(passed, &rider));
+        }
+      },
+      [this](const wire::Usage& usage) {
+        for (auto& [id, peer] : mesh_.peers()) {
+          if (peer.heard()) peer.channel().send(usage);
+        }
+      },
+      now);
 }
 
 std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* path, Instant now) {
@@ -398,7 +392,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::TallyAnswer& answer) { mesh_.on_tally_answer(peer, answer, now); },
           [&](const wire::PathProbe& probe) { Mesh::on_path_probe(peer, probe, *path); },
           [&](const wire::PathEcho& echo) { mesh_.on_path_echo(peer, echo, now); },
-          [&](const wire::Usage& usage) { usage_.on_usage(usage, now); },
+          [&](const wire::Usage& usage) { context_.fronts.on_peer_usage(usage); },
           [&](const wire::AskRoster& ask) { roster_watch_.on_ask(peer, *path, ask); },
           [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
           [&](const wire::AskVote& ask) { certifier_.on_ask(peer, ask); },
@@ -457,38 +451,37 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
     }
   }
   next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));
-  next = std::min({next, to_peers_.advance(now), mesh_.advance(now), usage_.advance(now)});
+  next = std::min({next, to_peers_.advance(now), mesh_.advance(now)});
+  context_.fronts.set_peers_heard(mesh_.peers_heard());
   next = std::min(next, right_of_way_.advance(inventory_.tip().work, now));
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   floor_.advance(now);  // It takes its first seq from the clock.
-  next = std::min({next, announcer_.advance(now), floor_.advance(now), subscribers_.advance(now)});
+  next = std::min({next, announcer_.advance(now), floor_.advance(now)});
   receipts_.advance(now);
-  next = std::min(next, take_upkeep(now));
   listing_.advance(now);
   next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
-  if (!context_.port.strained(now) && !subscribers_.pushing() && !quarantine_.validating()) {
-    const wire::PageRange before = forecast_.current();
-    next = std::min(next, forecast_.advance(subscribers_.followers(), now));
-    if (forecast_.current() != before) next = now;  // Its followers are to be told.
-  }
+  const feed::Vitals fronts = context_.fronts.total(now);
+  if (!fronts.strained && !fronts.pushing && !quarantine_.validating())
+    next = std::min(next, forecast_.advance(fronts.followers, now));
+  context_.fronts.set_outlook(forecast_.outlook());
   certifier_.advance(now);
   if (resync_.done()) next = std::min(next, older_.advance(now));
   roster_watch_.advance(now);
   census_.advance(now);
-  load_.advance({subscribers_.nodes(), listing_.servers()}, now);
+  load_.advance({context_.fronts.most_nodes(now), listing_.servers()}, now);
   next = std::min(
-      next, lookout_.advance(vitals(), subscribers_.pushing() || quarantine_.validating(), now));
+      next, lookout_.advance(vitals(fronts), fronts.pushing || quarantine_.validating(), now));
   return std::min({next, tracker_.advance(now, context_.block_clock), archive_.advance(now),
                    transactions_.advance(now)});
 }
 
-overview::Vitals SlowPath::Impl::vitals() const {
+overview::Vitals SlowPath::Impl::vitals(const feed::Vitals& fronts) const {
   return {.advertising = announcer_.advertising(),
           .behind = lag_.behind(),
           .peers_heard = static_cast<uint8_t>(mesh_.peers_heard()),
           .height = inventory_.tip().height,
-          .nodes = static_cast<uint32_t>(subscribers_.nodes()),
-          .pools = static_cast<uint32_t>(subscribers_.pools())};
+          .nodes = fronts.nodes,
+          .pools = fronts.pools};
 }
 
 void SlowPath::Impl::reload(Identity identity, Instant now) {
@@ -511,6 +504,7 @@ std::string SlowPath::Impl::floor_obstacle() const {
 
 Report SlowPath::Impl::report(Instant now) const {
   const Entry& tip = inventory_.tip();
+  const feed::Vitals fronts = context_.fronts.total(now);
   Report report{.advertising = announcer_.advertising(),
                 .silent_because = resync_.silent_because(),
                 .behind_because = announcer_.behind_because(),
@@ -519,12 +513,12 @@ Report SlowPath::Impl::report(Instant now) const {
                 .height = tip.height,
                 .work = tip.work,
                 .tip_age = now - tip_moved_,
-                .node_subscribers = subscribers_.nodes(),
-                .pool_subscribers = subscribers_.pools(),
-                .carried_nodes = subscribers_.carried_nodes(),
-                .carried_pools = subscribers_.carried_pools(),
-                .seniors = context_.fast.seniors,
-                .crowded = load_.crowded(now),
+                .node_subscribers = fronts.nodes,
+                .pool_subscribers = fronts.pools,
+                .carried_nodes = fronts.carried_nodes,
+                .carried_pools = fronts.carried_pools,
+                .seniors = fronts.seniors,
+                .crowded = fronts.crowded,
                 .limits = load_.limits(),
                 .listed_servers = listing_.servers(),
                 .mempool_transactions = mempool_.size(),
@@ -540,6 +534,8 @@ Report SlowPath::Impl::report(Instant now) const {
                             peer.holdings.work, peer.about});
   }
   report.pools = pools_.report(now);
+  report.fronts = context_.fronts.report(now);
+  if (fronts.recipes > 0) report.events["recipes_pushed"] = fronts.recipes;
   report.census = census_.counts();
   report.events["requests"] = fetcher_.counters().requests;
   report.events["request_timeouts"] = fetcher_.counters().timeouts;
@@ -550,9 +546,7 @@ SlowPath::SlowPath(Setup setup, Instant now)
     : impl_(std::make_unique<Impl>(std::move(setup), now)) {}
 SlowPath::~SlowPath() = default;
 
-void SlowPath::receive_from_client(const wire::Path& path, ByteView datagram, Instant arrived) {
-  impl_->count_drop(impl_->from_client(wire::Delivery::unwrap(path, datagram), arrived));
-}
+void SlowPath::receive_from_fronts(Instant now) { impl_->from_fronts(now); }
 
 void SlowPath::receive_from_peer(const wire::Path& path, ByteView datagram, Instant arrived) {
   impl_->count_drop(impl_->from_peer(datagram, &path, arrived));

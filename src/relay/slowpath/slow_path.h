@@ -9,10 +9,10 @@
 #include <map>
 
 #include "directory/as_map.h"
-#include "fastpath/cache.h"
 #include "fastpath/keyring.h"
-#include "fastpath/limits.h"
+#include "fastpath/load.h"
 #include "fastpath/order.h"
+#include "feed/messages.h"
 #include "store/chain.h"
 #include "transfer/serve/port.h"
 #include "wire/about.h"
@@ -23,6 +23,8 @@ class Overview;
 }
 
 namespace tessera::slowpath {
+
+class Fronts;
 
 // A block, or one body for it, that the relay has turned down.
 struct Refusal {
@@ -104,13 +106,13 @@ struct Witnessed {
 struct Setup {
   Identity identity;
   store::Chain& chain;
-  fastpath::Cache& cache;
+  Fronts& fronts;
   const fastpath::Keyring& keyring;
-  fastpath::State& fast;
+  // These three are shared with the front on this machine.
+  const fastpath::State& fast;
   const fastpath::Order& order;
-  transfer::Port& port;   // shared with the fast path
-  wire::Outbox& clients;  // Path::local indexes the relay's client addresses
-  wire::Outbox& mesh;     // Path::local indexes its mesh addresses
+  transfer::Port& port;
+  wire::Outbox& mesh;  // Path::local indexes its mesh addresses
   Host& host;
   uint64_t seed = 0;           // new at every start
   bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
@@ -142,13 +144,12 @@ struct Report {
     size_t other = 0;  // whose edition this relay does not have
     bool complete = true;
   };
-  struct Limit {
-    std::string_view name;
-    size_t used = 0;
-    size_t most = 0;
-
-    bool reached() const { return used >= most; }
+  struct Front {
+    std::string name;  // The one on this machine has none.
+    bool heard = false;
+    feed::Vitals vitals;
   };
+  using Limit = fastpath::Load::Limit;
   bool advertising = false;
   std::string silent_because;     // while not advertising
   std::string behind_because;     // while it is behind its peers, and so proves no freshness
@@ -159,6 +160,7 @@ struct Report {
   Duration tip_age{};  // since the tip last moved, or since the start
   std::vector<Peer> peers;
   std::vector<Pool> pools;
+  std::vector<Front> fronts;
   Census census;
   size_t node_subscribers = 0;
   size_t pool_subscribers = 0;
@@ -180,8 +182,9 @@ class SlowPath {
   SlowPath(Setup setup, Instant now);
   ~SlowPath();
 
+  // Takes what their lines have brought.
+  void receive_from_fronts(Instant now);
   // `arrived` should be the kernel's time of arrival, on the monotonic clock.
-  void receive_from_client(const wire::Path& path, ByteView datagram, Instant arrived);
   void receive_from_peer(const wire::Path& path, ByteView datagram, Instant arrived);
   Instant advance(Instant now, WallTime wall);
 

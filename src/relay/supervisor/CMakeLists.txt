@@ -1,1 +1,1 @@
-tessera_library(supervisor tessera_settings tessera_gate tessera_net spdlog::spdlog PkgConfig::cap)
+tessera_library(supervisor tessera_settings tessera_feed tessera_gate tessera_net spdlog::spdlog PkgConfig::cap)

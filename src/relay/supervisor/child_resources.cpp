@@ -2,12 +2,14 @@
 
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 
 #include "base/error.h"
 #include "base/log.h"
+#include "net/udp.h"
 
 namespace tessera::supervisor {
 namespace {
@@ -15,7 +17,7 @@ namespace {
 Descriptors read_descriptors() {
   const char* descriptor = std::getenv(kDescriptorsVariable);
   if (descriptor == nullptr) {
-    throw InputError("this program is one half of a relay; start it with `tessera-relay run`");
+    throw InputError("this program is one part of a relay; start it with `tessera-relay run`");
   }
   const Mapping descriptors(std::stoi(descriptor), Mapping::Access::read);
   if (descriptors.bytes().size() != sizeof(Descriptors) ||
@@ -55,12 +57,26 @@ Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
 
 ChildResources::ChildResources(Part part)
     : descriptors_(read_descriptors()),
+      door_(part == Part::slow ? descriptors_.slow_door : descriptors_.front_door),
       shared_(descriptors_.shared, Mapping::Access::write),
       accounts_(descriptors_.accounts, Mapping::Access::write),
-      keyring_(descriptors_.keyring, Mapping::Access::read),
+      keyring_(
+          part == Part::slow ? descriptors_.mesh_keyring : descriptors_.keyring,
+          part == Part::front && !has_slow_path() ? Mapping::Access::write : Mapping::Access::read),
       cache_memory_(descriptors_.cache,
-                    part == Part::slow ? Mapping::Access::write : Mapping::Access::read),
-      cache_(cache_memory_.bytes()) {}
+                    part == Part::front ? Mapping::Access::write : Mapping::Access::read),
+      cache_(cache_memory_.bytes()) {
+  for (const auto& group : descriptors_.clients) {
+    client_addresses_.push_back(net::local_address(group.front()));
+    if (part == Part::slow) std::ranges::for_each(group, close);
+  }
+  if (part == Part::slow) return;
+  std::ranges::for_each(descriptors_.mesh, close);
+  for (const int each : {descriptors_.mesh_keyring, descriptors_.editions, descriptors_.slow_door})
+    close(each);
+  if (part == Part::fast || has_slow_path()) close(descriptors_.config);
+  if (part == Part::fast) close(descriptors_.front_door);
+}
 
 std::vector<int> ChildResources::client_sockets(gate::Queue queue) const {
   std::vector<int> sockets;

@@ -38,15 +38,20 @@ struct SharedState {
   transfer::Port port{fastpath::kUncappedBytesPerS};
   fastpath::State fast;
   fastpath::Limits limits;
+  const Instant started = monotonic_now();
   std::atomic<uint64_t> fast_send_failures{0};
   // When the fast path last looked for polls. It does so at least every kFastPulse.
   std::atomic<Instant> fast_pulse{monotonic_now()};
+  std::atomic<uint64_t> front_send_failures{0};
+  std::atomic<Instant> front_pulse{monotonic_now()};
   Reloads reloads;
   std::atomic<uint64_t> moves{0};  // Each gives sockets that only a new child has.
   // The supervisor keeps the rest up to date, ten times a second.
   std::atomic<bool> gate_loaded{false};
-  fastpath::VerdictCounters gate;  // client and mesh ports together
+  std::atomic<uint64_t> keys_in_gate{0};  // Keyring::version() of a front on its own machine
+  fastpath::VerdictCounters gate;         // client and mesh ports together
   std::atomic<uint64_t> fast_restarts{0};
+  std::atomic<uint64_t> front_restarts{0};
   std::atomic<uint64_t> slow_restarts{0};
   std::atomic<uint64_t> failed_reloads{0};
 };
@@ -80,7 +85,11 @@ struct Descriptors {
   uint64_t layout = (uint64_t{1} << 48) + (sizeof(SharedState) << 24) + sizeof(fastpath::Keyring);
   int shared = -1;
   int accounts = -1;
-  int keyring = -1;
+  int keyring = -1;       // for clients
+  int mesh_keyring = -1;  // for peers too
+  // The two ends of a pair of sockets, by which the front hands the slow path its feed.
+  int front_door = -1;
+  int slow_door = -1;
   int cache = -1;
   int config = -1;
   int editions = -1;
@@ -92,25 +101,24 @@ struct Descriptors {
 // The environment variable that holds the number of that memory file.
 inline constexpr const char* kDescriptorsVariable = "TESSERA_RELAY_DESCRIPTORS";
 
-// The slow path's queues, the most deserving first: pools, senior nodes, everyone else. Read each
-// in turn, in bounded batches, and send through the first.
-inline constexpr std::array kSlowQueues{gate::Queue::slow_pools, gate::Queue::slow_nodes,
-                                        gate::Queue::slow_crowd};
-
 // run_program() for a child. Exit code 2 ends the whole relay, so a want of tasks, memory or
 // descriptors, which passes, gives 1.
 int run_child(std::string_view program, const std::function<int()>& body);
 
 class ChildResources {
  public:
-  enum class Part : uint8_t { fast, slow };
-  // Throws InputError in a process that `tessera-relay run` did not start.
+  enum class Part : uint8_t { fast, front, slow };
+  // Throws InputError in a process that `tessera-relay run` did not start. It closes what is not
+  // for this part: only the slow path keeps the relay's keys, and it keeps no socket of clients.
   explicit ChildResources(Part part);
 
   SharedState& shared() const { return shared_.as<SharedState>(); }
-  const fastpath::Keyring& keyring() const { return keyring_.as<fastpath::Keyring>(); }
-  // Only the slow path's mapping is writable.
+  // Only the front's mappings of these two are writable: of the keyring, on a machine of its own.
+  fastpath::Keyring& keyring() const { return keyring_.as<fastpath::Keyring>(); }
   fastpath::Cache& cache() { return cache_; }
+  const fastpath::Cache& cache() const { return cache_; }
+  bool has_slow_path() const { return descriptors_.slow_door >= 0; }
+  int door() const { return door_; }
   const fastpath::Order& order() const { return order_; }
   // For settings::read_shared_config: the settings in force, which may not be those on disk.
   int config_file() const { return descriptors_.config; }
@@ -118,16 +126,19 @@ class ChildResources {
   int editions_file() const { return descriptors_.editions; }
   unsigned threads() const { return descriptors_.threads; }
 
-  // One socket for each address, as Path::local counts them. The slow path's have arrival times
-  // on. None may have GRO: the gate must see each datagram.
+  // One socket for each address, as Path::local counts them. Those of feed::kQueues have arrival
+  // times on. None may have GRO: the gate must see each datagram.
   std::vector<int> client_sockets(gate::Queue queue) const;
   std::vector<int> mesh_sockets() const {
     return {descriptors_.mesh.begin(), descriptors_.mesh.end()};
   }
+  const std::vector<wire::Endpoint>& client_addresses() const { return client_addresses_; }
   bool has_old_sockets() const { return descriptors_.moves != shared().moves; }
 
  private:
   Descriptors descriptors_;
+  int door_;
+  std::vector<wire::Endpoint> client_addresses_;
   Mapping shared_;
   Mapping accounts_;
   Mapping keyring_;

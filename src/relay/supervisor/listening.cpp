@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "feed/messages.h"
 #include "net/udp.h"
-#include "supervisor/child_resources.h"
 
 namespace tessera::supervisor {
 namespace {
@@ -17,7 +17,7 @@ using Addresses = std::vector<wire::Endpoint>;
 Port bind_for_clients(const wire::Endpoint& address, SpareSockets& spares) {
   Port port{address};
   for (size_t i = 0; i < gate::kQueues; ++i) {
-    const bool slow = std::ranges::count(kSlowQueues, static_cast<gate::Queue>(i)) > 0;
+    const bool slow = std::ranges::count(feed::kQueues, static_cast<gate::Queue>(i)) > 0;
     port.sockets.push_back(
         net::bind_udp(spares.take(address), address,
                       {.timestamps = slow, .reuse_port = i > 0, .one_family = true}));

@@ -1,6 +1,7 @@
 #include "supervisor/resources.h"
 
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,10 +11,9 @@
 namespace tessera::supervisor {
 namespace {
 
-// Twelve of the largest blocks with their sketches, and the waste at the ring's end.
-constexpr size_t kCachedBlocks = 14;
-// For chains of small blocks. With the lanes and the shares, a fast path then takes about 110 MB.
-constexpr size_t kLeastCacheBytes = 56'000'000;
+// Twelve of the largest blocks that a roster may allow, with their sketches and the waste at the
+// ring's end. With the lanes and the shares, a fast path then takes about 110 MB.
+constexpr size_t kCacheBytes = 56'000'000;
 // Sending a little under the port's rate keeps the queue here, where it has priorities.
 constexpr double kPortPart = 0.99;
 
@@ -28,18 +28,14 @@ wire::Secret random_secret() { return Reader(wire::SecretKey::random_seed()).get
 
 }  // namespace
 
-size_t cache_bytes(const settings::RelayConfig& config) {
-  return fastpath::Cache::memory_for(
-      std::max(kLeastCacheBytes, kCachedBlocks * config.roster->chain.max_block_bytes));
-}
+size_t cache_bytes() { return fastpath::Cache::memory_for(kCacheBytes); }
 
-fastpath::Limits limits_for(const settings::RelayConfig& config, double mbit) {
+fastpath::Limits limits_for(const settings::MachineConfig& config, double mbit,
+                            double block_interval_s) {
   // A client polls each relay three times in the life of a pass, or every third second.
   static_assert(3 * settings::kMostClients <= gate::State::kSeenSlots);
   static_assert(settings::kMostClients / 3 <= gate::kJuniorsPerS / 2);
-  fastpath::Plan plan{
-      .block_interval_s = static_cast<double>(config.roster->chain.block_interval_s),
-      .threads = config.serving_threads};
+  fastpath::Plan plan{.block_interval_s = block_interval_s, .threads = config.serving_threads};
   if (config.expected_clients) plan.clients = *config.expected_clients;
   if (mbit > 0) plan.port_bytes_per_s = transfer::mbit_to_bytes_per_s(mbit);
   return fastpath::Limits::of(plan);
@@ -63,13 +59,39 @@ Resources::Memory::Memory(const char* name, size_t bytes)
     : file(memory_file(name, bytes)), mapping(file.get(), Mapping::Access::write) {}
 
 Resources::Resources(const settings::RelayConfig& config)
-    : ports_(settings::choose_ports(config)),
-      limits_(limits_for(config, ports_.uplink_mbit)),
+    : Resources(config, settings::choose_ports(config), config.roster->chain.block_interval_s) {
+  const Memory& keyring = mesh_keyring_.emplace("tessera-mesh-keyring", sizeof(fastpath::Keyring));
+  std::construct_at(&keyring.mapping.as<fastpath::Keyring>(),
+                    keyring_.mapping.as<fastpath::Keyring>().pass_key());
+  std::array doors{-1, -1};
+  checked(socketpair(AF_UNIX, SOCK_DGRAM, 0, doors.data()), "making the feed's sockets");
+  doors_ = {Descriptor(doors[0]), Descriptor(doors[1])};
+  auto& descriptors = descriptors_.mapping.as<Descriptors>();
+  descriptors.mesh_keyring = keyring.file.get();
+  descriptors.front_door = doors[0];
+  descriptors.slow_door = doors[1];
+  adopt(config, false);
+  listed_ = {config.listen, config.mesh_listen};
+  open_sockets(config);
+}
+
+Resources::Resources(const settings::FrontConfig& config)
+    : Resources(config, settings::choose_ports(config), fastpath::Plan{}.block_interval_s) {
+  require_gate(config, ports_);
+  shared().fast.answers_until = kLongAgo;
+  settings::share_config(config_.get(), config);
+  open_sockets(config);
+}
+
+Resources::Resources(const settings::MachineConfig& config, settings::Ports ports,
+                     double block_interval_s)
+    : ports_(std::move(ports)),
+      limits_(limits_for(config, ports_.uplink_mbit, block_interval_s)),
       descriptors_("tessera-descriptors", sizeof(Descriptors)),
       shared_("tessera-state", sizeof(SharedState)),
       accounts_("tessera-accounts", limits_.fast.share_lines * sizeof(fastpath::ShareLine)),
       keyring_("tessera-keyring", sizeof(fastpath::Keyring)),
-      cache_("tessera-cache", cache_bytes(config)),
+      cache_("tessera-cache", cache_bytes()),
       config_(memory_file("tessera-config", 0)),
       editions_(memory_file("tessera-editions", 0)) {
   std::construct_at(&shared());
@@ -77,7 +99,6 @@ Resources::Resources(const settings::RelayConfig& config)
   set_uplink(shared(), ports_.uplink_mbit);
   std::construct_at(&keyring_.mapping.as<fastpath::Keyring>(), random_secret());
   open_gate(config);
-  adopt(config, false);
 
   Descriptors& descriptors = *std::construct_at(&descriptors_.mapping.as<Descriptors>());
   descriptors.shared = shared_.file.get();
@@ -87,8 +108,10 @@ Resources::Resources(const settings::RelayConfig& config)
   descriptors.config = config_.get();
   descriptors.editions = editions_.get();
   descriptors.threads = config.serving_threads;
+}
+
+void Resources::open_sockets(const settings::MachineConfig& config) {
   listening_ = listening_.moved(ports_, {}, spares_);
-  listed_ = {config.listen, config.mesh_listen};
   spares_.fill();
   publish_sockets();
   for (const std::string& name : config.xdp_interfaces) {
@@ -96,7 +119,7 @@ Resources::Resources(const settings::RelayConfig& config)
   }
 }
 
-void Resources::open_gate(const settings::RelayConfig& config) {
+void Resources::open_gate(const settings::MachineConfig& config) {
   try {
     gate_.emplace(!config.xdp_interfaces.empty());
     shared().gate_loaded = true;
@@ -105,7 +128,7 @@ void Resources::open_gate(const settings::RelayConfig& config) {
   }
 }
 
-void Resources::require_gate(const settings::RelayConfig& config,
+void Resources::require_gate(const settings::MachineConfig& config,
                              const settings::Ports& ports) const {
   const bool on_loopback = std::ranges::all_of(ports.clients, wire::is_loopback) &&
                            std::ranges::all_of(ports.mesh, wire::is_loopback);
@@ -118,8 +141,9 @@ void Resources::adopt(const settings::RelayConfig& config, bool moves) {
   const settings::Ports ports = moves ? settings::choose_ports(config) : ports_;
   require_gate(config, ports);
   Listening listening = moves ? listening_.moved(ports, ports_, spares_) : Listening{};
-  auto& keyring = keyring_.mapping.as<fastpath::Keyring>();
+  auto& keyring = mesh_keyring_.value().mapping.as<fastpath::Keyring>();
   keyring.load(*config.roster, config.id, config.keys);
+  keyring_.mapping.as<fastpath::Keyring>().load_client_keys(keyring.client_keys());
   if (gate_) gate_->load_keys(keyring);
   settings::share_config(config_.get(), config);
   if (!moves) return;
@@ -151,6 +175,12 @@ void Resources::publish_sockets() {
 }
 
 void Resources::exchange_with_gate() {
+  const auto& fed = keyring_.mapping.as<fastpath::Keyring>();
+  if (const uint64_t version = fed.version();
+      !mesh_keyring_ && version > std::max<uint64_t>(shared().keys_in_gate, 1)) {
+    if (gate_) gate_->load_keys(fed);
+    shared().keys_in_gate = version;
+  }
   if (gate_) exchange(*gate_, shared(), monotonic_now());
 }
 

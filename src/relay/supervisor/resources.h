@@ -11,9 +11,10 @@ namespace tessera::supervisor {
 // How often the supervisor looks after its children and the gate.
 inline constexpr Duration kTendingPeriod = 100ms;
 
-size_t cache_bytes(const settings::RelayConfig& config);
+size_t cache_bytes();
 // For both, 0 is uncapped.
-fastpath::Limits limits_for(const settings::RelayConfig& config, double mbit);
+fastpath::Limits limits_for(const settings::MachineConfig& config, double mbit,
+                            double block_interval_s);
 void set_uplink(SharedState& shared, double mbit);
 // Tells the gate who is senior, and the shared state what the gate has counted.
 void exchange(gate::Controls& gate, SharedState& shared, Instant now);
@@ -23,6 +24,7 @@ class Resources {
   // Needs privileges for the gate. Throws InputError if an address is taken, or if the gate cannot
   // be loaded and this relay may not run without it.
   explicit Resources(const settings::RelayConfig& config);
+  explicit Resources(const settings::FrontConfig& config);
 
   // Puts the settings and their keys in force. Changes nothing if it refuses them. New addresses
   // are for children that start afterwards.
@@ -45,8 +47,10 @@ class Resources {
     Descriptor file;
     Mapping mapping;
   };
-  void open_gate(const settings::RelayConfig& config);
-  void require_gate(const settings::RelayConfig& config, const settings::Ports& ports) const;
+  Resources(const settings::MachineConfig& config, settings::Ports ports, double block_interval_s);
+  void open_sockets(const settings::MachineConfig& config);
+  void open_gate(const settings::MachineConfig& config);
+  void require_gate(const settings::MachineConfig& config, const settings::Ports& ports) const;
   void publish_sockets();
 
   settings::Ports ports_;
@@ -57,6 +61,8 @@ class Resources {
   Memory shared_;
   Memory accounts_;
   Memory keyring_;
+  std::optional<Memory> mesh_keyring_;
+  std::array<Descriptor, 2> doors_;
   Memory cache_;
   Descriptor config_;
   Descriptor editions_;

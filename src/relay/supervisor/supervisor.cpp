@@ -34,6 +34,30 @@ sigset_t block_signals() {
   return signals;
 }
 
+// What a relay and a front on its own machine both run.
+struct FrontChildren {
+  explicit FrontChildren(SharedState& shared)
+      : fast("tessera-fast", {}, shared.fast_restarts),
+        rest("tessera-front", {}, shared.front_restarts) {}
+  bool tend() { return fast.tend(monotonic_now()) && rest.tend(monotonic_now()); }
+
+  Child fast;
+  Child rest;
+};
+
+void settle(const Resources& resources, std::string_view who) {
+  drop_privileges();
+  // Only now: the log's thread would have kept the privileges.
+  if (!resources.no_gate_because().empty()) {
+    spdlog::warn("running without the kernel gate, so a flood would delay clients: {}",
+                 resources.no_gate_because());
+  }
+  setenv(kDescriptorsVariable, std::to_string(resources.descriptors_file()).c_str(), 1);
+  spdlog::info("{} listens on {}{}", who, wire::to_string(resources.ports().clients.front()),
+               resources.shared().gate_loaded ? ", behind the kernel gate" : "");
+  spdlog::info("uplink: {}", resources.ports().uplink);
+}
+
 // Logs what a reload has done, and returns it in words for whoever asked.
 std::string report(const settings::RelayConfig& former, const settings::RelayConfig& running) {
   const wire::Roster& roster = *running.roster;
@@ -79,7 +103,7 @@ bool adopt(settings::RelayConfig& next, bool asks_for_move, Resources& resources
 // SIGUSR1 comes from the slow path, which has been given a newer edition. No file is read for it,
 // so that none can stand in the way of a revocation.
 bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Resources& resources,
-            Child& fast) {
+            FrontChildren& front) {
   Reloads& reloads = resources.shared().reloads;
   const uint64_t asked = reloads.asked;
   const bool from_files = signal == SIGHUP;
@@ -90,8 +114,10 @@ bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Reso
             : settings::with_editions(running, settings::read_shared(resources.editions_file()));
     if (from_files) judge(next, true);
     if (adopt(next, from_files && !next.listens_as(running), resources)) {
-      spdlog::info("moving to {}; both paths start again", to_string(next.listen.front()));
-      fast.restart();  // The slow path ends by itself, once it has answered the operator.
+      spdlog::info("moving to {}; its processes start again", to_string(next.listen.front()));
+      // The slow path ends by itself, once it has answered the operator.
+      front.fast.restart();
+      front.rest.restart();
     }
     std::swap(running, next);
     const std::string words = report(next, running);
@@ -113,25 +139,14 @@ int supervise(const std::filesystem::path& config_path, const Judge& judge) {
   settings::RelayConfig config = settings::load_relay_config(config_path);
   judge(config, false);
   Resources resources(config);
-  drop_privileges();
-  // Only now: the log's thread would have kept the privileges.
-  if (!resources.no_gate_because().empty()) {
-    spdlog::warn("running without the kernel gate, so a flood would delay clients: {}",
-                 resources.no_gate_because());
-  }
-  for (const std::string& warning : config.warnings) spdlog::warn("{}", warning);
-
-  setenv(kDescriptorsVariable, std::to_string(resources.descriptors_file()).c_str(), 1);
-  Child fast("tessera-fast", {}, resources.shared().fast_restarts);
+  FrontChildren front(resources.shared());
   Child slow("tessera-slow", {"--config", config.file}, resources.shared().slow_restarts);
-  spdlog::info("relay {} listens on {}{}", config.id,
-               wire::to_string(resources.ports().clients.front()),
-               resources.shared().gate_loaded ? ", behind the kernel gate" : "");
-  spdlog::info("uplink: {}", resources.ports().uplink);
+  settle(resources, fmt::format("relay {}", config.id));
+  for (const std::string& warning : config.warnings) spdlog::warn("{}", warning);
 
   bool sound = true;
   const auto tend = [&] {
-    sound = sound && fast.tend(monotonic_now()) && slow.tend(monotonic_now());
+    sound = sound && front.tend() && slow.tend(monotonic_now());
     resources.exchange_with_gate();
   };
   // A large AS map takes seconds to read, for which neither a dead child nor the gate may wait.
@@ -143,9 +158,22 @@ int supervise(const std::filesystem::path& config_path, const Judge& judge) {
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, nullptr, &kTick)) {
     const bool reloads = signal == SIGHUP || signal == SIGUSR1;
-    if (reloads && reload(signal, config, judge_aside, resources, fast)) slow.signal(SIGHUP);
+    if (reloads && reload(signal, config, judge_aside, resources, front)) slow.signal(SIGHUP);
     tend();
     if (!sound) return kExitBadInput;
+  }
+  return 0;
+}
+
+int supervise(const settings::FrontConfig& config) {
+  const sigset_t signals = block_signals();
+  Resources resources(config);
+  FrontChildren front(resources.shared());
+  settle(resources, "the front");
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM;
+       signal = sigtimedwait(&signals, nullptr, &kTick)) {
+    if (!front.tend()) return kExitBadInput;
+    resources.exchange_with_gate();
   }
   return 0;
 }

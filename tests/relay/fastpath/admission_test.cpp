@@ -93,6 +93,7 @@ TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
   roster.relays[0].keys.current = next.public_key();
   keyring->load(roster, 0, std::array{relay_key, next});
   now += 2s;
+  joining_keys.push_back(next);
   const auto secret = wire::start_join(wire::Seed{1, 2, 3}, next.public_key()).value();
   const auto join_with = [&](const wire::Session& ticket, const wire::Seed& made_for) {
     wire::Join join{next.public_key().epoch(), keyring->pass_for(kHome, 0, now),
@@ -177,7 +178,7 @@ TEST_F(Admission, AnEavesdropperCannotActAsTheClient) {
 
 TEST_F(Admission, AnUnprovenSenderNeverGetsMoreThanItSent) {
   const store::ValidBlock block = Mint().next(5000);
-  cache.publish(block, {}, true);
+  cache.publish(*block.block(), {}, true);
   cache.announce(Bytes(700), 1, {}, {}, now);
   Caller client = admit(kHome);
   Caller pool = member(pool_key, kHome);
@@ -201,7 +202,7 @@ TEST_F(Admission, AnUnprovenSenderNeverGetsMoreThanItSent) {
   for (const Bytes& datagram : datagrams) {
     for (size_t size = 0; size <= datagram.size(); ++size) {
       Tray tray;
-      path->receive({kElsewhere}, ByteView(datagram).first(size), now, tray);
+      receive(kElsewhere, ByteView(datagram).first(size), tray);
       path->advance(now, tray);
       size_t returned = 0;
       for (const Tray::Item& item : tray.items) returned += item.bytes.size();

@@ -27,7 +27,7 @@ TEST(Cache, NeverLosesTheTipOrMixesBlocksUp) {
     blocks.push_back(mint.next(1000 + random() % 5000));
     const bool is_tip = i == 0 || random() % 8 == 0;
     const Bytes sketch(random() % 100, static_cast<uint8_t>(i));
-    ASSERT_TRUE(cache.publish(blocks[i], sketch, is_tip));
+    ASSERT_TRUE(cache.publish(*blocks[i].block(), sketch, is_tip));
     if (is_tip) tip = i;
     ASSERT_TRUE(holds(cache, blocks[i]) && holds(cache, blocks[tip])) << i;
     EXPECT_TRUE(std::ranges::equal(cache.find(blocks[i]->hash())->sketch, sketch));
@@ -42,7 +42,7 @@ TEST(Cache, KeepsTheNewestOfManySmallBlocksAndTheTip) {
   Cache cache(memory);
   std::vector<store::ValidBlock> blocks;
   for (size_t i = 0; i < Cache::kMaxBlocks + 10; ++i) {
-    cache.publish(blocks.emplace_back(mint.next(0)), {}, i == 0);
+    cache.publish(*blocks.emplace_back(mint.next(0)).block(), {}, i == 0);
   }
   for (size_t i = 0; i < blocks.size(); ++i) EXPECT_EQ(holds(cache, blocks[i]), i == 0 || i > 10);
 }
@@ -52,19 +52,19 @@ TEST(Cache, RefusesWhatCannotFitAndTellsReadersOfAnOverwrite) {
   Bytes memory(Cache::memory_for(5000));
   Cache cache(memory);
   const store::ValidBlock first = mint.next(3000);
-  ASSERT_TRUE(cache.publish(first, {}, false));
+  ASSERT_TRUE(cache.publish(*first.block(), {}, false));
   const Cache::Found found = cache.find(first->hash()).value();
-  EXPECT_FALSE(cache.publish(mint.next(6000), {}, true));
-  EXPECT_TRUE(cache.publish(first, {}, false));
+  EXPECT_FALSE(cache.publish(*mint.next(6000).block(), {}, true));
+  EXPECT_TRUE(cache.publish(*first.block(), {}, false));
   EXPECT_TRUE(cache.intact(found));
   EXPECT_EQ(cache.largest_bytes(), 3000);
-  EXPECT_TRUE(cache.publish(mint.next(3000), {}, true));
+  EXPECT_TRUE(cache.publish(*mint.next(3000).block(), {}, true));
   EXPECT_FALSE(cache.intact(found));
 }
 
 [[noreturn]] void write_for_ever(Cache cache, const std::vector<store::ValidBlock>& blocks) {
   for (uint64_t i = cache.bulletin().edition + 1;; ++i) {
-    cache.publish(blocks[i % blocks.size()], {}, i % 3 == 0);
+    cache.publish(*blocks[i % blocks.size()].block(), {}, i % 3 == 0);
     cache.announce(Bytes(700, static_cast<uint8_t>(i)), i, {}, {}, {});
   }
 }

@@ -11,7 +11,7 @@ class OrderModel {
  public:
   explicit OrderModel(Script script) : script_(script) {
     static const store::ValidBlock usual = Mint().next(kBlockBytes);
-    cache_.publish(usual, {}, true);
+    cache_.publish(*usual.block(), {}, true);
     for (uint32_t i = 0; i < nodes_.size(); ++i) {
       nodes_[i].ticket = {.id = i + 1, .admitted = 100 * (i + 1), .epoch = 1};
       nodes_[i].from = address_number(i);

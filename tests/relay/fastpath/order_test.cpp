@@ -20,7 +20,7 @@ class Ordering : public testing::Test, protected Rig {
   void publish() {
     const store::ValidBlock block = mint.next(size_t{kBlockDatagrams} * wire::kPieceBytes);
     tip = tag_of(block->hash(), block->bytes().size());
-    cache.publish(block, {}, false);
+    cache.publish(*block.block(), {}, false);
     cache.announce({}, 0, {}, {}, now);
   }
   Place take(double blocks, Purpose purpose = Purpose::new_block) {

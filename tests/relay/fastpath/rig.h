@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "fastpath/fast_path.h"
+#include "fastpath/joins.h"
 #include "miner/miner.h"
+#include "store/chain.h"
 #include "store/memory_disk.h"
 
 namespace tessera::fastpath {
@@ -102,6 +104,7 @@ struct Rig {
   const wire::SecretKey relay_key = key_number(1);
   const wire::SecretKey peer_key = key_number(2);
   const wire::SecretKey pool_key = key_number(3);
+  std::vector<wire::SecretKey> joining_keys{relay_key};
   wire::Roster roster{.relays = {{0, {relay_key.public_key()}}, {1, {peer_key.public_key()}}},
                       .pools = {{"pool", {pool_key.public_key()}}}};
 
@@ -126,15 +129,30 @@ struct Rig {
     path.emplace(Setup{*keyring, cache, port, state, order, sizes}, now, wall);
   }
 
+  // A join takes all three of its steps at once.
+  Verdict receive(const wire::Endpoint& from, ByteView datagram, wire::Outbox& outbox) {
+    const wire::Delivery delivery = wire::Delivery::unwrap({from}, datagram);
+    if (wire::type_of(delivery.datagram) != wire::Type::join)
+      return path->receive({from}, datagram, now, outbox);
+    wire::Join join;
+    if (const Verdict form = check_join(*keyring, delivery, now, join); form != Verdict::accepted)
+      return form;
+    const std::optional<wire::Session> agreed = agree_join(joining_keys, join);
+    if (!agreed) return Verdict::forged;
+    wire::Channel{&outbox, {from}, *agreed, true}.send(
+        fastpath::admit(*keyring, state, join, *agreed, state.admission_time(now), from, now));
+    return Verdict::accepted;
+  }
+
   // The immediate answers to a datagram.
   std::vector<Tray::Item> tell(const wire::Endpoint& from, ByteView datagram) {
     Tray tray;
-    path->receive({from}, datagram, now, tray);
+    receive(from, datagram, tray);
     return tray.items;
   }
   Verdict judge(const wire::Endpoint& from, ByteView datagram) {
     Tray tray;
-    return path->receive({from}, datagram, now, tray);
+    return receive(from, datagram, tray);
   }
 
   // Goes through hello and join.

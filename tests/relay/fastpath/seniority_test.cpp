@@ -20,7 +20,7 @@ class Seniors : public testing::Test, protected Rig {
   // Tickets from `hungry` on ask for all of it, and the others for a fiftieth.
   uint32_t next_block(size_t bytes, uint32_t hungry, Duration wait = 4s) {
     const store::ValidBlock block = mint.next(bytes);
-    cache.publish(block, {}, true);
+    cache.publish(*block.block(), {}, true);
     cache.announce({}, 0, {}, block->hash(), now);
     for (uint32_t n = 1; n <= tickets; ++n) {
       seniority.witness({n, n, 1}, now);

@@ -26,7 +26,7 @@ class Serving : public testing::Test, public wire::Outbox, protected Rig {
                                    .share_lines = 4096,
                                    .ticket_slots = 8192})
       : Rig(kPortBytesPerS, chosen) {
-    cache.publish(the_block(), Bytes(10, 4), true);
+    cache.publish(*the_block().block(), Bytes(10, 4), true);
   }
 
   struct Fate {
@@ -65,7 +65,7 @@ class Serving : public testing::Test, public wire::Outbox, protected Rig {
   void publish() {
     const store::ValidBlock block = mint.next(kBlockBytes);
     wanted = block->hash();
-    cache.publish(block, {}, true);
+    cache.publish(*block.block(), {}, true);
     cache.announce({}, 0, {}, {}, now);
   }
 

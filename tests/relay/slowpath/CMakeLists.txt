@@ -1,1 +1,1 @@
-tessera_tests(slowpath tessera_slowpath tessera_miner)
+tessera_tests(slowpath tessera_front tessera_slowpath tessera_miner)

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "fastpath/rig.h"
-#include "slowpath/clients/subscribers.h"
+#include "front/front.h"
+#include "front/subscribers.h"
+#include "slowpath/forecast/forecast.h"
 #include "slowpath/intake/inventory.h"
 
 namespace tessera::slowpath {
@@ -29,6 +31,8 @@ class Precedence : public testing::TestWithParam<uint32_t>, Host, protected fast
   Precedence()
       : Rig(kPortBytesPerS, {.waiting_requests = 1, .share_lines = 4096, .ticket_slots = 65'536}) {
     roster.chain = params;
+    fronts.attach("", slow_end);
+    front.attach(front_end, now);
     std::fill_n(state.cohorts.ends.begin(), fastpath::Cohorts::kSeniorParts, kNextCohort);
     state.cohorts.ends[fastpath::Cohorts::kSeniorParts] = kJunior;
     std::vector<ledger::BlockPtr> blocks = miner.prefix();
@@ -41,12 +45,11 @@ class Precedence : public testing::TestWithParam<uint32_t>, Host, protected fast
   slowpath::Setup setup() {
     return {{std::make_shared<wire::Roster>(roster), 0, {relay_key}},
             chain,
-            cache,
+            fronts,
             *keyring,
             state,
             order,
             port,
-            sent,
             to_peers,
             *this};
   }
@@ -64,8 +67,16 @@ class Precedence : public testing::TestWithParam<uint32_t>, Host, protected fast
   void ask(SlowPath& slow, Caller& asker) {
     prove(asker);
     const wire::Request request{block->hash(), 1, {}, 0, UINT16_MAX, {{0, kBlockBytes}}};
-    slow.receive_from_client({asker.address}, asker.seal(request, wire::Type::archive_request),
-                             now);
+    front.receive(feed::Rank::nodes, {asker.address},
+                  asker.seal(request, wire::Type::archive_request), now);
+    exchange(slow);
+  }
+
+  void exchange(SlowPath& slow) {
+    front_end->in.append(slow_end->out.take(slow_end->out.size()));
+    front.advance(now);
+    slow_end->in.append(front_end->out.take(front_end->out.size()));
+    slow.receive_from_fronts(now);
   }
 
   // Returns how many datagrams of data left for `watched` in the next millisecond.
@@ -76,6 +87,7 @@ class Precedence : public testing::TestWithParam<uint32_t>, Host, protected fast
       done(now);
     }
     slow.advance(now, kWall);
+    exchange(slow);
     return std::ranges::count_if(std::exchange(sent.items, {}), [&](const auto& item) {
       return item.to == watched.address && wire::type_of(item.bytes) == wire::Type::data;
     });
@@ -104,6 +116,12 @@ class Precedence : public testing::TestWithParam<uint32_t>, Host, protected fast
   std::vector<std::pair<std::function<void()>, std::function<void(Instant)>>> jobs;
   transfer::Mempool mempool;
   uint32_t callers = 0;
+  Fronts fronts{{std::make_shared<wire::Roster>(roster)}, *keyring, state, port, {}};
+  front::Context at_front{*keyring, cache, state, order, port, sent};
+  front::Pages pages{cache};
+  front::Front front{at_front};
+  feed::LinePtr front_end = std::make_shared<feed::Line>();
+  feed::LinePtr slow_end = std::make_shared<feed::Line>();
 };
 
 TEST_P(Precedence, AnEldersOldBlockPassesThoseOfACrowd) {
@@ -157,9 +175,7 @@ TEST_P(Precedence, PoolsThatOutbidThemselvesForEverCostFollowersABoundedTraffic)
 }
 
 TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
-  Context context(setup());
-  Forecast forecast(context, mempool);
-  Subscribers subscribers(context, forecast);
+  front::Subscribers subscribers(at_front, pages);
   const std::array nodes{caller(GetParam()), caller(kElder)};
   for (const Caller& node : nodes) {
     subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
@@ -180,9 +196,7 @@ TEST_P(Precedence, ABackupIsToldLaterEvenWhileTipsKeepComing) {
 }
 
 TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
-  Context context(setup());
-  Forecast forecast(context, mempool);
-  Subscribers subscribers(context, forecast);
+  front::Subscribers subscribers(at_front, pages);
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                            {.body_datagrams = kBlockDatagrams}, now);
@@ -194,9 +208,7 @@ TEST_P(Precedence, PushesWaitWhileOthersHaveFilledThePort) {
 }
 
 TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
-  Context context(setup());
-  Forecast forecast(context, mempool);
-  Subscribers subscribers(context, forecast);
+  front::Subscribers subscribers(at_front, pages);
   const Caller node = caller(GetParam());
   subscribers.on_subscribe({&sent, {node.address}, node.session, true}, false,
                            {.body_datagrams = 4, .backup = false}, now);
@@ -208,9 +220,7 @@ TEST_P(Precedence, ANoticeAndItsDataLeaveAsOneTrain) {
 }
 
 TEST_P(Precedence, ACrowdIsToldAfterItsEldersAndGetsLittleData) {
-  Context context(setup());
-  Forecast forecast(context, mempool);
-  Subscribers subscribers(context, forecast);
+  front::Subscribers subscribers(at_front, pages);
   std::vector<wire::Endpoint> elders;
   for (int i = 0; i < 1000; ++i) {
     // 30 elders want data, which takes a fifth of a wave, and 30 only a notice.

@@ -56,6 +56,7 @@ class Supervisor {
     const auto program = bin_ / "supervisor";
     std::filesystem::copy_file(BARE_SUPERVISOR, program);
     std::filesystem::create_symlink(TESSERA_BIN_DIR "/tessera-fast", bin_ / "tessera-fast");
+    std::filesystem::create_symlink(TESSERA_BIN_DIR "/tessera-front", bin_ / "tessera-front");
     bin_.write("tessera-slow", slow_path, 0755);
     const Descriptor log(open(bin_.write("log", "").c_str(), O_WRONLY | O_APPEND));
     pid_ = fork();
@@ -154,7 +155,7 @@ TEST_F(Relay, PassesOutliveTheFastPathAndNoProcessKeepsAPrivilege) {
   EXPECT_EQ(poll(first_pool), Reply::silent);
 
   const pid_t slow = relay.child("sleep");
-  for (const pid_t pid : {relay.pid(), fast, slow}) {
+  for (const pid_t pid : {relay.pid(), fast, relay.child("tessera-front"), slow}) {
     EXPECT_EQ(status_of(pid, "CapPrm"), "0000000000000000");
     EXPECT_EQ(status_of(pid, "NoNewPrivs"), "1");
     EXPECT_EQ(getpgid(pid), getpgrp());

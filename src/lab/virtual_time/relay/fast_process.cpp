@@ -13,7 +13,6 @@ FastProcess::FastProcess(Supervisor& supervisor, Instant start)
       data_(supervisor.outbox(daemon::kDataQueue, RelayPort::WhenFull::wait)) {
   for (const daemon::QueueReader& reader : daemon::kReaders) add_reader(reader);
   for (unsigned i = 0; i < supervisor.config.serving_threads; ++i) {
-    add_reader(daemon::kJoinReader);
     servers_.push_back(&threads.add("fast serve", std::bind_front(&FastProcess::serve, this)));
   }
 }
@@ -48,8 +47,7 @@ size_t FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbox
   Part& machine = supervisor_.hardware.part;
   ReceiveQueue& queue = supervisor_.queue(reader.queue);
   const size_t count = queue.read([&](const wire::Path& path, ByteView datagram, Instant) {
-    const bool joins = wire::type_of(datagram) == wire::Type::join;
-    machine.charge(joins ? model::cost::kFastJoin : model::cost::kFastDatagram);
+    machine.charge(model::cost::kFastDatagram);
     path_.receive(path, datagram, now, outbox);
   });
   if (count > 0 && path_.waiting() > 0) {

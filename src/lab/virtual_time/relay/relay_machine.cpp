@@ -41,6 +41,7 @@ void RelayMachine::strike(const scenario::RelayCondition& condition) {
 
 void RelayMachine::end_all() {
   slow_.reset();
+  front_.reset();
   fast_.reset();
   kernel_drops_ = kernel_drops();
   supervisor_.reset();
@@ -59,6 +60,8 @@ void RelayMachine::restore(const scenario::RelayCondition& condition) {
     child->threads.paused = condition.frozen || condition.paused[part];
   };
   restore_child(fast_, scenario::kFastPart);
+  if (!front_) front_ = std::make_unique<FrontProcess>(*supervisor_, start);
+  front_->threads.paused = condition.frozen;
   restore_child(slow_, scenario::kSlowPart);
   supervisor_->threads.paused = condition.holds_supervisor();
   wake();
@@ -140,7 +143,7 @@ Instant RelayMachine::run(Instant end) {
     Instant turn = kNever;
     for (Threads* threads :
          {supervisor_ ? &supervisor_->threads : nullptr, fast_ ? &fast_->threads : nullptr,
-          slow_ ? &slow_->threads : nullptr}) {
+          front_ ? &front_->threads : nullptr, slow_ ? &slow_->threads : nullptr}) {
       const Instant due = threads != nullptr ? threads->next_turn() : kNever;
       if (due < turn) std::tie(first, turn) = std::pair(threads, due);
     }

@@ -1,13 +1,14 @@
-// A machine that runs a relay in virtual time: its port, its kernel, and the relay's three
+// A machine that runs a relay in virtual time: its port, its kernel, and the relay's four
 // processes, which read the same files as real ones do.
 //
-// Every thread has a core of its own, and so have the kernel's queues. Both children die with the
+// Every thread has a core of its own, and so have the kernel's queues. The children die with the
 // supervisor. The sockets stay open, and fill, while only a child is down or paused.
 #pragma once
 
 #include "scenario/mesh_inlet.h"
 #include "scenario/relay_condition.h"
 #include "virtual_time/relay/fast_process.h"
+#include "virtual_time/relay/front_process.h"
 #include "virtual_time/relay/slow_process.h"
 
 namespace tessera::virtual_time {
@@ -64,6 +65,7 @@ class RelayMachine final : public Part {
   Duration& kernel_busy_ = hardware_.busy["kernel"];
   std::unique_ptr<Supervisor> supervisor_;
   std::unique_ptr<FastProcess> fast_;
+  std::unique_ptr<FrontProcess> front_;
   std::unique_ptr<SlowProcess> slow_;
 };
 

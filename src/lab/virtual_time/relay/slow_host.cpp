@@ -29,6 +29,11 @@ SlowHost::SlowHost(Supervisor& supervisor, Threads& threads, Thread& loop)
     lanes_[i].thread = &threads.add(
         kNames.at(i), [this, i](Thread&, Instant now) { return work(lanes_[i], now); });
   }
+  while (joiners_.size() < supervisor.config.serving_threads) {
+    Lane& lane = joiners_.emplace_back();
+    lane.thread =
+        &threads.add("slow joins", [this, &lane](Thread&, Instant now) { return work(lane, now); });
+  }
 }
 
 store::Chain& SlowHost::open_chain() {
@@ -44,6 +49,14 @@ store::Chain& SlowHost::open_chain() {
 
 void SlowHost::run(Worker worker, std::function<void()> work, Done done) {
   add(lanes_.at(static_cast<size_t>(worker)), std::move(work), std::move(done));
+}
+
+void SlowHost::run_joins(size_t count, std::function<void()> work, Done done) {
+  const auto charged = [this, count, work = std::move(work)] {
+    hardware_.part.charge(static_cast<int64_t>(count) * cost::kJoin);
+    work();
+  };
+  add(joiners_[join_jobs_++ % joiners_.size()], charged, std::move(done));
 }
 
 void SlowHost::add(Lane& lane, std::function<void()> work, Done done) {

@@ -32,6 +32,8 @@ class SlowHost final : public slowpath::Host {
   Bytes stored_certificate() const { return read_whole(kCertificate); }
   const daemon::StageTimes& stage_times() const { return stage_times_; }
 
+  // For slowpath::Fronts.
+  void run_joins(size_t count, std::function<void()> work, Done done);
   void run(Worker worker, std::function<void()> work, Done done) override;
   void on_given(const ledger::Hash& block, Instant last_byte) override;
   void on_coded(size_t body_bytes) override;
@@ -82,6 +84,8 @@ class SlowHost final : public slowpath::Host {
   daemon::StageTimes stage_times_;
   Instant turn_;
   std::array<Lane, 5> lanes_;  // by Worker, and then those for the candidate and for memos
+  std::deque<Lane> joiners_;
+  size_t join_jobs_ = 0;
   std::multimap<Instant, Done> mail_;
 };
 

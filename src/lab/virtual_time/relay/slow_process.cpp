@@ -9,8 +9,6 @@
 namespace tessera::virtual_time {
 namespace {
 
-using supervisor::kSlowQueues;
-
 constexpr Duration kOpeningTurn = 10ms;
 
 }  // namespace
@@ -20,18 +18,16 @@ SlowProcess::SlowProcess(Supervisor& supervisor, Instant start)
       supervisor_(supervisor),
       machine_(supervisor.hardware.part),
       loop_(threads.add("slow loop", [this](Thread&, Instant now) { return take_turn(now); })),
-      clients_(machine_, supervisor.outbox(kSlowQueues.front()), supervisor.config.serving_threads,
-               supervisor.hardware.busy["slow send"]),
       mesh_(supervisor.mesh_outbox()),
-      host_(supervisor, threads, loop_) {
+      host_(supervisor, threads, loop_),
+      fronts_(identity(), supervisor.keyring, supervisor.shared.fast, supervisor.shared.port,
+              std::bind_front(&SlowHost::run_joins, &host_)) {
   threads.add("slow opening", [this](Thread&, Instant now) { return open(now); });
-  for (const gate::Queue queue : kSlowQueues) supervisor.queue(queue).readers = {&loop_};
   supervisor.mesh_queue().readers = {&loop_};
   supervisor.slow_loop = &loop_;
 }
 
 SlowProcess::~SlowProcess() {
-  for (const gate::Queue queue : kSlowQueues) supervisor_.queue(queue).readers.clear();
   supervisor_.mesh_queue().readers.clear();
   supervisor_.slow_loop = nullptr;
 }
@@ -50,20 +46,28 @@ Instant SlowProcess::open(Instant /*now*/) {
 
 Instant SlowProcess::listen_while_opening(Instant now) {
   witnesses_->advance(now);
-  bool more = false;
-  for (const gate::Queue queue : kSlowQueues) {
-    supervisor_.queue(queue).read(
-        std::bind_front(&slowpath::EarlyWitnesses::receive, &*witnesses_));
-    more |= !supervisor_.queue(queue).empty();
+  if (feed_) feed_->read(now);
+  witnesses_->receive(now);
+  host_.deliver_mail(now);
+  return std::min({now + kOpeningTurn, opened_at_, host_.next_mail()});
+}
+
+Instant SlowProcess::take_turn(Instant now) {
+  if (supervisor_.door) {
+    feed_ = std::move(supervisor_.door);
+    feed_->reader = &loop_;
+    fronts_.attach("", feed_->line);
   }
-  return more ? now : std::min(now + kOpeningTurn, opened_at_);
+  const Instant next = step(now);
+  if (!feed_) return next;
+  feed_->write();
+  return std::min(next, feed_->next_arrival());
 }
 
 // Reading and advancing are turns of their own, so that advance() is told the time after reading.
-Instant SlowProcess::take_turn(Instant now) {
+Instant SlowProcess::step(Instant now) {
   host_.begin_turn(now);
-  if (!has_read_) clients_.flush();
-  if (!witnesses_) witnesses_.emplace(identity(), supervisor_.cache, supervisor_.keyring, now);
+  if (!witnesses_) witnesses_.emplace(identity(), fronts_, now);
   if (now < opened_at_) return listen_while_opening(now);
   if (!has_read_ && has_input(now)) {
     read(now);
@@ -77,23 +81,24 @@ Instant SlowProcess::take_turn(Instant now) {
 
 bool SlowProcess::has_input(Instant now) {
   return !supervisor_.mesh_queue().empty() || host_.next_mail() <= now ||
-         std::ranges::any_of(kSlowQueues,
-                             [&](gate::Queue queue) { return !supervisor_.queue(queue).empty(); });
+         (feed_ && feed_->next_arrival() <= now);
 }
 
 void SlowProcess::read(Instant now) {
-  const auto drain = [&](ReceiveQueue& queue, size_t batches, auto receive) {
-    const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
-      machine_.charge(model::cost::kSlowDatagram +
-                      model::cost::kSlowReceivedByte.of(datagram.size()));
-      std::invoke(receive, *logic_, path, datagram, arrived);
-    };
-    while (batches-- > 0 && !queue.empty()) queue.read(take);
+  const auto charge = [&](size_t bytes) {
+    machine_.charge(model::cost::kSlowDatagram + model::cost::kSlowReceivedByte.of(bytes));
   };
-  drain(supervisor_.mesh_queue(), daemon::kMeshBatches, &slowpath::SlowPath::receive_from_peer);
-  for (size_t i = 0; i < kSlowQueues.size(); ++i) {
-    drain(supervisor_.queue(kSlowQueues[i]), daemon::kClientBatches[i],
-          &slowpath::SlowPath::receive_from_client);
+  const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+    charge(datagram.size());
+    logic_->receive_from_peer(path, datagram, arrived);
+  };
+  for (size_t batch = 0; batch < daemon::kMeshBatches; ++batch) supervisor_.mesh_queue().read(take);
+  if (feed_ && feed_->read(now) > 0) {
+    feed::Stream copy;
+    copy.append(feed_->line->in.bytes());
+    while (const std::optional<feed::Frame> frame = copy.take_frame())
+      charge(frame->payload.size());
+    logic_->receive_from_fronts(now);
   }
   host_.deliver_mail(now);
 }
@@ -103,18 +108,18 @@ Instant SlowProcess::advance(Instant now) {
     const settings::RelayConfig& config = supervisor_.config;
     daemon::keep_roster(config);
     clock_skew_ = config.lab.clock_skew;
+    fronts_.reload(identity());
     if (logic_) {
       logic_->reload(identity(), now);
     } else {
       witnesses_->advance(now);
       logic_.emplace(slowpath::Setup{.identity = identity(),
                                      .chain = *chain_,
-                                     .cache = supervisor_.cache,
+                                     .fronts = fronts_,
                                      .keyring = supervisor_.keyring,
                                      .fast = supervisor_.shared.fast,
                                      .order = supervisor_.order,
                                      .port = supervisor_.shared.port,
-                                     .clients = clients_,
                                      .mesh = mesh_,
                                      .host = host_,
                                      .seed = supervisor_.hardware.dice.roll(),
@@ -136,8 +141,8 @@ std::string SlowProcess::metrics(Instant now) const {
   const settings::RelayConfig& config = supervisor_.config;
   daemon::Status status =
       daemon::make_status(config, logic_->report(now), supervisor_.shared, chain_,
-                          clients_.buffer().failures + mesh_.buffer().failures, host_.stage_times(),
-                          daemon::disk_of(config.data_dir));
+                          supervisor_.shared.front_send_failures + mesh_.buffer().failures,
+                          host_.stage_times(), daemon::disk_of(config.data_dir));
   daemon::add_summary(status, summary_of(logic_->overview(), now));
   return daemon::page("/metrics", status, host_.stage_times()).body;
 }

@@ -23,6 +23,7 @@ class SlowProcess {
   slowpath::Identity identity() const;
   Instant open(Instant now);
   Instant take_turn(Instant now);
+  Instant step(Instant now);
   Instant listen_while_opening(Instant now);
   void read(Instant now);
   Instant advance(Instant now);
@@ -31,9 +32,10 @@ class SlowProcess {
   Supervisor& supervisor_;
   Part& machine_;
   Thread& loop_;
-  CrewOutbox clients_;
   RelayPort::Outbox mesh_;
   SlowHost host_;
+  slowpath::Fronts fronts_;
+  std::unique_ptr<FeedEnd> feed_;
   store::Chain* chain_ = nullptr;
   Instant opened_at_ = kNever;
   std::optional<slowpath::EarlyWitnesses> witnesses_;

@@ -11,7 +11,7 @@ Supervisor::Supervisor(Hardware& its_hardware, const std::filesystem::path& conf
       threads(hardware.part, hardware.busy, start),
       config(settings::load_relay_config(config_file)),
       keyring(Reader(hardware.dice.seed()).get<wire::Secret>()),
-      cache_memory(supervisor::cache_bytes(config)),
+      cache_memory(supervisor::cache_bytes()),
       listed_(*config.roster->find(config.id)),
       thread_(threads.add("supervisor", [this](Thread&, Instant now) { return take_turn(now); })) {
   while (queues_.size() < kSockets) queues_.emplace_back(hardware.part);

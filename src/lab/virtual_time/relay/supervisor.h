@@ -5,6 +5,7 @@
 #include "check/history.h"
 #include "store/signature_cache.h"
 #include "supervisor/resources.h"
+#include "virtual_time/relay/feed_end.h"
 #include "virtual_time/relay/native_gate.h"
 #include "virtual_time/relay/sockets.h"
 
@@ -57,8 +58,9 @@ class Supervisor {
   Threads threads;
   settings::RelayConfig config;
   uint64_t reloads = 0;
-  supervisor::SharedState shared{
-      .limits = supervisor::limits_for(config, config.uplink_mbit.value_or(0))};
+  supervisor::SharedState shared{.limits =
+                                     supervisor::limits_for(config, config.uplink_mbit.value_or(0),
+                                                            config.roster->chain.block_interval_s)};
   std::vector<fastpath::ShareLine> accounts{shared.limits.fast.share_lines};
   fastpath::Keyring keyring;
   Bytes cache_memory;
@@ -67,6 +69,8 @@ class Supervisor {
   uint64_t socket_drops = 0;
   // Of the slow path, which is told of each reload.
   Thread* slow_loop = nullptr;
+  // Where the front leaves the slow path's end of a new feed.
+  std::unique_ptr<FeedEnd> door;
 
  private:
   Instant take_turn(Instant now);

@@ -39,19 +39,28 @@ void Announcer::fall_silent() {
   silence_ = silence;
   current_.reset();
   unpushed_.clear();
-  subscribers_.stop_telling();
-  context_.cache.fall_silent(silence);
+  context_.fronts.fall_silent(silence);
+}
+
+void Announcer::tell(ByteView announcement, const ledger::Work& work, std::optional<Arrival> tip) {
+  if (tip) {
+    for (const ledger::BlockTx& transaction : tip->prepared->block()->transactions())
+      tip->is_public.push_back(forecast_.is_candidate(transaction.wtxid) ? 1 : 0);
+  }
+  context_.fronts.tell(announcement, work, tip);
 }
 
 void Announcer::sign(const wire::Holdings& holdings, Instant now) {
+  const feed::Vitals fronts = context_.fronts.total(now);
+  const auto own_mbit =
+      static_cast<uint32_t>(context_.port.ceiling() / transfer::mbit_to_bytes_per_s(1));
   wire::Announcement next{.relay = context_.identity.id,
                           .seq = floor_.next_seq(),
                           .time_ms = context_.wall.time_since_epoch().count(),
                           .heard = mesh_.heard_mask(),
                           .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
-                          .port_mbit = static_cast<uint32_t>(context_.port.ceiling() /
-                                                             transfer::mbit_to_bytes_per_s(1)),
-                          .crowded = load_.crowded(now),
+                          .port_mbit = std::max(fronts.port_mbit, own_mbit),
+                          .crowded = fronts.crowded,
                           .holdings = holdings};
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
   const bool new_tip = !current_ || current_->holdings.work != holdings.work;
@@ -60,21 +69,22 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   const auto tip_age = std::chrono::ceil<std::chrono::milliseconds>(now - tip_since_);
   next.edition = current_ ? current_->edition : 0;
   const bool clock_stepped = abs(wire::tip_age(next) - tip_age) > kClockSlack;
-  const bool changed =
-      new_blocks || clock_stepped || current_->holdings.side_count != holdings.side_count ||
-      current_->heard != next.heard || current_->crowded != next.crowded || reissue_;
+  const bool changed = new_blocks || clock_stepped ||
+                       current_->holdings.side_count != holdings.side_count ||
+                       current_->heard != next.heard || current_->crowded != next.crowded ||
+                       current_->port_mbit != next.port_mbit || reissue_;
   if (changed) next.edition = wire::dated_edition(context_.random(), context_.wall - tip_age);
   if (changed) context_.host.on_announced(next);
 
   const ledger::Hash tip = holdings.tip.header.hash();
   Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
-  context_.cache.announce(
+  context_.fronts.announce(
       bytes, next.edition, holdings.work, tip, now,
       lag_.behind() ? std::optional(wire::Behind{lag_.peers_height()}) : std::nullopt);
   mesh_.on_announced(bytes, next.edition);
   std::erase_if(unpushed_, [&](const transfer::ParcelPtr& parcel) {
     const bool announced = parcel->manifest.work <= holdings.work;
-    if (announced) subscribers_.push(*parcel, now);
+    if (announced) context_.fronts.push(*parcel);
     return announced;
   });
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.
@@ -82,10 +92,8 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   const bool new_rival = rival_ && std::ranges::count(holdings.sides, rival_->prepared->hash()) > 0;
   if (untold_ && (new_tip || new_rival || now >= told_at_ + kSideWaveGap)) {
     if (arrival_ && arrival_->prepared->hash() != tip) arrival_.reset();
-    if (new_tip || !new_rival)
-      subscribers_.tell(bytes, holdings.work, std::exchange(arrival_, std::nullopt), now);
-    if (new_rival)
-      subscribers_.tell(bytes, holdings.work, std::exchange(rival_, std::nullopt), now);
+    if (new_tip || !new_rival) tell(bytes, holdings.work, std::exchange(arrival_, std::nullopt));
+    if (new_rival) tell(bytes, holdings.work, std::exchange(rival_, std::nullopt));
     untold_ = false;
     told_at_ = now;
   }

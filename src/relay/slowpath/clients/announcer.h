@@ -1,10 +1,9 @@
-// Signs the relay's one announcement, keeps it fresh in the cache, and has subscribers told of it.
+// Signs the relay's one announcement, keeps it fresh at the fronts, and has subscribers told of it.
 // No work is announced before the floor on disk covers it, and nothing while the tip is damaged: a
 // pool with a hidden address takes an announcement for a receipt.
 #pragma once
 
-#include "slowpath/clients/load.h"
-#include "slowpath/clients/subscribers.h"
+#include "slowpath/forecast/forecast.h"
 #include "slowpath/mesh/lag.h"
 #include "slowpath/mesh/resync.h"
 
@@ -13,15 +12,14 @@ namespace tessera::slowpath {
 class Announcer {
  public:
   Announcer(Context& context, const Inventory& inventory, Mesh& mesh, Floor& floor,
-            const Resync& resync, Lag& lag, Subscribers& subscribers, const Load& load)
+            const Resync& resync, Lag& lag, const Forecast& forecast)
       : context_(context),
         inventory_(inventory),
         mesh_(mesh),
         floor_(floor),
         resync_(resync),
-        subscribers_(subscribers),
         lag_(lag),
-        load_(load) {}
+        forecast_(forecast) {}
 
   // Signs the manifest of a block that has just been accepted.
   void make_parcel(Arrival& arrival, const ledger::Entry& entry);
@@ -41,6 +39,7 @@ class Announcer {
 
  private:
   void fall_silent();
+  void tell(ByteView announcement, const ledger::Work& work, std::optional<Arrival> tip);
   void sign(const wire::Holdings& holdings, Instant now);
 
   Context& context_;
@@ -48,9 +47,8 @@ class Announcer {
   Mesh& mesh_;
   Floor& floor_;
   const Resync& resync_;
-  Subscribers& subscribers_;
   Lag& lag_;
-  const Load& load_;
+  const Forecast& forecast_;
   std::optional<wire::Announcement> current_;
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;

@@ -96,9 +96,7 @@ void Archive::warm_cache() {
   for (const ledger::Hash& hash : hashes) {
     load({hash},
          [this, hash](const store::ValidBlock& block, const transfer::PreparedBlockPtr& prepared) {
-           context_.cache.publish(block, prepared->bytes(wire::Part::sketch),
-                                  hash == inventory_.tip().hash,
-                                  prepared->bytes(wire::Part::body_repair));
+           context_.fronts.publish(block, *prepared, hash == inventory_.tip().hash);
          });
   }
 }

@@ -33,7 +33,7 @@ Instant Attester::advance(bool current, const ledger::Work& awaited, Instant now
     held_for_ = awaited;
   }
   if (held_) {
-    const fastpath::Bulletin bulletin = context_.cache.bulletin();
+    const fastpath::Bulletin& bulletin = context_.fronts.bulletin();
     if (current && bulletin.advertising(now)) {
       const auto announcement = *wire::peek<wire::Announcement>(bulletin.announcement());
       if (announcement.holdings.work < std::min(held_for_, awaited)) return kNever;

@@ -80,17 +80,12 @@ void Forecast::add_page(const ledger::BlockPtr& page, Instant now) {
          page_bytes_ + page->bytes().size() > wire::kMostForecastBytes) {
     drop_oldest(now);
   }
-  uint32_t position = 0;
-  for (const ledger::BlockTx& transaction : contents(*page)) {
-    Places& places = places_[transfer::brief_id(transaction.wtxid)];
-    places = {Place{end(), ++position}, places[0]};
-  }
+  context_.fronts.add_page(end(), page);
   const size_t bytes = page->bytes().size();
-  pages_.push_back({std::make_shared<transfer::PreparedBlock>(page), bytes});
+  pages_.push_back({page, bytes});
   page_bytes_ += bytes;
   credit_ -= static_cast<double>(bytes);
   waiting_bytes_ += bytes;
-  context_.cache.publish_page(*pages_.back().prepared);
   context_.count("forecast_pages");
   context_.events["forecast_bytes"] += bytes;
 }
@@ -110,22 +105,13 @@ void Forecast::retire_first(Instant now) {
   Page& retired = pages_[first_++ - oldest_];
   retired.kept_until = now + kRetiredKept;
   waiting_bytes_ -= std::exchange(retired.waiting_bytes, 0);
-  for (const ledger::BlockTx& transaction : contents(*retired.prepared->block())) {
+  for (const ledger::BlockTx& transaction : contents(*retired.block)) {
     candidates_.release(transaction.wtxid);
   }
 }
 
 void Forecast::drop_oldest(Instant now) {
   if (first_ == oldest_) retire_first(now);
-  for (const ledger::BlockTx& transaction : contents(page(oldest_))) {
-    const auto places = places_.find(transfer::brief_id(transaction.wtxid));
-    if (places == places_.end()) continue;
-    if (places->second[0].page == oldest_) {
-      places_.erase(places);
-    } else if (places->second[1].page == oldest_) {
-      places->second[1] = {};
-    }
-  }
   page_bytes_ -= page(oldest_).bytes().size();
   pages_.pop_front();
   ++oldest_;
@@ -185,35 +171,6 @@ Instant Forecast::advance(size_t followers, Instant now) {
   if (!chosen.empty() && !bulk) page_rate_.charge(1, now);
   add_pages(chosen, now);
   return kNever;
-}
-
-uint32_t Forecast::first_lacking(const wire::PageRange& held) const {
-  return held.forecast == id_ ? std::clamp(held.end, first_, end()) : first_;
-}
-
-wire::PageList Forecast::list_from(uint32_t start) const {
-  wire::PageList list{.current = current(),
-                      .oldest = oldest_,
-                      .waiting_bytes = static_cast<uint32_t>(waiting_bytes_),
-                      .start = std::max(start, first_)};
-  for (uint32_t number = list.start; number < end() && list.pages.size() < list.pages.capacity();) {
-    list.pages.push_back(transfer::page_info(at(number++).prepared->info()));
-  }
-  return list;
-}
-
-void Forecast::keep_cached(const wire::PageList& list) {
-  for (uint32_t i = 0; i < list.pages.size(); ++i) {
-    context_.cache.publish_page(*at(list.start + i).prepared);
-  }
-}
-
-const Forecast::Places* Forecast::places_of(const ledger::Hash& wtxid) const {
-  const auto found = places_.find(transfer::brief_id(wtxid));
-  if (found == places_.end()) return nullptr;
-  // Someone may have ground two transactions to one brief id.
-  const Place& place = found->second[0];
-  return page(place.page).transactions()[place.position].wtxid == wtxid ? &found->second : nullptr;
 }
 
 }  // namespace tessera::slowpath

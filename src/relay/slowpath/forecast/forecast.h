@@ -1,4 +1,4 @@
-// A relay's forecast: the transactions that Candidates chooses, on numbered pages in the cache.
+// A relay's forecast: the transactions that Candidates chooses, on numbered pages at the fronts.
 //
 // Pages never change, so a follower fetches each once. The current ones are those that a new
 // follower should fetch. The first are retired when blocks have used up three quarters of them, or
@@ -19,13 +19,6 @@ namespace tessera::slowpath {
 
 class Forecast {
  public:
-  struct Place {
-    uint32_t page = UINT32_MAX;
-    uint32_t position = 0;
-  };
-  // The last two on which a transaction was put, the later first.
-  using Places = std::array<Place, 2>;
-
   Forecast(Context& context, const transfer::Mempool& mempool);
 
   // A transaction enters when it has had all three calls, the first first.
@@ -38,29 +31,21 @@ class Forecast {
   // pages.
   Instant advance(size_t followers, Instant now);
 
-  wire::PageRange current() const { return {id_, first_, end()}; }
-  // The first current page that a follower with these lacks.
-  uint32_t first_lacking(const wire::PageRange& held) const;
-  wire::PageList list_from(uint32_t start) const;
-  // Puts a list's pages back in the cache, if blocks have pushed them out.
-  void keep_cached(const wire::PageList& list);
-
-  // Null if it is on no page.
-  const Places* places_of(const ledger::Hash& wtxid) const;
-  const ledger::Block& page(uint32_t number) const { return *at(number).prepared->block(); }
-  ByteView sketch(uint32_t number) const { return at(number).prepared->bytes(wire::Part::sketch); }
+  feed::Outlook outlook() const {
+    return {{id_, first_, end()}, oldest_, static_cast<uint32_t>(waiting_bytes_)};
+  }
   // Whether it was sent ahead as public, and so is in most mempools.
   bool is_candidate(const ledger::Hash& wtxid) const { return candidates_.contains(wtxid); }
 
  private:
   struct Page {
-    transfer::PreparedBlockPtr prepared;
+    ledger::BlockPtr block;
     size_t waiting_bytes = 0;  // 0 once retired
     Instant kept_until = kNever;
   };
 
   uint32_t end() const { return oldest_ + static_cast<uint32_t>(pages_.size()); }
-  const Page& at(uint32_t number) const { return pages_[number - oldest_]; }
+  const ledger::Block& page(uint32_t number) const { return *pages_[number - oldest_].block; }
   void note_fresh(size_t bytes, Instant now);
   void earn(double capacities);
   void add_pages(std::span<const ledger::TxPtr> transactions, Instant now);
@@ -78,7 +63,6 @@ class Forecast {
   uint32_t first_ = 0;
   size_t page_bytes_ = 0;
   size_t waiting_bytes_ = 0;
-  boost::unordered_flat_map<uint64_t, Places> places_;
 
   std::vector<ledger::BlockPtr> accepted_;
   size_t fresh_bytes_ = 0;  // since the last choice

@@ -162,11 +162,10 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   // It answers to the address that asks, and may have lost its way to the one that it used first.
   if (sender.proven) {
     offerer.source->channel.path = channel.path;
-    offerer.pass = sender.pass;
+    offerer.proven_until = sender.proven_until;
   }
   // Requests are larger than offers, so they go only to an address whose pass still holds.
-  offerer.source->usable =
-      offerer.pass && context_.keyring.accepts(*offerer.pass, channel.path.remote, key.first, now);
+  offerer.source->usable = now < offerer.proven_until;
   offerer.party = Party::of(sender, channel.path.remote);
   offerer.last_offer = now;
   return offerer;

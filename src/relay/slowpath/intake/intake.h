@@ -56,7 +56,7 @@ class Intake {
   struct Offerer {
     transfer::SourcePtr source;
     Party party;
-    std::optional<wire::Pass> pass;  // the last that was valid
+    Instant proven_until = kLongAgo;  // by its last valid pass
     std::string name;
     Instant last_offer;
     uint64_t nonce = 0;  // of that

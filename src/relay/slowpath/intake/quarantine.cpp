@@ -359,7 +359,9 @@ void Quarantine::validate(Item& item, Instant started) {
         if (record && outcomes->front().block) floor_.on_stored(*record);
         on_outcomes(*outcomes, now);
       });
-  if (owner_.announces()) code_meanwhile(item);
+  if (!owner_.announces()) return;
+  code_meanwhile(item);
+  context_.fronts.stage(*item.arrival.prepared);
 }
 
 // Blocks of a run beyond the last outcome wait again.
@@ -419,9 +421,7 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
     child->waits_because.clear();
   }
   inventory_.add(entry);
-  context_.cache.publish(*outcome.block, arrival.prepared->bytes(wire::Part::sketch),
-                         &entry == &inventory_.tip(),
-                         arrival.prepared->bytes(wire::Part::body_repair));
+  context_.fronts.publish(*outcome.block, *arrival.prepared, &entry == &inventory_.tip());
   context_.count("accepted");
   context_.host.on_held(entry);
   context_.host.on_timed(stages);

@@ -23,9 +23,10 @@
 #include <deque>
 #include <ranges>
 
-#include "slowpath/clients/subscribers.h"
+#include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
 #include "slowpath/mesh/floor.h"
+#include "transfer/serve/send_queue.h"
 
 namespace tessera::slowpath {
 

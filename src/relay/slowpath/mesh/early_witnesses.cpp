@@ -13,24 +13,25 @@ std::optional<wire::PublicKey> signer_among(const Identity& identity, ByteView a
   return std::nullopt;
 }
 
-EarlyWitnesses::EarlyWitnesses(Identity identity, fastpath::Cache& cache,
-                               const fastpath::Keyring& keyring, Instant now)
+EarlyWitnesses::EarlyWitnesses(Identity identity, Fronts& fronts, Instant now)
     : identity_(std::move(identity)),
-      keyring_(keyring),
+      fronts_(fronts),
       witnessed_{.since = now},
-      last_advance_(now) {
-  cache.fall_silent({});
-}
+      last_advance_(now) {}
 
 void EarlyWitnesses::advance(Instant now) {
   if (now - std::exchange(last_advance_, now) > kLongPause) witnessed_.since = now;
 }
 
-void EarlyWitnesses::receive(const wire::Path& path, ByteView datagram, Instant now) {
-  const wire::Delivery delivery = wire::Delivery::unwrap(path, datagram);
+void EarlyWitnesses::receive(Instant now) {
+  fronts_.receive(std::bind_front(&EarlyWitnesses::take, this), [](const wire::Usage&) {}, now);
+}
+
+void EarlyWitnesses::take(const feed::Datagram& passed) {
+  const wire::Delivery delivery = wire::Delivery::unwrap(passed.path, passed.bytes);
   if (wire::type_of(delivery.datagram) != wire::Witness::kType) return;
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(delivery.datagram);
-  const auto sender = sealed ? keyring_.open_delivered(*sealed, delivery, now) : std::nullopt;
+  const auto sender = sealed ? fronts_.open(*sealed, delivery, passed) : std::nullopt;
   if (!sender || !sender->proven) return;
   wire::dispatch(*sealed, [&](const wire::Witness& witness) {
     const auto shown = wire::peek<wire::Announcement>(witness.announcement);

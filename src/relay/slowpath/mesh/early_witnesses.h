@@ -6,7 +6,7 @@
 // check.
 #pragma once
 
-#include "slowpath/slow_path.h"
+#include "slowpath/clients/fronts.h"
 
 namespace tessera::slowpath {
 
@@ -19,19 +19,20 @@ std::optional<wire::PublicKey> signer_among(const Identity& identity, ByteView a
 
 class EarlyWitnesses {
  public:
-  // Withdraws whatever the last run left in the cache. `keyring` must outlive it.
-  EarlyWitnesses(Identity identity, fastpath::Cache& cache, const fastpath::Keyring& keyring,
-                 Instant now);
+  // `fronts` must outlive it.
+  EarlyWitnesses(Identity identity, Fronts& fronts, Instant now);
 
-  // It must be given every datagram from clients until the slow path takes them.
-  void receive(const wire::Path& path, ByteView datagram, Instant now);
+  // Takes what the fronts have brought, until the slow path does.
+  void receive(Instant now);
   // Several times a second. After a long pause the listening starts again.
   void advance(Instant now);
   const Witnessed& witnessed() const { return witnessed_; }
 
  private:
+  void take(const feed::Datagram& passed);
+
   Identity identity_;
-  const fastpath::Keyring& keyring_;
+  Fronts& fronts_;
   Witnessed witnessed_;
   Instant last_advance_;
   std::pair<ledger::Work, uint64_t> highest_;  // work and seq

@@ -157,6 +157,7 @@ Instant Resync::advance(bool validating, Instant now) {
   context_.chain.limit_base(highest_safe_base(inventory_, mesh_, !done()));
   if (done()) return kNever;
   validating_ = validating;
+  listens_until_ = std::max(listens_until_, context_.fronts.complete_since() + kListen);
   if (now >= inquire_at_) inquire(now);
   silent_because_ = obstacle(now);
   if (done()) {

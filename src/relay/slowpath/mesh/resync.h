@@ -1,8 +1,8 @@
 // The restart rule: when a relay may advertise a tip, so that it never announces less than before.
 //
 // After a start, a long pause, or a witness that contradicts its disk, it is silent until:
-//   1. it has listened for a poll period, so that clients can show its earlier announcements
-//      (that begins while the store opens: see early_witnesses.h);
+//   1. it has listened for a poll period at each front that has come, so that clients can show its
+//      earlier announcements (that begins while the store opens: see early_witnesses.h);
 //   2. every peer has answered a fresh inquiry; or its disk is trusted, and an advertising peer or
 //      half of the roster has;
 //   3. it holds at least the work of its floor, and of each answering peer's tip, unless that tip

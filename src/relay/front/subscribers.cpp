@@ -1,9 +1,9 @@
-#include "slowpath/clients/subscribers.h"
+#include "front/subscribers.h"
 
 #include "transfer/coding/packer.h"
 #include "transfer/fetch/source.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 namespace {
 
 using fastpath::Order;
@@ -57,7 +57,7 @@ void send_recipe_notice(wire::Channel& channel, ByteView announcement, uint32_t 
 
 }  // namespace
 
-Subscribers::Subscribers(Context& context, Forecast& forecast)
+Subscribers::Subscribers(Context& context, Pages& forecast)
     : context_(context),
       forecast_(forecast),
       followers_(context, forecast),
@@ -84,22 +84,29 @@ void Subscribers::on_pushed(const wire::Channel& to, const transfer::Cargo& carg
   context_.port.on_sent(datagrams);
 }
 
-void Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
+bool Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
                                const wire::Subscribe& terms, Instant now, bool carried) {
   const wire::Credential& credential = channel.session.credential;
   Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife, carried};
   subscriber.terms.body_datagrams =
       std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
   if (pool) {
-    if (pools_.insert_or_assign(key_of(channel, true), subscriber).second)
-      limit_sites(credential.id);
-    return;
+    const bool is_new = pools_.insert_or_assign(key_of(channel, true), subscriber).second;
+    if (is_new) limit_sites(credential.id);
+    return is_new;
   }
   subscriber.terms.damaged_pieces = 0;
-  if (nodes_.contains(credential.id) ||
-      (nodes_.size() < context_.limits.subscribers && credential.admitted <= admitted_limit_)) {
-    nodes_.insert_or_assign(credential.id, subscriber);
-  }
+  const bool has_room =
+      nodes_.size() < context_.limits.subscribers && credential.admitted <= admitted_limit_;
+  return (has_room || nodes_.contains(credential.id)) &&
+         nodes_.insert_or_assign(credential.id, subscriber).second;
+}
+
+void Subscribers::remove(const wire::Credential& client, const wire::Endpoint& address) {
+  const bool pool = client.epoch == 0;
+  const uint64_t key = key_of({.path = {address}, .session = {client}}, pool);
+  (pool ? pools_ : nodes_).erase(key);
+  followers_.remove(key);
 }
 
 void Subscribers::limit_sites(uint64_t pool) {
@@ -163,7 +170,7 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
   const uint32_t tail = plan ? PushPlans::tail_bytes(subscriber.terms, *plan) : 0;
   const uint32_t recipe = plan ? plan->recipe_bytes() : 0;
   const auto rival = recipe > 0 ? news_->plans->rival_notice(recipe) : std::nullopt;
-  if (recipe > 0) context_.count("recipes_pushed");
+  if (recipe > 0) ++recipes_pushed_;
   // Where one relay is the first to tell, a lost notice would cost most.
   const bool first_to_tell = &queue == &to_nodes_ && !subscriber.terms.backup;
   const bool twice = datagrams > 0 || (first_to_tell && has_spare_notices(now));
@@ -313,4 +320,4 @@ Instant Subscribers::advance(Instant now) {
   return std::min(next, followers_.advance(wave, now));
 }
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

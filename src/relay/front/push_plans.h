@@ -8,16 +8,16 @@
 // sent most of those with the tip. Other subscribers get nothing.
 #pragma once
 
-#include "slowpath/forecast/forecast.h"
-#include "slowpath/intake/arrival.h"
+#include "front/context.h"
+#include "front/pages.h"
 #include "transfer/serve/transmission.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 
-// The forecast must not advance while this lasts.
+// The pages must not catch up while this lasts.
 class PushPlans {
  public:
-  PushPlans(Arrival tip, const Forecast& forecast);
+  PushPlans(Arrival tip, const Pages& forecast);
 
   // Null if nothing is to be sent. `follow` may be null.
   transfer::SendPlanPtr full(const wire::Subscribe& terms, const wire::Follow* follow, bool pool);
@@ -41,17 +41,21 @@ class PushPlans {
     auto operator<=>(const Allowance&) const = default;
   };
 
+  // By its place after the coinbase.
+  bool sent_as_public(size_t index) const {
+    return index + 1 < tip_.is_public.size() && tip_.is_public[index + 1] != 0;
+  }
   transfer::SendPlanPtr ordinary(const wire::Subscribe& terms);
   transfer::SendPlanPtr recipe(const wire::Follow* follow, Allowance allowance);
   std::optional<Bytes> write_recipe(const wire::PageRange& pages, Allowance allowance) const;
 
   Arrival tip_;
-  const Forecast& forecast_;
-  std::vector<const Forecast::Places*> places_;  // of each transaction after the coinbase
-  wire::PageRange used_;                         // the pages that hold any
-  size_t late_bytes_ = 0;                        // of the public ones that are on no page
+  const Pages& forecast_;
+  std::vector<const Pages::Places*> places_;  // of each transaction after the coinbase
+  wire::PageRange used_;                      // the pages that hold any
+  size_t late_bytes_ = 0;                     // of the public ones that are on no page
   std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::SendPlanPtr> ordinary_;
   std::map<std::pair<wire::PageRange, Allowance>, transfer::SendPlanPtr> recipes_;
 };
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

@@ -1,9 +1,9 @@
-#include "slowpath/mesh/usage_exchange.h"
+#include "front/usage_exchange.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 namespace {
 
-// Short beside the mesh's delay. An idle relay looks only when something else wakes it.
+// Short beside the mesh's delay.
 constexpr Duration kPeriod = 20ms;
 // A slow port tells its peers once in so many bytes, which is all that a crowd can gain by the
 // wait. Otherwise nearly empty reports would take a hundredth of 40 Mbit/s.
@@ -19,12 +19,11 @@ void UsageExchange::on_usage(const wire::Usage& usage, Instant now) const {
   }
 }
 
-Instant UsageExchange::advance(Instant now) {
+Instant UsageExchange::advance(feed::Stream& out, Instant now) {
   if (now < send_at_) return send_at_;
-  context_.fast.peers_heard = mesh_.peers_heard();
   auto& untold = context_.fast.untold;
   size_t left = untold.read_available();
-  if (left == 0) return kNever;
+  if (left == 0) return now < looks_until_ ? now + kPeriod : kNever;
   while (left > 0) {
     wire::Usage usage;
     fastpath::BlockTag block;
@@ -35,12 +34,10 @@ Instant UsageExchange::advance(Instant now) {
         usage.taken.push_back({std::bit_cast<uint64_t>(block), 0});
       usage.taken.push_back(each.taken);
     }
-    for (auto& [id, peer] : mesh_.peers()) {
-      if (peer.heard()) peer.channel().send(usage);
-    }
+    out.put(feed::Usage{usage});
   }
   return send_at_ = now + std::clamp(context_.port.time_for(kBytesPerReport), kPeriod,
                                      fastpath::Order::kMeshDelay * 2 / 3);
 }
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

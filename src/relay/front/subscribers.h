@@ -5,18 +5,21 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "slowpath/clients/push_plans.h"
-#include "slowpath/forecast/followers.h"
+#include "front/followers.h"
+#include "front/push_plans.h"
 #include "transfer/push/pusher.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 
 class Subscribers final : transfer::Pusher::Owner {
  public:
-  Subscribers(Context& context, Forecast& forecast);
+  Subscribers(Context& context, Pages& forecast);
 
-  void on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
+  // Returns whether the client is new here.
+  bool on_subscribe(const wire::Channel& channel, bool pool, const wire::Subscribe& terms,
                     Instant now, bool carried = false);
+  // It has moved to another front.
+  void remove(const wire::Credential& client, const wire::Endpoint& address);
   void on_follow(wire::Channel& channel, bool pool, const wire::Follow& follow, Instant now);
   // `tip` is set if the tip, or its first rival, is new and the block at hand.
   void tell(Bytes signed_announcement, const ledger::Work& work, std::optional<Arrival> tip,
@@ -33,6 +36,7 @@ class Subscribers final : transfer::Pusher::Owner {
   }
   transfer::Pusher& pusher() { return pusher_; }
   size_t followers() const { return followers_.size(); }
+  uint64_t recipes_pushed() const { return recipes_pushed_; }
   size_t pools() const { return pools_.size(); }
   size_t nodes() const { return nodes_.size(); }
   // Those that last subscribed through a neighbour. They are counted once a second.
@@ -67,12 +71,13 @@ class Subscribers final : transfer::Pusher::Owner {
   void sweep(Instant now);
 
   Context& context_;
-  const Forecast& forecast_;
+  const Pages& forecast_;
   Followers followers_;
   Table pools_;
   Table nodes_;
   size_t carried_pools_ = 0;
   size_t carried_nodes_ = 0;
+  uint64_t recipes_pushed_ = 0;
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
   transfer::SendQueue to_pools_;
   transfer::SendQueue to_nodes_;
@@ -83,4 +88,4 @@ class Subscribers final : transfer::Pusher::Owner {
   Instant sweep_at_ = kLongAgo;
 };
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

@@ -1,10 +1,10 @@
-#include "slowpath/clients/push_plans.h"
+#include "front/push_plans.h"
 
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/repair.h"
 #include "wire/page_push.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 namespace {
 
 using wire::Part;
@@ -31,12 +31,12 @@ uint32_t tail_of(const wire::Subscribe& terms, const wire::BlockInfo& info) {
 
 }  // namespace
 
-PushPlans::PushPlans(Arrival tip, const Forecast& forecast)
+PushPlans::PushPlans(Arrival tip, const Pages& forecast)
     : tip_(std::move(tip)), forecast_(forecast), used_{forecast.current().forecast, UINT32_MAX, 0} {
   for (const ledger::BlockTx& tx : std::span(tip_.prepared->block()->transactions()).subspan(1)) {
-    const Forecast::Places* places = places_.emplace_back(forecast.places_of(tx.wtxid));
+    const Pages::Places* places = places_.emplace_back(forecast.places_of(tx.wtxid));
     if (places == nullptr) {
-      late_bytes_ += forecast.is_candidate(tx.wtxid) ? tx.size : 0;
+      late_bytes_ += sent_as_public(places_.size() - 1) ? tx.size : 0;
       continue;
     }
     used_.begin = std::min({used_.begin, places->front().page, places->back().page});
@@ -88,7 +88,7 @@ std::optional<Bytes> PushPlans::write_recipe(const wire::PageRange& pages,
   const ledger::Block& block = *tip_.prepared->block();
   const auto transactions = std::span(block.transactions()).subspan(1);
   const auto is_public = [&](size_t index) {
-    return places_[index] != nullptr || forecast_.is_candidate(transactions[index].wtxid);
+    return places_[index] != nullptr || sent_as_public(index);
   };
   // The follower finds these by their names, if it has the page by now.
   const auto is_pushed = [&](size_t index) {
@@ -167,4 +167,4 @@ std::optional<wire::RivalNotice> PushPlans::rival_notice(uint32_t recipe_bytes) 
   return wire::RivalNotice{recipe_bytes, *tip_.rival_at, tip_.prepared->info()};
 }
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

@@ -3,7 +3,7 @@
 
 #include "transfer/coding/parcel.h"
 
-namespace tessera::slowpath {
+namespace tessera::feed {
 
 struct Arrival {
   transfer::PreparedBlockPtr prepared;
@@ -12,6 +12,9 @@ struct Arrival {
   transfer::Objects objects;               // if they were coded while it was validated
   // Once it is accepted, unless the relay is silent.
   transfer::ParcelPtr parcel;
+  // Once it is told of. For each transaction, whether it was sent ahead as public, and so is in
+  // most mempools.
+  Bytes is_public;
 
   void code() {
     if (!objects.body)
@@ -19,4 +22,4 @@ struct Arrival {
   }
 };
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::feed

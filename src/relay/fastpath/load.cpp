@@ -1,8 +1,8 @@
-#include "slowpath/clients/load.h"
+#include "fastpath/load.h"
 
-#include "directory/directory.h"
+#include <utility>
 
-namespace tessera::slowpath {
+namespace tessera::fastpath {
 namespace {
 
 // Each client polls in this time.
@@ -12,19 +12,19 @@ constexpr double kCalmPart = 2.0 / 3;
 
 }  // namespace
 
-Load::Load(const fastpath::Limits& limits, const fastpath::State& fast, const transfer::Port& port)
+Load::Load(const Limits& limits, const State& fast, const transfer::Port& port, size_t most_servers)
     : fast_(fast),
       port_(port),
       most_polls_per_s_(limits.polls_per_s),
       limits_{{"clients", 0, limits.clients},
               {"subscribers", 0, limits.subscribers},
-              {"servers", 0, directory::Directory::trimmed_from(limits.servers)},
+              {"servers", 0, most_servers},
               {"requests", 0, limits.fast.waiting_requests},
               {"polls_per_second", 0, static_cast<size_t>(limits.polls_per_s) + 1}},
       peaks_(limits_.size()) {}
 
 void Load::count_polls(Instant now) {
-  const uint64_t polls = fast_.events[fastpath::Event::polls];
+  const uint64_t polls = fast_.events[Event::polls];
   if (counted_ != kLongAgo)
     polls_per_s_ = static_cast<double>(polls - polls_) / to_seconds(now - counted_);
   polls_ = polls;
@@ -45,4 +45,4 @@ void Load::advance(const Tables& tables, Instant now) {
   }
 }
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::fastpath

@@ -2,15 +2,16 @@
 // There are no more of them than subscribers.
 #pragma once
 
-#include "slowpath/forecast/forecast.h"
+#include "front/context.h"
+#include "front/pages.h"
 #include "transfer/serve/send_queue.h"
 #include "wire/page_push.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 
 class Followers {
  public:
-  Followers(Context& context, Forecast& forecast)
+  Followers(Context& context, Pages& forecast)
       : forecast_(forecast), lists_(context.port, {fastpath::Order::kBackgroundPart}) {}
 
   // `key` names the subscriber.
@@ -36,7 +37,7 @@ class Followers {
   enum class Occasion : uint8_t { new_page, new_wave, retirement, reminder };
   void tell(Occasion occasion, Instant now);
 
-  Forecast& forecast_;
+  Pages& forecast_;
   boost::unordered_flat_map<uint64_t, Follower> followers_;
   transfer::SendQueue lists_;
   wire::PageRange told_;
@@ -46,4 +47,4 @@ class Followers {
   Instant remind_at_ = kNever;
 };
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

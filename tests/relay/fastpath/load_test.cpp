@@ -1,25 +1,22 @@
-#include "slowpath/clients/load.h"
+#include "fastpath/load.h"
 
 #include <gmock/gmock.h>
 
-namespace tessera::slowpath {
+namespace tessera::fastpath {
 namespace {
-
-using fastpath::Limits;
 
 class RelayLoad : public testing::Test {
  protected:
   // Polls come at this part of their limit.
   void run(Duration time, double part, const Load::Tables& tables = {}) {
     for (const Instant end = now + time; now < end; now += 100ms) {
-      fast->events.add(fastpath::Event::polls,
-                       static_cast<uint64_t>(limits.polls_per_s * part / 10));
+      fast->events.add(Event::polls, static_cast<uint64_t>(limits.polls_per_s * part / 10));
       load.advance(tables, now);
     }
   }
   std::vector<std::string_view> reached() const {
     std::vector<std::string_view> names;
-    for (const Report::Limit& limit : load.limits()) {
+    for (const Load::Limit& limit : load.limits()) {
       if (limit.reached()) names.push_back(limit.name);
     }
     return names;
@@ -27,9 +24,9 @@ class RelayLoad : public testing::Test {
 
   Instant now{1000s};
   const Limits limits = Limits::of({});
-  const std::unique_ptr<fastpath::State> fast = std::make_unique<fastpath::State>();
+  const std::unique_ptr<State> fast = std::make_unique<State>();
   transfer::Port port{1e9};
-  Load load{limits, *fast, port};
+  Load load{limits, *fast, port, limits.servers};
 };
 
 TEST_F(RelayLoad, NoCountMakesItCrowded) {
@@ -71,4 +68,4 @@ TEST(RelayLimits, FollowTheClientsThePortAndTheChain) {
 }
 
 }  // namespace
-}  // namespace tessera::slowpath
+}  // namespace tessera::fastpath

@@ -1,6 +1,6 @@
-#include "slowpath/forecast/followers.h"
+#include "front/followers.h"
 
-namespace tessera::slowpath {
+namespace tessera::front {
 namespace {
 
 // A follower that is still behind may have lost the list, or its report may have been lost. The
@@ -98,4 +98,4 @@ Instant Followers::advance(Duration wave, Instant now) {
   return lists_.idle() ? now : next;
 }
 
-}  // namespace tessera::slowpath
+}  // namespace tessera::front

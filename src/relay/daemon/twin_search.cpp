@@ -1,0 +1,128 @@
+#include "daemon/twin_search.h"
+
+#include "base/error.h"
+#include "daemon/workers.h"
+#include "net/udp.h"
+#include "settings/ports.h"
+#include "slowpath/mesh/peer_session.h"
+#include "wire/dispatch.h"
+
+namespace tessera::daemon {
+namespace {
+
+// A twin is found while it still listens for witnesses, and so before it signs.
+constexpr Duration kAskPeriod = 500ms;
+
+// The answer is no larger than the question.
+template <uint8_t Number>
+struct TwinMessage {
+  static constexpr wire::Type kType{Number};
+  uint64_t nonce = 0;
+  uint64_t home = 0;
+  int64_t age_ms = 0;
+  TESSERA_FIELDS(nonce, home, age_ms)
+};
+using AskTwin = TwinMessage<0x16>;
+using Twin = TwinMessage<0x17>;
+
+// The data directory has a lock, so no two slow paths share this.
+uint64_t home_of(const settings::RelayConfig& config) {
+  const std::string place = read_text("/proc/sys/kernel/random/boot_id") +
+                            weakly_canonical(config.data_dir / "").string();
+  return wire::siphash({}, bytes_of_text(place));
+}
+
+uint64_t new_nonce() { return Reader(wire::SecretKey::random_seed()).get<uint64_t>(); }
+
+// With no outbox yet.
+std::vector<wire::Channel> ways_to_twins(const settings::RelayConfig& config,
+                                         const std::vector<wire::Endpoint>& own) {
+  const wire::RosterRelay& self = *config.roster->find(config.id);
+  const auto key = std::ranges::find(config.keys, self.keys.current, &wire::SecretKey::public_key);
+  std::vector<wire::Channel> ways;
+  for (const wire::Endpoint& address : self.mesh_addresses) {
+    const auto local = std::ranges::find(own, is_ipv4(address), wire::is_ipv4);
+    if (local == own.end() || std::ranges::count(own, address) > 0) continue;
+    ways.push_back({.path = {address, static_cast<uint16_t>(local - own.begin()), host_of(*local)},
+                    .session = slowpath::session_to(self, *key)});
+  }
+  return ways;
+}
+
+[[noreturn]] void refuse(const settings::RelayConfig& config, const wire::Endpoint& twin) {
+  throw InputError(
+      "relay {} runs already at {}, and a key can have only one slow path. To give a relay further "
+      "machines, run fronts on them: see `tessera-relay front` and docs/fronts.md",
+      config.id, to_string(twin));
+}
+
+}  // namespace
+
+TwinSearch::TwinSearch(const settings::RelayConfig& config, const PeerChannels& peers,
+                       wire::Outbox& mesh, Instant started)
+    : config_(config), peers_(peers), mesh_(mesh), started_(started), home_(home_of(config)) {}
+
+bool TwinSearch::takes(ByteView datagram) {
+  const std::optional<wire::Type> type = wire::type_of(datagram);
+  return type == AskTwin::kType || type == Twin::kType;
+}
+
+void TwinSearch::receive(const wire::Path& path, ByteView datagram, Instant now) {
+  const std::optional<PeerChannels::Received> received = peers_.open(path, datagram, now);
+  if (!received || received->peer != config_.id) return;
+  const wire::Sealed& sealed = received->sealed;
+  const int64_t age_ms = (now - started_) / 1ms;
+  wire::dispatch(
+      sealed,
+      [&](const AskTwin& ask) {
+        if (ask.home == home_) return;
+        const std::optional<wire::Session> session = slowpath::answering_session(
+            *config_.roster->find(config_.id), config_.keys, sealed.envelope.id);
+        if (session) wire::Channel{&mesh_, path, *session}.send(Twin{ask.nonce, home_, age_ms});
+      },
+      [&](const Twin& twin) {
+        if (twin.nonce == nonce_ && twin.age_ms > age_ms) refuse(config_, path.remote);
+      });
+}
+
+void TwinSearch::advance(Instant now) {
+  if (now < ask_at_) return;
+  ask_at_ = now + kAskPeriod;
+  nonce_ = new_nonce();
+  for (wire::Channel& way : ways_to_twins(config_, config_.mesh_sources)) {
+    way.outbox = &mesh_;
+    way.send(AskTwin{nonce_, home_});
+  }
+}
+
+void refuse_twin(const settings::RelayConfig& config, std::vector<wire::Endpoint> mesh_ports) {
+  std::vector<wire::Channel> ways =
+      ways_to_twins(config, settings::mesh_sources(config, std::move(mesh_ports)));
+  if (ways.empty()) return;
+  const AskTwin ask{new_nonce(), home_of(config)};
+  const std::array sockets{net::open_udp(false), net::open_udp(true)};
+  net::UdpOutbox outbox({sockets[0].get(), sockets[1].get()});
+  for (wire::Channel& way : ways) {
+    way.outbox = &outbox;
+    way.path = {way.path.remote, is_ipv4(way.path.remote)};
+    way.send(ask);
+  }
+  outbox.flush();
+  const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant /*arrived*/) {
+    const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
+    if (!sealed || !sealed->authentic(ways.front().session.secret)) return;
+    wire::dispatch(*sealed, [&](const Twin& twin) {
+      if (twin.nonce == ask.nonce) refuse(config, from);
+    });
+  };
+  net::Receiver receiver;
+  std::array watched{pollfd{sockets[0].get(), POLLIN}, pollfd{sockets[1].get(), POLLIN}};
+  for (const Instant end = monotonic_now() + kAskPeriod; monotonic_now() < end;) {
+    wait_until(end, watched);
+    for (const pollfd& each : watched) {
+      if (each.revents != 0) receiver.receive(each.fd, take);
+    }
+  }
+}
+
+}  // namespace tessera::daemon

@@ -1,0 +1,1 @@
+tessera_library(feed tessera_fastpath)

@@ -1,0 +1,1 @@
+tessera_library(front tessera_feed)

@@ -1,0 +1,53 @@
+#include "front/blocks.h"
+
+#include "base/spare_bytes.h"
+
+namespace tessera::front {
+
+void Blocks::add(const feed::Block& block) {
+  Bytes bytes = bytes_for_block(block.bytes.size());
+  copy_bytes(block.bytes, bytes);
+  // Whether it may lack witnesses is for the slow path to judge.
+  const ledger::BlockPtr parsed = ledger::parse_block(std::move(bytes), {}, UINT32_MAX).block;
+  assert(parsed);
+  if (blocks_.size() == feed::kBlocksAtHand) blocks_.pop_back();
+  blocks_.push_front(std::make_shared<transfer::PreparedBlock>(parsed));
+  blocks_.front()->bytes(wire::Part::body_repair);
+}
+
+const transfer::PreparedBlockPtr& Blocks::find(const wire::BlockInfo& info) const {
+  const auto found = std::ranges::find(blocks_, info, &transfer::PreparedBlock::info);
+  assert(found != blocks_.end());
+  return *found;
+}
+
+void Blocks::publish(const feed::Publish& publish) {
+  const transfer::PreparedBlock& block = *find(publish.block);
+  cache_.publish(*block.block(), block.bytes(wire::Part::sketch), publish.is_tip,
+                 block.bytes(wire::Part::body_repair));
+}
+
+transfer::ParcelPtr Blocks::parcel_of(const feed::Push& push) const {
+  using transfer::CodedObject;
+  const std::optional<wire::Manifest> manifest = wire::peek<wire::Manifest>(push.manifest);
+  if (!manifest) return nullptr;
+  const ledger::BlockPtr& block = find(manifest->info)->block();
+  const auto head = std::make_shared<const Bytes>(push.head.begin(), push.head.end());
+  return std::make_shared<transfer::Parcel>(transfer::Parcel{
+      *manifest,
+      {push.manifest.begin(), push.manifest.end()},
+      {head->empty() ? nullptr : std::make_shared<CodedObject>(head, *head, manifest->head),
+       std::make_shared<CodedObject>(block, block->bytes(), manifest->body)}});
+}
+
+std::optional<Arrival> Blocks::arrival_of(const feed::Tell& tell) const {
+  if (tell.block.empty()) return std::nullopt;
+  Arrival arrival{.prepared = find(tell.block.front()),
+                  .parcel = parcel_of(tell.parcel),
+                  .is_public = {tell.is_public.begin(), tell.is_public.end()}};
+  for (Reader in(tell.novel); !in.rest().empty();) arrival.novel.add(in.get<wire::Range>());
+  if (!tell.rival_at.empty()) arrival.rival_at = tell.rival_at.front();
+  return arrival;
+}
+
+}  // namespace tessera::front

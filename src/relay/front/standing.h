@@ -1,0 +1,45 @@
+// Whether a front keeps its clients.
+//
+// A client leaves an address only when its polls go unanswered there, and then tries all of the
+// relay's at once. So a front sends clients away by having its fast path answer no polls:
+//
+// 1. Without a lease. But a relay's only front goes on, to say that the relay is silent.
+// 2. From kRoutersTime into a drain. But where the fronts share the relay's only address, a client
+//    can go nowhere by itself. That front answers until the router has taken its clients away.
+//
+// It serves requests and pushes all the while.
+#pragma once
+
+#include "feed/messages.h"
+#include "front/context.h"
+
+namespace tessera::front {
+
+class Standing {
+ public:
+  // For a health check to take the front out of a shared address.
+  static constexpr Duration kRoutersTime = 2s;
+  // The rarest regular poll, and its repeat.
+  static constexpr Duration kLeavingTime = 5500ms;
+
+  explicit Standing(const Context& context) : context_(context) {}
+
+  void on_lease(const feed::Lease& lease) { lease_ = lease; }
+  // `busy`: it has blocks to send.
+  void advance(bool busy, Instant now);
+
+  bool fed(Instant now) const { return now < lease_.until; }
+  bool draining() const { return context_.fast.drains || lease_.relay_drains; }
+  // It can be stopped.
+  bool drained() const { return drained_; }
+
+ private:
+  const Context& context_;
+  feed::Lease lease_;
+  Instant drains_since_ = kNever;
+  uint64_t polls_ = 0;
+  Instant polled_at_ = kLongAgo;
+  bool drained_ = false;
+};
+
+}  // namespace tessera::front

@@ -1,0 +1,127 @@
+// The slow path's end of the feeds: its only way to and from clients. feed/messages.h has the
+// rules.
+//
+// 1. It keeps all that a front needs, which is the bulletin, the last blocks and the forecast's
+//    pages. So a front may come at any time, and the rest of the slow path never knows of it.
+// 2. It waits for no front. One that falls kMostBacklog behind, or breaks a rule, loses its line.
+// 3. It works from the start of the process, so clients can join while the store opens.
+//
+// As an Outbox it takes the paths that receive() gives, whose `local` also names the front.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "feed/arrival.h"
+#include "feed/stream.h"
+#include "slowpath/slow_path.h"
+
+namespace tessera::slowpath {
+
+using feed::Arrival;
+
+class Fronts final : public wire::Outbox {
+ public:
+  // Twice what a new front is sent at most.
+  static constexpr size_t kMostBacklog = size_t{128} << 20;
+
+  // Runs the `work` of so many joins on any thread, and later `done` on the slow path's.
+  using Run = std::function<void(size_t joins, std::function<void()> work,
+                                 std::function<void(Instant)> done)>;
+
+  // The keyring, the state and the port are this machine's, and must outlive it.
+  Fronts(const Identity& identity, const fastpath::Keyring& keyring, const fastpath::State& fast,
+         transfer::Pacer& port, Run run);
+
+  // `client_keys` are the Keyring's for this identity. Only fronts on other machines need them.
+  void reload(const Identity& identity, Bytes client_keys = {});
+  // In place of that front's earlier line. The one on this machine has no name.
+  void attach(const std::string& name, feed::LinePtr line);
+  // In each turn, it takes all that the lines have brought. The datagrams' times are on this
+  // machine's clock.
+  void receive(const std::function<void(const feed::Datagram&)>& on_datagram,
+               const std::function<void(const wire::Usage&)>& on_usage, Instant now);
+  // Who sealed such a datagram. Its pass was for the front to judge.
+  std::optional<fastpath::Sender> open(const wire::Sealed& sealed, const wire::Delivery& delivery,
+                                       const feed::Datagram& passed) const;
+  void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+
+  // Its validation has begun.
+  void stage(const transfer::PreparedBlock& block);
+  void publish(const store::ValidBlock& valid, const transfer::PreparedBlock& block, bool is_tip);
+  void announce(ByteView signed_announcement, uint64_t edition, const ledger::Work& work,
+                const ledger::Hash& tip, Instant now, std::optional<wire::Behind> behind);
+  void fall_silent(const wire::Silence& silence);
+  // These two are as front::Subscribers'.
+  void tell(ByteView signed_announcement, const ledger::Work& work,
+            const std::optional<Arrival>& tip);
+  void push(const transfer::Parcel& parcel);
+  void add_page(uint32_t number, ledger::BlockPtr page);
+  void set_outlook(const feed::Outlook& outlook);
+  void set_peers_heard(uint32_t count) { peers_heard_ = count; }
+  void on_peer_usage(const wire::Usage& usage);
+
+  const fastpath::Bulletin& bulletin() const { return bulletin_; }
+  // Of those that have a lease: the sum of each count, and whether any has each flag. But of
+  // followers the most that one has, and whether all are drained.
+  feed::Vitals total(Instant now) const;
+  // The subscribers of the one that has most.
+  size_t most_nodes(Instant now) const;
+  // When the last front came that had not been there before.
+  Instant complete_since() const { return complete_since_; }
+  std::vector<Report::Front> report(Instant now) const;
+
+ private:
+  struct Front {
+    std::string name;
+    feed::LinePtr line;
+    bool was_fed = false;
+    bool fed = false;  // It has sent Vitals on this line.
+    feed::Vitals vitals;
+    Instant heard = kLongAgo;
+    std::deque<wire::BlockInfo> at_hand;  // the newest first
+    std::array<uint32_t, feed::kQueues.size()> taken{};
+    uint32_t joining = 0;
+
+    bool takes() const { return fed && !line->closed; }
+    bool leased(Instant now) const { return takes() && now < heard + feed::kLeaseLife; }
+    Instant its_time(Instant ours) const { return vitals.stamp + (ours - heard); }
+    Instant our_time(Instant its) const;
+  };
+  struct Published {
+    wire::BlockInfo info;
+    ledger::BlockPtr block;
+  };
+
+  template <class Message>
+  static void put(Front& front, const Message& message);
+  template <class Message>
+  void put_all(const Message& message, const Front* but = nullptr);
+  void hand(Front& front, const wire::BlockInfo& info, ByteView bytes);
+  void publish_at(Front& front, const Published& block, bool is_tip);
+  void send_bulletin(Front& front) const;
+  void send_keys(Front& front) const;
+  void begin_feed(Front& front, Instant now);
+  void on_vitals(Front& front, const feed::Vitals& vitals, Instant now);
+  void agree(Front& front, std::vector<feed::Agreed> joins);
+
+  const fastpath::Keyring& keyring_;
+  const fastpath::State& fast_;
+  transfer::Pacer& port_;
+  Run run_;
+  std::shared_ptr<const std::vector<wire::SecretKey>> keys_;
+  Bytes client_keys_;
+  bool several_addresses_ = false;
+  std::deque<Front> fronts_;  // None leaves, so paths and references stay true.
+  Instant received_at_ = kLongAgo;
+  Instant complete_since_ = kLongAgo;
+  uint32_t peers_heard_ = 0;
+
+  fastpath::Bulletin bulletin_{};
+  std::deque<Published> blocks_;  // the oldest first
+  std::optional<Published> tip_;
+  std::map<uint32_t, ledger::BlockPtr> pages_;
+  feed::Outlook outlook_;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,1 @@
+tessera_tests(feed tessera_feed)

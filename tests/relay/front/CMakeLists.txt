@@ -1,0 +1,1 @@
+tessera_tests(front tessera_front tessera_slowpath tessera_miner)
