@@ -20,6 +20,8 @@ struct Scope {
   uint32_t source_count = 1;
   uint64_t seed = 0;
   swarm::Venue* venue = &swarm::this_host();  // A virtual one opens no socket.
+  // For each of `relays`, which of its addresses. If empty, its first of IPv4.
+  std::vector<uint32_t> addresses;
 };
 
 struct Tally {

@@ -38,6 +38,7 @@ wire::Endpoint target_address(const Scope& scope, size_t target) {
   const uint32_t relay = scope.relays[target];
   if (relay >= scope.roster->relays.size()) throw InputError("there is no relay {}", relay);
   const auto& addresses = scope.roster->relays[relay].addresses;
+  if (!scope.addresses.empty()) return addresses.at(scope.addresses.at(target));
   const auto found = std::ranges::find_if(addresses, wire::is_ipv4);
   if (found == addresses.end()) throw InputError("relay {} has no IPv4 address", relay);
   return *found;

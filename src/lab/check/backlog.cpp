@@ -15,7 +15,7 @@ double port_bytes_per_s(const scenario::Scenario& scenario) {
         limit(scenario.relay_port_packets_per_s[relay]),
         limit(scenario.relay_port_mbit[relay]) * 1e6 / 8 / transfer::kWireBytesPerDatagram);
   }
-  return packets_per_s * wire::kPieceBytes;
+  return scenario.fronts_per_relay * packets_per_s * wire::kPieceBytes;
 }
 
 double bytes_completed(const PlannedDuties& duties, Span within) {

@@ -68,7 +68,8 @@ double Floor::all_uplinks() const {
   double mbit = 0;
   for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
     if (timing_.light.relays[relay] < kForever && duties_.live[relay].contains(submit_.at))
-      mbit += plan.scenario.relay_port_mbit[relay] * kPacketBytes / kFrameBytes;
+      mbit += plan.scenario.fronts_per_relay * plan.scenario.relay_port_mbit[relay] * kPacketBytes /
+              kFrameBytes;
   }
   for (const uint32_t id : timing_.timed) {
     const scenario::PlannedClient& client = plan.clients[id];

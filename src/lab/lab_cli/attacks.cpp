@@ -60,12 +60,21 @@ Attacks::Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
 adversary::Scope Attacks::scope(const scenario::Event* event) const {
   const scenario::Scenario& scenario = plan_.scenario;
   const size_t number = event ? 1 + event - scenario.events.data() : 0;
-  return {roster_,
-          scenario::members(event ? event->relays : scenario::all_of(scenario.relays)),
-          attack_address(number),
-          kAddressesPerAttack,
-          scenario.seed + number,
-          &clock_.venue()};
+  adversary::Scope scope{
+      roster_,
+      scenario::members(event ? event->relays : scenario::all_of(scenario.relays)),
+      attack_address(number),
+      kAddressesPerAttack,
+      scenario.seed + number,
+      &clock_.venue()};
+  if (!event || !event->as<scenario::Flood>()) return scope;
+  for (const uint32_t relay : std::exchange(scope.relays, {})) {
+    for (const uint32_t front : scenario::members(event->fronts)) {
+      scope.relays.push_back(relay);
+      scope.addresses.push_back(front * scenario.prefixes_per_relay);
+    }
+  }
+  return scope;
 }
 
 void Attacks::schedule(Timeline& timeline, Clients& clients) {

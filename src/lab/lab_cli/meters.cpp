@@ -74,10 +74,14 @@ void Meters::sample_flood() {
   for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay) {
     const Spans flooded = plan_.scenario.during<scenario::Flood>(scenario::only(relay));
     if (flooded.empty()) continue;
-    const uint64_t count = network_.datagrams_arrived(relay);
+    uint64_t count = 0;
+    for (uint32_t front = 0; front < plan_.scenario.fronts_per_relay; ++front)
+      count += network_.datagrams_arrived(plan_.scenario.machine_of(relay, front));
     const Duration now = clock_.now();
     const auto [then, earlier] = std::exchange(last_arrivals_[relay], {now, count});
-    if (!(flooded & reach_.running(relay) & plan_.run).covers({then, now})) continue;
+    const Spans whole =
+        reach_.running(relay) & ~plan_.scenario.during<scenario::FrontFault>(scenario::only(relay));
+    if (!(flooded & whole & plan_.run).covers({then, now})) continue;
     flood_arrived_ += static_cast<double>(count - earlier);
     flood_expected_ += ordered(plan_, relay, Span{then, now});
   }

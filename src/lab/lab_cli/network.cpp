@@ -15,6 +15,9 @@ namespace {
 constexpr uint16_t kClientPort = 8400;
 constexpr uint16_t kMeshPort = 8401;
 constexpr uint16_t kMonitorPort = 8402;
+constexpr uint16_t kFeedPort = 8403;
+constexpr uint16_t kSecondClientPort = 8404;
+constexpr uint32_t kFeedPrefix = 32;
 constexpr uint32_t kRangeSize = 1 << 22;
 constexpr uint32_t kPublicRange = 1 * kRangeSize;
 constexpr uint32_t kFurtherRange = 2 * kRangeSize;
@@ -37,18 +40,51 @@ wire::Endpoint scattered(uint32_t range, uint32_t number) {
   return address(range + number % kPrefixes * 256 + 1 + number / kPrefixes % 254);
 }
 
-swarm::NetworkNamespace make_relay_namespace(const scenario::Scenario& scenario, uint32_t relay) {
+// With `router`, the other end of the machine's link.
+std::string host_of(const scenario::Scenario& scenario, uint32_t machine, uint32_t prefix = 0,
+                    bool router = false) {
+  return fmt::format("10.{}.{}.{}", prefix, scenario.relay_of(machine),
+                     4 * scenario.front_of(machine) + (router ? 1 : 2));
+}
+
+// A client takes the second of two addresses for a spare, so two fronts are listed twice.
+std::vector<wire::Endpoint> addresses_of(const scenario::Scenario& scenario, uint32_t relay,
+                                         scenario::RelaySet fronts) {
+  std::vector<wire::Endpoint> addresses;
+  for (const uint16_t port : {kClientPort, kSecondClientPort}) {
+    for (const uint32_t front : scenario::members(fronts)) {
+      for (uint32_t prefix = 0; prefix < scenario.prefixes_per_relay; ++prefix) {
+        const std::string host = host_of(scenario, scenario.machine_of(relay, front), prefix);
+        addresses.push_back(wire::parse_endpoint(fmt::format("{}:{}", host, port)).value());
+      }
+    }
+    if (scenario.fronts_per_relay != 2 || scenario.prefixes_per_relay > 1) break;
+  }
+  return addresses;
+}
+
+swarm::NetworkNamespace make_machine(const scenario::Scenario& scenario, uint32_t machine) {
+  const uint32_t relay = scenario.relay_of(machine);
   const bool policed = scenario.relay_port_packets_per_s[relay] > 0;
   std::string commands = fmt::format(
       "ip link set lo up\n"
-      "ip link add port numrxqueues 4 type veth peer name {2}{0} numtxqueues 4 netns {1}\n"
-      "ip address add 10.0.{0}.2/24 dev port\n"
+      "ip link add port numrxqueues 4 type veth peer name {}{} numtxqueues 4 netns {}\n"
+      "ip address add {}/30 dev port\n"
       "ip link set port up\n"
-      "ip route add 10.0.0.0/8 via 10.0.{0}.1\n",
-      relay, getpid(), policed ? "back" : "relay");
+      "ip route add 10.0.0.0/8 via {}\n",
+      policed ? "back" : "relay", machine, getpid(), host_of(scenario, machine),
+      host_of(scenario, machine, 0, true));
   if (policed) commands += "ip link set port gso_max_segs 1\n";
-  for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix) {
-    commands += fmt::format("ip address add 10.{}.{}.2/32 dev port\n", prefix, relay);
+  for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix)
+    commands += fmt::format("ip address add {}/32 dev port\n", host_of(scenario, machine, prefix));
+  if (scenario.fronts_per_relay > 1) {
+    commands += fmt::format(
+        "ip link add feed type veth peer name feed{} netns {}\n"
+        "ip address add {}/30 dev feed\n"
+        "ip link set feed up\n"
+        "ip route add 10.{}.0.0/16 via {}\n",
+        machine, getpid(), host_of(scenario, machine, kFeedPrefix), kFeedPrefix,
+        host_of(scenario, machine, kFeedPrefix, true));
   }
   if (const double mbit = scenario.relay_port_mbit[relay]; mbit > 0) {
     // tbf does not see Ethernet's checksum, preamble and gap, and adds its overhead once for a
@@ -97,8 +133,15 @@ uint64_t packets_received(std::ifstream interfaces, std::string_view name) {
 
 }  // namespace
 
-wire::Endpoint relay_address(uint32_t relay, uint32_t prefix) {
-  return address((prefix * 256 + relay) * 256 + 2, kClientPort);
+std::vector<wire::Endpoint> relay_addresses(const scenario::Scenario& scenario, uint32_t relay) {
+  return addresses_of(scenario, relay, scenario::all_of(scenario.fronts_per_relay));
+}
+std::vector<wire::Endpoint> front_addresses(const scenario::Scenario& scenario, uint32_t machine) {
+  return addresses_of(scenario, scenario.relay_of(machine),
+                      scenario::only(scenario.front_of(machine)));
+}
+wire::Endpoint feed_address(uint32_t relay) {
+  return address((kFeedPrefix * 256 + relay) * 256 + 2, kFeedPort);
 }
 wire::Endpoint monitor_address(uint32_t relay) { return address(relay * 256 + 2, kMonitorPort); }
 wire::Endpoint mesh_listen_address(uint32_t relay) { return address(relay * 256 + 2, kMeshPort); }
@@ -120,36 +163,45 @@ Network::Network(const scenario::Scenario& scenario) {
       "ip route add local 10.63.0.0/16 dev lo\n"
       "ip route add local 10.64.0.0/10 dev lo\n"
       "ip route add local 10.128.0.0/9 dev lo\n";
-  for (uint32_t relay = 0; relay < scenario.relays; ++relay) {
-    spaces.push_back(
-        std::async(std::launch::async, make_relay_namespace, std::cref(scenario), relay));
-    if (const double limit = scenario.relay_port_packets_per_s[relay]; limit > 0)
-      commands += police(relay, limit);
-    commands +=
-        fmt::format("ip address add 10.0.{0}.1/24 dev relay{0}\nip link set relay{0} up\n", relay);
+  if (scenario.fronts_per_relay > 1) commands += "echo 1 >/proc/sys/net/ipv4/ip_forward\n";
+  for (uint32_t machine = 0; machine < scenario.machines(); ++machine) {
+    spaces.push_back(std::async(std::launch::async, make_machine, std::cref(scenario), machine));
+    const double limit = scenario.relay_port_packets_per_s[scenario.relay_of(machine)];
+    if (limit > 0) commands += police(machine, limit);
+    const auto join = [&](std::string_view link, uint32_t prefix) {
+      commands += fmt::format("ip address add {0}/30 dev {1}{2}\nip link set {1}{2} up\n",
+                              host_of(scenario, machine, prefix, true), link, machine);
+    };
+    join("relay", 0);
+    if (scenario.fronts_per_relay > 1) join("feed", kFeedPrefix);
     for (uint32_t prefix = 1; prefix < scenario.prefixes_per_relay; ++prefix) {
-      commands += fmt::format("ip route add 10.{0}.{1}.2 via 10.0.{1}.2\n", prefix, relay);
+      commands += fmt::format("ip route add {} via {}\n", host_of(scenario, machine, prefix),
+                              host_of(scenario, machine));
     }
   }
-  for (auto& space : spaces) relays_.push_back(space.get());
+  for (auto& space : spaces) machines_.push_back(space.get());
   swarm::shell(commands);
 }
 
-void Network::at_relay(uint32_t relay, const std::function<void()>& work) const {
-  relays_[relay].visit(work);
+void Network::at_machine(uint32_t machine, const std::function<void()>& work) const {
+  machines_[machine].visit(work);
 }
 
-uint64_t Network::datagrams_arrived(uint32_t relay) const {
+void Network::cut_feed(uint32_t machine, bool cut) {
+  swarm::shell(fmt::format("ip link set feed{} {}", machine, cut ? "down" : "up"));
+}
+
+uint64_t Network::datagrams_arrived(uint32_t machine) const {
   std::ifstream counters;
   std::ifstream interfaces;
-  at_relay(relay, [&] {
+  at_machine(machine, [&] {
     counters.open("/proc/thread-self/net/snmp");
     interfaces.open("/proc/thread-self/net/dev");
   });
   // UDP does not see what XDP or a limit on packets drops, and the port counts a train as one.
-  const uint64_t packets = std::max(
-      packets_received(std::move(interfaces), "port"),
-      packets_received(std::ifstream("/proc/thread-self/net/dev"), fmt::format("front{}", relay)));
+  const uint64_t packets = std::max(packets_received(std::move(interfaces), "port"),
+                                    packets_received(std::ifstream("/proc/thread-self/net/dev"),
+                                                     fmt::format("front{}", machine)));
   // The heading, "Udp: InDatagrams NoPorts InErrors ...", is followed by the numbers.
   for (std::string line; std::getline(counters, line);) {
     std::string label;

@@ -11,7 +11,9 @@
 //
 //   relayI <--veth--> frontI <--limit--> backI <--veth, tbf-- port
 //
-// A relay with spare prefixes also has 10.1.I.2, 10.2.I.2 and so on.
+// A relay with spare prefixes also has 10.1.I.2, 10.2.I.2 and so on. Its front F has a namespace
+// and a port like these, with 4F added to each address's last byte. Feeds have uncapped links of
+// their own, from 10.32.I.(4F+2), between which the caller's namespace forwards.
 // No namespace has a default route or any other interface.
 #pragma once
 
@@ -23,7 +25,11 @@
 
 namespace tessera::lab {
 
-wire::Endpoint relay_address(uint32_t relay, uint32_t prefix = 0);
+// As the roster lists them: by front, and then by prefix.
+std::vector<wire::Endpoint> relay_addresses(const scenario::Scenario& scenario, uint32_t relay);
+// Those of them that are the machine's.
+std::vector<wire::Endpoint> front_addresses(const scenario::Scenario& scenario, uint32_t machine);
+wire::Endpoint feed_address(uint32_t relay);
 wire::Endpoint monitor_address(uint32_t relay);
 // Where the relay takes mesh traffic, and where its peers send it: to the forwarder.
 wire::Endpoint mesh_listen_address(uint32_t relay);
@@ -46,13 +52,14 @@ class Network {
  public:
   explicit Network(const scenario::Scenario& scenario);
 
-  // Runs `work` with the calling thread in the relay's namespace.
-  void at_relay(uint32_t relay, const std::function<void()>& work) const;
+  // Runs `work` with the calling thread in the machine's namespace.
+  void at_machine(uint32_t machine, const std::function<void()>& work) const;
   // UDP datagrams that have arrived there by the kernel's count, whatever became of them.
-  uint64_t datagrams_arrived(uint32_t relay) const;
+  uint64_t datagrams_arrived(uint32_t machine) const;
+  static void cut_feed(uint32_t machine, bool cut);
 
  private:
-  std::vector<swarm::NetworkNamespace> relays_;
+  std::vector<swarm::NetworkNamespace> machines_;
 };
 
 }  // namespace tessera::lab

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "daemon/overview_desk.h"
+#include "lab_cli/front_files.h"
 #include "lab_cli/output/console.h"
 #include "lab_cli/process.h"
 #include "lab_cli/relay_records.h"
@@ -18,7 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 2> kPartNames{"tessera-fast", "tessera-slow"};
+constexpr std::array<std::string_view, scenario::kParts> kPartNames{"tessera-fast", "tessera-slow",
+                                                                    "tessera-front"};
 constexpr size_t kSlow = scenario::kSlowPart;
 constexpr Duration kPartPatience = 5s;
 constexpr size_t kQuotedLogBytes = 1000;
@@ -29,7 +31,8 @@ constexpr size_t kQuotedLogBytes = 1000;
 RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario) {
   const unsigned share = usable_cores() / scenario.relays;
   const bool restarts = !scenario.during<scenario::Kill>().empty();
-  if (threads.serving == 0) threads.serving = std::clamp(share / 2, 1U, 4U);
+  if (threads.serving == 0)
+    threads.serving = std::clamp(share / 2 / scenario.fronts_per_relay, 1U, 4U);
   if (threads.validation == 0)
     threads.validation = restarts ? usable_cores() : std::clamp(share, 1U, 8U);
   return threads;
@@ -43,13 +46,19 @@ RelayProcesses::RelayProcesses(const scenario::Plan& plan, const Network& networ
     : Relays(plan, clock, scratch, sized(threads, plan.scenario), prefix_to_as),
       network_(network),
       logs_(std::move(logs)),
-      relays_(plan.scenario.relays) {
+      relays_(plan.scenario.machines()) {
   fs::create_directories(logs_);
   for (uint32_t id = 0; id < relays_.size(); ++id) fs::remove(log_file(id));
 }
 
+std::string RelayProcesses::name(uint32_t id) const {
+  const uint32_t front = scenario().front_of(id);
+  return std::to_string(scenario().relay_of(id)) +
+         (front > 0 ? fmt::format("-front-{}", front) : "");
+}
+
 fs::path RelayProcesses::log_file(uint32_t id) const {
-  return logs_ / fmt::format("relay-{}.log", id);
+  return logs_ / fmt::format("relay-{}.log", name(id));
 }
 
 // Or a relay's first sync would wait for all that was copied.
@@ -69,7 +78,7 @@ std::optional<std::string> RelayProcesses::take_exit(uint32_t id) {
 
 void RelayProcesses::check_running() {
   for (uint32_t id = 0; id < relays_.size(); ++id) {
-    if (const auto exit = take_exit(id)) throw InputError("relay {} {}", id, *exit);
+    if (const auto exit = take_exit(id)) throw InputError("relay {} {}", name(id), *exit);
   }
 }
 
@@ -94,9 +103,11 @@ void RelayProcesses::notice_crashes(Duration now) {
 }
 
 void RelayProcesses::record_crash(uint32_t id, Duration at, std::string reason) {
-  say_at(at, fmt::format("relay {} crashed: {}", id, reason));
-  relays_[id].crashes.push_back(
-      {.kind = check::Record::Kind::crash, .who = id, .at = at, .reason = std::move(reason)});
+  say_at(at, fmt::format("relay {} crashed: {}", name(id), reason));
+  relays_[id].crashes.push_back({.kind = check::Record::Kind::crash,
+                                 .who = scenario().relay_of(id),
+                                 .at = at,
+                                 .reason = std::move(reason)});
 }
 
 double RelayProcesses::slow_path_load() const {
@@ -104,7 +115,7 @@ double RelayProcesses::slow_path_load() const {
   for (const ProcessInfo& process : list_processes()) {
     if (process.name == kPartNames[kSlow]) cpu_s += process.cpu_s;
   }
-  return cpu_s / std::min<unsigned>(relays_.size(), usable_cores());
+  return cpu_s / std::min<unsigned>(scenario().relays, usable_cores());
 }
 
 // A supervisor that was launched a moment ago would die of the signal.
@@ -115,6 +126,7 @@ void RelayProcesses::reload(uint32_t id, const Condition& condition) {
 
 void RelayProcesses::change(uint32_t id, Condition before, const Condition& wanted) {
   const Relay& relay = relays_[id];
+  if (before.feed_cut != wanted.feed_cut) Network::cut_feed(id, wanted.feed_cut);
   if (wanted.dead) {
     for (const ProcessInfo& process : list_processes()) {
       if (process.group == relay.supervisor) killed_.insert(process.pid);
@@ -143,8 +155,9 @@ void RelayProcesses::apply_part_faults(uint32_t id, const Condition& before,
     supervised = true;
   }
   const bool held = wanted.holds_supervisor();
-  std::array<pid_t, 2> parts{};
+  std::array<pid_t, scenario::kParts> parts{};
   for (size_t part = 0; part < parts.size(); ++part) {
+    if (part == kSlow && scenario().front_of(id) > 0) continue;
     const bool struck = held || wanted.paused[part];
     const bool resumes = (before.frozen || before.paused[part]) && !before.killed[part];
     if ((struck || resumes) && (supervised || !before.killed[part]))
@@ -171,16 +184,19 @@ pid_t RelayProcesses::wait_for_part(uint32_t id, size_t part, bool running) cons
     if ((found != 0) == running) return found;
     std::this_thread::sleep_for(1ms);
   }
-  throw InputError("relay {}'s {} does not {}; see {}", id, kPartNames[part],
+  throw InputError("relay {}'s {} does not {}; see {}", name(id), kPartNames[part],
                    running ? "start" : "end", log_file(id).string());
 }
 
 void RelayProcesses::launch(uint32_t id) {
   reap(id);
   swap_disk(id);
-  network_.at_relay(id, [&] {
-    relays_[id].supervisor = spawn(
-        {program("tessera-relay"), "run", "--config", deployment().relay_file(id)}, log_file(id));
+  const bool front = scenario().front_of(id) > 0;
+  const fs::path file =
+      front ? front_file(scenario(), deployment(), id) : deployment().relay_file(id);
+  network_.at_machine(id, [&] {
+    relays_[id].supervisor =
+        spawn({program("tessera-relay"), front ? "front" : "run", "--config", file}, log_file(id));
   });
 }
 
@@ -215,6 +231,7 @@ Bytes RelayProcesses::findings_page(uint32_t id) const {
 check::History RelayProcesses::end(uint32_t id) {
   reap(id);
   check::History history = std::move(relays_[id].crashes);
+  if (scenario().front_of(id) > 0) return history;
   read_trace(settings::load_relay_config(deployment().relay_file(id)),
              {.at = clock().instant(0s).time_since_epoch()}, history);
   return history;

@@ -22,8 +22,8 @@ class RelayProcesses final : public Relays {
 
  private:
   struct Relay {
-    pid_t supervisor = 0;          // Also its process group.
-    std::array<pid_t, 2> parts{};  // As last seen, or 0.
+    pid_t supervisor = 0;                         // Also its process group.
+    std::array<pid_t, scenario::kParts> parts{};  // As last seen, or 0.
     check::History crashes;
   };
 
@@ -41,12 +41,13 @@ class RelayProcesses final : public Relays {
   void launch(uint32_t id);
   void reap(uint32_t id);
   pid_t wait_for_part(uint32_t id, size_t part, bool running) const;
+  std::string name(uint32_t id) const;
   std::filesystem::path log_file(uint32_t id) const;
 
   const Network& network_;
   std::filesystem::path logs_;
-  std::vector<Relay> relays_;
-  std::set<pid_t> killed_;  // Processes whose end the scenario explains.
+  std::vector<Relay> relays_;  // by machine
+  std::set<pid_t> killed_;     // Processes whose end the scenario explains.
 };
 
 }  // namespace tessera::lab

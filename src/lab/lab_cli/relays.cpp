@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "config/addresses.h"
+#include "lab_cli/front_files.h"
 #include "lab_cli/network.h"
 #include "lab_cli/relay_records.h"
 #include "miner/long_chain.h"
@@ -56,21 +57,15 @@ deployment::DeploymentSpec specify(const scenario::Plan& plan, RelayOptions thre
   };
   if (scenario.old_blocks + scenario.old_coins > 0) spec.chain = miner::long_chain_params();
   for (uint32_t id = 0; id < scenario.relays; ++id) {
-    std::vector<wire::Endpoint> addresses;
-    while (addresses.size() < scenario.prefixes_per_relay)
-      addresses.push_back(relay_address(id, addresses.size()));
     spec.relays.push_back(
-        {addresses,
+        {relay_addresses(scenario, id),
          {mesh_roster_address(id)},
          monitor_address(id),
-         fmt::format("{}{}mesh_listen = {}\nuplink_mbit = {:f}\nserving_threads = {}\n"
-                     "validation_threads = {}\nxdp_interfaces = [{}]\n[lab]\ntrace = "
-                     "\"trace.jsonl\"\nallow_no_gate = {}\n",
+         fmt::format("{}{}mesh_listen = {}\nvalidation_threads = {}\n{}trace = \"trace.jsonl\"\n",
                      pool_percent_setting(plan),
                      has_map ? "prefix_to_as = \"../pfx2as.txt\"\n" : "",
-                     config::to_text({mesh_listen_address(id)}), scenario.relay_uplink_mbit[id],
-                     threads.serving, threads.validation, threads.xdp ? "'port'" : "",
-                     scenario.during<scenario::Flood>().empty())});
+                     config::to_text({mesh_listen_address(id)}), threads.validation,
+                     serving_settings(scenario, id, threads))});
   }
   return spec;
 }
@@ -105,8 +100,10 @@ Relays::Relays(const scenario::Plan& plan, const RunClock& clock, const fs::path
       threads_(threads),
       deployment_(deployment::create_deployment(
           scratch, specify(plan, threads_, !prefix_to_as.empty(), clock.venue()))),
-      relays_(plan.scenario.relays) {
+      relays_(plan.scenario.relays),
+      conditions_(plan.scenario.machines()) {
   if (!prefix_to_as.empty()) write_file(scratch / "pfx2as.txt", bytes_of_text(prefix_to_as));
+  write_front_files(plan.scenario, deployment_, threads_);
   for (uint32_t id = 0; id < relays_.size(); ++id)
     relays_[id].settings = read_text(deployment_.relay_file(id));
 }
@@ -119,7 +116,7 @@ void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
     replace_folder(deployment_.data_dir(id), deployment_.data_dir(0));
   }
   prepare_start();
-  for (uint32_t id = 0; id < relays_.size(); ++id) bring_to(id, {.dead = false});
+  for (uint32_t id = 0; id < conditions_.size(); ++id) bring_to(id, {.dead = false});
 }
 
 void Relays::wait_until_advertising() {
@@ -158,11 +155,17 @@ void Relays::schedule(Timeline& timeline) {
       timeline.add(event.when.begin, [this, &event] { revoke(event.relays); });
     }
     const auto* kill = event.as<scenario::Kill>();
-    if (!kill && !event.as<scenario::Pause>() && !event.as<scenario::Clock>()) continue;
+    if (!kill && !event.as<scenario::Pause>() && !event.as<scenario::Clock>() &&
+        !event.as<scenario::FrontFault>())
+      continue;
     for (const uint32_t id : scenario::members(event.relays)) {
       if (kill && kill->disk == Disk::old) replace_folder(old_disk(id), deployment_.data_dir(id));
-      timeline.add(event.when,
-                   [this, id](Duration at) { bring_to(id, condition_at(plan_.scenario, id, at)); });
+      for (const uint32_t front : scenario::members(event.fronts)) {
+        timeline.add(event.when,
+                     [this, machine = plan_.scenario.machine_of(id, front)](Duration at) {
+                       bring_to(machine, condition_at(plan_.scenario, machine, at));
+                     });
+      }
       if (!kill || kill->disk == Disk::kept) continue;
       timeline.add(event.when.begin, [this, id, kill] { relays_[id].next_disk = kill->disk; });
     }
@@ -174,7 +177,7 @@ void Relays::revoke(scenario::RelaySet stolen) {
   deployment::replace_keys(deployment_, scenario::members(stolen));
   bool other_knows = false;
   for (uint32_t id = 0; id < relays_.size(); ++id) {
-    const Condition& condition = relays_[id].condition;
+    const Condition& condition = conditions_[id];
     const bool runs = condition == Condition{.dead = false, .skew_s = condition.skew_s};
     if (scenario::has(stolen, id) ? condition.dead : !runs || std::exchange(other_knows, true))
       continue;
@@ -183,26 +186,28 @@ void Relays::revoke(scenario::RelaySet stolen) {
 }
 
 void Relays::bring_to(uint32_t id, const Condition& wanted) {
-  Relay& relay = relays_[id];
-  const Condition before = std::exchange(relay.condition, wanted);
+  const Condition before = std::exchange(conditions_[id], wanted);
   if (before == wanted) return;
   if (before.skew_s != wanted.skew_s) {
     write_file(
         deployment_.relay_file(id),
-        bytes_of_text(fmt::format("{}clock_skew_s = {:f}\n", relay.settings, wanted.skew_s)));
+        bytes_of_text(fmt::format("{}clock_skew_s = {:f}\n", relays_[id].settings, wanted.skew_s)));
     if (!before.dead) reload(id, before);
   }
   change(id, before, wanted);
 }
 
-bool Relays::awaits_disk(uint32_t id) const { return relays_[id].next_disk != Disk::kept; }
+bool Relays::awaits_disk(uint32_t id) const {
+  return id < relays_.size() && relays_[id].next_disk != Disk::kept;
+}
 
 void Relays::swap_disk(uint32_t id) {
+  if (!awaits_disk(id)) return;
   const Disk disk = std::exchange(relays_[id].next_disk, Disk::kept);
   const fs::path data = deployment_.data_dir(id);
   if (disk == Disk::old) {
     replace_folder(data, old_disk(id));
-  } else if (disk == Disk::empty) {
+  } else {
     fs::remove_all(data);
     fs::create_directory(data);
   }
@@ -211,7 +216,7 @@ void Relays::swap_disk(uint32_t id) {
 std::vector<std::map<std::string, double>> Relays::metrics() const {
   std::vector<std::map<std::string, double>> all(relays_.size());
   for (uint32_t id = 0; id < relays_.size(); ++id) {
-    const Condition& now = relays_[id].condition;
+    const Condition& now = conditions_[id];
     if (now.dead || now.frozen || now.killed[kSlowPart] || now.paused[kSlowPart]) continue;
     std::istringstream text(metrics_page(id));
     for (std::string line; std::getline(text, line);) {
@@ -225,10 +230,11 @@ std::vector<std::map<std::string, double>> Relays::metrics() const {
 }
 
 check::History Relays::stop() {
-  std::vector<std::future<check::History>> parts(relays_.size());
-  for (uint32_t id = 0; id < relays_.size(); ++id) {
+  std::vector<std::future<check::History>> parts(conditions_.size());
+  for (uint32_t id = 0; id < parts.size(); ++id) {
     parts[id] = std::async(std::launch::async, [&, id] {
       check::History history = end(id);
+      if (id >= relays_.size()) return history;
       swap_disk(id);
       inspect_disk(settings::load_relay_config(deployment_.relay_file(id)), plan_.run.end, history);
       return history;

@@ -53,6 +53,7 @@ class Relays {
 
   // The disks have been filled.
   virtual void prepare_start() {}
+  // Here and in end(), `id` is of any machine, as the scenario numbers them.
   // Starts, kills, pauses and resumes its processes. Before a slow path starts, call swap_disk().
   virtual void change(uint32_t id, Condition before, const Condition& wanted) = 0;
   // Has a relay that is not dead read its files again.
@@ -66,7 +67,8 @@ class Relays {
   virtual check::History end(uint32_t id) = 0;
 
   const RunClock& clock() const { return clock_; }
-  const Condition& condition(uint32_t id) const { return relays_[id].condition; }
+  const Condition& condition(uint32_t id) const { return conditions_[id]; }
+  const scenario::Scenario& scenario() const { return plan_.scenario; }
   // Whether a `kill` has ordered another disk for it.
   bool awaits_disk(uint32_t id) const;
   // Puts that in, if any. Its slow path must have ended.
@@ -74,7 +76,6 @@ class Relays {
 
  private:
   struct Relay {
-    Condition condition;
     std::string settings;  // relay.toml, which ends in its [lab] table.
     scenario::Kill::Disk next_disk = scenario::Kill::Disk::kept;
   };
@@ -88,6 +89,7 @@ class Relays {
   RelayOptions threads_;
   deployment::Deployment deployment_;
   std::vector<Relay> relays_;
+  std::vector<Condition> conditions_;  // by machine
 };
 
 }  // namespace tessera::lab

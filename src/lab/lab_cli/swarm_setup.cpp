@@ -30,7 +30,8 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
                          swarm::ClientId b) { return plan.rtt_between(ids[a], ids[b]); },
       .other_transactions = blocks.other_transactions(),
       .remember_traffic = std::ranges::any_of(scenario.events, replays),
-      .ports_mbit = std::reduce(scenario.relay_port_mbit.begin(), scenario.relay_port_mbit.end()),
+      .ports_mbit = scenario.fronts_per_relay *
+                    std::reduce(scenario.relay_port_mbit.begin(), scenario.relay_port_mbit.end()),
       .threads = options.threads,
       .processes = venue.is_virtual() ? 0 : kSeparateProcesses,
       .process_namespaces =

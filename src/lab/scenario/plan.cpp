@@ -294,7 +294,7 @@ Span run_span(const Plan& plan) {
     Duration settled = event.when.begin;
     if (event.when.end < kForever) {
       settled = event.when.end;
-      if (event.as<Kill>() || event.as<Pause>())
+      if (event.as<Kill>() || event.as<Pause>() || event.as<FrontFault>())
         settled += kRestartGrace + backlog_after(plan, event);
       if (event.as<Partition>() || event.as<Hijack>()) settled += kHealGrace;
     }

@@ -16,6 +16,19 @@ Spans stopped(const Plan& plan, uint32_t relay, Part part) {
   return spans;
 }
 
+Spans without_a_front(const Scenario& scenario, uint32_t relay) {
+  Spans all = kAlways;
+  for (uint32_t front = 0; front < scenario.fronts_per_relay; ++front) {
+    Spans struck;
+    for (const Event& event : scenario.events) {
+      if (event.as<FrontFault>() && has(event.relays, relay) && has(event.fronts, front))
+        struck |= event.when;
+    }
+    all = all & struck;
+  }
+  return all;
+}
+
 Spans link_between(const Plan& plan, uint32_t a, uint32_t b) {
   const std::vector<Event>& events = plan.scenario.events;
   Spans down;
@@ -35,10 +48,10 @@ std::vector<RelayConditions> relay_conditions(const Plan& plan) {
   const Scenario& scenario = plan.scenario;
   std::vector<RelayConditions> relays;
   for (uint32_t id = 0; id < scenario.relays; ++id) {
-    RelayConditions& relay =
-        relays.emplace_back(RelayConditions{.fast_running = ~stopped(plan, id, Part::fast),
-                                            .slow_running = ~stopped(plan, id, Part::slow),
-                                            .flooded = scenario.during<Flood>(only(id))});
+    RelayConditions& relay = relays.emplace_back(RelayConditions{
+        .fast_running = ~(stopped(plan, id, Part::fast) | without_a_front(scenario, id)),
+        .slow_running = ~stopped(plan, id, Part::slow),
+        .flooded = scenario.during<Flood>(only(id))});
     for (uint32_t peer = 0; peer < scenario.relays; ++peer)
       relay.mesh.push_back({peer == id ? kAlways : link_between(plan, id, peer)});
     for (const Event& event : scenario.events) {

@@ -83,7 +83,18 @@ void read_cut(const Table& table, const Scenario& scenario, Event& event) {
   event.details = fmt::format("class {}{}", name, cut.replay ? ", replay" : "");
 }
 
+void read_front_fault(const Table& table, FrontFault::Kind kind, Event& event) {
+  table.allow_only({"at_s", "for_s", "do", "relays", "fronts"});
+  event.action = FrontFault{kind};
+  event.details = fmt::format("fronts {}", members(event.fronts));
+}
+
+void read_cut_feed(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  read_front_fault(table, FrontFault::Kind::cut_feed, event);
+}
+
 void read_kill(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  if (table.find("fronts")) return read_front_fault(table, FrontFault::Kind::kill, event);
   const Kill kill{read_part(table),
                   read_choice(table, "disk", {"kept", "empty", "old"}, Kill::Disk::kept)};
   if (kill.part == Part::fast && kill.disk != Kill::Disk::kept) {
@@ -95,6 +106,7 @@ void read_kill(const Table& table, const Scenario& /*scenario*/, Event& event) {
 }
 
 void read_pause(const Table& table, const Scenario& /*scenario*/, Event& event) {
+  if (table.find("fronts")) return read_front_fault(table, FrontFault::Kind::pause, event);
   event.action = Pause{read_part(table)};
   event.details = text_of(table, "part", "all");
 }
@@ -167,15 +179,16 @@ struct Verb {
 };
 
 std::vector<Verb> verbs() {
-  return {{"flood", {"relays", "kind", "packets_per_s", "spoof", "train"}, read_flood},
+  return {{"flood", {"relays", "fronts", "kind", "packets_per_s", "spoof", "train"}, read_flood},
           {"greedy",
            {"relays", "clients", "quiet_s", "joins_per_s", "renew", "modest", "lanes"},
            read_greedy},
           {"poison", {"relays", "kind", "per_s", "bytes"}, read_poison},
           {"hijack", {"prefixes", "cut_mining_percent", "mode", "aim"}, read_hijack},
           {"cut", {"class", "mode"}, read_cut},
-          {"kill", {"relays", "part", "disk"}, read_kill},
-          {"pause", {"relays", "part"}, read_pause},
+          {"kill", {"relays", "fronts", "part", "disk"}, read_kill},
+          {"pause", {"relays", "fronts", "part"}, read_pause},
+          {"cut-feed", {"relays", "fronts"}, read_cut_feed},
           {"partition", {"sides", "one_way"}, read_partition},
           {"clock", {"relays", "skew_s"}, read_clock},
           {"rebind", {"share"}, read_rebind},
@@ -208,6 +221,9 @@ void read_events(const Table& top, Scenario& scenario) {
       event.when.end = event.when.begin + std::max<Duration>(read_seconds(*length), 1ms);
     }
     event.relays = read_relays(table, scenario.relays);
+    const std::optional<Value> fronts = table.find("fronts");
+    event.fronts = fronts ? read_relay_set(*fronts, scenario.fronts_per_relay)
+                          : all_of(scenario.fronts_per_relay);
     verb.read(table, scenario, event);
     if (table.find("relays")) event.details += fmt::format("; relays {}", members(event.relays));
     scenario.events.push_back(std::move(event));

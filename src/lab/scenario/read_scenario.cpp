@@ -17,6 +17,7 @@ constexpr uint32_t kMostNodes = 2'000'000;
 constexpr uint32_t kMostPools = 10'000;
 constexpr uint32_t kMostBlocks = 100'000;
 constexpr uint32_t kMostAddresses = 8;
+constexpr uint32_t kMostSiteAddresses = 16;  // A client uses no more of one relay's.
 constexpr uint32_t kMostSilentServers = 65'000;
 constexpr int kMostBases = 8;
 constexpr double kLongestRttMs = 60'000;
@@ -272,10 +273,12 @@ void read_blocks(const Table& top, Scenario& scenario) {
 Scenario read_whole(const Table& top) {
   top.allow_only({"seed", "relays", "nodes", "pools", "relay_uplink_mbit", "relay_port_mbit",
                   "relay_port_packets_per_s", "network", "client_class", "pool_class", "chain",
-                  "blocks", "block", "event", "long_backlogs"});
+                  "blocks", "block", "event", "long_backlogs", "fronts_per_relay"});
   Scenario scenario{.relays = top.at("relays").between<uint32_t>(1, wire::kMaxRelays)};
   read_ports(top, scenario);
   read_network(top, scenario);
+  scenario.fronts_per_relay =
+      top.get("fronts_per_relay", 1U, 1U, kMostSiteAddresses / scenario.prefixes_per_relay);
   read_node_classes(top, scenario);
   read_pool_classes(top, scenario);
   if (scenario.silent_servers > 0 && !scenario.has_serving_class())

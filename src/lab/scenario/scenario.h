@@ -139,6 +139,11 @@ struct Kill {
 struct Pause {
   Part part = Part::all;
 };
+// Strikes the event's fronts, and no slow path. Front 0 is on the slow path's machine.
+struct FrontFault {
+  enum class Kind : uint8_t { kill, pause, cut_feed };
+  Kind kind = Kind::kill;
+};
 struct Partition {
   std::vector<RelaySet> sides;
   bool one_way = false;
@@ -181,12 +186,13 @@ inline constexpr Duration kRosterDeadline = 15s;  // for every client to take it
 
 struct Event {
   using Action = std::variant<Flood, Greedy, Poison, Hijack, Cut, Kill, Pause, Partition, Clock,
-                              Rebind, Fork, Rogue, Revoke>;
+                              Rebind, Fork, Rogue, Revoke, FrontFault>;
   Span when;  // Without `for_s` it ends at kForever.
   RelaySet relays = 0;
   Action action;
   std::string name;     // Its `do`.
   std::string details;  // For people.
+  RelaySet fronts = 1;  // Bit I: front I of each of `relays`.
 
   template <class T>
   const T* as() const {
@@ -201,7 +207,9 @@ struct Scenario {
   uint32_t relays = 0;
   uint32_t nodes = 0;
   uint32_t pools = 0;
-  // One for each relay; 0 is no limit. The first is what it believes, and the others are true.
+  uint32_t fronts_per_relay = 1;
+  // For each front, by relay; 0 is no limit. The first is what it believes, and the others are
+  // true.
   std::vector<double> relay_uplink_mbit;
   std::vector<double> relay_port_mbit;
   std::vector<double> relay_port_packets_per_s;
@@ -227,6 +235,11 @@ struct Scenario {
   std::variant<BlockSeries, std::vector<ListedBlock>> blocks;
   std::vector<Event> events;
 
+  // Each front has one. They are numbered front by front, so a relay's own has the relay's number.
+  uint32_t machines() const { return relays * fronts_per_relay; }
+  uint32_t machine_of(uint32_t relay, uint32_t front) const { return front * relays + relay; }
+  uint32_t relay_of(uint32_t machine) const { return machine % relays; }
+  uint32_t front_of(uint32_t machine) const { return machine / relays; }
   uint32_t clients() const { return nodes + pools; }
   uint32_t client_of_pool(uint32_t pool) const { return nodes + pool; }
   bool has_serving_class() const;

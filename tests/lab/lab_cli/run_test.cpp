@@ -90,6 +90,34 @@ TEST_F(Lab, ALimitOnPacketsCountsEachDatagramOnItsWayIn) {
   EXPECT_GE(first_s({{"event", "given"}}), 1.2);
 }
 
+TEST_F(Lab, ClientsOfOneSiteKeepTheirPromisesWhileItsFrontsFail) {
+  ASSERT_THAT(run(command(R"(relays = 2
+      fronts_per_relay = 4
+      nodes = 60
+      pools = 1
+      client_class = [{name = "one-site", share = 1, relays = [0], rtt_ms = 20}]
+      blocks = {count = 3, bytes = 100000, interval_s = 4}
+      event = [{at_s = 3.9, do = "kill", relays = [0], fronts = [0]},
+               {at_s = 3.9, do = "pause", relays = [0], fronts = [1]},
+               {at_s = 7.9, do = "cut-feed", relays = [0], fronts = [2]}])")),
+              Exits(0, "reach 100%"));
+  EXPECT_EQ(summary()["no_relay_path_clients"], 0);
+}
+
+TEST_F(Lab, ASiteWhoseFrontsHaveAllFailedIsOutOfReach) {
+  ASSERT_THAT(run(command(R"(relays = 2
+      fronts_per_relay = 3
+      nodes = 20
+      pools = 1
+      client_class = [{name = "one-site", share = 1, relays = [0], rtt_ms = 20}]
+      block = [{at_s = 2, bytes = 100000}]
+      event = [{at_s = 0, do = "cut-feed", relays = [0], fronts = [0, 1]},
+               {at_s = 0, do = "kill", relays = [0], fronts = [2]}])")),
+              Exits(0, "reach"));
+  EXPECT_EQ(summary()["no_relay_path_clients"], 20);
+  EXPECT_LT(summary()["reach_percent"], 5);
+}
+
 TEST_F(Lab, ClientsThatLoseTheirRelayCarryOnThroughNeighbours) {
   ASSERT_THAT(run(command(R"(relays = 3
       nodes = 24
