@@ -12,14 +12,17 @@ if(TESSERA_CLIENT_ONLY)
   set(CPACK_DEBIAN_PACKAGE_CONFLICTS tessera)
   file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian-client/*)
 else()
-  install(FILES relay.toml alerts.yml dashboard.json DESTINATION ${data})
+  install(FILES relay.toml front.toml alerts.yml dashboard.json DESTINATION ${data})
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${data})
-  install(FILES tessera-relay.service DESTINATION lib/systemd/system)
+  install(PROGRAMS announce-front DESTINATION ${data})
+  install(FILES tessera-relay.service tessera-front.service tessera-announce.service
+    DESTINATION lib/systemd/system)
   set(CPACK_PACKAGE_NAME tessera)
   set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The relay, its clients, the placement planner and the lab.")
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
   set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, init-system-helpers, procps")
   set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, nftables") # For the lab.
+  set(CPACK_DEBIAN_PACKAGE_SUGGESTS "bird2, curl") # For fronts that share an address.
   file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 endif()
 

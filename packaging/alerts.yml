@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: The relay does not hear relay {{ $labels.peer }}.
 
+      - alert: TesseraFrontLost
+        expr: tessera_relay_front_heard{front!=""} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The relay does not hear its front {{ $labels.front }}.
+
       # By chance, one gap in 160,000 lasts 12 intervals: once in two months of 30 s blocks.
       - alert: TesseraStaleTip
         expr: tessera_relay_tip_age_seconds > 12 * tessera_relay_block_interval_seconds
@@ -197,7 +204,7 @@ groups:
         expr: increase(tessera_relay_restarts_total[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: The {{ $labels.part }} path died and was restarted.
+          summary: tessera-{{ $labels.part }} died and was restarted.
 
       - alert: TesseraReloadFailed
         expr: increase(tessera_relay_failed_reloads_total[10m]) > 0

@@ -12,6 +12,7 @@ tests:
       - {series: 'tessera_relay_peer_heard{peer="1"}', values: 1x51}
       - {series: 'tessera_relay_peer_heard{peer="2"}', values: 1x30 0x20}
       - {series: 'tessera_relay_peer_heard{peer="3"}', values: 1x30 0x20}
+      - {series: 'tessera_relay_front_heard{front="b"}', values: 1x30 0x20}
       - {series: tessera_relay_block_interval_seconds, values: 30x51}
       - {series: tessera_relay_tip_age_seconds, values: 200x30 260+60x20}
       - {series: tessera_relay_behind, values: 0x30 1x20}
@@ -41,6 +42,7 @@ tests:
           - {labels: '{alertname="TesseraRelaySilent"}', value: 1}
           - {labels: '{alertname="TesseraMeshSplit"}', value: 1}
           - {labels: '{alertname="TesseraPeerLost"}', value: 2}
+          - {labels: '{alertname="TesseraFrontLost"}', value: 1}
           - {labels: '{alertname="TesseraStaleTip"}', value: 1}
           - {labels: '{alertname="TesseraRelayBehind"}', value: 1}
           - {labels: '{alertname="TesseraHoldingBlocksBack"}', value: 1}

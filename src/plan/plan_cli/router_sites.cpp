@@ -42,6 +42,19 @@ bool is_unicast(const Address& address) {
   return v6.to_bytes()[0] != 0 && !v6.is_multicast() && !v6.is_link_local();
 }
 
+// As a prefix of full length, which `text` may leave out.
+template <class Network>
+std::optional<std::string> host_in(const RouterSite& site, std::string text, int prefix_length) {
+  const std::string whole = site.ipv4 ? "/32" : "/128";
+  if (text.ends_with(whole)) text.resize(text.size() - whole.size());
+  boost::system::error_code error;
+  const auto address = decltype(Network().address())::from_string(text, error);
+  if (error || text.find('%') != std::string::npos ||
+      !site.prefixes.contains(Network(address, prefix_length).canonical().to_string()))
+    return std::nullopt;
+  return address.to_string() + whole;
+}
+
 class SiteReader {
  public:
   explicit SiteReader(const std::filesystem::path& path) : sheet_(path) {
@@ -49,7 +62,15 @@ class SiteReader {
   }
 
   std::vector<RouterSite> read() {
-    for (const Sheet::Row& row : sheet_.rows()) add(row);
+    const auto is_front = [&](const Sheet::Row& row) {
+      return boost::iequals(row.cells[role_], "front");
+    };
+    for (const Sheet::Row& row : sheet_.rows()) {
+      if (!is_front(row)) add(row);
+    }
+    for (const Sheet::Row& row : sheet_.rows()) {
+      if (is_front(row)) add_front(row);
+    }
     std::vector<RouterSite> sites;
     for (const auto& [key, gathered] : sites_) {
       const auto& [site, row] = gathered;
@@ -88,11 +109,33 @@ class SiteReader {
     }
   }
 
+  void add_front(const Sheet::Row& row) {
+    const std::optional<Address> own = read_router(row);
+    if (!own) sheet_.fail(row, router_, "the front's own address on its router's link");
+    const auto found = sites_.find({sheet_.asn(row), !own->is_v4()});
+    if (found == sites_.end() || !found->second.first.relay)
+      sheet_.fail(row, "a front needs a relay's row of the same AS and address family");
+    RouterSite& site = found->second.first;
+    if (site.routers.contains(*own))
+      sheet_.fail(row, router_, "the front's address, not its router's");
+    claim(row, own->to_string(), site.asn);
+    std::vector<std::string> shared = words_of(row.cells[prefix_]);
+    shared.resize(std::max<size_t>(shared.size(), 1));
+    for (const std::string& text : shared) {
+      const auto host = site.ipv4 ? host_in<ip::network_v4>(site, text, kLongestV4)
+                                  : host_in<ip::network_v6>(site, text, kLongestV6);
+      if (!host)
+        sheet_.fail(row, prefix_, "one address in a prefix of its relay, such as 192.0.2.1/32");
+      claim(row, *host, site.asn);
+      site.fronts[*own].insert(*host);
+    }
+  }
+
   RouterSite& site_of(const Sheet::Row& row, bool ipv4) {
     const Asn asn = sheet_.asn(row);
     if (asn == 0) sheet_.fail(row, sheet_.asn_column(), "an AS number other than 0");
     const std::string role = boost::to_lower_copy(row.cells[role_]);
-    if (role != "relay" && role != "pool") sheet_.fail(row, role_, "relay or pool");
+    if (role != "relay" && role != "pool") sheet_.fail(row, role_, "front, relay or pool");
     auto& [site, first] =
         sites_.try_emplace({asn, !ipv4}, RouterSite{asn, role == "relay", ipv4}, &row)
             .first->second;

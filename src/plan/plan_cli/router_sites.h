@@ -22,6 +22,8 @@ struct RouterSite {
   std::set<std::string> prefixes;  // In canonical form.
   // Its end of each link, with the ASes that it meets there. If it names none, that is any.
   std::map<Address, std::set<routing::Asn>> routers;
+  // The machines of a relay, by their own addresses, with the shared ones that each announces.
+  std::map<Address, std::set<std::string>> fronts;
 };
 
 // Reads the columns role, asn, prefix, router and, if it is there, peers_with. Every address and

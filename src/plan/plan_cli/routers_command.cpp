@@ -9,7 +9,7 @@
 
 #include "base/files.h"
 #include "plan_cli/commands.h"
-#include "plan_cli/router_sites.h"
+#include "plan_cli/front_routes.h"
 
 namespace tessera::plan {
 namespace {
@@ -86,6 +86,7 @@ struct Fragment {
             fmt::arg("their_prefixes", with_parts(theirs.prefixes)));
       }
     }
+    sessions += sessions_with_fronts(ours);
     tests += fmt::format(kTest, fmt::arg("version", ours.ipv4 ? 4 : 6),
                          fmt::arg("with_parts", with_parts(guarded)),
                          fmt::arg("whole", fmt::to_string(fmt::join(guarded, ", "))));
@@ -123,6 +124,16 @@ Output RoutersCommand::run() const {
         {{"asn", asn}, {"path", path.string()}, {"prefixes", prefixes}, {"pinned", pinned}});
     table.push_back(
         {path.string(), std::to_string(prefixes), pinned.empty() ? "nobody" : as_list(pinned)});
+  }
+  for (const RouterSite& site : all) {
+    for (const auto& [front, shared] : site.fronts) {
+      const auto path = std::filesystem::path(out) /
+                        fmt::format("AS{}-front-{}.conf", site.asn, front.to_string());
+      write_file(path, bytes_of_text(file_of_front(site, front)));
+      output.json["front_files"].push_back(
+          {{"asn", site.asn}, {"front", front.to_string()}, {"path", path.string()}});
+      table.push_back({path.string(), std::to_string(shared.size()), "nobody"});
+    }
   }
   output.text = render(table) + "\nEach file starts with the steps to install it.\n";
   return output;

@@ -1,6 +1,7 @@
 // Real BIRD routers, one for each AS, against the simulator and the emitted configuration.
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/erase.hpp>
 #include <nlohmann/json.hpp>
 
 #include "plan_cli/shell.h"
@@ -217,6 +218,48 @@ TEST_F(BirdPinning, WithItTheHijackFails) {
   expect_packets_from_10_at(11, 20);
   EXPECT_THAT(routers_.path(20, {"192.0.2.0/24"}), testing::ElementsAre(20, 10));
   EXPECT_THAT(routers_.path(1, {"192.0.2.0/24"}), testing::ElementsAre(1, 10));
+}
+
+TEST(BirdFronts, TheRouterSharesAnAddressAmongThoseThatAreReady) {
+  const Scratch folder;
+  folder.write("sites.csv",
+               "role,asn,prefix,router\n"
+               "front,10,192.0.2.1,10.0.0.2\n"
+               "front,10,192.0.2.1/32,10.0.0.3\n"
+               "front,10,192.0.2.1/32,10.0.0.4\n"
+               "front,10,2001:db8:10::1,fd00::4\n"
+               "relay,10,192.0.2.0/24,203.0.113.1\n"
+               "relay,10,2001:db8:10::/48,fd01::1\n");
+  ASSERT_EQ(run_plan(folder, "routers --sites sites.csv --out made").exit_code, 0);
+  for (int n = 1; n <= 4; ++n) {
+    std::string text =
+        fmt::format("router id 10.0.0.{};\nprotocol device {{}}\nprotocol bfd {{}}\n", n);
+    if (n == 1) {
+      text += R"(include "made/AS10.conf";
+        protocol kernel { merge paths on; ipv4 { export all; }; }
+        protocol kernel { merge paths on; ipv6 { export all; }; })";
+    } else {
+      text += "define TESSERA_ROUTER_IPV4 = 10.0.0.1;\ndefine TESSERA_ROUTER_IPV6 = fd00::1;\n" +
+              read_text(folder / fmt::format("made/AS10-front-10.0.0.{}.conf", n));
+    }
+    if (n == 4) text += read_text(folder / "made/AS10-front-fd00::4.conf");
+    if (n != 3) boost::erase_all(text, "disabled;");
+    folder.write(fmt::format("{}.conf", n), text);
+  }
+  const Finished finished =
+      run_in(folder, "'" TESSERA_SOURCE_DIR "/tests/plan/plan_cli/run-routers'");
+  ASSERT_EQ(finished.exit_code, 0) << finished.err;
+  std::map<std::string, std::set<std::string>> ways;
+  for (const auto& route : nlohmann::json::parse(read_text(folder / "1.routes"))) {
+    for (const auto& hop : route.value("nexthops", nlohmann::json::array({route})))
+      ways[route["dst"]].insert(hop["gateway"]);
+  }
+  EXPECT_EQ(ways, (decltype(ways){{"192.0.2.1", {"10.0.0.2", "10.0.0.4"}},
+                                  {"2001:db8:10::1", {"fd00::4"}}}));
+
+  folder.write("sites.csv", read_text(folder / "sites.csv") + "front,10,192.0.3.1,10.0.0.5\n");
+  EXPECT_THAT(run_plan(folder, "routers --sites sites.csv --out made").err,
+              testing::HasSubstr("in a prefix of its relay"));
 }
 
 }  // namespace
