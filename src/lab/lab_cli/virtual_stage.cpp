@@ -2,11 +2,12 @@
 #include <sys/resource.h>
 
 #include "base/error.h"
+#include "lab_cli/front_files.h"
 #include "lab_cli/meters.h"
 #include "lab_cli/output/console.h"
 #include "lab_cli/process.h"
 #include "lab_cli/stage.h"
-#include "virtual_time/relay/relay_machine.h"
+#include "virtual_time/relay/relay_site.h"
 #include "virtual_time/simulation.h"
 
 namespace tessera::lab {
@@ -57,11 +58,17 @@ class VirtualRelays final : public Relays {
     };
     const unsigned asked = setup.options.relays.validation;
     const auto signatures = std::make_shared<store::SignatureCache>();
-    for (uint32_t id = 0; id < setup.plan.scenario.relays; ++id) {
-      relays_.push_back({&engine.add<RelayMachine>(
-          RelayMachine::Setup{setup.plan, id, deployment().roster, deployment().relay_file(id),
-                              [&clock](Instant time) { return clock.at(time); }, bytes_of,
-                              signatures, asked > 0 ? asked : kReplayThreads})});
+    const scenario::Scenario& scenario = setup.plan.scenario;
+    std::vector<virtual_time::RelaySite*> sites(scenario.relays);
+    for (auto& site : sites) site = &engine.add<virtual_time::RelaySite>();
+    for (uint32_t machine = 0; machine < scenario.machines(); ++machine) {
+      const uint32_t id = scenario.relay_of(machine);
+      relays_.push_back(
+          {&sites[id]->add({setup.plan, id, deployment().roster, front_addresses(scenario, machine),
+                            machine == id ? deployment().relay_file(id)
+                                          : front_file(scenario, deployment(), machine),
+                            [&clock](Instant time) { return clock.at(time); }, bytes_of, signatures,
+                            asked > 0 ? asked : kReplayThreads})});
     }
   }
   // Their files are about to go.
@@ -118,7 +125,7 @@ class VirtualRelays final : public Relays {
         if (threads.starts_with("slow")) busy += time;
       }
     }
-    return to_seconds(busy) / static_cast<double>(relays_.size());
+    return to_seconds(busy) / scenario().relays;
   }
   std::string metrics_page(uint32_t id) const override { return relays_[id].machine->metrics(); }
   Bytes findings_page(uint32_t id) const override { return relays_[id].machine->findings(); }

@@ -42,6 +42,9 @@ inline constexpr Duration kFastServe = 1us;     // *
 inline constexpr Duration kFrontTurn = 1us;  // *
 inline constexpr PerByte kFedByte{2300};     // *
 
+// Either end of a feed between machines.
+inline constexpr PerByte kCipherByte{800};  // *
+
 // The slow path's loop, likewise: a call of advance(), and a datagram with its bytes.
 inline constexpr Duration kSlowTurn = 5us;         // *
 inline constexpr Duration kSlowDatagram = 3us;     // *

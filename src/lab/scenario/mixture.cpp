@@ -29,6 +29,7 @@ class Mixer {
     if (scenario_.relays > 1) verbs.insert(verbs.end(), 2, &Mixer::partition);
     if (floods) verbs.insert(verbs.end(), {&Mixer::flood, &Mixer::greedy});
     if (scenario_.has_serving_class()) verbs.push_back(&Mixer::rogue);
+    if (scenario_.fronts_per_relay > 1) verbs.insert(verbs.end(), 3, &Mixer::front);
     // Half of the faults strike while a block is on its way.
     const double at = dice_.chance(0.5) ? dice_.one_of(block_times_) + dice_.within({0, 0.3})
                                         : dice_.within({0, std::ranges::max(block_times_)});
@@ -71,6 +72,11 @@ class Mixer {
   }
   std::string pause() {
     return table({lasting("pause"), some(fragile_), word("part", {"all", "fast", "slow"})});
+  }
+  std::string front() {
+    return table({lasting(dice_.one_of(std::vector{"kill", "pause", "cut-feed"})),
+                  some(shuffled_relays()),
+                  fmt::format("fronts = [{}]", dice_.below(scenario_.fronts_per_relay))});
   }
   std::string partition() {
     const std::vector<uint32_t> relays = shuffled_relays();

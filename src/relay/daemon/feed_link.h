@@ -12,6 +12,7 @@ class FeedLink {
  public:
   // Between machines, a link that brings nothing for so long is given up.
   static constexpr Duration kPatience = 2 * feed::kLeaseLife;
+  static constexpr Duration kDialGap = 100ms;
 
   // On one machine a front makes a pair of sockets, and passes one through the supervisor's `door`.
   // Nobody else can reach that, so it needs no cipher. The second gives null if none waits.

@@ -28,16 +28,18 @@ FeedServer::FeedServer(const settings::RelayConfig& config, const slowpath::Iden
       settings_(config.feed),
       door_(resources.door()) {
   listen(config.feed.listen);
-  fronts.reload(identity, client_keys(config));
+  fronts.reload(identity, others_of(config));
   while (joiners_.size() < resources.threads())
     joiners_.emplace_back("joins", kJoinNiceness, mailbox_);
 }
 
-Bytes FeedServer::client_keys(const settings::RelayConfig& config) {
+slowpath::Fronts::Others FeedServer::others_of(const settings::RelayConfig& config) {
   if (config.feed.fronts.empty()) return {};
   const auto keyring = std::make_unique<fastpath::Keyring>(wire::Secret{});
   keyring->load(*config.roster, config.id, config.keys);
-  return keyring->client_keys();
+  slowpath::Fronts::Others others{.client_keys = keyring->client_keys()};
+  for (const Listed& front : config.feed.fronts) others.names.push_back(front.name);
+  return others;
 }
 
 void FeedServer::listen(const std::optional<wire::Endpoint>& address) {
@@ -49,10 +51,10 @@ void FeedServer::listen(const std::optional<wire::Endpoint>& address) {
 }
 
 void FeedServer::reload(const settings::RelayConfig& config, const slowpath::Identity& identity,
-                        Bytes its_client_keys) {
+                        slowpath::Fronts::Others others) {
   settings_ = config.feed;
   for (Connection& connection : connections_) identify(connection);
-  fronts.reload(identity, std::move(its_client_keys));
+  fronts.reload(identity, std::move(others));
   try {
     listen(config.feed.listen);
   } catch (const InputError& error) {

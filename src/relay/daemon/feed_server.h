@@ -17,10 +17,10 @@ class FeedServer {
 
   // It takes 0.1 ms for each pool. The shared keyring will not do: it may be of a later reload,
   // whose keys are not for these fronts.
-  static Bytes client_keys(const settings::RelayConfig& config);
+  static slowpath::Fronts::Others others_of(const settings::RelayConfig& config);
   // A front that is no longer listed loses its feed before any new key is sent.
   void reload(const settings::RelayConfig& config, const slowpath::Identity& identity,
-              Bytes its_client_keys);
+              slowpath::Fronts::Others others);
 
   // Sends what waits, and adds what to poll for at the end of `watched`.
   void flush(std::vector<pollfd>& watched, Instant now);

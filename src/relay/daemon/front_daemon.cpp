@@ -17,8 +17,6 @@ namespace {
 
 using supervisor::ChildResources;
 
-constexpr Duration kDialGap = 100ms;
-
 class FrontDaemon {
  public:
   FrontDaemon() {
@@ -87,7 +85,7 @@ class FrontDaemon {
       if (!link_->line->closed) return kNever;
     }
     if (now < dial_at_) return dial_at_;
-    dial_at_ = now + kDialGap;
+    dial_at_ = now + FeedLink::kDialGap;
     link_ = config_ ? FeedLink::dial(config_->feed, config_->secret, now)
                     : FeedLink::knock(resources_.door(), now);
     front_.attach(link_->line, now);

@@ -281,21 +281,21 @@ class SlowDaemon {
     }
     const auto fresh = std::make_shared<settings::RelayConfig>();
     const auto kept = std::make_shared<bool>();
-    const auto keys = std::make_shared<Bytes>();
+    const auto others = std::make_shared<slowpath::Fronts::Others>();
     const uint64_t applied = shared_.reloads.applied.through;
     host_.run(
         Host::Worker::archive,
-        [this, fresh, kept, keys] {
+        [this, fresh, kept, others] {
           *fresh = read_config();
-          *keys = FeedServer::client_keys(*fresh);
+          *others = FeedServer::others_of(*fresh);
           *kept = keep_roster(*fresh);
         },
-        [this, fresh, kept, keys, applied](Instant now) {
+        [this, fresh, kept, others, applied](Instant now) {
           if (resources_.has_old_sockets()) move_at_ = now + kLastWords;
           config_ = std::move(*fresh);
           on_roster_kept(*kept, now);
           editions_.reload();
-          feeds_.reload(config_, identity(), std::move(*keys));
+          feeds_.reload(config_, identity(), std::move(*others));
           up_to_date_at_ = kNever;
           if (logic_) logic_->reload(identity(), now);
           if (logic_) logic_->overview().set_pool_percent(config_.pool_percent);

@@ -55,17 +55,12 @@ Status pool_of(const slowpath::Report::Pool& pool) {
           {"blocks", pool.blocks}};
 }
 
-// Those that the settings list, behind the one on this machine.
-Status fronts_of(const settings::RelayConfig& config, const slowpath::Report& report) {
+Status fronts_of(const slowpath::Report& report) {
   Status fronts = Status::array();
-  const auto add = [&](const std::string& name) {
-    const auto found = std::ranges::find(report.fronts, name, &slowpath::Report::Front::name);
-    const bool heard = found != report.fronts.end() && found->heard;
-    fronts.push_back({{"name", name}, {"heard", heard}});
-    fronts.back().update(status_of(heard ? found->vitals : feed::Vitals{}));
-  };
-  add("");
-  for (const settings::FeedSettings::Front& front : config.feed.fronts) add(front.name);
+  for (const slowpath::Report::Front& front : report.fronts) {
+    fronts.push_back({{"name", front.name}, {"heard", front.heard}});
+    fronts.back().update(status_of(front.vitals));
+  }
   return fronts;
 }
 
@@ -284,7 +279,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
           {"seniors", report.seniors},
           {"crowded", report.crowded},
           {"limits", limits_of(report.limits)},
-          {"fronts", fronts_of(config, report)},
+          {"fronts", fronts_of(report)},
           {"draining", draining},
           {"drained", draining && std::ranges::all_of(report.fronts, is_drained)},
           {"mempool_transactions", report.mempool_transactions},

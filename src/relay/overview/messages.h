@@ -22,7 +22,7 @@ struct Vitals {
   uint32_t nodes = 0;  // that subscribe
   uint32_t pools = 0;
   uint32_t port_mbit = 0;
-  uint32_t load_ppm = 0;  // of its port, over about a minute
+  uint32_t load_ppm = 0;  // of its ports, over about a minute
   uint32_t uptime_s = 0;
 
   TESSERA_FIELDS(advertising, behind, peers_heard, height, nodes, pools, port_mbit, load_ppm,
@@ -60,6 +60,24 @@ struct News {
   wire::List<Sighting, 48> sightings;
 
   TESSERA_FIELDS(run, serial, vitals, passages, sightings)
+};
+
+// Goes with the News of a relay that has fronts on other machines.
+struct FrontsNews {
+  static constexpr wire::Type kType{0x08};
+  struct Front {
+    enum class State : uint8_t { lost, serving, draining };
+    wire::List<char, 20> name;  // The one on the relay's own machine has none.
+    State state = State::lost;
+    uint32_t nodes = 0;
+    uint32_t pools = 0;
+    uint32_t load_ppm = 0;
+
+    TESSERA_FIELDS(name, state, nodes, pools, load_ppm)
+  };
+  wire::List<Front, 33> fronts;
+
+  TESSERA_FIELDS(fronts)
 };
 
 struct AskRecord {

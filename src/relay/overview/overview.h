@@ -36,6 +36,9 @@ class Overview {
   void on_passage(const Block& block);
   // `sent` is when it left the peer.
   void on_news(wire::RelayId from, const News& news, Instant sent);
+  void on_fronts(wire::RelayId from, const FrontsNews& news, Instant sent) {
+    witnesses_.on_fronts(from, news, sent);
+  }
   // Call it every kTick.
   void tick(const Vitals& vitals, Instant now);
   // Adds what a record knows better, be it a peer's or this relay's from before a restart.

@@ -35,6 +35,13 @@ bool Witnesses::on_news(wire::RelayId from, const News& news, Instant now) {
   return true;
 }
 
+void Witnesses::on_fronts(wire::RelayId from, const FrontsNews& news, Instant now) {
+  const auto found = relays_.find(from);
+  if (found == relays_.end()) return;
+  found->second.site = news;
+  found->second.site_heard = now;
+}
+
 void Witnesses::review(Instant now) {
   all_watching_since_ = kLongAgo;
   for (auto& [id, relay] : relays_) {

@@ -20,6 +20,8 @@ class Witnesses {
 
   struct Relay {
     Vitals vitals;
+    FrontsNews site;
+    Instant site_heard = kLongAgo;
     Instant heard = kLongAgo;
     Instant watching_since = kNever;
     uint32_t run = 0;
@@ -30,6 +32,7 @@ class Witnesses {
   void set_roster(const wire::Roster& roster);
   // Also for this relay's own. False for a repeat, and for a relay that is not on the roster.
   bool on_news(wire::RelayId from, const News& news, Instant now);
+  void on_fronts(wire::RelayId from, const FrontsNews& news, Instant now);
   // Call it before missed_since().
   void review(Instant now);
 

@@ -84,7 +84,7 @@ std::vector<wire::Endpoint> read_listen(const Table& top, std::string_view key,
 }
 
 bool is_plain_name(const std::string& name) {
-  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](unsigned char c) {
+  return !name.empty() && name.size() <= 20 && std::ranges::all_of(name, [](unsigned char c) {
     return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
   });
 }
@@ -107,7 +107,7 @@ void read_feed(const Table& top, RelayConfig& config) {
     require_spare(key, table.at("key"));
     const FeedSettings::Front front{table.get<std::string>("name"), own.agree(key).value()};
     if (!is_plain_name(front.name))
-      table.at("name").fail("must be 1 to 64 letters, digits, dots, dashes or underscores");
+      table.at("name").fail("must be 1 to 20 letters, digits, dots, dashes or underscores");
     if (key == feed.key) table.at("key").fail("is feed_key's; each front needs a key of its own");
     for (const FeedSettings::Front& other : feed.fronts) {
       if (other.name == front.name || other.secret == front.secret)

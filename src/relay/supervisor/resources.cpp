@@ -45,6 +45,13 @@ void set_uplink(SharedState& shared, double mbit) {
   if (mbit > 0) shared.port.set_ceiling(transfer::mbit_to_bytes_per_s(mbit) * kPortPart);
 }
 
+void load_fed_keys(gate::Controls* gate, const fastpath::Keyring& keyring, SharedState& shared) {
+  const uint64_t version = keyring.version();
+  if (version <= std::max<uint64_t>(shared.keys_in_gate, 1)) return;
+  if (gate != nullptr) gate->load_keys(keyring);
+  shared.keys_in_gate = version;
+}
+
 void exchange(gate::Controls& gate, SharedState& shared, Instant now) {
   gate.set_senior_before(shared.fast.gate_senior_before);
   for (uint64_t ticket = 0; shared.fast.overdrawn.pop(ticket);)
@@ -175,12 +182,8 @@ void Resources::publish_sockets() {
 }
 
 void Resources::exchange_with_gate() {
-  const auto& fed = keyring_.mapping.as<fastpath::Keyring>();
-  if (const uint64_t version = fed.version();
-      !mesh_keyring_ && version > std::max<uint64_t>(shared().keys_in_gate, 1)) {
-    if (gate_) gate_->load_keys(fed);
-    shared().keys_in_gate = version;
-  }
+  if (!mesh_keyring_)
+    load_fed_keys(gate_ ? &*gate_ : nullptr, keyring_.mapping.as<fastpath::Keyring>(), shared());
   if (gate_) exchange(*gate_, shared(), monotonic_now());
 }
 

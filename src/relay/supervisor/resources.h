@@ -16,6 +16,8 @@ size_t cache_bytes();
 fastpath::Limits limits_for(const settings::MachineConfig& config, double mbit,
                             double block_interval_s);
 void set_uplink(SharedState& shared, double mbit);
+// For a front on a machine of its own. The gate may be null.
+void load_fed_keys(gate::Controls* gate, const fastpath::Keyring& keyring, SharedState& shared);
 // Tells the gate who is senior, and the shared state what the gate has counted.
 void exchange(gate::Controls& gate, SharedState& shared, Instant now);
 

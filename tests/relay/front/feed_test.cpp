@@ -87,7 +87,7 @@ class Feed : public testing::Test, protected Rig {
                             job();
                             done(now);
                           });
-    made.reload(identity, keyring->client_keys());
+    made.reload(identity, {{"a", "b"}, keyring->client_keys()});
     return made;
   }
 

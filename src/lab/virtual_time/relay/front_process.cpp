@@ -1,5 +1,6 @@
 #include "virtual_time/relay/front_process.h"
 
+#include "daemon/feed_link.h"
 #include "daemon/readers.h"
 
 namespace tessera::virtual_time {
@@ -14,7 +15,8 @@ FrontProcess::FrontProcess(Supervisor& supervisor, Instant start)
       clients_(machine_, supervisor.outbox(kQueues.front()), supervisor.config.serving_threads,
                supervisor.hardware.busy["front send"]),
       front_({supervisor.keyring, supervisor.cache, supervisor.shared.fast, supervisor.order,
-              supervisor.shared.port, clients_, supervisor.shared.limits}) {
+              supervisor.shared.port, clients_, supervisor.shared.limits,
+              !supervisor.hardware.dial}) {
   for (const gate::Queue queue : kQueues) supervisor.queue(queue).readers = {&loop_};
 }
 
@@ -22,14 +24,23 @@ FrontProcess::~FrontProcess() {
   for (const gate::Queue queue : kQueues) supervisor_.queue(queue).readers.clear();
 }
 
+void FrontProcess::tend_feed(Instant now) {
+  using daemon::FeedLink;
+  Hardware& hardware = supervisor_.hardware;
+  const bool lost = !feed_ || feed_->line->closed ||
+                    (hardware.dial && now > feed_->heard() + FeedLink::kPatience);
+  if (!lost || now < dial_at_) return;
+  dial_at_ = now + FeedLink::kDialGap;
+  auto [own, other] = FeedEnd::pair(machine_, hardware.dial ? &hardware.feed_cut : nullptr);
+  feed_ = std::move(own);
+  feed_->reader = &loop_;
+  front_.attach(feed_->line, now);
+  hardware.dial ? hardware.dial(std::move(other)) : supervisor_.knock("", std::move(other));
+}
+
 // Reading and advancing are turns of their own, so that advance() is told the time after reading.
 Instant FrontProcess::take_turn(Instant now) {
-  if (!feed_ || feed_->line->closed) {
-    std::tie(feed_, supervisor_.door) = FeedEnd::pair(machine_);
-    feed_->reader = &loop_;
-    front_.attach(feed_->line, now);
-    if (supervisor_.slow_loop != nullptr) supervisor_.slow_loop->wake(now);
-  }
+  tend_feed(now);
   if (!has_read_) clients_.flush();
   has_read_ = !has_read_ && has_input(now);
   Instant next = now;
@@ -56,7 +67,9 @@ bool FrontProcess::has_input(Instant now) {
 }
 
 void FrontProcess::read(Instant now) {
-  machine_.charge(model::cost::kFedByte.of(feed_->read(now)));
+  const size_t fed = feed_->read(now);
+  machine_.charge(model::cost::kFedByte.of(fed) +
+                  model::cost::kCipherByte.of(supervisor_.hardware.dial ? fed : 0));
   for (size_t rank = 0; rank < kQueues.size(); ++rank) {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
       machine_.charge(model::cost::kFastDatagram + model::cost::kGateByte.of(datagram.size()));

@@ -17,6 +17,7 @@ class FrontProcess {
 
  private:
   Instant take_turn(Instant now);
+  void tend_feed(Instant now);
   bool can_read(size_t rank, Instant now);
   bool has_input(Instant now);
   void read(Instant now);
@@ -27,6 +28,7 @@ class FrontProcess {
   CrewOutbox clients_;
   front::Front front_;
   std::unique_ptr<FeedEnd> feed_;
+  Instant dial_at_ = kLongAgo;
   bool has_read_ = true;  // since it last advanced
 };
 

@@ -14,13 +14,14 @@ constexpr uint32_t kFromPeer = 0;
 
 }  // namespace
 
-RelayMachine::RelayMachine(Engine& engine, Setup setup)
-    : Part(engine),
+RelayMachine::RelayMachine(Engine& engine, Part& site, Setup setup, RelayMachine* feeder)
+    : engine_(engine),
+      site_(site),
       setup_(std::move(setup)),
       mesh_(setup_.plan, setup_.id),
       hardware_{
-          .part = *this,
-          .port = {*this, setup_.plan.scenario.relay_port_mbit[setup_.id],
+          .part = site,
+          .port = {site, setup_.plan.scenario.relay_port_mbit[setup_.id],
                    setup_.plan.scenario.relay_port_packets_per_s[setup_.id], Supervisor::kSockets},
           .dice = swarm::SmallDice(~model::scramble(setup_.plan.scenario.seed), setup_.id),
           .block_bytes = setup_.block_bytes,
@@ -28,14 +29,17 @@ RelayMachine::RelayMachine(Engine& engine, Setup setup)
           .replay_threads = setup_.replay_threads} {
   for (const wire::RosterRelay& relay : setup_.roster->relays)
     peers_[relay.mesh_addresses.front()] = relay.id;
-  const wire::RosterRelay& own = *setup_.roster->find(setup_.id);
-  for (const wire::Endpoint& address : own.addresses) engine.listen(address, *this);
-  engine.listen(own.mesh_addresses.front(), *this);
+  if (feeder == nullptr) return;
+  hardware_.dial = [feeder,
+                    name = setup_.config_file.stem().string()](std::unique_ptr<FeedEnd> end) {
+    if (feeder->slow_) feeder->supervisor_->knock(name, std::move(end));
+  };
 }
 
 void RelayMachine::strike(const scenario::RelayCondition& condition) {
   if (condition.dead) return end_all();
   if (condition.killed[scenario::kFastPart]) fast_.reset();
+  if (condition.killed[scenario::kFrontPart]) front_.reset();
   if (condition.killed[scenario::kSlowPart]) slow_.reset();
 }
 
@@ -60,16 +64,16 @@ void RelayMachine::restore(const scenario::RelayCondition& condition) {
     child->threads.paused = condition.frozen || condition.paused[part];
   };
   restore_child(fast_, scenario::kFastPart);
-  if (!front_) front_ = std::make_unique<FrontProcess>(*supervisor_, start);
-  front_->threads.paused = condition.frozen;
-  restore_child(slow_, scenario::kSlowPart);
+  restore_child(front_, scenario::kFrontPart);
+  if (!hardware_.dial) restore_child(slow_, scenario::kSlowPart);
+  hardware_.feed_cut = condition.feed_cut;
   supervisor_->threads.paused = condition.holds_supervisor();
-  wake();
+  site_.wake();
 }
 
 void RelayMachine::reload() {
   if (supervisor_) supervisor_->reload();
-  wake();
+  site_.wake();
 }
 
 std::string RelayMachine::metrics() const {
@@ -91,28 +95,28 @@ void RelayMachine::receive(Packet* packet) {
     const auto crossed = mesh_.cross(peer->second, packet->datagram_at(offset),
                                      setup_.since_first_block(packet->at));
     if (!crossed) continue;
-    Packet* copy = pool().copy_of(crossed->datagram);
+    Packet* copy = site_.pool().copy_of(crossed->datagram);
     copy->owner = kFromPeer;
     copy->path.remote = packet->path.remote;
     arrivals_.push(packet->at + std::max(crossed->delay, engine_.least_delay()), copy);
   }
-  pool().give_back(packet);
+  site_.pool().give_back(packet);
 }
 
 // When the kernel has done with it, unless it has no time for it.
 std::optional<Instant> RelayMachine::pass_kernel(const Packet& packet) {
-  if (kernel_free_at_ > now() + kKernelBacklog) {
+  if (kernel_free_at_ > site_.now() + kKernelBacklog) {
     kernel_drops_ += packet.datagrams();
     return std::nullopt;
   }
   const Duration work = cost::kKernelPacket + packet.datagrams() * cost::kGateDatagram +
                         cost::kGateByte.of(packet.size);
   kernel_busy_ += work;
-  return kernel_free_at_ = std::max(kernel_free_at_, now()) + work / kKernelCores;
+  return kernel_free_at_ = std::max(kernel_free_at_, site_.now()) + work / kKernelCores;
 }
 
 void RelayMachine::arrive(Packet* packet) {
-  const bool listens = supervisor_ && now() >= supervisor_->start;
+  const bool listens = supervisor_ && site_.now() >= supervisor_->start;
   if (const std::optional<Instant> ready = listens ? pass_kernel(*packet) : std::nullopt) {
     if (packet->owner == kFromPeer) {
       supervisor_->receive_from_peer(packet->path.remote, packet->bytes(), *ready);
@@ -120,7 +124,7 @@ void RelayMachine::arrive(Packet* packet) {
       supervisor_->receive_from_client(take_destination(*packet), *packet, *ready);
     }
   }
-  pool().give_back(packet);
+  site_.pool().give_back(packet);
 }
 
 // A crash fails the run, so nothing depends on how the relay would have come back.
@@ -128,36 +132,34 @@ void RelayMachine::take_turn(Threads& threads) {
   try {
     threads.take_turn();
   } catch (const std::exception& failure) {
-    take_charges();
+    site_.take_charges();
     hardware_.history.push_back({.kind = check::Record::Kind::crash,
                                  .who = setup_.id,
-                                 .at = now().time_since_epoch(),
+                                 .at = site_.now().time_since_epoch(),
                                  .reason = failure.what()});
     end_all();
   }
 }
 
-Instant RelayMachine::run(Instant end) {
-  while (true) {
-    Threads* first = nullptr;
-    Instant turn = kNever;
-    for (Threads* threads :
-         {supervisor_ ? &supervisor_->threads : nullptr, fast_ ? &fast_->threads : nullptr,
-          front_ ? &front_->threads : nullptr, slow_ ? &slow_->threads : nullptr}) {
-      const Instant due = threads != nullptr ? threads->next_turn() : kNever;
-      if (due < turn) std::tie(first, turn) = std::pair(threads, due);
-    }
-    const Instant next = std::min({arrivals_.next(), hardware_.port.next_event(), turn});
-    if (next >= end) return next;
-    advance_to(next);
-    if (next == arrivals_.next()) {
-      arrive(arrivals_.pop());
-    } else if (first != nullptr && next == turn) {
-      take_turn(*first);
-    } else {
-      hardware_.port.step();
-    }
+std::pair<Threads*, Instant> RelayMachine::next_turn() const {
+  std::pair<Threads*, Instant> first(nullptr, kNever);
+  for (Threads* threads :
+       {supervisor_ ? &supervisor_->threads : nullptr, fast_ ? &fast_->threads : nullptr,
+        front_ ? &front_->threads : nullptr, slow_ ? &slow_->threads : nullptr}) {
+    const Instant due = threads != nullptr ? threads->next_turn() : kNever;
+    if (due < first.second) first = {threads, due};
   }
+  return first;
+}
+
+Instant RelayMachine::next_event() const {
+  return std::min({arrivals_.next(), hardware_.port.next_event(), next_turn().second});
+}
+
+void RelayMachine::step(Instant event) {
+  if (event == arrivals_.next()) return arrive(arrivals_.pop());
+  const auto [threads, turn] = next_turn();
+  threads != nullptr&& event == turn ? take_turn(*threads) : hardware_.port.step();
 }
 
 }  // namespace tessera::virtual_time

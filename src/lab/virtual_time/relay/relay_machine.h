@@ -1,5 +1,5 @@
-// A machine that runs a relay in virtual time: its port, its kernel, and the relay's four
-// processes, which read the same files as real ones do.
+// A machine that runs a relay or a front in virtual time: its port, its kernel, and its four or
+// three processes, which read the same files as real ones do.
 //
 // Every thread has a core of its own, and so have the kernel's queues. The children die with the
 // supervisor. The sockets stay open, and fill, while only a child is down or paused.
@@ -13,12 +13,13 @@
 
 namespace tessera::virtual_time {
 
-class RelayMachine final : public Part {
+class RelayMachine {
  public:
   struct Setup {
     const scenario::Plan& plan;
-    uint32_t id = 0;
-    wire::RosterPtr roster;  // for the addresses
+    uint32_t id = 0;                        // of the relay
+    wire::RosterPtr roster;                 // for the addresses
+    std::vector<wire::Endpoint> addresses;  // those of them that are its own
     std::filesystem::path config_file;
     std::function<Duration(Instant)> since_first_block;
     // These three are as in Hardware.
@@ -27,8 +28,14 @@ class RelayMachine final : public Part {
     unsigned replay_threads = 1;
   };
 
-  // No process runs yet. The plan must outlive it.
-  RelayMachine(Engine& engine, Setup setup);
+  // No process runs yet. The plan must outlive it. `feeder` has the slow path, if this one has not.
+  RelayMachine(Engine& engine, Part& site, Setup setup, RelayMachine* feeder);
+  RelayMachine(const RelayMachine&) = delete;
+
+  // These three are for its site, which has gone on to the event that step() is given.
+  void receive(Packet* packet);
+  Instant next_event() const;
+  void step(Instant event);
 
   // All of these are for the thread that drives the engine.
   // Kills what the condition has dead. The data directory is then free, if that is the slow path.
@@ -48,13 +55,14 @@ class RelayMachine final : public Part {
   check::History take_history() { return std::exchange(hardware_.history, {}); }
 
  private:
-  void receive(Packet* packet) override;
-  Instant run(Instant end) override;
+  std::pair<Threads*, Instant> next_turn() const;
   void arrive(Packet* packet);
   std::optional<Instant> pass_kernel(const Packet& packet);
   void take_turn(Threads& threads);
   void end_all();
 
+  Engine& engine_;
+  Part& site_;
   Setup setup_;
   scenario::MeshInlet mesh_;
   swarm::ByEndpoint<uint32_t> peers_;

@@ -1,5 +1,6 @@
 #include "virtual_time/relay/slow_process.h"
 
+#include "daemon/feed_server.h"
 #include "daemon/readers.h"
 #include "daemon/signed_roster.h"
 #include "daemon/status.h"
@@ -25,6 +26,7 @@ SlowProcess::SlowProcess(Supervisor& supervisor, Instant start)
   threads.add("slow opening", [this](Thread&, Instant now) { return open(now); });
   supervisor.mesh_queue().readers = {&loop_};
   supervisor.slow_loop = &loop_;
+  fronts_.reload(identity(), daemon::FeedServer::others_of(supervisor.config));
 }
 
 SlowProcess::~SlowProcess() {
@@ -46,22 +48,27 @@ Instant SlowProcess::open(Instant /*now*/) {
 
 Instant SlowProcess::listen_while_opening(Instant now) {
   witnesses_->advance(now);
-  if (feed_) feed_->read(now);
+  for (const auto& [name, feed] : feeds_) feed->read(now);
   witnesses_->receive(now);
   host_.deliver_mail(now);
   return std::min({now + kOpeningTurn, opened_at_, host_.next_mail()});
 }
 
 Instant SlowProcess::take_turn(Instant now) {
-  if (supervisor_.door) {
-    feed_ = std::move(supervisor_.door);
-    feed_->reader = &loop_;
-    fronts_.attach("", feed_->line);
+  for (auto& [name, end] : std::exchange(supervisor_.door, {})) {
+    end->reader = &loop_;
+    fronts_.attach(name, end->line);
+    feeds_[name] = std::move(end);
   }
   const Instant next = step(now);
-  if (!feed_) return next;
-  feed_->write();
-  return std::min(next, feed_->next_arrival());
+  for (const auto& [name, feed] : feeds_) feed->write();
+  return std::min(next, next_arrival());
+}
+
+Instant SlowProcess::next_arrival() const {
+  Instant next = kNever;
+  for (const auto& [name, feed] : feeds_) next = std::min(next, feed->next_arrival());
+  return next;
 }
 
 // Reading and advancing are turns of their own, so that advance() is told the time after reading.
@@ -80,8 +87,7 @@ Instant SlowProcess::step(Instant now) {
 }
 
 bool SlowProcess::has_input(Instant now) {
-  return !supervisor_.mesh_queue().empty() || host_.next_mail() <= now ||
-         (feed_ && feed_->next_arrival() <= now);
+  return !supervisor_.mesh_queue().empty() || host_.next_mail() <= now || next_arrival() <= now;
 }
 
 void SlowProcess::read(Instant now) {
@@ -93,13 +99,14 @@ void SlowProcess::read(Instant now) {
     logic_->receive_from_peer(path, datagram, arrived);
   };
   for (size_t batch = 0; batch < daemon::kMeshBatches; ++batch) supervisor_.mesh_queue().read(take);
-  if (feed_ && feed_->read(now) > 0) {
+  for (const auto& [name, end] : feeds_) {
+    end->read(now);
     feed::Stream copy;
-    copy.append(feed_->line->in.bytes());
+    copy.append(end->line->in.bytes());
     while (const std::optional<feed::Frame> frame = copy.take_frame())
       charge(frame->payload.size());
-    logic_->receive_from_fronts(now);
   }
+  logic_->receive_from_fronts(now);
   host_.deliver_mail(now);
 }
 
@@ -108,7 +115,7 @@ Instant SlowProcess::advance(Instant now) {
     const settings::RelayConfig& config = supervisor_.config;
     daemon::keep_roster(config);
     clock_skew_ = config.lab.clock_skew;
-    fronts_.reload(identity());
+    fronts_.reload(identity(), daemon::FeedServer::others_of(config));
     if (logic_) {
       logic_->reload(identity(), now);
     } else {

@@ -27,6 +27,7 @@ class SlowProcess {
   Instant listen_while_opening(Instant now);
   void read(Instant now);
   Instant advance(Instant now);
+  Instant next_arrival() const;
   bool has_input(Instant now);
 
   Supervisor& supervisor_;
@@ -35,7 +36,7 @@ class SlowProcess {
   RelayPort::Outbox mesh_;
   SlowHost host_;
   slowpath::Fronts fronts_;
-  std::unique_ptr<FeedEnd> feed_;
+  std::map<std::string, std::unique_ptr<FeedEnd>> feeds_;
   store::Chain* chain_ = nullptr;
   Instant opened_at_ = kNever;
   std::optional<slowpath::EarlyWitnesses> witnesses_;

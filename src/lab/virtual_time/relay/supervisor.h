@@ -26,6 +26,9 @@ struct Hardware {
   unsigned replay_threads = 1;
   // The times count from the engine's zero.
   check::History history;
+  // Only for a front on a machine of its own: it gives the slow path its end of a new feed.
+  std::function<void(std::unique_ptr<FeedEnd>)> dial;
+  bool feed_cut = false;
 };
 
 class Supervisor {
@@ -45,22 +48,25 @@ class Supervisor {
   void reload();
   void propose(const wire::Roster& roster);
 
+  void knock(const std::string& name, std::unique_ptr<FeedEnd> end);
+
   ReceiveQueue& queue(gate::Queue which) { return queues_[static_cast<size_t>(which)]; }
   ReceiveQueue& mesh_queue() { return queues_[kMesh]; }
   RelayPort::Outbox outbox(gate::Queue socket,
                            RelayPort::WhenFull when_full = RelayPort::WhenFull::drop) {
-    return {hardware.port, listed_.addresses, static_cast<uint32_t>(socket), when_full};
+    return {hardware.port, config.listen, static_cast<uint32_t>(socket), when_full};
   }
   RelayPort::Outbox mesh_outbox() { return {hardware.port, listed_.mesh_addresses, kMesh}; }
 
   Hardware& hardware;
   const Instant start;
   Threads threads;
-  settings::RelayConfig config;
+  settings::RelayConfig config;  // Of a front, only the MachineConfig.
   uint64_t reloads = 0;
-  supervisor::SharedState shared{.limits =
-                                     supervisor::limits_for(config, config.uplink_mbit.value_or(0),
-                                                            config.roster->chain.block_interval_s)};
+  supervisor::SharedState shared{
+      .limits = supervisor::limits_for(config, config.uplink_mbit.value_or(0),
+                                       config.roster ? config.roster->chain.block_interval_s
+                                                     : fastpath::Plan{}.block_interval_s)};
   std::vector<fastpath::ShareLine> accounts{shared.limits.fast.share_lines};
   fastpath::Keyring keyring;
   Bytes cache_memory;
@@ -69,8 +75,8 @@ class Supervisor {
   uint64_t socket_drops = 0;
   // Of the slow path, which is told of each reload.
   Thread* slow_loop = nullptr;
-  // Where the front leaves the slow path's end of a new feed.
-  std::unique_ptr<FeedEnd> door;
+  // The slow path's ends of new feeds, by the fronts' names.
+  std::map<std::string, std::unique_ptr<FeedEnd>> door;
 
  private:
   Instant take_turn(Instant now);

@@ -89,6 +89,19 @@ std::string waits_of(const Json& clients) {
                      time_of(clients["p99_ms"]), time_of(clients["max_ms"]));
 }
 
+Section::Row row_of_front(const Json& front) {
+  const std::string name = front["name"];
+  const std::string label = name.empty() ? "  its own front" : "  front " + name;
+  if (!front["heard"]) return {label, "not heard"};
+  return {label,
+          front["draining"] ? "draining" : "serving",
+          "",
+          "",
+          front["nodes"].dump(),
+          front["pools"].dump(),
+          fmt::format("{:.1f}%", 100 * front["port_load"].get<double>())};
+}
+
 Section::Row row_of(const Json& relay) {
   if (!relay["heard"]) return {relay["id"].dump(), "no news"};
   return {relay["id"].dump(),
@@ -176,7 +189,11 @@ Document describe_report(const Json& report) {
 Document describe_network(const Json& summary) {
   Section relays{
       .table = {{"Relay", "State", "Height", "Peers", "Nodes", "Pools", "Port load", "Up for"}}};
-  for (const Json& relay : summary["relays"]) relays.table.push_back(row_of(relay));
+  for (const Json& relay : summary["relays"]) {
+    relays.table.push_back(row_of(relay));
+    for (const Json& front : relay.value("fronts", Json::array()))
+      relays.table.push_back(row_of_front(front));
+  }
   Section routes{.table = {{"Route", "Nodes", "Pools"}}};
   for (const auto& [route, nodes] : summary["clients"]["node"].items())
     routes.table.push_back({route, nodes.dump(), summary["clients"]["pool"][route].dump()});

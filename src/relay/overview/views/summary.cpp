@@ -13,6 +13,24 @@ Json json_of(const ByRoute& counts, Route from, Unit unit = 1) {
   return json;
 }
 
+// Empty for a relay of one machine.
+Json fronts_of(const Witnesses::Relay& relay, Instant now) {
+  using State = FrontsNews::Front::State;
+  Json fronts = Json::array();
+  if (now >= relay.site_heard + Witnesses::kBreak) return fronts;
+  for (const FrontsNews::Front& front : relay.site.fronts) {
+    std::string name(front.name.begin(), front.name.end());
+    std::ranges::replace_if(name, [](uint8_t c) { return std::isgraph(c) == 0; }, '?');
+    fronts.push_back({{"name", name},
+                      {"heard", front.state != State::lost},
+                      {"draining", front.state == State::draining},
+                      {"nodes", front.nodes},
+                      {"pools", front.pools},
+                      {"port_load", front.load_ppm / 1e6}});
+  }
+  return fronts;
+}
+
 Json relays_of(const Witnesses& witnesses, Instant now) {
   Json relays = Json::array();
   for (const auto& [id, relay] : witnesses.relays()) {
@@ -28,7 +46,8 @@ Json relays_of(const Witnesses& witnesses, Instant now) {
                           {"pools", vitals.pools},
                           {"port_mbit", vitals.port_mbit},
                           {"port_load", vitals.load_ppm / 1e6},
-                          {"uptime_s", vitals.uptime_s}});
+                          {"uptime_s", vitals.uptime_s},
+                          {"fronts", fronts_of(relay, now)}});
   }
   return relays;
 }

@@ -29,7 +29,7 @@ Instant Fronts::Front::our_time(Instant its) const {
 Fronts::Fronts(const Identity& identity, const fastpath::Keyring& keyring,
                const fastpath::State& fast, transfer::Pacer& port, Run run)
     : keyring_(keyring), fast_(fast), port_(port), run_(std::move(run)) {
-  reload(identity);
+  reload(identity, {});
 }
 
 template <class Message>
@@ -48,8 +48,8 @@ void Fronts::put_all(const Message& message, const Front* but) {
   }
 }
 
-void Fronts::reload(const Identity& identity, Bytes client_keys) {
-  client_keys_ = std::move(client_keys);
+void Fronts::reload(const Identity& identity, Others others) {
+  others_ = std::move(others);
   keys_ = std::make_shared<std::vector<wire::SecretKey>>(identity.keys);
   several_addresses_ =
       feed::has_several_of_each_family(identity.roster->find(identity.id)->addresses);
@@ -57,7 +57,7 @@ void Fronts::reload(const Identity& identity, Bytes client_keys) {
 }
 
 void Fronts::send_keys(Front& front) const {
-  if (!front.name.empty()) put(front, feed::Keys{client_keys_});
+  if (!front.name.empty()) put(front, feed::Keys{others_.client_keys});
 }
 
 void Fronts::attach(const std::string& name, feed::LinePtr line) {
@@ -285,9 +285,12 @@ size_t Fronts::most_nodes(Instant now) const {
 }
 
 std::vector<Report::Front> Fronts::report(Instant now) const {
-  std::vector<Report::Front> all;
-  all.reserve(fronts_.size());
-  for (const Front& front : fronts_) all.push_back({front.name, front.leased(now), front.vitals});
+  std::vector<Report::Front> all(1);
+  for (const std::string& name : others_.names) all.push_back({name});
+  for (Report::Front& each : all) {
+    const auto front = std::ranges::find(fronts_, each.name, &Front::name);
+    if (front != fronts_.end() && front->leased(now)) each = {each.name, true, front->vitals};
+  }
   return all;
 }
 

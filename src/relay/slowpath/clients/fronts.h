@@ -33,8 +33,12 @@ class Fronts final : public wire::Outbox {
   Fronts(const Identity& identity, const fastpath::Keyring& keyring, const fastpath::State& fast,
          transfer::Pacer& port, Run run);
 
-  // `client_keys` are the Keyring's for this identity. Only fronts on other machines need them.
-  void reload(const Identity& identity, Bytes client_keys = {});
+  // The fronts on other machines.
+  struct Others {
+    std::vector<std::string> names;
+    Bytes client_keys;  // the Keyring's for this identity
+  };
+  void reload(const Identity& identity, Others others);
   // In place of that front's earlier line. The one on this machine has no name.
   void attach(const std::string& name, feed::LinePtr line);
   // In each turn, it takes all that the lines have brought. The datagrams' times are on this
@@ -69,6 +73,7 @@ class Fronts final : public wire::Outbox {
   size_t most_nodes(Instant now) const;
   // When the last front came that had not been there before.
   Instant complete_since() const { return complete_since_; }
+  // Its own, and then the others.
   std::vector<Report::Front> report(Instant now) const;
 
  private:
@@ -110,7 +115,7 @@ class Fronts final : public wire::Outbox {
   transfer::Pacer& port_;
   Run run_;
   std::shared_ptr<const std::vector<wire::SecretKey>> keys_;
-  Bytes client_keys_;
+  Others others_;
   bool several_addresses_ = false;
   std::deque<Front> fronts_;  // None leaves, so paths and references stay true.
   Instant received_at_ = kLongAgo;

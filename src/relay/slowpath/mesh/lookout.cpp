@@ -106,6 +106,9 @@ bool Lookout::from_peer(Peer& peer, const wire::Sealed& sealed, Instant now) {
       [&](const overview::News& news) {
         if (peer.heard() && is_new()) on_news(peer, news, sent);
       },
+      [&](const overview::FrontsNews& news) {
+        if (peer.heard() && is_new()) overview_.on_fronts(peer.id, news, sent);
+      },
       [&](const overview::AskRecord& ask) {
         const auto copy = [&] {
           return to_bytes(overview_.record(Overview::Part::all, now, context_.wall));
@@ -154,14 +157,35 @@ void Lookout::restore(Instant now) {
   if (record) overview_.merge(*record);
 }
 
-void Lookout::measure_port(overview::Vitals& vitals, Instant now) {
-  const transfer::Port& port = context_.port;
-  const uint64_t before = std::exchange(port_bytes_, port.charged());
+void Lookout::measure_ports(overview::Vitals& vitals, Instant now) {
+  using State = overview::FrontsNews::Front::State;
   const double seconds = to_seconds(now - ticked_);
-  const double lately = static_cast<double>(port_bytes_ - before) / port.ceiling() / seconds;
-  load_ = std::lerp(lately, load_, std::exp(-seconds / to_seconds(kLoadMemory)));
-  vitals.load_ppm = static_cast<uint32_t>(1e6 * std::min(load_, 1.0));
-  vitals.port_mbit = static_cast<uint32_t>(port.ceiling() / transfer::mbit_to_bytes_per_s(1));
+  overview::FrontsNews news;
+  double used_mbit = 0;
+  for (const auto& [name, heard, its] : context_.fronts.report(now)) {
+    PortMeter& meter = ports_[name];
+    const uint64_t before = std::exchange(meter.bytes, heard ? its.sent_bytes : UINT64_MAX);
+    const double lately = static_cast<double>(its.sent_bytes - std::min(before, its.sent_bytes)) /
+                          transfer::mbit_to_bytes_per_s(std::max(its.port_mbit, 1U)) / seconds;
+    meter.load =
+        std::min(std::lerp(lately, meter.load, std::exp(-seconds / to_seconds(kLoadMemory))), 1.0);
+    used_mbit += meter.load * its.port_mbit;
+    vitals.port_mbit += its.port_mbit;
+    news.fronts.push_back({{name.begin(), name.end()},
+                           !heard         ? State::lost
+                           : its.draining ? State::draining
+                                          : State::serving,
+                           its.nodes,
+                           its.pools,
+                           static_cast<uint32_t>(1e6 * meter.load)});
+  }
+  vitals.load_ppm =
+      static_cast<uint32_t>(1e6 * std::min(used_mbit / std::max(vitals.port_mbit, 1U), 1.0));
+  if (news.fronts.size() == 1) return;
+  overview_.on_fronts(context_.identity.id, news, now);
+  for (auto& [id, peer] : mesh_.peers()) {
+    if (peer.heard()) peer.channel().send(news);
+  }
 }
 
 void Lookout::keep(Instant now) {
@@ -201,7 +225,7 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
   }
   const auto due = [&] { return ticked_ + Overview::kTick * (busy ? 3 : 2) / 2; };
   if (now >= due()) {
-    measure_port(vitals, now);
+    measure_ports(vitals, now);
     vitals.uptime_s = (now - started_) / 1s;
     ticked_ = now;
     overview_.tick(vitals, now);

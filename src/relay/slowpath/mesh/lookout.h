@@ -49,7 +49,7 @@ class Lookout {
   bool renews_without_reports(uint64_t socket, bool carried, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
   void restore(Instant now);
-  void measure_port(overview::Vitals& vitals, Instant now);
+  void measure_ports(overview::Vitals& vitals, Instant now);
   void keep(Instant now);
   Instant advance_fetch(Instant now);
 
@@ -63,8 +63,11 @@ class Lookout {
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
 
-  uint64_t port_bytes_ = context_.port.charged();
-  double load_ = 0;
+  struct PortMeter {
+    uint64_t bytes = UINT64_MAX;
+    double load = 0;
+  };
+  std::map<std::string, PortMeter> ports_;  // by front
 
   overview::RecordGiver giver_;
   std::optional<Fetch> fetch_;
