@@ -66,6 +66,11 @@ class Order {
   // many older tickets, and a crowd just ahead of a client gains a few sixteenths by its age.
   static constexpr Place kPlacesPerBlock = 16;
 
+  // Pushes run no further ahead of the port than this. It is more than the fast path's lead, so
+  // they go before all requests but pools'; and little enough that no answer waits long in the
+  // kernel's queue behind them.
+  static constexpr Duration kPushLead = 7ms;
+
   // By then the other relays have told what an asker asked of them at the same time.
   static constexpr Duration kMeshDelay = 150ms;
 

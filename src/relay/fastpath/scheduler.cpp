@@ -35,6 +35,20 @@ constexpr double kPaceMemory = 0.998;
 
 bool in_background(Place place) { return place >= Order::kBackground; }
 
+// Pages in the kernel's queue hold up the next block's pushes, so they run no further ahead of the
+// port than this, in pieces that take no longer.
+constexpr Duration kForecastLead = 1ms;
+constexpr uint32_t kLeastForecastPieces = 8;
+
+bool is_forecast(Place place) {
+  return place == Order::kPoolForecasts || place == Order::kForecasts;
+}
+
+Duration lead_of(Place place) {
+  if (place == Order::kPools) return Scheduler::kLead + Order::kPushLead;
+  return is_forecast(place) ? kForecastLead : Scheduler::kLead;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const Setup& setup) : setup_(setup) { table_.reserve(); }
@@ -252,7 +266,12 @@ Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
     entry.job.paid_at = entry.job.place;
   }
   const double trains = setup_.port.rate() * to_seconds(kLead) / wire::kMaxTrainBytes;
-  const auto pieces = static_cast<uint32_t>(std::clamp(trains, 1.0, 4.0)) * wire::kTrainPieces;
+  auto pieces = static_cast<uint32_t>(std::clamp(trains, 1.0, 4.0)) * wire::kTrainPieces;
+  if (is_forecast(entry.job.place)) {
+    const double fit =
+        setup_.port.rate() * to_seconds(kForecastLead) / transfer::kWireBytesPerDatagram;
+    pieces = static_cast<uint32_t>(std::clamp<double>(fit, kLeastForecastPieces, pieces));
+  }
   Turn turn{entry.job};
   Job& job = *turn.job;
   job.request.ranges = transfer::take_front(entry.job.request.ranges, pieces * wire::kPieceBytes);
@@ -293,14 +312,16 @@ Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
 Scheduler::Turn Scheduler::take(Instant now) {
   Turn turn;
   Entry* first = table_.first();
-  if (first != nullptr && next_start(*first, now) <= now + kLead && !steps_back(*first, now))
+  if (first != nullptr && next_start(*first, now) <= now + lead_of(first->job.place) &&
+      !steps_back(*first, now))
     turn = start(*first, now);
   tidy(now);
   first = table_.first();
   if (first == nullptr || in_background(first->job.place)) busy_since_.reset();
   if (first == nullptr) return turn;
   const Instant free_at = next_start(*first, now);
-  turn.next = free_at <= now + kLead ? now : free_at - kLead / 2;
+  const Duration lead = lead_of(first->job.place);
+  turn.next = free_at <= now + lead ? now : free_at - lead + std::min(lead, kLead) / 2;
   return turn;
 }
 

@@ -23,9 +23,7 @@ constexpr double kOverdrawnShare = 1.0 / 16;
 // Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
 // takes 5 ms.
 constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
-// Pushes run no further ahead of the port than this. It is more than the fast path's lead, so they
-// go first; and little enough that no answer waits long in the kernel's queue behind them.
-constexpr Duration kLead = 7ms;
+constexpr Duration kLead = Order::kPushLead;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
 // By then a node's first relay has told it, unless that one has failed. A node that hears from its
