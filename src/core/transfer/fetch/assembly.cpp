@@ -24,7 +24,8 @@ bool Assembly::reconsider_sketch() {
     recipe_ = std::exchange(followed_, std::nullopt);
     changed_ = true;
   }
-  if (sketch_ || filled_ || failures_ > 0 || !assembler_.wants_sketch(info_)) return false;
+  if (sketch_ || (filled_ && recipe_) || failures_ > 0 || !assembler_.wants_sketch(info_))
+    return false;
   if (body_.missing().bytes() < info_.body_bytes / 2) return false;
   sketch_.emplace(assembler_, info_, Part::sketch);
   ++revision_;

@@ -122,18 +122,21 @@ void Fetcher::demote_disputed() {
 }
 
 // The sides of a race share most of their transactions. So the second of two whole bodies waits for
-// the first, and then needs only a sketch and the difference. The second of two recipes waits only
-// while the first stands in a queue: elsewhere their shared gaps cost less than a round trip.
-// Neither has a deadline of its own, and so waits only if the first's next is soon enough.
+// the first, and then needs only a sketch and the difference. So does one that lacks half after its
+// sketch or recipe. Otherwise the second of two recipes waits only while the first stands in a
+// queue: elsewhere their shared gaps cost less than a round trip. Neither has a deadline of its
+// own, and so waits only if the first's next is soon enough.
 bool Fetcher::waits_for_rival(size_t index) const {
   const Download& download = *jobs_[index].download;
   if (suppliers_.first_in_line || download.info().sketch_bytes == 0) return false;
   return std::ranges::any_of(std::span(jobs_).first(index), [&](const Job& job) {
     const Download& rival = *job.download;
     if (!are_rivals(rival.info().header, download.info().header)) return false;
-    if (download.followed_recipe())
+    const bool lacks_half =
+        !download.wants_sketch() && download.missing().bytes() >= download.info().body_bytes / 2;
+    if (download.followed_recipe() && !lacks_half)
       return now_ < rival.excused_until() && job.due <= download.started() + kLongestWaitForGaps;
-    return download.needs_whole_body() &&
+    return (download.needs_whole_body() || lacks_half) &&
            job.due <=
                std::min(std::max(rival.last_progress() + kRivalStalled, rival.excused_until()),
                         download.started() + kLongestWaitForRival);
