@@ -89,7 +89,8 @@ TEST(Mixture, IsAValidScenarioThatFollowsFromTheSeed) {
   std::set<std::string> texts;
   for (int seed = 0; seed < 20; ++seed) {
     const std::string base = with(
-        fmt::format("seed = {}\nclient_class = [{{serving_percent = {}}}]", seed, seed % 2 * 50));
+        fmt::format("seed = {}\nfronts_per_relay = {}\nclient_class = [{{serving_percent = {}}}]",
+                    seed, 1 + seed % 3, seed % 2 * 50));
     const std::string mixture = draw_mixture(scenario_of(base), 10, true);
     EXPECT_EQ(mixture, draw_mixture(scenario_of(base), 10, true));
     texts.insert(mixture);

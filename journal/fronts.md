@@ -1,0 +1,48 @@
+# Fronts
+
+## The problem
+
+A relay was one machine and one port. More relays divide the bytes of a herd but not the polls, since every client polls every relay, and each
+needs another network that is safe from hijacks. A second instance with the same key passed `check` and then stayed silent. And both
+processes that read the clients' port held the key that signs: the fast path for joins, and the slow path for everything.
+
+## The design
+
+A front is the gate, the fast path, and a third process with the subscribers, the followers and the pusher. The slow path reaches clients only
+through feeds, which are ordered streams of messages (`src/relay/feed/messages.h`). The front on the slow path's machine runs the same logic
+on the same messages. It differs in three things: its stream is a pair of sockets with no cipher, the supervisor loads its keyring, and it shares the port's pace.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who agrees a join's key? | The slow path, on worker threads. The front checks the cookie and seals the welcome. | A delegated key needs new clients. The X25519 form of the relay's key is its Ed25519 scalar, so whoever can agree can sign. |
+| What carries the feed? | TCP, with ChaCha20-Poly1305 under one-time keys. Order alone ensures that no announcement comes before its block. | The mesh's datagrams would need a tracker and a fetcher at each front, for a link that loses nothing. |
+| When does a front get a block? | When validation begins. It parses and describes it meanwhile, and serves it only on a later message. | After validation, that work would lie on every block's way. |
+| Who codes the stripes? | Each front, as they are first needed, against the signed digests. | Sending them trebles the feed's bytes. |
+| How does a front know the age of an announcement? | The slow path dates it from the front's own last stamp, as if that had taken no time. Any delay makes it look older. | Wall clocks. |
+| How do clients leave a front? | It answers no polls. Clients of every release repeat a lost poll to all of a relay's addresses. | Saying "silent" keeps them, since it is an answer. A redirect needs new clients. |
+| How does a crowd not delay a pool on the one stream? | A window for each of the gate's queues. The backlog stays in the kernel, as before. | |
+| Whose are the passes? | Each front's own. The "unproven" answer after a move is what makes a client subscribe again. | With a shared key, a client that a router moves would not notice. |
+| Attestations | Each question is passed on. | One root for each front would divide that load too. It is not built. |
+
+## What went wrong on the way
+
+**A lagging front sent its clients to the store.** With the feeds on the relay's own 60 Mbit/s port, a block reached the other fronts 0.6 s after the first
+had announced it. A client that asked there meanwhile was told "uncached", and fetched the whole block from the slow path at the pace of old blocks. With a paused
+front at a shared address, the block took 5.2 and 6.4 s in two runs of three, and 5 and 7 of 24 nodes were stale. The first guess, that the clients' token
+bucket had swallowed their polls, was wrong: a capture showed each moving within 0.5 s. Now a front says `busy` until a lease shows it up to date since
+the block was first asked for (`fastpath/misses.h`), and the feeds' blocks are charged to the port. With both, the same case takes 1.9 to 2.1 s.
+
+**A front spoke out of turn.** After the slow path's restart, its old lease let it pass a datagram on before its first `Vitals`, and it lost the line. Seeds 89 and 164 found that.
+
+**A hop of 60 µs moved two stories,** each of which had passed by its timing. Both weaknesses were older.
+
+- Pools' requests waited behind pushes to nodes, and pages in the kernel's queue held up pools' pushes. With a lead above the pushes', the last of four pools on a full
+  100 Mbit/s port has its block in 74 ms and not 94 (virtual time). A short lead for pages alone did not remove their 3 ms; short pieces with it did.
+- A node that learned of a race by a poll fetched the gaps that both blocks share twice: 635 KB for three nodes, where 562 KB is the limit. Only waiting for the first
+  block made it 691 KB, since a body was never filled from a sketch twice. Now it is.
+
+## Limits
+
+- A client that moves between fronts is dropped by the old one at once, but its lanes there last until they lapse, within 30 s.
+- Two slow paths find each other only at the relay's mesh addresses. If both machines have the same one, neither asks.
+- Clients spread only over three addresses or more, so two fronts list two ports each.
