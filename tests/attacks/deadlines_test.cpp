@@ -122,6 +122,18 @@ TEST_F(LongLine, OfSuchCarriersTakesThreeBlocksInTheTimeOfOne) {
   EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(world.blocks.best()); }, 5s));
 }
 
+// They had deferred each block for its parent, and were cut off before they could say more.
+TEST_F(LongLine, BringsTheReceiptsOfARunAllAtOnce) {
+  const auto run = world.blocks.mine_branch(publish(mine()), 20);
+  for (const Block* block : std::span(run).subspan(1)) node.submit(*block);
+  world.run_for(2s);
+  const auto attack = hijack();
+  const auto line = line_up();
+  world.run_for(8s);
+  servers.front()->submit(*run.front());
+  EXPECT_TRUE(world.run_until([&] { return node.result(*run.back()) != nullptr; }, 2s));
+}
+
 // Every server has had it from that relay, and so none takes it to be carried.
 TEST_F(LongLine, OfServersThatHaveALostLoserBringsItBackToTheRelays) {
   const Block& parent = publish(mine());
@@ -397,6 +409,14 @@ TEST_P(SparePath, TakesNoOfferWithAPassFromBeforeARestart) {
   relay.job_time = 2ms;
   relay.start();
   EXPECT_TRUE(world.run_until([&] { return relay.holds(block); }, 2s));
+}
+
+// As pools' seed 662000501, where a server sent what it carried down such a path for 7 s.
+TEST_P(SparePath, DoesNotKeepARelayInReachAfterACut) {
+  const auto attack = separate(only(pool.host()), relays());
+  world.run_for(3s);
+  for (const client::RelayView& relay : pool.client().relays(pool.clock.now()))
+    EXPECT_FALSE(relay.reachable);
 }
 
 // The carrier chooses the relay's address, and so the one from which the relay asks for the block.

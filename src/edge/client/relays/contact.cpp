@@ -138,6 +138,12 @@ void Contact::doubt_vouchers() {
   }
 }
 
+// It is polled too seldom to have noticed, and would draw requests and offers for seconds.
+void Contact::doubt_spare_of(size_t path) {
+  if (path + 1 < polling_.size() && polling_[path + 1].spare)
+    polling_[path + 1].answered = kLongAgo;
+}
+
 bool Contact::follow(const wire::RosterRelay& relay) {
   if (relay.keys.current != relay_.keys.current) doubt_vouchers();
   const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
@@ -273,9 +279,7 @@ void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& 
       channel.send(wire::AskVoucher{static_cast<uint8_t>(path)});
     }
     if (one_way->carrier()) {
-      // The spare is polled too seldom to have noticed, and would draw requests for seconds.
-      if (path + 1 < polling_.size() && polling_[path + 1].spare)
-        polling_[path + 1].answered = kLongAgo;
+      doubt_spare_of(path);
       return;
     }
   }
@@ -317,9 +321,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     symptoms_.on_short_answer(arrived);
     if (++polling.unproven <= kQuickRepeats) polling.poll_at = arrived;
     subscribed_on_ = nullptr;  // The port changed, or the relay restarted.
-    // So the spare's pass is as bad, and it would draw offers until its next poll.
-    if (path + 1 < polling_.size() && polling_[path + 1].spare)
-      polling_[path + 1].answered = kLongAgo;
+    doubt_spare_of(path);      // Its pass is as bad.
     return false;
   }
   polling.unproven = 0;
@@ -512,6 +514,8 @@ void Contact::poll(size_t path, Instant now) {
   if (polling.unanswered > 0 && !polling.spare) {
     count = polling.unanswered <= kQuickRepeats ? remotes : (remotes - 1) / kPeriodsPerSweep + 1;
   }
+  // The repeats have gone to the spare's address too.
+  if (polling.unanswered == kPollsOfACut) doubt_spare_of(path);
   // A pool that hears nothing sends its blocks down each path, so those go round the addresses.
   if (polling.unanswered > (polling.spare ? 1 : kQuickRepeats))
     move_to(path, polling.address + count);

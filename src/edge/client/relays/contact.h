@@ -183,6 +183,7 @@ class Contact {
   bool covered_by(const Contact& near) const;
   void adopt_session();
   void doubt_vouchers();
+  void doubt_spare_of(size_t path);
   bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
   void follow_answer(size_t path, size_t address, const wire::PollReply& reply);
   bool knows_key(uint16_t epoch) const;

@@ -7,7 +7,7 @@
 //
 // A block whose parent is still on its way follows it to the holder of the lease alone, without
 // waiting for an answer. The others hear of it only if that fails. A neighbour is offered it
-// once that has answered the parent's offer, unless the relays defer the parent.
+// once that has answered the parent's offer, unless the relays in reach defer the parent.
 //
 // A block is rejected on two relays' word, or on that of the only one that may be asked. Unless all
 // agree, the others first have 2 s to save it, so that liars gain nothing by being near.

@@ -162,7 +162,7 @@ Instant Submitter::advance(Instant now) {
   for (auto it = submissions_.begin(); it != submissions_.end();) {
     const Submission* parent = parent_of(it->prepared());
     company.parent = parent != nullptr && !parent->delivered() ? parent : nullptr;
-    company.parent_deferred = parent != nullptr && parent->deferred();
+    company.parent_deferred = parent != nullptr && parent->deferred() && parent->put_off(now);
     size_t& place = waits(*it) ? waiting : moving;
     company.older = place;
     next = std::min(next, it->advance(company, now));
