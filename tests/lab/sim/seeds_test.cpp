@@ -178,6 +178,10 @@ TEST(Seed, ThatFailsHasADeafPoolSendARelayUnder2000DatagramsASecond) {
   known_bug("deadline-9", [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
+TEST(Seed, ThatOnceFailedHasADeafPoolPushARunOfBlocksCalmly) {
+  for (const uint64_t seed : {830006247, 830013843}) expect_promises_to_pools(seed);
+}
+
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
   for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280})
     EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;

@@ -19,6 +19,8 @@ constexpr uint32_t kDoublings = 4;
 constexpr Duration kGapWithinRoom = 2s;
 // Half of one network's share of what a default budget lets a carrier pass on.
 constexpr double kRationBytesPerS = 10'000;
+// Of their rate. A run of a hundred blocks then goes down nine ways at once.
+constexpr Duration kPushesAhead = 3s;
 // What repair data is sized for, since nothing can be asked for again.
 constexpr double kUnansweredLoss = 0.05;
 // If a block's head is not enough, one of its first few copies is likely to get through.
@@ -33,6 +35,9 @@ constexpr Duration kFirstDeposit = 250ms;
 constexpr uint32_t kDepositRates = 6;
 // Twice what a deposit takes at 1 Mbit/s.
 constexpr Duration kRestPerByte = 16us;
+
+// It is cheaper pushed again than protected.
+bool is_tiny(const wire::BlockInfo& info) { return info.body_bytes <= wire::kPieceBytes; }
 
 uint64_t key_of(const wire::Path& path, const wire::Session& session) {
   return wire::siphash({path.local, session.credential.id}, bytes_of(path.remote));
@@ -51,6 +56,7 @@ Duration gap_after(uint32_t copies, bool carried, uint32_t bytes) {
 transfer::SendPlanPtr BlindPusher::Record::head() {
   if (head_) return head_;
   const wire::BlockInfo& info = block_->info();
+  if (is_tiny(info)) return copy();
   auto plan = std::make_shared<transfer::SendPlan>(block_);
   if (info.sketch_bytes > 0)
     plan->add_protected(wire::Part::sketch, {{0, info.sketch_bytes}}, kUnansweredLoss);
@@ -65,8 +71,10 @@ transfer::SendPlanPtr BlindPusher::Record::head() {
 
 transfer::SendPlanPtr BlindPusher::Record::copy() {
   if (copy_) return copy_;
+  const wire::BlockInfo& info = block_->info();
   auto plan = std::make_shared<transfer::SendPlan>(block_);
-  plan->add_protected(wire::Part::body, {{0, block_->info().body_bytes}}, kUnansweredLoss);
+  plan->add_protected(wire::Part::body, {{0, info.body_bytes}},
+                      is_tiny(info) ? 0 : kUnansweredLoss);
   return copy_ = plan;
 }
 
@@ -151,12 +159,13 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   // A depository has had the block's upload, in place of a head and a copy.
   account.due =
       now + gap_after(before + (goes_ahead ? 2 : 0), way.carrier.has_value(), info.body_bytes);
+  pushes_.charge(1, now);
   ++record.pushes_;
 
   const auto begin = [&](wire::Channel& channel, Duration rtt) {
     const wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt)};
     push_.emplace(Push{&record, way.key, former, goes_ahead, rate,
-                       push_behind(offer, info.body_bytes <= wire::kPieceBytes, channel, plan)});
+                       push_behind(offer, is_tiny(info), channel, plan)});
   };
   const auto deposit = [&](const wire::Path& port) {
     wire::Channel channel{&egress_, port, wire::kDepositSession};
@@ -214,6 +223,7 @@ Instant BlindPusher::begin_next(const Need& need, Instant now) {
 }
 
 Instant BlindPusher::begin_next(std::span<const Need> needs, Instant now) {
+  if (pushes_.free_at() > now + kPushesAhead) return pushes_.free_at() - kPushesAhead;
   std::vector<const Need*> order;
   order.reserve(needs.size());
   for (const Need& need : needs) order.push_back(&need);

@@ -114,6 +114,8 @@ class BlindPusher {
   Detour detour_{egress_, 0};  // of the push that is under way
   std::vector<Carrier> carriers_;
   std::optional<Push> push_;
+  // A second. Each answer pays for a question, even a replayed one, so rule 4 is no bound.
+  transfer::Pacer pushes_{300};
   Instant free_at_ = kLongAgo;  // as far as its own pushes go
   Instant settled_ = kNever;    // by rule 5
 };
