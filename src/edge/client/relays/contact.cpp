@@ -102,7 +102,7 @@ void Contact::set_carriers(std::span<const wire::Path> carriers, OneWay::Trouble
     // A request that is lost halves it, and two answers make up for that.
     const bool loses = sources_[path]->path.delivery() < 0.8;
     const auto its = std::max(trouble, loses ? OneWay::Trouble::overdue : OneWay::Trouble::none);
-    if (!polling.one_way->set_candidates(std::move(own), its)) continue;
+    if (!polling.one_way->set_candidates(std::move(own), its, pushes())) continue;
     polling.poll_at = std::min(polling.poll_at, now);
     due_ = kLongAgo;
   }
@@ -429,8 +429,7 @@ void Contact::cancel_upkeep(wire::Type type) {
 }
 
 void Contact::subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now) {
-  const bool pushes = terms_ && (terms_->sketch || terms_->body_datagrams > 0);
-  const bool changed = terms ? !terms_ || changes_role(*terms_, *terms) : pushes;
+  const bool changed = terms ? !terms_ || changes_role(*terms_, *terms) : pushes();
   transfer::Source* source = best_source(now);
   const bool anew = changed || source != subscribed_on_;
   terms_ = terms;

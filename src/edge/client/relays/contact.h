@@ -179,6 +179,7 @@ class Contact {
   size_t index_of(const transfer::Source& path) const;
   const Polling& polling_of(const transfer::Source& path) const { return polling_[index_of(path)]; }
   bool answers(size_t path, Instant now) const;
+  bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
   void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();

@@ -36,13 +36,15 @@ void OneWay::on_voucher(uint64_t voucher, const wire::Credential& sealed_in) {
   vouched_ = sealed_in;
 }
 
-bool OneWay::set_candidates(std::vector<wire::Path> candidates, Trouble trouble) {
+bool OneWay::set_candidates(std::vector<wire::Path> candidates, Trouble trouble, bool relied_on) {
+  relied_on_ = relied_on;
   doubted_ = trouble != Trouble::none;
   stalled_ = trouble == Trouble::stalled && !candidates.empty();
   if (!stalled_) favourite_ = Favourite::straight;
   if (stalled_ && candidates_.empty()) favourite_ = Favourite::carrier;
   const bool begins = candidates_.empty() && !candidates.empty() && voucher() != 0;
   search_begins_ |= begins;
+  if (!carrier()) races_left_ = candidates.size();
   candidates_ = std::move(candidates);
   return begins;
 }
@@ -53,9 +55,10 @@ Instant OneWay::straight_stamp(Instant now) const {
 }
 
 // Of those that are answered the first in this list wins.
-std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
+std::vector<OneWay::Lead> OneWay::next_leads(bool missed, bool races) {
   const bool begins = std::exchange(search_begins_, false);
-  const size_t wanted = begins                   ? kFirstCarriersTried
+  const size_t wanted = races                    ? std::min(races_left_, kFirstCarriersTried)
+                        : begins                 ? kFirstCarriersTried
                         : missed                 ? kCarriersTried
                         : doubted_ || !carrier() ? 1
                                                  : 0;
@@ -72,7 +75,8 @@ std::vector<OneWay::Lead> OneWay::next_leads(bool missed) {
                  {candidates_[turn % candidates_.size()],
                   static_cast<uint8_t>(1 + turn % wire::kSidesteps)});
   }
-  if (own) leads.push_back(*own);
+  if (races) races_left_ -= wanted;
+  if (own) leads.insert(races ? leads.begin() : leads.end(), *own);
   return leads;
 }
 
@@ -81,11 +85,12 @@ void OneWay::poll(wire::Channel& channel, bool missed,
   std::erase_if(tries_, [&](const Try& each) { return each.sent < now - kTryLife; });
   polled_ = now;
   if (voucher() == 0) return;
-  const std::vector<Lead> leads = next_leads(missed);
+  const bool races = relied_on_ && carrier() && !missed && !doubted_;
+  const std::vector<Lead> leads = next_leads(missed, races);
   if (stalled_) favourite_ = static_cast<Favourite>((static_cast<int>(favourite_) + 1) % 3);
   for (size_t i = leads.size(); i-- > 0;) {
     const wire::Poll message = poll_made_at(now - static_cast<int>(i + 1) * kStampStep);
-    tries_.push_back({message.nonce, leads[i], now, leads[i].carrier != carrier()});
+    tries_.push_back({message.nonce, leads[i], now, races || leads[i].carrier != carrier()});
     Detour detour = detour_;
     detour.carrier = leads[i].carrier;
     detour.sidestep = leads[i].sidestep;
@@ -101,7 +106,7 @@ bool OneWay::on_answer(uint64_t nonce) {
     return false;
   }
   if (!stalled_ && carrier() && chosen_by_ == found->sent) return true;
-  if (found->is_new) chosen_by_ = found->sent;
+  if (found->decides) chosen_by_ = found->sent;
   detour_.carrier = found->lead.carrier;
   detour_.sidestep = found->lead.sidestep;
   return true;

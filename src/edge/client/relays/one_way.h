@@ -3,8 +3,7 @@
 //
 // 1. It is the outbox of that path. With a carrier, all that is sent on the path goes by it.
 // 2. It has no timer. While it has no carrier, or anything is lost or overdue, each poll also goes
-// by
-//    the next of the client's neighbours. The quickest of those becomes the carrier, so one that
+//    by the next of the client's neighbours. The quickest of those becomes the carrier, so one that
 //    passes polls and nothing else is soon left.
 // 3. Each poll also goes straight to the relay, and an answer to that ends the carrying. But the
 //    straight path may take polls and no blocks, so while an upload stands still, a carrier wins
@@ -12,6 +11,8 @@
 // 4. Nothing is tried without the relay's voucher.
 // 5. A carrier's usual next hop may lead nowhere, or take polls and no blocks. So while polls go
 //    unanswered or an upload stands still, one more goes with a sidestep (see wire/carried.h).
+// 6. Most neighbours are cut off too, and would pass everything on again. So on a path that the
+//    client relies on, each *races* the carrier once, and takes over if it is the quicker.
 #pragma once
 
 #include <functional>
@@ -58,7 +59,7 @@ class OneWay {
   void doubt_voucher() { vouched_ = {}; }
 
   // The neighbours that can be tried. True if that begins a search, which should not wait.
-  bool set_candidates(std::vector<wire::Path> candidates, Trouble trouble);
+  bool set_candidates(std::vector<wire::Path> candidates, Trouble trouble, bool relied_on);
   // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
   // `missed`: the last was not answered, and no other relay covers this one.
   void poll(wire::Channel& channel, bool missed,
@@ -83,16 +84,18 @@ class OneWay {
     uint64_t nonce = 0;
     Lead lead;
     Instant sent;
-    bool is_new = false;  // It was not the carrier then.
+    bool decides = false;  // No later answer to that moment's polls changes the carrier.
   };
 
-  std::vector<Lead> next_leads(bool missed);
+  std::vector<Lead> next_leads(bool missed, bool races);
 
   Detour detour_;
   wire::Credential vouched_{};
   std::vector<wire::Path> candidates_;
   uint64_t turn_;
   uint64_t sidestep_turn_;
+  size_t races_left_ = 0;
+  bool relied_on_ = false;
   bool search_begins_ = false;
   bool doubted_ = false;
   bool stalled_ = false;

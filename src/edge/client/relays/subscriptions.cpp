@@ -32,6 +32,11 @@ constexpr Duration kLongestWaitForPush = 250ms;
 // More than the jitter between like paths.
 constexpr Duration kIncumbency = 5ms;
 
+// A carrier's detour does not lengthen the way down.
+Duration rtt_down(const Contact& contact, const transfer::Source& source) {
+  return contact.carrier_of(source) ? source.path.best_rtt() : source.path.rtt();
+}
+
 }  // namespace
 
 void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
@@ -92,7 +97,7 @@ void Subscriptions::spare_small_ports(std::deque<Contact>& contacts, Instant now
 Subscriptions::Span Subscriptions::span_of(const std::deque<Contact>& contacts, Instant now) const {
   const auto rtt_of = [&](const Contact& contact) -> Duration {
     const transfer::Source* source = contact.best_source(now);
-    return source != nullptr ? source->path.rtt() : 1h;
+    return source != nullptr ? rtt_down(contact, *source) : 1h;
   };
   Duration least_rtt = 1h;
   for (const Contact& contact : contacts) least_rtt = std::min(least_rtt, rtt_of(contact));
@@ -140,8 +145,8 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) 
     }
     // What cut off the first relay, as a hijack does, may have cut off others.
     const bool doubtful = contact.failing(now) || (replacing && !contact.outlived(*nearest_));
-    Duration distance =
-        distance_to(contact, source->path.rtt(), span) + source->handicap + (doubtful ? 1s : 0s);
+    Duration distance = distance_to(contact, rtt_down(contact, *source), span) + source->handicap +
+                        (doubtful ? 1s : 0s);
     // A relay keeps its part until another is clearly better.
     if (&contact == nearest_) distance = distance * 7 / 8 - 2ms;
     if (contact.subscribed()) distance -= kIncumbency;
