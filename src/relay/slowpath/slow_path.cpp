@@ -246,8 +246,7 @@ bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed, const wire::Pa
 bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                  wire::Channel& channel, Instant now) {
   if (sealed.type() == Type::upload) {
-    return splits_.named_by(sender.kind != SenderKind::node)
-               .take(sealed.envelope.id, sealed.payload) ||
+    return splits_.named_by(sender.kind).take(sealed.envelope.id, sealed.payload) ||
            fetcher_.on_data(sealed.payload, now);
   }
   if (sealed.type() == Type::filler) return true;

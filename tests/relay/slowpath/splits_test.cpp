@@ -7,6 +7,7 @@
 namespace tessera::slowpath {
 namespace {
 
+using enum fastpath::SenderKind;
 using testing::ElementsAre;
 using transfer::RangeSet;
 
@@ -27,13 +28,13 @@ class SplitsTest : public testing::Test {
     }
   }
   // Index 0 stands for all.
-  void name(uint64_t namer, size_t index, bool member = true) {
+  void name(uint64_t namer, size_t index, fastpath::SenderKind kind = pool) {
     transfer::Recorder recorder;
     wire::Channel channel{&recorder};
     transfer::Split(block, [&](const ledger::BlockTx& each) {
       return index == 0 || each.offset == range_of(index).begin;
     }).send(channel, block.hash());
-    EXPECT_TRUE(splits.named_by(member).take(
+    EXPECT_TRUE(splits.named_by(kind).take(
         namer, wire::Sealed::split(recorder.sent.back().second).value().payload));
   }
   std::vector<wire::Range> split() const {
@@ -62,7 +63,7 @@ TEST_F(SplitsTest, ARelayThatIsSentNothingAheadTakesAllForPublic) {
 
 TEST_F(SplitsTest, TheFirstThatAMemberNamesStands) {
   send_ahead([](size_t /*index*/) { return true; });
-  name(kOfferer, 16, false);
+  name(kOfferer, 16, node);
   name(2, 17);
   name(3, 18);
   name(2, 19);
@@ -73,17 +74,24 @@ TEST_F(SplitsTest, WhatWasSentAsPrivateIsAddedToAPoolsAndNotToAPeers) {
   send_ahead([](size_t index) { return index != 9; });
   name(kOfferer, 17);
   EXPECT_THAT(split(), ElementsAre(range_of(9), range_of(17)));
-  EXPECT_THAT(splits.of(block, {}, 0).ranges(block).ranges(), ElementsAre(range_of(17)));
+  name(2, 18, peer);
+  EXPECT_THAT(split(), ElementsAre(range_of(18)));
+}
+
+TEST_F(SplitsTest, APoolsThatIsFarTooLargeGivesWayToTheRelaysOwn) {
+  send_ahead([](size_t /*index*/) { return true; });
+  name(kOfferer, 0);
+  EXPECT_THAT(split(), ElementsAre(range_of(5)));
 }
 
 TEST_F(SplitsTest, ANodesCountsOnlyIfItBroughtTheBlockAndIsNotFarTooLarge) {
   send_ahead([](size_t /*index*/) { return true; });
-  name(kOfferer + 1, 16, false);
-  name(kOfferer + 2, 0, false);
+  name(kOfferer + 1, 16, node);
+  name(kOfferer + 2, 0, node);
   EXPECT_THAT(split(), ElementsAre(range_of(5)));
   EXPECT_THAT(splits.of(block, RangeSet(range_of(5)), kOfferer + 2).ranges(block).ranges(),
               ElementsAre(range_of(5)));
-  name(kOfferer, 17, false);
+  name(kOfferer, 17, node);
   EXPECT_THAT(split(), ElementsAre(range_of(17)));
 }
 

@@ -21,14 +21,15 @@ Split with_private(const Split& split, const ledger::Block& block,
 
 Split Splits::of(const ledger::Block& block, const transfer::RangeSet& novel,
                  uint64_t offerer) const {
-  if (std::optional<Split> named = by_members_.of(block))
-    return offerer != 0 ? with_private(*named, block, mempool_) : *named;
+  if (std::optional<Split> settled = by_peers_.of(block)) return *settled;
   const Split judged = own(block, novel);
-  const std::optional<Split> carried = by_nodes_.of(block, offerer);
+  std::optional<Split> named = by_pools_.of(block);
+  if (named && recent_.never_any()) return *named;
+  if (!named) named = by_nodes_.of(block, offerer);
   // A miner may not have seen a few in a hundred of the public transactions.
   const size_t most = judged.ranges(block).bytes() + block.bytes().size() / 10;
-  return carried && carried->ranges(block).bytes() <= most ? with_private(*carried, block, mempool_)
-                                                           : judged;
+  return named && named->ranges(block).bytes() <= most ? with_private(*named, block, mempool_)
+                                                       : judged;
 }
 
 Split Splits::own(const ledger::Block& block, const transfer::RangeSet& novel) const {
