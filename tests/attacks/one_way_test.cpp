@@ -266,6 +266,33 @@ TEST_F(TwoCarriers, ALinkThatWorksOneWayMayLeadIntoAChain) {
   EXPECT_EQ(node.client().route(), client::Route::one_way);
 }
 
+class ManyCarriers : public OneWay, public testing::WithParamInterface<size_t> {
+ protected:
+  ManyCarriers() : OneWay(12) {}
+};
+
+TEST_P(ManyCarriers, TheQuickestIsFound) {
+  const Hosts victim = only(node.host());
+  const HostId quickest = servers[GetParam()]->host();
+  for (const ClientHost* server : servers)
+    world.network.link(node.host(), server->host()).delay = server->host() == quickest ? 1ms : 40ms;
+  world.run_for(5s);
+  const auto attack = apply({cut(victim, relays()), cut(~relays(), victim)});
+  world.run_for(15s);
+  std::set<HostId> carriers;
+  const auto watch = apply({{victim, ~relays(), Harm::none, [&](Packet& packet) {
+                               const auto inner = wire::Carried::split(packet.bytes);
+                               if (inner && inner->is_upload()) carriers.insert(packet.to);
+                               return true;
+                             }}});
+  const Block& block = mine();
+  node.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return !carriers.empty(); }, 1s));
+  EXPECT_THAT(carriers, testing::ElementsAre(quickest));
+  EXPECT_TRUE(arrives(block, 5s));
+}
+INSTANTIATE_TEST_SUITE_P(AtAnyPlace, ManyCarriers, testing::Values(0, 5, 10));
+
 class Rejections : public ChainStory {
  protected:
   Rejections() : ChainStory(2) {}
