@@ -51,10 +51,27 @@ TEST(HeaderReader, WithAGapLeftItAsksForThatAndNotPastTheEnd) {
   HeaderReader reader({1, 0}, 20);
   for (int reply = 0; reply < 5; ++reply) {
     std::vector<wire::Cursor> asked;
-    reader.advance(holder, Instant{}, [&](wire::Cursor from) { asked.push_back(from); });
+    for (const Duration later : {0ms, 20ms})
+      reader.advance(holder, Instant{} + reply * 60ms + later,
+                     [&](wire::Cursor from) { asked.push_back(from); });
     EXPECT_EQ(asked, (std::vector<wire::Cursor>{{1, 0}})) << reply;
     reader.on_page({.from = {15, 0}, .next = {21, 0}, .then = wire::Headers::Then::done});
   }
+}
+
+TEST(HeaderReader, APageThatWasOnlyOvertakenIsNotAskedForAgain) {
+  Recorder out;
+  const Holder holder{{std::make_shared<Source>(
+      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)})}};
+  HeaderReader reader({1, 0}, 20);
+  int questions = 0;
+  const auto count = [&](wire::Cursor) { ++questions; };
+  reader.advance(holder, Instant{}, count);
+  reader.on_page({.from = {15, 0}, .next = {21, 0}, .then = wire::Headers::Then::done});
+  reader.advance(holder, Instant{} + 40ms, count);
+  reader.on_page({.from = {1, 0}, .next = {15, 0}, .then = wire::Headers::Then::more_follow});
+  EXPECT_TRUE(reader.take(Instant{} + 45ms) && reader.take(Instant{} + 45ms) && reader.ended());
+  EXPECT_EQ(questions, 1);
 }
 
 TEST(BlockTable, DecidesAsItsModelDoes) {

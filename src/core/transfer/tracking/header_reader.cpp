@@ -12,6 +12,9 @@ constexpr uint32_t kStride = kHeadersPerReply - kHeadersPerReply / 20;
 constexpr uint32_t kHeaderBytes = kPagesPerReply * wire::kPieceBytes / kHeadersPerReply;
 // 1.9 MB: 75 Mbit/s at a round trip of 200 ms.
 constexpr uint32_t kMostAhead = 64;
+// The page before a gap may only have been overtaken, by its own reply or by an earlier read's.
+// To ask for it brings all that follow it again.
+constexpr Duration kOvertaking = 15ms;
 
 }  // namespace
 
@@ -63,10 +66,16 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
     retry_.on_asked(now);
   }
   Source* path = holder.path(now);
+  gap_seen_ = pages_.empty() ? kNever : std::min(gap_seen_, now);
   while (const auto from = path != nullptr ? next_request() : std::nullopt) {
     // A short read waits for nothing, since a new tip may depend on it.
     if (window_ > 1 && now < path->link->free_at()) return path->link->free_at();
+    if (window_ == 1 && gap_seen_ != kNever) {
+      const Instant lost = std::max(gap_seen_, asked_ + path->path.rtt()) + kOvertaking;
+      if (now < lost) return lost;
+    }
     ask(*from);
+    asked_ = now;
     ++under_way_;
     const uint32_t headers = expected_end_ - std::min(expected_end_, from->height);
     path->link->on_overhead(std::min(headers, kHeadersPerReply) * kHeaderBytes, now);

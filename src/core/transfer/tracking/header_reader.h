@@ -1,8 +1,8 @@
 // Reads one holder's header pages in order, with several replies in flight.
 //
 // Requests go a reply's worth of heights apart, at the link's pace. Replies come in order, so a gap
-// below a page that has come is asked for at once. The number under way grows by one with each
-// reply, and halves when nothing comes in time.
+// below a page that has come is asked for at once, or in a short read after a moment. The number
+// under way grows by one with each reply, and halves when nothing comes in time.
 #pragma once
 
 #include <functional>
@@ -41,6 +41,8 @@ class HeaderReader {
   uint32_t window_ = 1;
   uint32_t timeouts_ = 0;
   Retry retry_;
+  Instant asked_ = kLongAgo;
+  Instant gap_seen_ = kNever;
   bool ended_ = false;
 };
 
