@@ -67,7 +67,7 @@ class Forecasts : public Story {
     const Cost cost = deliver(block, to);
     EXPECT_EQ(cost.requests, 0U);
     EXPECT_LT(cost.bytes, kBytes / 10);
-    EXPECT_LT(cost.time, kOneWay + 30ms);
+    EXPECT_LT(cost.time, world.network.link(to.host(), 0).delay + 30ms);
   }
   // Of these, how many show in what the node was sent. A few may lie across two datagrams.
   size_t shown(const Transactions& transactions) const {
@@ -100,7 +100,12 @@ TEST_F(Forecasts, CostAClientWithAMempoolLittleMoreThanItLacks) {
   expect_one_push(block, node);
 }
 
-TEST_F(Forecasts, ASteadyFlowCostsAFullMempoolNoDatagramButItsPolls) {
+class ForecastsNearARelay : public Forecasts {
+ protected:
+  ForecastsNearARelay() { world.network.link(node.host(), 0).delay = 20ms; }
+};
+
+TEST_F(ForecastsNearARelay, ASteadyFlowCostsAFullMempoolNoDatagramButItsPolls) {
   const Block& block = mine({.bytes = kBytes});
   const Transactions flow = most_of(block);
   node.learn(flow);
@@ -125,7 +130,7 @@ TEST_F(Forecasts, ASteadyFlowCostsAFullMempoolNoDatagramButItsPolls) {
 }
 
 // The last fifth reached the node, and no pool but the miner.
-TEST_F(Forecasts, SendNoNewsToAMempoolThatMustAskAnyway) {
+TEST_F(ForecastsNearARelay, SendNoNewsToAMempoolThatMustAskAnyway) {
   const Block& block = mine({.bytes = kBytes});
   node.learn(most_of(block, 100));
   world.run_for(1s);
@@ -143,6 +148,35 @@ TEST_F(Forecasts, SendOnlyTheSketchToAMempoolThatMustAskAnyway) {
   make_public(most_of(block, 5));
   world.run_for(150ms);
   EXPECT_LT(deliver(block, node).bytes, kBytes / 15);
+}
+
+TEST_F(Forecasts, LeaveAFarMempoolNothingToAskFor) {
+  const Block& block = mine({.bytes = kBytes});
+  node.learn(most_of(block, 100));
+  world.run_for(1s);
+  make_public(most_of(block, 2));
+  pool.send_ahead(most_of(block, 5), Audience::everyone);
+  world.run_for(3s);
+  EXPECT_EQ(deliver(block, node).requests, 0U);
+}
+
+class ForecastsOfAHeavyFlow : public Forecasts {
+ protected:
+  static constexpr size_t kFlowBytes = 1'500'000;
+  ForecastsOfAHeavyFlow() : Forecasts({.block_bytes = kFlowBytes}) {}
+};
+
+TEST_F(ForecastsOfAHeavyFlow, StayCloseBehindIt) {
+  constexpr ptrdiff_t kParts = 20;
+  const Transactions flow = miner::loose_transactions(*mine({.bytes = kFlowBytes}).block);
+  for (ptrdiff_t part = 0; part < kParts; ++part) {
+    make_public({flow.begin() + part * std::ssize(flow) / kParts,
+                 flow.begin() + (part + 1) * std::ssize(flow) / kParts});
+    world.run_for(200ms);
+    const auto held = static_cast<ptrdiff_t>(node.client().counters().forecast_bytes);
+    if (part < kParts / 2) continue;
+    ASSERT_GE(held, (part - 2) * ptrdiff_t{kFlowBytes} / kParts);
+  }
 }
 
 TEST_F(Forecasts, AreNotNeededForTheLatestTransactionsToCrossTheMeshWithTheirBlock) {
@@ -393,6 +427,69 @@ TEST_F(ForecastsOnASmallPort, ANoticeWithoutDataEndsTheWaitForAPush) {
   world.network.inject(*held, 0s);
   world.run_for(10ms);
   EXPECT_GT(node.client().counters().requests, before);
+}
+
+// The node's turn in the wave comes only once a poll has told it of the blocks.
+class ForecastsBehindAPoll : public ForecastsOnASmallPort {
+ protected:
+  void SetUp() override {
+    ForecastsOnASmallPort::SetUp();
+    add_nodes(20);
+    for (const HostId far : {1, 2}) world.network.link(node.host(), far).delay = 150ms;
+  }
+  Interference hold_pushes() {
+    return apply({{relays(), only(node.host()), Harm::impairs, [this](const Packet& packet) {
+                     const bool pushed = sealed_message<wire::Notice>(packet) ||
+                                         sealed_message<wire::RecipeNotice>(packet) ||
+                                         sealed_message<wire::RivalNotice>(packet) ||
+                                         wire::type_of(packet.bytes) == wire::Type::data;
+                     if (pushed && packet.from == 0) held.push_back(packet);
+                     described |= sealed_message<wire::Description>(packet).has_value();
+                     return !pushed && !sealed_message<wire::Headers>(packet);
+                   }}});
+  }
+  void release(Interference& hold) {
+    hold.lift();
+    for (const Packet& packet : held) world.network.inject(packet, 0s);
+    world.run_for(kOneWay / 2);
+  }
+
+  std::vector<Packet> held;
+  bool described = false;
+};
+
+TEST_F(ForecastsBehindAPoll, StillBringARivalWithNoRequest) {
+  const ledger::Hash parent = world.blocks.best().hash;
+  const Block& one = mine({.parent = parent, .bytes = kBytes / 3});
+  const Block& other = mine({.parent = parent, .bytes = kBytes / 4});
+  for (const Block* block : {&one, &other}) make_public(miner::loose_transactions(*block->block));
+  world.run_for(10s);
+  publish(one);
+  const uint64_t before = node.client().counters().requests;
+  auto hold = hold_pushes();
+  pool.submit(other);
+  ASSERT_TRUE(world.run_until([&] { return described; }, 2s));
+  world.run_for(kOneWay + 10ms);
+  release(hold);
+  EXPECT_TRUE(node.holds(other));
+  EXPECT_EQ(node.client().counters().requests, before);
+}
+
+TEST_F(ForecastsBehindAPoll, StillBringTheParentOfTheTip) {
+  const Block& parent = mine({.bytes = kBytes / 3});
+  const Block& child = mine({.bytes = 0});
+  make_public(miner::loose_transactions(*parent.block));
+  world.run_for(10s);
+  auto hold = hold_pushes();
+  auto deaf = apply({cut(only(node.host()), relays())});
+  pool.submit(parent);
+  world.run_for(300ms);
+  pool.submit(child);
+  world.run_for(300ms);
+  deaf.lift();
+  world.run_for(1500ms);
+  release(hold);
+  EXPECT_TRUE(node.holds(parent));
 }
 
 // They have heard of the crowded relay's wave, and it is within the span of that.

@@ -62,8 +62,7 @@ struct RecipeNotice {
   TESSERA_FIELDS(recipe_bytes, padding, announcement)
 };
 
-// Behind a Notice whose announcement lists a rival of the tip: the rival's recipe follows. It
-// counts only as the answer to the question about that block that the follower was about to ask.
+// Behind a Notice whose announcement lists a rival of the tip: the rival's recipe follows.
 struct RivalNotice {
   static constexpr Type kType = Type::rival_notice;
   uint32_t recipe_bytes = 0;

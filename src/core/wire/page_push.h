@@ -21,7 +21,9 @@ struct PagePush {
 };
 
 // The report of a pushed page rides on a poll, so a follower may hold this many more than it has
-// said.
-inline constexpr uint32_t kUnreportedPages = 3;
+// said: over a second's worth in the heaviest flow.
+inline constexpr uint32_t kUnreportedPages = 8;
+// One node in fifty is as far from its relay. To ask for anything would make it a block's last.
+inline constexpr Duration kFarFollower = 80ms;
 
 }  // namespace tessera::wire

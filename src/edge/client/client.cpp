@@ -70,7 +70,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
                       Instant now);
   void on_announced(size_t index, const transfer::Tracker::Push& push, Instant now);
   void on_polled_news(size_t index, Instant now);
-  void await_no_push(const Contact& pusher);
+  void await_push(Instant now);
+  void await_no_push(const Contact& pusher, Instant now);
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
@@ -179,6 +180,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   uint64_t answers_ = 0;              // to requests, that have paid for the next
   std::vector<wire::Path> carriers_;  // that the contacts may try
   Instant contacts_due_ = kLongAgo;
+  Instant plain_notice_at_ = kLongAgo;  // from the relay that pushes
   Instant review_at_ = kLongAgo;
   uint64_t turn_ = 0;  // of the next review
   bool found_a_relay_ = false;
@@ -298,23 +300,19 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         if (changed || (notice.data_follows && contact.announcement())) {
           on_announced(index, {notice.data_follows ? source : nullptr, notice.tail_bytes}, now);
         }
-        if (&contact == subscriptions_.nearest()) await_no_push(contact);
+        if (&contact == subscriptions_.nearest()) await_no_push(contact, now);
       },
       [&](const wire::RecipeNotice& notice) {
         contact.on_notice({.announcement = notice.announcement}, now);
         const auto pushed = wire::peek<wire::Announcement>(notice.announcement);
-        // A poll may have shown a later tip meanwhile.
-        if (pushed && contact.announcement() &&
-            contact.announcement()->holdings.tip == pushed->holdings.tip)
+        if (!pushed || !contact.announcement()) return;
+        if (contact.announcement()->holdings.tip == pushed->holdings.tip)
           on_announced(index, {source, 0, notice.recipe_bytes}, now);
+        // A poll may have shown a later tip meanwhile.
+        tracker_.on_manifest(contact.id(), pushed->holdings.tip, source, now, notice.recipe_bytes);
       },
       [&](const wire::RivalNotice& notice) {
-        tracker_.on_description(contact.id(),
-                                {.block = notice.info.header.hash(),
-                                 .held = true,
-                                 .height = notice.height,
-                                 .info = notice.info},
-                                now, {source, 0, notice.recipe_bytes});
+        tracker_.on_manifest(contact.id(), notice.info, source, now, notice.recipe_bytes);
       },
       [&](const wire::PageList& list) {
         subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
@@ -334,7 +332,11 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::Votes& votes) { anchoring_.on_votes(contact.id(), votes, now); },
       [&](const wire::ChainAnchor& anchor) { anchoring_.on_anchor(contact.id(), anchor, now); },
-      [&](const wire::Description& answer) { tracker_.on_description(contact.id(), answer, now); },
+      [&](const wire::Description& answer) {
+        tracker_.on_description(contact.id(), answer, now);
+        // Of a rival a poll shows only the hash.
+        if (now > plain_notice_at_ + subscriptions_.wait_for_push(now)) await_push(now);
+      },
       [&](const wire::BlockSlice& slice) { tracker_.on_slice(contact.id(), slice, now); },
       [&](const wire::UploadRequest& request) {
         uploads_.on_request({&relay_takers_[index], source.get()}, request, now);
@@ -371,18 +373,26 @@ void Client::Impl::on_polled_news(size_t index, Instant now) {
     freshness_.on_dated(index, *said, signed_after);
   }
   on_announced(index, {}, now);
+  await_push(now);
+}
+
+void Client::Impl::await_push(Instant now) {
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
     if (job.urgent && job.download->started() == now)
       job.download->await_push(now + subscriptions_.wait_for_push(now));
   }
 }
 
-// What the relay that pushes had for its tip came with its notice.
-void Client::Impl::await_no_push(const Contact& pusher) {
+// What the relay that pushes had for its tip came with its notice, and for a rival just behind.
+void Client::Impl::await_no_push(const Contact& pusher, Instant now) {
+  plain_notice_at_ = now;
+  const auto& announcement = pusher.announcement();
+  if (!announcement) return;
   for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
-    if (pusher.announcement() &&
-        job.download->info().header == pusher.announcement()->holdings.tip.header)
-      job.download->await_push(kLongAgo);
+    if (job.download->info().header == announcement->holdings.tip.header)
+      job.download->await_no_push_after(now);
+    if (std::ranges::count(announcement->holdings.sides, job.download->hash()) > 0)
+      job.download->await_no_push_after(now + transfer::Transmission::kBurst);
   }
 }
 

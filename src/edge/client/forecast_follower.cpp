@@ -28,7 +28,7 @@ void ForecastFollower::change_relay(Contact* relay, Instant now) {
   relay_ = relay;
   source_.reset();
   follow_at_ = now;
-  listed_ = false;
+  listed_ = caught_up_ = false;
   unanswered_ = 0;
 }
 
@@ -96,6 +96,7 @@ void ForecastFollower::note_held(Instant now) {
   while (held_.begin < held_.end && !stock.has_page(held_.forecast, held_.begin)) ++held_.begin;
   if (held_.end != end_before) follow_within(wanted_.empty() ? 0s : kReportDelay, now);
   if (needs_list()) follow_within(kFollowRetry, now);
+  caught_up_ |= held_.end >= listed_end_;
   // Until here, another relay's pages have helped to fill in these.
   if (held_.end >= listed_end_ && held_.begin < held_.end)
     stock.drop_other_forecasts(held_.forecast);
@@ -105,7 +106,7 @@ void ForecastFollower::note_held(Instant now) {
 }
 
 void ForecastFollower::on_plain_notice(const Contact& from) {
-  if (&from == relay_) context_.assembler.stock().expect_nothing();
+  if (&from == relay_ && caught_up_) context_.assembler.stock().expect_nothing();
 }
 
 void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
@@ -171,9 +172,8 @@ void ForecastFollower::follow(transfer::Source& path, Instant now) {
       std::exchange(reported_end_, held_.end) == held_.end && held_.end < listed_end_;
   const bool ask = !listed_ || stuck;
   const Duration rtt = path.path.rtt();
-  const Wish report =
-      context_.assembler.knows_transactions() ? wire::kReportForPushes : Wish::report;
-  const wire::Follow message{ask ? Wish::list : report, held_, wire::to_wire_ms(rtt)};
+  const wire::Follow message{ask ? Wish::list : wire::kReportForPushes, held_,
+                             wire::to_wire_ms(rtt)};
   relay_->cancel_upkeep(message.kType);
   std::exchange(has_news_, false) || ask ? path.channel.send(message)
                                          : relay_->send_upkeep(message, now);

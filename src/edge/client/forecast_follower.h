@@ -64,7 +64,8 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   bool failed_ = false;  // No page is begun until the relay is next told what is held.
 
   Instant follow_at_ = kLongAgo;
-  bool listed_ = false;  // by this relay
+  bool listed_ = false;     // by this relay
+  bool caught_up_ = false;  // with it, once. Until then it may be pushed no recipe anyway.
   uint32_t unanswered_ = 0;
   uint32_t reported_end_ = 0;
   bool has_news_ = false;  // of a page that was not pushed, which the relay cannot guess

@@ -32,6 +32,16 @@ const wire::Follow* Followers::find(uint64_t key) const {
   return found == followers_.end() ? nullptr : &found->second.said;
 }
 
+uint32_t Followers::pushed_end(const wire::Follow* follow, Instant now) const {
+  if (follow == nullptr || follow->wish != wire::kReportForPushes) return 0;
+  // A wrong guess costs a round trip. So a far one is allowed one for its gaps, and one for a loss.
+  const Duration rtt = follow->rtt_ms * 1ms;
+  for (const auto& [pushed, end] : pushed_ends_) {
+    if (rtt < wire::kFarFollower || pushed + 2 * rtt <= now) return end;
+  }
+  return 0;
+}
+
 wire::PageList Followers::list_from(uint32_t start) const {
   wire::PageList list = forecast_.list_from(start);
   list.wave_ms = wire::to_wire_ms(wave_);
@@ -87,6 +97,7 @@ Instant Followers::advance(Duration wave, Instant now) {
         abs(wave - wave_) > std::max(kWaveStep, wave_ / 8) && now >= wave_changed_ + kLeastWaveGap;
     if (new_wave) std::tie(wave_, wave_changed_) = std::pair(wave, now);
     const wire::PageRange told = std::exchange(told_, forecast_.current());
+    if (told.end != told_.end) pushed_ends_.push_front({now, told_.end});
     if (told.end != told_.end || new_wave) {
       tell(told.end != told_.end ? Occasion::new_page : Occasion::new_wave, now);
     } else if (told.begin != told_.begin || now >= remind_at_) {

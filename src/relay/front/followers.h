@@ -2,6 +2,8 @@
 // There are no more of them than subscribers.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "front/context.h"
 #include "front/pages.h"
 #include "transfer/serve/send_queue.h"
@@ -22,6 +24,8 @@ class Followers {
 
   // What it last said; null if it does not follow.
   const wire::Follow* find(uint64_t key) const;
+  // The end of the pages that were pushed early enough for such a follower to hold them, or 0.
+  uint32_t pushed_end(const wire::Follow* follow, Instant now) const;
   size_t size() const { return followers_.size(); }
 
  private:
@@ -41,6 +45,7 @@ class Followers {
   boost::unordered_flat_map<uint64_t, Follower> followers_;
   transfer::SendQueue lists_;
   wire::PageRange told_;
+  boost::circular_buffer<std::pair<Instant, uint32_t>> pushed_ends_{wire::kUnreportedPages};
   Duration wave_{};  // as it is told
   Instant wave_changed_ = kLongAgo;
   Instant told_at_ = kLongAgo;  // everyone

@@ -1,5 +1,7 @@
 #include "front/push_plans.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/repair.h"
 #include "wire/page_push.h"
@@ -12,16 +14,12 @@ using wire::Part;
 constexpr double kExpectedLoss = 0.005;
 // With this, a recipe of 30 datagrams survives the loss of any four.
 constexpr double kRecipeLoss = 0.02;
-// Each takes about 0.1 ms to write.
-constexpr size_t kMostRecipes = 128;
+// Each has two recipes at most, which take about 0.1 ms to write.
+constexpr size_t kMostHoldings = 128;
 // A mempool lacks a few in a hundred of the transactions that came too late for a page. To spare it
 // a round trip is worth sending this much of them to a node, and more to the few pools.
 constexpr uint32_t kPublicBytesToNode = 12'000;
 constexpr uint32_t kPublicBytesToPool = 100'000;
-
-// A mempool lacks some of so many, so it must ask in any case. What is news to the relay may be
-// just as late, and in that mempool too.
-constexpr bool must_ask(size_t late_bytes, uint32_t allowed) { return late_bytes / 2 > allowed; }
 
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
 uint32_t tail_of(const wire::Subscribe& terms, const wire::BlockInfo& info) {
@@ -31,12 +29,19 @@ uint32_t tail_of(const wire::Subscribe& terms, const wire::BlockInfo& info) {
 
 }  // namespace
 
-PushPlans::PushPlans(Arrival tip, const Pages& forecast)
+PushPlans::PushPlans(Arrival tip, const ledger::Block* told, const Pages& forecast)
     : tip_(std::move(tip)), forecast_(forecast), used_{forecast.current().forecast, UINT32_MAX, 0} {
-  for (const ledger::BlockTx& tx : std::span(tip_.prepared->block()->transactions()).subspan(1)) {
-    const Pages::Places* places = places_.emplace_back(forecast.places_of(tx.wtxid));
+  const ledger::Block& block = *tip_.prepared->block();
+  boost::unordered_flat_set<ledger::Hash, std::hash<ledger::Hash>> shared;
+  if (told != nullptr && transfer::are_rivals(told->header(), block.header())) {
+    for (const ledger::BlockTx& tx : told->transactions()) shared.insert(tx.wtxid);
+  }
+  for (const ledger::BlockTx& tx : std::span(block.transactions()).subspan(1)) {
+    const Pages::Places* places = forecast.places_of(tx.wtxid);
+    const bool is_public = places != nullptr || sent_as_public(origins_.size());
+    origins_.push_back({places, is_public, shared.contains(tx.wtxid)});
     if (places == nullptr) {
-      late_bytes_ += sent_as_public(places_.size() - 1) ? tx.size : 0;
+      late_bytes_ += sent_as_public(origins_.size() - 1) ? tx.size : 0;
       continue;
     }
     used_.begin = std::min({used_.begin, places->front().page, places->back().page});
@@ -72,56 +77,41 @@ transfer::SendPlanPtr PushPlans::ordinary(const wire::Subscribe& terms) {
   return known = plan;
 }
 
-std::optional<Bytes> PushPlans::write_recipe(const wire::PageRange& pages,
-                                             Allowance allowance) const {
+const Pages::Place* PushPlans::Origin::place_on(const wire::PageRange& pages) const {
+  if (places == nullptr) return nullptr;
+  for (const Pages::Place& place : *places) {
+    if (pages.contains(place.page)) return &place;
+  }
+  return nullptr;
+}
+
+PushPlans::Kind PushPlans::Origin::kind(const Holding& holding) const {
+  if (place_on(holding.pages) != nullptr) return kAtHand;
+  const wire::PageRange pushed{0, holding.pages.end, holding.pushed_end};
+  return in_rival || place_on(pushed) != nullptr ? kAtHand : is_public ? kPublic : kNews;
+}
+
+transfer::SendPlanPtr PushPlans::write_recipe(const Holding& holding, bool whole) const {
+  const wire::PageRange& pages = holding.pages;
   std::vector<uint32_t> first_numbers{0};
   for (uint32_t page = pages.begin; page < pages.end; ++page) {
     first_numbers.push_back(first_numbers.back() + forecast_.page(page).transactions().size());
   }
-  const auto number_of = [&](size_t index) -> std::optional<uint32_t> {
-    if (places_[index] == nullptr) return std::nullopt;
-    for (const auto& [page, position] : *places_[index]) {
-      if (pages.contains(page)) return first_numbers[page - pages.begin] + position;
-    }
-    return std::nullopt;
-  };
   const ledger::Block& block = *tip_.prepared->block();
-  const auto transactions = std::span(block.transactions()).subspan(1);
-  const auto is_public = [&](size_t index) {
-    return places_[index] != nullptr || sent_as_public(index);
-  };
-  // The follower finds these by their names, if it has the page by now.
-  const auto is_pushed = [&](size_t index) {
-    return allowance.pushed_pages && places_[index] != nullptr &&
-           places_[index]->front().page - pages.end < wire::kUnreportedPages;
-  };
-  size_t referred = 0;
-  size_t public_bytes = 0;
-  size_t news = 0;
-  for (size_t i = 0; i < transactions.size(); ++i) {
-    if (!number_of(i) && is_pushed(i)) continue;
-    (number_of(i) ? referred : is_public(i) ? public_bytes : news) += transactions[i].size;
-  }
-  if (!transfer::worth_referring(referred, block.bytes().size())) return std::nullopt;
-
-  const bool with_public =
-      public_bytes <= allowance.public_bytes && news + public_bytes <= allowance.bytes;
-  if (allowance.public_bytes < allowance.bytes && must_ask(public_bytes, allowance.public_bytes))
-    allowance.bytes = 0;
-  if (allowance.all_or_none && !with_public) return std::nullopt;
   transfer::RecipeWriter writer(block, pages);
-  for (size_t i = 0; i < transactions.size(); ++i) {
-    if (const auto number = number_of(i)) {
-      writer.refer(*number);
-    } else if (!is_pushed(i) && transactions[i].size <= allowance.bytes &&
-               (with_public || !is_public(i))) {
-      allowance.bytes -= transactions[i].size;
-      writer.include(transactions[i]);
+  for (size_t i = 0; const Origin& origin : origins_) {
+    const ledger::BlockTx& transaction = block.transactions()[++i];
+    if (const Pages::Place* place = origin.place_on(pages)) {
+      writer.refer(first_numbers[place->page - pages.begin] + place->position);
+    } else if (whole && origin.kind(holding) != kAtHand) {
+      writer.include(transaction);
     } else {
-      writer.name(transactions[i]);
+      writer.name(transaction);
     }
   }
-  return writer.finish();
+  auto plan = std::make_shared<transfer::SendPlan>(tip_.prepared);
+  plan->add_recipe(writer.finish(), kRecipeLoss);
+  return plan;
 }
 
 transfer::SendPlanPtr PushPlans::recipe(const wire::Follow* follow, Allowance allowance) {
@@ -129,34 +119,40 @@ transfer::SendPlanPtr PushPlans::recipe(const wire::Follow* follow, Allowance al
       tip_.prepared->info().sketch_bytes == 0) {
     return nullptr;
   }
-  const wire::PageRange pages{used_.forecast, std::max(follow->held.begin, used_.begin),
-                              std::min(follow->held.end, used_.end)};
-  if (pages.begin >= pages.end) return nullptr;
-  if (const auto known = recipes_.find({pages, allowance}); known != recipes_.end())
-    return known->second;
-  if (recipes_.size() >= kMostRecipes) return nullptr;
-  std::shared_ptr<transfer::SendPlan> plan;
-  if (std::optional<Bytes> bytes = write_recipe(pages, allowance)) {
-    plan = std::make_shared<transfer::SendPlan>(tip_.prepared);
-    plan->add_recipe(std::move(*bytes), kRecipeLoss);
+  const uint32_t end = std::min(follow->held.end, used_.end);
+  Holding holding{{used_.forecast, std::min(std::max(follow->held.begin, used_.begin), end), end}};
+  holding.pushed_end =
+      std::clamp(std::min(allowance.pushed_end, used_.end), end, end + wire::kUnreportedPages);
+  if (!sizes_.contains(holding)) {
+    if (sizes_.size() == kMostHoldings) return nullptr;
+    Sizes& sum = sizes_[holding];
+    for (size_t i = 0; const Origin& origin : origins_)
+      sum.at(origin.kind(holding)) += tip_.prepared->block()->transactions()[++i].size;
   }
-  return recipes_[{pages, allowance}] = plan;
+  const auto [at_hand, late, news] = sizes_.at(holding);
+  const bool whole = late <= allowance.public_bytes && news + late <= allowance.bytes;
+  if (!transfer::worth_referring(at_hand, tip_.prepared->info().body_bytes) ||
+      (allowance.all_or_none && !whole))
+    return nullptr;
+  transfer::SendPlanPtr& plan = recipes_[{holding, whole}];
+  if (!plan) plan = write_recipe(holding, whole);
+  return plan;
 }
 
 transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::Follow* follow,
-                                      bool pool) {
-  if (tip_.rival_at) return brief(follow);
+                                      bool pool, uint32_t pushed_end) {
   const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
-  const uint32_t public_bytes = !terms.sketch ? budget
-                                : pool        ? kPublicBytesToPool
-                                              : kPublicBytesToNode;
+  const bool far = follow != nullptr && follow->rtt_ms * 1ms >= wire::kFarFollower;
+  const uint32_t public_bytes = !terms.sketch || far ? budget
+                                : pool               ? kPublicBytesToPool
+                                                     : kPublicBytesToNode;
   // A pool that may have to ask is sent no less than if it had no pages.
-  transfer::SendPlanPtr plan =
-      recipe(follow, {budget, public_bytes, pool && terms.sketch,
-                      !pool && follow != nullptr && follow->wish == wire::kReportForPushes});
-  if (plan) return plan;
+  const bool all_or_none = pool && terms.sketch && !tip_.rival_at;
+  const auto plan = recipe(follow, {budget, public_bytes, all_or_none, pushed_end});
+  if (plan || tip_.rival_at) return plan;
+  // What is news to the relay may only be late, and in that mempool.
   const bool sketch_only =
-      follow != nullptr && terms.sketch && !pool && must_ask(late_bytes_, public_bytes);
+      follow != nullptr && terms.sketch && !pool && late_bytes_ / 2 > kPublicBytesToNode;
   return ordinary(sketch_only ? wire::Subscribe{.sketch = true} : terms);
 }
 

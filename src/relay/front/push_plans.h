@@ -4,8 +4,8 @@
 // A follower whose pages hold a quarter of the block gets a recipe. Any other subscriber gets the
 // sketch and what was news to the relay, or with no mempool the end of the body.
 //
-// Of a tip's rival a follower gets a recipe that includes no transaction, since it has just been
-// sent most of those with the tip. Other subscribers get nothing.
+// A follower has just been sent the tip, so the recipe of its rival only names what they share.
+// Other subscribers get nothing of a rival.
 #pragma once
 
 #include "front/context.h"
@@ -17,10 +17,13 @@ namespace tessera::front {
 // The pages must not catch up while this lasts.
 class PushPlans {
  public:
-  PushPlans(Arrival tip, const Pages& forecast);
+  // `told` is the tip that was last pushed, or null.
+  PushPlans(Arrival tip, const ledger::Block* told, const Pages& forecast);
 
-  // Null if nothing is to be sent. `follow` may be null.
-  transfer::SendPlanPtr full(const wire::Subscribe& terms, const wire::Follow* follow, bool pool);
+  // Null if nothing is to be sent. `follow` may be null. It should by now have the pages before
+  // `pushed_end`, though it has not said so.
+  transfer::SendPlanPtr full(const wire::Subscribe& terms, const wire::Follow* follow, bool pool,
+                             uint32_t pushed_end = 0);
   // For a port that has no time for that: a recipe that includes no transaction, or null.
   transfer::SendPlanPtr brief(const wire::Follow* follow);
 
@@ -31,14 +34,31 @@ class PushPlans {
   static uint32_t tail_bytes(const wire::Subscribe& terms, const transfer::SendPlan& plan);
 
  private:
-  // How much of what the pages lack a recipe includes.
+  // A recipe is *whole*, and includes all that is not at hand, if that fits these. Otherwise it
+  // includes nothing: its follower must ask anyway, and knows better what it lacks.
   struct Allowance {
     uint32_t bytes = 0;
-    uint32_t public_bytes = 0;  // Those that most mempools hold: all, if they are at most this.
-    bool all_or_none = false;   // There is no recipe unless it includes them all.
-    bool pushed_pages = false;  // It may hold pages that it has not yet reported.
+    uint32_t public_bytes = 0;  // of those, what most mempools hold
+    bool all_or_none = false;   // There is no recipe unless it is whole.
+    uint32_t pushed_end = 0;
+  };
+  // The pages that a follower has reported. It finds by name what is on those that follow.
+  struct Holding {
+    wire::PageRange pages;
+    uint32_t pushed_end = 0;
 
-    auto operator<=>(const Allowance&) const = default;
+    auto operator<=>(const Holding&) const = default;
+  };
+  // What a transaction is to a follower, and so many bytes of each kind.
+  enum Kind : uint8_t { kAtHand, kPublic, kNews };
+  using Sizes = std::array<uint32_t, 3>;
+  struct Origin {
+    const Pages::Places* places = nullptr;
+    bool is_public = false;  // A pool has sent it ahead as such.
+    bool in_rival = false;
+
+    const Pages::Place* place_on(const wire::PageRange& pages) const;
+    Kind kind(const Holding& holding) const;
   };
 
   // By its place after the coinbase.
@@ -47,15 +67,16 @@ class PushPlans {
   }
   transfer::SendPlanPtr ordinary(const wire::Subscribe& terms);
   transfer::SendPlanPtr recipe(const wire::Follow* follow, Allowance allowance);
-  std::optional<Bytes> write_recipe(const wire::PageRange& pages, Allowance allowance) const;
+  transfer::SendPlanPtr write_recipe(const Holding& holding, bool whole) const;
 
   Arrival tip_;
   const Pages& forecast_;
-  std::vector<const Pages::Places*> places_;  // of each transaction after the coinbase
-  wire::PageRange used_;                      // the pages that hold any
-  size_t late_bytes_ = 0;                     // of the public ones that are on no page
+  std::vector<Origin> origins_;  // of each transaction after the coinbase
+  wire::PageRange used_;         // the pages that hold any
+  size_t late_bytes_ = 0;        // of the public ones that are on no page
   std::map<std::tuple<bool, uint16_t, uint16_t>, transfer::SendPlanPtr> ordinary_;
-  std::map<std::pair<wire::PageRange, Allowance>, transfer::SendPlanPtr> recipes_;
+  std::map<Holding, Sizes> sizes_;
+  std::map<std::pair<Holding, bool>, transfer::SendPlanPtr> recipes_;
 };
 
 }  // namespace tessera::front

@@ -210,7 +210,10 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
   if (tip && tip->parcel) push(*tip->parcel, now);
-  if (tip) news_->plans.emplace(std::move(*tip), forecast_);
+  if (tip) {
+    const ledger::BlockPtr told = std::exchange(told_, tip->prepared->block());
+    news_->plans.emplace(std::move(*tip), told.get(), forecast_);
+  }
   tell_pools(now);
 }
 
@@ -259,7 +262,8 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
   for (Turn& turn : turns) {
     if (!news_->plans || turn.place >= Order::kBackground) break;
-    turn.plan = news_->plans->full(turn.node->terms, turn.follow, false);
+    turn.plan = news_->plans->full(turn.node->terms, turn.follow, false,
+                                   followers_.pushed_end(turn.follow, now));
     if (!turn.plan) continue;
     // Pushes go ahead of all requests, so later places get only a part of what the first leaves.
     // A recipe counts half, since a node that gets none asks for as much.

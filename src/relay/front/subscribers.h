@@ -83,6 +83,7 @@ class Subscribers final : transfer::Pusher::Owner {
   transfer::SendQueue to_nodes_;
   transfer::Pusher pusher_;
   std::optional<News> news_;
+  ledger::BlockPtr told_;      // last
   bool recipes_wait_ = false;  // in `to_nodes_`
   Instant backups_at_ = kNever;
   Instant sweep_at_ = kLongAgo;

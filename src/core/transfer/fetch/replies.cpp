@@ -1,5 +1,6 @@
 // What becomes of a download's requests: data, word of a queue, a refusal, or nothing.
 #include "transfer/coding/packer.h"
+#include "transfer/coding/page.h"
 #include "transfer/fetch/download.h"
 #include "transfer/serve/request_table.h"
 
@@ -124,7 +125,9 @@ void Download::on_promise(Flight& flight, Duration wait, Instant arrived) {
   on_answer(flight, wait, arrived);
   flight.promised = arrived + wait;
   const Source& source = *feeds_[flight.feed].source;
-  const Duration least = at_worst(source, wait);
+  // Only a short reply is lost whole, and only a block is in a hurry.
+  const bool short_reply = flight.datagrams <= kCheapDatagrams && !is_page(info_.header);
+  const Duration least = short_reply ? wait : at_worst(source, wait);
   const Instant due = flight.retry.due(least, std::clamp(least, kLongestBackoff, kLongestPromise)) +
                       (arrived - flight.sent);
   flight.deadline = std::min(due + allowance(source), flight.limit);

@@ -22,6 +22,7 @@ constexpr Duration kDistancePerRequest = 40ms;
 constexpr uint32_t kMostQueuedRequests = 2;
 // A spare takes no more than a train of its supplier's port, and this much of the link.
 constexpr Duration kLongestSpare = 12ms;
+constexpr Duration kFarRelay = 50ms;
 // Behind a queue a lost datagram costs half a second, and what reports a loss passes the queue.
 constexpr uint32_t kMostSparedMend = 2;
 // It still waits for a reply that has begun, and for other mends.
@@ -107,8 +108,10 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
   if (!unasked_.empty() || source.channel.to_client || feed.archive || unanswered() ||
       (queued && !mends) || source.channel.outbox->takes_request_at() > now)
     return;
-  // All who lack a few transactions share a relay's port, and this would double their bytes.
-  const bool eager = urgent_ && source.neighbour;
+  // All who lack a few transactions share a relay's port, and this would double their bytes. But
+  // few are far from it.
+  const bool far = flight.part == wire::Part::body && source.path.rtt() > kFarRelay;
+  const bool eager = urgent_ && (source.neighbour || far);
   const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
   if (flight.part == wire::Part::body && (eager || needs_whole_body()) && !queued && repair > 0 &&
       repair < missing().bytes() && !std::exchange(repair_asked_, true)) {

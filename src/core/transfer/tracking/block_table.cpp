@@ -202,7 +202,12 @@ void BlockTable::give_up(const Row& row, Decisions& decisions) const {
   }
 }
 
-void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant now) {
+void BlockTable::ask(Row& row, HolderId id, const Owner& owner, Decisions& decisions) {
+  row.said.on_asked(id, is_relay(id) && owner.has_passed(id, *row.entry));
+  decisions.questions[id].push_back(row.entry->hash);
+}
+
+void BlockTable::begin_round(Row& row, const Owner& owner, Decisions& decisions, Instant now) {
   const auto silent = [](const auto& cell) { return cell.second.awaited; };
   if (!row.fetching && row.width <= kWidening && std::ranges::any_of(row.said.cells, silent))
     ++decisions.unanswered;
@@ -210,11 +215,7 @@ void BlockTable::ask(Row& row, const Owner& owner, Decisions& decisions, Instant
   std::ranges::stable_sort(candidates, {},
                            [&](const Candidate& one) { return row.said.word_of(one.id); });
   if (candidates.size() > row.width) candidates.resize(row.width);
-  for (const Candidate& candidate : candidates) {
-    row.said.on_asked(candidate.id,
-                      is_relay(candidate.id) && owner.has_passed(candidate.id, *row.entry));
-    decisions.questions[candidate.id].push_back(row.entry->hash);
-  }
+  for (const Candidate& candidate : candidates) ask(row, candidate.id, owner, decisions);
   row.retry.on_asked(now);
   row.timeout = candidates.empty() ? kRetryLimit : candidates.front().timeout;
   if (candidates.empty()) return;
@@ -230,11 +231,16 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
     if (row.failures <= kQuickRestarts) row.retry = {};
     if (fetching) row.retry.on_asked(now);
   }
+  if (state == State::shared) {
+    for (const Candidate& candidate : owner.candidates(*row.entry, now)) {
+      if (!row.said.cells.contains(candidate.id)) ask(row, candidate.id, owner, decisions);
+    }
+  }
   const auto due = [&] {
-    if (state == State::fetching) return row.retry.recheck_at();
+    if (fetching && state != State::doubted) return row.retry.recheck_at();
     return row.retry.retransmit_at(fetching ? kRetryLimit : row.timeout);
   };
-  if (now >= due()) ask(row, owner, decisions, now);
+  if (now >= due()) begin_round(row, owner, decisions, now);
   return due();
 }
 

@@ -43,6 +43,7 @@ class BlockTable {
     waiting,   // Its bytes have come, or there is no room for them.
     lacking,
     fetching,
+    shared,   // It is being fetched, and each further source would help.
     doubted,  // It is being fetched, but its sources contradict the description, or are silent.
   };
   enum class Lane : uint8_t { news, missed, backlog };
@@ -149,7 +150,8 @@ class BlockTable {
   Rows::iterator visit(Rows::iterator it, Loads& loads, const Owner& owner, Decisions& decisions,
                        Instant now);
   Instant advance(Row& row, State state, const Owner& owner, Decisions& decisions, Instant now);
-  void ask(Row& row, const Owner& owner, Decisions& decisions, Instant now);
+  void ask(Row& row, HolderId id, const Owner& owner, Decisions& decisions);
+  void begin_round(Row& row, const Owner& owner, Decisions& decisions, Instant now);
 
   Rows rows_;
   boost::container::flat_map<HolderId, size_t> sponsored_;  // rows

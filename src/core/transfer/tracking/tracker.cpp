@@ -240,8 +240,7 @@ void Tracker::on_heard(HolderId id, Instant now) {
   questions_.on_heard(id, now);
 }
 
-void Tracker::on_description(HolderId id, const wire::Description& description, Instant now,
-                             const Push& push) {
+void Tracker::on_description(HolderId id, const wire::Description& description, Instant now) {
   if (!holders_.contains(id)) return;  // It has left the roster.
   on_heard(id, now);
   const bool held = description.held && description.info.header.hash() == description.block &&
@@ -254,8 +253,7 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
       standing_of(id, now) != Standing::discredited)
     verdicts_.on_described(id, entry->height);
   // A holder that has denied a block may answer again when it gets it.
-  const bool pushed = push.path && !table_.described(*entry, id);
-  if (!sought && !pushed && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
+  if (!sought && !table_.asked(*entry, id) && !table_.denied(*entry, id)) return;
   if (const Source* path = table_.asked(*entry, id) ? holders_.at(id).path(now) : nullptr) {
     window_.on_described(held ? description.info.body_bytes : 0, *path, now);
   }
@@ -264,18 +262,19 @@ void Tracker::on_description(HolderId id, const wire::Description& description, 
   if (!held || !believed || !table_.contains(*entry)) return;
   const bool last_resort = table_.rounds(*entry) > 1 || fetcher_.last_progress(entry->hash);
   if (is_relay(id) || last_resort || is_signed(description.info))
-    fetch(id, *entry, description.info, push, now);
+    fetch(id, *entry, description.info, {}, now);
 }
 
 // A new client owes all blocks from the first tip that it hears of, which this need not be.
 void Tracker::on_manifest(wire::RelayId relay, const wire::BlockInfo& info, const SourcePtr& parent,
-                          Instant now) {
+                          Instant now, uint32_t recipe_bytes) {
   if (best_tip_ == tree_.root() || !holders_.contains(relay)) return;
   const ledger::Hash hash = info.header.hash();
   sync_.add(relay, info.header, hash);
   const Entry* entry = tree_.find(hash);
   if (entry == nullptr) return;
   entry->work > best_tip_->work ? on_tip_known(*entry, now, relay) : want(*entry, relay);
+  if (recipe_bytes > 0) return fetch(relay, *entry, info, {parent, 0, recipe_bytes}, now);
   if (fetchable(info) != nullptr)
     fetcher_.fetch_from_relay(info, hash, parent, {.segments = 0, .describer = relay},
                               urgent(*entry), now);
@@ -462,12 +461,16 @@ Instant Tracker::survey_downloads(Instant now) {
     if (gets_on(job) || (job.describers & supplying).any() || (excused && link_busy))
       survey.motion = Motion::some;
     if (excused) survey.motion = std::min(survey.motion, Motion::promised);
+    // Neighbours tell of a tip unasked. The blocks below it may have been missed by thousands.
+    const bool shared = !all_sides_ && !job.urgent && !job.old && !job.pushed &&
+                        download.missing().bytes() > wire::kMaxRequestBytes;
+    if (shared) survey.state = State::shared;
     if (download.in_doubt() && !job.pushed) survey.state = State::doubted;
     survey.suspect |= download.contradicted() || download.fault() != ledger::BodyFault::none;
     // One that stands still may be of a false description, and must not keep others from starting.
     if (now < download.last_progress() + kRetryLimit) {
       survey.bytes += download.contradicted() ? 0 : download.info().body_bytes;
-      survey.moving |= download.bytes_received() > 0 && !download.in_doubt();
+      survey.moving |= download.bytes_received() > 0 && !download.in_doubt() && !shared;
     }
   }
   return next;

@@ -89,15 +89,11 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   // neighbour can be asked about them, but need not have the blocks.
   void on_holdings(HolderId id, const wire::Holdings& holdings, const Push& push, Instant now);
   void on_headers(HolderId id, const wire::Headers& headers, Instant now);
-  // With a `push` it need not have been asked for, if it is the relay's first of a side block.
-  void on_description(HolderId id, const wire::Description& description, Instant now,
-                      const Push& push);
-  void on_description(HolderId id, const wire::Description& description, Instant now) {
-    on_description(id, description, now, {});
-  }
-  // The relay has signed for this block, which `parent` has begun to push.
+  void on_description(HolderId id, const wire::Description& description, Instant now);
+  // The relay stands for this block, which `parent` has begun to push: down a lane, or if it is
+  // that relay, as a recipe.
   void on_manifest(wire::RelayId relay, const wire::BlockInfo& info, const SourcePtr& parent,
-                   Instant now);
+                   Instant now, uint32_t recipe_bytes = 0);
   void on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now);
   Instant advance(Instant now, WallTime wall);
 

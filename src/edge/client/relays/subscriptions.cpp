@@ -1,5 +1,7 @@
 #include "client/relays/subscriptions.h"
 
+#include "wire/page_push.h"
+
 namespace tessera::client {
 namespace {
 
@@ -54,7 +56,8 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool) const {
     return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
   };
   wire::Subscribe terms{.sketch = context_.assembler.knows_transactions()};
-  int64_t wanted = pool ? kPoolDatagrams : kTrainDatagrams;
+  const bool far = rtt >= wire::kFarFollower && !waves_.empty() && terms.sketch;
+  int64_t wanted = pool || far ? kPoolDatagrams : kTrainDatagrams;
   // A slow link that needs the whole block should not stand idle for the first round trip.
   if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)
     wanted = std::max(wanted, datagrams_in(rtt));

@@ -19,6 +19,12 @@ constexpr double kPagesPerSecond = 1.5;
 constexpr double kFollowerPagesPerSecond = 2700;
 constexpr double kLeastPagesPerSecond = 0.5;
 constexpr Duration kPageBurst = 1s;
+// Whatever waits when a block comes costs its wave a seventh as much for each follower. So this
+// much, which is 25 ms of the busiest port, waits only for the rest of its batch.
+constexpr size_t kHeavyBytes = 64'000;
+constexpr Duration kHeavyWait = 100ms;
+// What a page costs the relay's threads. None comes sooner than they can have served the last.
+constexpr Duration kTimePerFollower = 25us;
 // Time for followers to fill in a page that repeats what is left of a retired one.
 constexpr Duration kRetiredKept = 5s;
 // The rest of the limits is for retired pages, and for one more choice.
@@ -157,9 +163,12 @@ Instant Forecast::advance(size_t followers, Instant now) {
   page_rate_.set_rate(std::clamp(kFollowerPagesPerSecond / static_cast<double>(followers),
                                  kLeastPagesPerSecond, kPagesPerSecond));
   const Duration wait = from_seconds(kDueByteSeconds / static_cast<double>(fresh_bytes_));
-  const Instant due = std::max(fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait),
-                               page_rate_.free_at() - kPageBurst);
-  const bool bulk = fresh_bytes_ >= kBulkBytes;
+  const bool heavy = fresh_bytes_ >= kHeavyBytes;
+  const Duration brief = std::max<Duration>(kHeavyWait, followers * kTimePerFollower);
+  const Instant due = heavy ? fresh_since_ + brief
+                            : std::max(fresh_since_ + std::clamp(wait, kShortestWait, kLongestWait),
+                                       page_rate_.free_at() - kPageBurst);
+  const bool bulk = fresh_bytes_ >= kBulkBytes && brief == kHeavyWait;
   if (now < due && !bulk) return due;
   earn(to_seconds(now - std::exchange(earned_until_, now)) /
        context_.roster().chain.block_interval_s);
@@ -168,7 +177,7 @@ Instant Forecast::advance(size_t followers, Instant now) {
   fresh_since_ = kNever;
   make_room(now);
   const std::vector<ledger::TxPtr> chosen = candidates_.choose();
-  if (!chosen.empty() && !bulk) page_rate_.charge(1, now);
+  if (!chosen.empty() && !heavy) page_rate_.charge(1, now);
   add_pages(chosen, now);
   return kNever;
 }

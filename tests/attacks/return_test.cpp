@@ -1,0 +1,31 @@
+// Clients that have been away, and lack the same blocks when they return together.
+#include "chain_story.h"
+
+namespace tessera::sim {
+namespace {
+
+class MassReturn : public ChainStory {
+ protected:
+  static constexpr size_t kBytes = 600'000;
+
+  MassReturn() : ChainStory(2, {.block_bytes = kBytes, .relay_uplink_mbit = 20}) {
+    while (away.count() < 4) away.set(world.add_client().host());
+  }
+
+  Hosts away;
+};
+
+TEST_F(MassReturn, TheBlocksBelowTheTipComeFromNeighboursToo) {
+  auto cut_off = separate(away, ~away);
+  std::vector<const Block*> missed;
+  while (missed.size() < 4) {
+    pool.submit(*missed.emplace_back(&mine({.bytes = kBytes})));
+    world.run_for(2s);
+  }
+  cut_off.lift();
+  const auto has_come = [&](const Block* block) { return everywhere(*block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, has_come); }, 1500ms));
+}
+
+}  // namespace
+}  // namespace tessera::sim
