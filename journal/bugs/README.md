@@ -144,6 +144,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-53](client-53-gap-stays-open-behind-a-narrow-path.md) | A gap stays open beside a neighbour while its keepers answer only questions |  |
 | [client-56](client-56-defaulter-withdraws-its-verdict.md) | A holder that had just defaulted withdrew the verdict |  |
 | [client-57](client-57-ordered-keeps-replaced-blocks.md) | The ordered stream kept blocks that a shorter branch had replaced |  |
+| [client-58](client-58-side-parent-lost-in-restart.md) | A side block whose child had come before a restart was never fetched |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |

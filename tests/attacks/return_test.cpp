@@ -27,5 +27,27 @@ TEST_F(MassReturn, TheBlocksBelowTheTipComeFromNeighboursToo) {
   EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, has_come); }, 1500ms));
 }
 
+using Return = ChainStory;
+
+TEST_F(Return, ASideBlockIsFetchedThoughItsChildCameBeforeTheRestart) {
+  const Block& fork = publish(mine());
+  for (int more = 0; more < 2; ++more) publish(mine());
+  const Block& parent = mine({.parent = fork.hash, .bytes = kBlockBytes, .variant = 1});
+  const Block& child = mine({.parent = parent.hash, .bytes = 0});
+  auto only_small =
+      apply({{~only(node.host()), only(node.host()), Harm::impairs, [](const Packet& packet) {
+                return wire::type_of(packet.bytes) != wire::Type::data ||
+                       packet.bytes.size() < wire::kPieceBytes / 2;
+              }}});
+  pool.submit(parent);
+  pool.submit(child);
+  ASSERT_TRUE(world.run_until([&] { return node.holds(child); }, 5s));
+  ASSERT_FALSE(node.holds(parent));
+  node.stop();
+  only_small.lift();
+  node.start();
+  EXPECT_TRUE(arrives(parent, kClientDeadline));
+}
+
 }  // namespace
 }  // namespace tessera::sim

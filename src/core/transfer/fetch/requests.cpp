@@ -110,7 +110,8 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
     return;
   // All who lack a few transactions share a relay's port, and this would double their bytes. But
   // few are far from it.
-  const bool far = flight.part == wire::Part::body && source.path.rtt() > kFarRelay;
+  const bool far =
+      flight.part == wire::Part::body && failed_checks_ == 0 && source.path.rtt() > kFarRelay;
   const bool eager = urgent_ && (source.neighbour || far);
   const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
   if (flight.part == wire::Part::body && (eager || needs_whole_body()) && !queued && repair > 0 &&

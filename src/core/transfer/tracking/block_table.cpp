@@ -13,6 +13,10 @@ constexpr size_t kMostSkipped = 16'384;
 // asked again as fast as it answers.
 constexpr uint32_t kQuickRestarts = 3;
 
+// So many holders are asked about a shared block. With eight relays among them, and half of the
+// rest away like the asker, one asker in 256 finds no neighbour.
+constexpr size_t kMostSharers = 16;
+
 constexpr std::array kLanes{BlockTable::Lane::news, BlockTable::Lane::missed,
                             BlockTable::Lane::backlog};
 
@@ -233,6 +237,7 @@ Instant BlockTable::advance(Row& row, State state, const Owner& owner, Decisions
   }
   if (state == State::shared) {
     for (const Candidate& candidate : owner.candidates(*row.entry, now)) {
+      if (row.said.cells.size() >= kMostSharers) break;
       if (!row.said.cells.contains(candidate.id)) ask(row, candidate.id, owner, decisions);
     }
   }

@@ -4,7 +4,8 @@
 // A block is asked about in rounds, timed by retry.h. Each round asks three times as many holders
 // as the last, and those that have not answered go first, so no number of liars or silent holders
 // can hide an honest one for long. Rounds go on during a download, since its description may
-// be false: ever more rarely, unless it is in doubt.
+// be false: ever more rarely, unless it is in doubt. About a *shared* block, each further holder is
+// asked once as soon as it can be.
 //
 // Blocks are taken lowest first, a window at a time. Each holder has a window of its own for the
 // blocks that it has *sponsored*, by naming them or a descendant, and the best chain has another. A
@@ -43,8 +44,8 @@ class BlockTable {
     waiting,   // Its bytes have come, or there is no room for them.
     lacking,
     fetching,
-    shared,   // It is being fetched, and each further source would help.
     doubted,  // It is being fetched, but its sources contradict the description, or are silent.
+    shared,   // It is being fetched, and each further source would help.
   };
   enum class Lane : uint8_t { news, missed, backlog };
   struct Candidate {

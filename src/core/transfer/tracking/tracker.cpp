@@ -60,6 +60,14 @@ void Tracker::want(const Entry& entry, HolderId sponsor) {
   }
 }
 
+// A restart may have come between a block and its parent. The owner itself finds such gaps only on
+// the best chain.
+void Tracker::want_branch(const Entry& end, HolderId sponsor) {
+  want(end, sponsor);
+  for (const Entry* at = end.parent; at != nullptr && is_rival(*at); at = at->parent)
+    want(*at, sponsor);
+}
+
 void Tracker::scan(HolderId id, ledger::Height from) {
   sync_.read(id, from);
   poke();
@@ -183,7 +191,7 @@ void Tracker::on_holdings(HolderId id, const wire::Holdings& holdings, const Pus
 void Tracker::on_tip_known(const Entry& entry, Instant now, HolderId sponsor) {
   if (entry.work > best_tip_->work) best_tip_ = &entry;
   owner_.on_tip_heard(entry, now);
-  want(entry, sponsor);
+  want_branch(entry, sponsor);
 }
 
 void Tracker::on_tip(HolderId id, const Entry& entry, const wire::BlockInfo& info, Instant now) {
@@ -195,7 +203,7 @@ void Tracker::on_tip(HolderId id, const Entry& entry, const wire::BlockInfo& inf
 }
 
 void Tracker::on_side(HolderId id, const Entry& entry) {
-  want(entry, id);
+  want_branch(entry, id);
   if (is_relay(id)) table_.on_listed(entry, id);
 }
 

@@ -170,6 +170,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void on_sent(HolderId id, std::span<const ledger::Hash> blocks) override;
 
   void remove(HolderId id);
+  void want_branch(const ledger::Entry& end, HolderId sponsor);
   bool is_old(const ledger::Entry& entry) const;
   BlockTable::Lane lane_for(const ledger::Entry& entry) const;
   void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
