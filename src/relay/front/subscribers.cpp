@@ -20,9 +20,9 @@ constexpr double kLanesShare = 0.5;
 // requests. A herd that needs 2.3 s of the ports then loses 0.5 s to a full table, and 0.15 s to
 // this.
 constexpr double kOverdrawnShare = 1.0 / 16;
-// Few requests follow a wave of recipes, so this rate is enough for them: a pool's largest then
-// takes 5 ms.
-constexpr double kRateBesideRecipes = transfer::mbit_to_bytes_per_s(400);
+// Requests for what recipes leave out may take the rest. Behind the wave they would be promised
+// many times their true wait, which makes the port count as strained and ends its forecasts.
+constexpr double kRecipesShare = 0.6;
 constexpr Duration kLead = Order::kPushLead;
 // Data that would take the port longer than this is left for nodes to ask for, where lanes apply.
 constexpr Duration kLongestWave = 150ms;
@@ -285,7 +285,7 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   };
   recipes_wait_ |= std::ranges::any_of(turns, has_recipe);
   if (2 * std::ranges::count_if(turns, has_recipe) > std::ssize(turns))
-    to_nodes_.set_part(std::max(kNodeShare, 1 - kRateBesideRecipes / context_.port.rate()));
+    to_nodes_.set_part(kRecipesShare, true);
   for (Turn& turn : turns) tell_one(*turn.node, std::move(turn.plan), to_nodes_, now);
   news_->plans.reset();
   news_->nodes_told = true;

@@ -28,6 +28,29 @@ TEST(SendQueue, ACancelledJobSendsNothingAndLeavesTheOthersInOrder) {
   EXPECT_EQ(queue.backlog(), 0s);
 }
 
+// How long a queue with half of a port takes for a second's worth of that port.
+Duration time_to_fill(bool beside_others) {
+  Recorder outbox;
+  wire::Channel channel{.outbox = &outbox};
+  auto plan = std::make_shared<SendPlan>(sample_prepared());
+  plan->add(wire::Part::body, {{0, wire::kPieceBytes}});
+  constexpr int kPerSecond = 10'000;
+  Pacer port(kPerSecond * kWireBytesPerDatagram);
+  SendQueue queue(port, {.part = 0.5, .lead = 7ms, .fills = true});
+  for (int i = 0; i < kPerSecond; ++i) queue.push({channel, plan, 1, nullptr});
+  Instant now{};
+  for (Instant next = now; next != kNever; next = queue.advance(now)) {
+    now = next;
+    while (beside_others && port.free_at() < now + 2ms) port.charge(kWireBytesPerDatagram, now);
+  }
+  return now - Instant{};
+}
+
+TEST(SendQueue, OneThatFillsTakesItsPartAndWhatOthersLeave) {
+  EXPECT_NEAR(to_seconds(time_to_fill(false)), 1, 0.15);
+  EXPECT_NEAR(to_seconds(time_to_fill(true)), 2, 0.15);
+}
+
 TEST(SendQueue, SendsWhatItsModelDoesAtItsRate) {
   Tally met = play_seeds<SendQueueModel>(200, 1000);
   for (const char* name : {"evicted", "expired", "finished before a better one"})

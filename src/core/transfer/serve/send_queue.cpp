@@ -67,6 +67,9 @@ Instant SendQueue::advance(Instant now) {
     burst_ = std::min(std::max(4 * (now - due), burst_ * 7 / 8), terms_.most_burst);
   const Duration burst = std::max(burst_, Transmission::kBurst);
   const Duration lead = terms_.lead + burst - Transmission::kBurst;
+  // Whoever else waits for the port keeps it further ahead than this.
+  if (terms_.fills && port_.free_at() < now + Transmission::kBurst / 2)
+    free_at_ = std::min(free_at_, now);
   for (int sends = 0; sends < kSendsPerAdvance; ++sends) {
     Entry* entry = next(now);
     if (entry == nullptr) return kNever;

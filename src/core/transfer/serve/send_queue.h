@@ -2,7 +2,7 @@
 // rules of RequestTable, and pushes. A relay's fast path, which may not allocate, uses that table
 // directly.
 //
-// 1. It takes at most its part of the port's rate, and charges the port for all that it sends.
+// 1. It takes its part of the port's rate, and charges the port for all that it sends.
 // 2. It sends only while the port is no further ahead than its lead, so of two queues on one port
 //    the one with the longer lead goes first.
 // 3. A reply that has begun is finished first.
@@ -24,6 +24,7 @@ class SendQueue {
     size_t capacity = SIZE_MAX;
     // A host that wakes late may send up to this far ahead, or its port would idle meanwhile.
     Duration most_burst = Transmission::kBurst;
+    bool fills = false;  // It also takes what others leave of the port.
   };
 
   SendQueue(Pacer& port, const Terms& terms)
@@ -54,7 +55,10 @@ class SendQueue {
   }
   Instant advance(Instant now);
 
-  void set_part(double part) { terms_.part = part; }
+  void set_part(double part, bool fills = false) {
+    terms_.part = part;
+    terms_.fills = fills;
+  }
   bool idle() const { return table_.size() == 0; }
   size_t size() const { return table_.size(); }
   // How long what enters this lane now would wait for the others in the queue.
