@@ -45,7 +45,10 @@ bool Download::move_if_better(size_t index, Instant now) {
   const Duration rest = std::max(promised ? flight.promised - now : wait,
                                  flight.promise_broken() ? now - flight.began : 0s);
   Feeds::Terms terms{now, last_progress_, futile_requests_};
-  const Duration staying = feeds_.cost_of(feed, terms) - source.expected_wait(now) + rest;
+  // A promise has made its round trip. A request that moved just before its turn would be served
+  // twice, and a few of those put its asker behind a crowd.
+  const Duration staying = feeds_.cost_of(feed, terms) - source.expected_wait(now) + rest -
+                           (promised ? source.path.rtt() : 0s);
   // The others may have as long a queue, unless the last of them to tell had a shorter one.
   if (!suppliers_.first_in_line)
     terms.guess = std::min({wait, feeds_.last_wait(&feed).value_or(wait), kLongestGuess});
