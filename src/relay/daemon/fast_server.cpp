@@ -33,7 +33,7 @@ class FastServer {
       epoll_event ready{};
       if (epoll_wait(watcher.get(), &ready, 1, patience_ms) != 1) continue;
       if (!read_batch(reading, static_cast<uint16_t>(ready.data.u32))) {
-        std::this_thread::sleep_for(reader.nap);
+        std::this_thread::sleep_for(reader.nap_after(std::exchange(reading.since_nap, {})));
       } else if (reader.helped) {
         ++reading.backlogs;
         reading.backlogs.notify_one();
@@ -77,6 +77,7 @@ class FastServer {
     net::UdpOutbox outbox;
     net::Receiver receiver{net::Receiver::Unit::datagrams};
     uint64_t failures = 0;
+    Batch since_nap{};
   };
 
   Reading begin(const QueueReader& reader) {
@@ -90,6 +91,7 @@ class FastServer {
   bool read_batch(Reading& reading, uint16_t local) {
     const size_t count = reading.receiver.receive(
         reading.sockets[local], local, [&](const wire::Path& path, ByteView datagram, Instant now) {
+          reading.since_nap.add(datagram);
           path_.receive(path, datagram, now, reading.outbox);
         });
     if (path_.waiting() > 0) ring();

@@ -9,6 +9,18 @@ namespace tessera::daemon {
 // Data leaves through this queue's socket, and has its send buffer to itself.
 inline constexpr gate::Queue kDataQueue = gate::Queue::requests;
 
+// What a reader has taken from its queue since its last nap.
+struct Batch {
+  size_t polls = 0;
+  size_t others = 0;
+
+  void add(ByteView datagram) { ++(wire::type_of(datagram) == wire::Type::poll ? polls : others); }
+};
+
+// Nobody waits for the answer to a node's poll, and in a batch of five it costs twice as much as in
+// one of fifty. This is well within the least margin of a client's timeouts.
+inline constexpr Duration kPollsNap = 10ms;
+
 // A thread of the fast path.
 struct QueueReader {
   gate::Queue queue;
@@ -22,6 +34,10 @@ struct QueueReader {
 
   unsigned helpers(unsigned serving_threads) const {
     return helped ? std::max(serving_threads, 2U) - 1 : 0;
+  }
+  // Pools time their uplinks by their polls, which come with the seniors' requests.
+  Duration nap_after(const Batch& batch) const {
+    return helped && batch.polls > 1 && batch.others == 0 ? kPollsNap : nap;
   }
   gate::Queue replies_through() const { return queue == kDataQueue ? gate::Queue::polls : queue; }
 };

@@ -11,8 +11,8 @@ enum class Queue : uint8_t {
   // The fast path reads these.
   hellos,
   unproven,    // polls of pools and senior nodes, without a valid pass
-  polls,       // of pools and senior nodes
-  requests,    // of pools and senior nodes
+  polls,       // of senior nodes
+  requests,    // of pools and senior nodes, and pools' polls
   juniors,     // polls and requests of the recently admitted
   over_share,  // any of these from a sender that has had its share
   // The rest of the front reads these, and passes most on to the slow path.

@@ -82,7 +82,7 @@ inline void route(Claim& claim, Account account, bool pool, bool senior) {
     claim.queue = senior ? Queue::unproven : Queue::juniors;
     claim.tariff = pool ? rate(320, 640) : rate(20, 40);
   } else if (account == kPolls) {
-    claim.queue = senior ? Queue::polls : Queue::juniors;
+    claim.queue = pool ? Queue::requests : senior ? Queue::polls : Queue::juniors;
     claim.tariff = pool ? rate(800, 1600) : rate(50, 100);
   } else if (account == kRequests) {
     claim.queue = senior ? Queue::requests : Queue::juniors;

@@ -30,24 +30,27 @@ void FastProcess::add_reader(const daemon::QueueReader& reader) {
       return read(reader, outbox, now) == ReceiveQueue::kBatch ? now : kNever;
     });
   }
-  Thread& thread =
-      threads.add(name, [this, &reader, outbox, helpers](Thread& self, Instant now) mutable {
-        const size_t count = read(reader, outbox, now);
-        if (count > 0 && count < ReceiveQueue::kBatch) self.nap(reader.nap);
-        if (count == ReceiveQueue::kBatch && !helpers.empty()) {
-          std::ranges::rotate(helpers, helpers.begin() + 1);
-          helpers.front()->wake(supervisor_.hardware.part.now());
-        }
-        return supervisor_.queue(reader.queue).empty() ? kNever : now;
-      });
+  Thread& thread = threads.add(name, [this, &reader, outbox, helpers, since_nap = daemon::Batch{}](
+                                         Thread& self, Instant now) mutable {
+    const size_t count = read(reader, outbox, now, &since_nap);
+    if (count > 0 && count < ReceiveQueue::kBatch)
+      self.nap(reader.nap_after(std::exchange(since_nap, {})));
+    if (count == ReceiveQueue::kBatch && !helpers.empty()) {
+      std::ranges::rotate(helpers, helpers.begin() + 1);
+      helpers.front()->wake(supervisor_.hardware.part.now());
+    }
+    return supervisor_.queue(reader.queue).empty() ? kNever : now;
+  });
   queues_.emplace_back(&supervisor_.queue(reader.queue))->readers.push_back(&thread);
 }
 
-size_t FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbox, Instant now) {
+size_t FastProcess::read(const daemon::QueueReader& reader, wire::Outbox& outbox, Instant now,
+                         daemon::Batch* tally) {
   Part& machine = supervisor_.hardware.part;
   ReceiveQueue& queue = supervisor_.queue(reader.queue);
   const size_t count = queue.read([&](const wire::Path& path, ByteView datagram, Instant) {
     machine.charge(model::cost::kFastDatagram);
+    if (tally != nullptr) tally->add(datagram);
     path_.receive(path, datagram, now, outbox);
   });
   if (count > 0 && path_.waiting() > 0) {

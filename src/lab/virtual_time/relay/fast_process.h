@@ -18,7 +18,8 @@ class FastProcess {
  private:
   void add_reader(const daemon::QueueReader& reader);
   // Returns the size of the batch.
-  size_t read(const daemon::QueueReader& reader, wire::Outbox& outbox, Instant now);
+  size_t read(const daemon::QueueReader& reader, wire::Outbox& outbox, Instant now,
+              daemon::Batch* tally = nullptr);
   Instant serve(Thread& self, Instant now);
 
   Supervisor& supervisor_;
