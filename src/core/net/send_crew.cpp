@@ -18,26 +18,31 @@ SendCrew::Sender::~Sender() {
   thread_.join();
 }
 
-void SendCrew::Sender::add(const wire::Path& path, ByteView train, size_t stride) {
+void SendCrew::Sender::add(const wire::Path& path, ByteView train, size_t stride, Maker make) {
   assert(train.size() <= wire::kMaxTrainBytes);
   Batch& batch = batches_[handed_ % kBatches];
   const ByteSpan copy = ByteSpan(batch.bytes).subspan(batch.size, train.size());
   copy_bytes(train, copy);
   batch.size += train.size();
-  batch.sends.push_back({path, copy, stride});
+  batch.sends.push_back({path, copy, stride, std::move(make)});
   if (batch.size + wire::kMaxTrainBytes > kBatchBytes || batch.sends.size() == kBatchSends)
     hand_over();
 }
 
 void SendCrew::Sender::hand_over() {
-  if (batches_[handed_ % kBatches].sends.empty()) return;
-  std::unique_lock lock(mutex_);
-  ++handed_;
-  lock.unlock();
-  changed_.notify_all();
-  if (handed_ - sent_ < kBatches) return;
-  lock.lock();
-  changed_.wait(lock, [&] { return handed_ - sent_ < kBatches; });
+  if (!batches_[handed_ % kBatches].sends.empty()) {
+    std::unique_lock lock(mutex_);
+    ++handed_;
+    lock.unlock();
+    changed_.notify_all();
+    lock.lock();
+    changed_.wait(lock, [&] { return handed_ - sent_ < kBatches; });
+  }
+  for (; emptied_ < sent_; ++emptied_) {
+    Batch& batch = batches_[emptied_ % kBatches];
+    batch.size = 0;
+    batch.sends.clear();
+  }
 }
 
 void SendCrew::Sender::run() {
@@ -48,11 +53,10 @@ void SendCrew::Sender::run() {
     if (idle()) return;
     lock.unlock();
     Batch& batch = batches_[sent_ % kBatches];
-    for (const Send& send : batch.sends) outbox_.send_train(send.path, send.train, send.stride);
+    for (const Send& send : batch.sends)
+      send.make ? send.make(outbox_) : outbox_.send_train(send.path, send.train, send.stride);
     outbox_.flush();
     failures_ = outbox_.failures();
-    batch.size = 0;
-    batch.sends.clear();
     lock.lock();
     ++sent_;
     lock.unlock();
@@ -71,14 +75,24 @@ size_t SendCrew::thread_for(const wire::Endpoint& remote, size_t threads) {
   return hash.finish(sizeof remote, remote.port) % threads;
 }
 
-void SendCrew::send_train(const wire::Path& path, ByteView train, size_t stride) {
+SendCrew::Sender* SendCrew::sender_for(const wire::Path& path) {
   if (own_left_ > 0 && std::ranges::all_of(senders_, &Sender::idle)) {
     --own_left_;
-    return own_.send_train(path, train, stride);
+    return nullptr;
   }
   own_left_ = 0;
   own_.flush();
-  senders_[thread_for(path.remote, senders_.size())].add(path, train, stride);
+  return &senders_[thread_for(path.remote, senders_.size())];
+}
+
+void SendCrew::send_train(const wire::Path& path, ByteView train, size_t stride) {
+  Sender* const sender = sender_for(path);
+  sender != nullptr ? sender->add(path, train, stride) : own_.send_train(path, train, stride);
+}
+
+void SendCrew::send_made(const wire::Path& path, Maker make) {
+  Sender* const sender = sender_for(path);
+  sender != nullptr ? sender->add(path, {}, 0, std::move(make)) : make(own_);
 }
 
 void SendCrew::flush() {

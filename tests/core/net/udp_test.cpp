@@ -154,8 +154,13 @@ TEST(SendCrew, KeepsTheOrderForEachAddressAcrossItsThreadsAndTheCallers) {
   // Few enough for the least socket buffer, and more than the threads' batches hold.
   constexpr uint8_t kSends = 60;
   for (uint8_t number = 0; number < kSends; ++number) {
-    for (const Descriptor& sink : sinks)
-      crew.send_train({local_address(sink.get())}, Bytes(number % 2 == 0 ? 20 : 40, number), 20);
+    for (const Descriptor& sink : sinks) {
+      const wire::Path path{local_address(sink.get())};
+      const auto send = [path, number](wire::Outbox& outbox) {
+        outbox.send_train(path, Bytes(number % 2 == 0 ? 20 : 40, number), 20);
+      };
+      number % 3 == 0 ? crew.send_made(path, send) : send(crew);
+    }
     if (number < 10) crew.flush();
   }
   crew.flush();

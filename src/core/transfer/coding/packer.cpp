@@ -64,18 +64,15 @@ Packer::Packer(const wire::DataHeader& header, ByteView part, std::span<const wi
                uint32_t more)
     : header_(header), part_(part), ranges_(ranges), left_(count_datagrams(ranges)), more_(more) {}
 
-void Packer::pack_payload(Writer& out, bool pad_last) {
+template <class Take>
+uint32_t Packer::take_chunks(Take take) {
   --left_;
-  header_.left = static_cast<uint8_t>(std::min<uint32_t>(left_ + more_, UINT8_MAX));
-  wire::encode(out, header_);
   uint32_t room = kChunkRoom;
   while (!ranges_.empty() && room > kChunkHeaderBytes) {
     const uint32_t offset = ranges_.front().begin + done_in_range_;
     const uint32_t size =
         std::min<uint32_t>(ranges_.front().end - offset, room - kChunkHeaderBytes);
-    out.put(offset);
-    out.put(static_cast<uint16_t>(size));
-    out.write(part_.subspan(offset, size));
+    take(offset, size);
     room -= kChunkHeaderBytes + size;
     done_in_range_ += size;
     if (done_in_range_ == ranges_.front().size()) {
@@ -83,6 +80,24 @@ void Packer::pack_payload(Writer& out, bool pad_last) {
       done_in_range_ = 0;
     }
   }
+  return room;
+}
+
+size_t Packer::skip(uint32_t datagrams) {
+  assert(datagrams <= left_);
+  uint32_t room = 0;
+  for (uint32_t i = 0; i < datagrams; ++i) room = take_chunks([](uint32_t, uint32_t) {});
+  return size_t{datagrams} * wire::kDataBytes - (left_ + more_ > 0 ? 0 : room);
+}
+
+void Packer::pack_payload(Writer& out, bool pad_last) {
+  header_.left = static_cast<uint8_t>(std::min<uint32_t>(left_ - 1 + more_, UINT8_MAX));
+  wire::encode(out, header_);
+  const uint32_t room = take_chunks([&](uint32_t offset, uint32_t size) {
+    out.put(offset);
+    out.put(static_cast<uint16_t>(size));
+    out.write(part_.subspan(offset, size));
+  });
   // All but the last of a train's datagrams must have one size.
   if (left_ > 0 || pad_last) out.pad(room);
 }

@@ -54,8 +54,13 @@ class Packer {
   Train pack_train(wire::Channel& channel, TrainBuffer& buffer, uint32_t most = UINT32_MAX);
   // Packs and sends one train. Returns how many datagrams it had.
   uint32_t send_train(wire::Channel& channel, TrainBuffer& buffer, uint32_t most = UINT32_MAX);
+  // Passes over so many datagrams for a client, and returns their bytes.
+  size_t skip(uint32_t datagrams);
 
  private:
+  // Calls `take(offset, size)` for each chunk of the next datagram. Returns the room that is left.
+  template <class Take>
+  uint32_t take_chunks(Take take);
   void pack_payload(Writer& out, bool pad_last);
 
   wire::DataHeader header_;

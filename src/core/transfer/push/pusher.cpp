@@ -1,6 +1,6 @@
 #include "transfer/push/pusher.h"
 
-#include "transfer/coding/packer.h"
+#include "transfer/serve/train.h"
 #include "transfer/serve/transmission.h"
 
 namespace tessera::transfer {
@@ -152,21 +152,19 @@ size_t Pusher::send_train(Push& push, Instant now) {
   wire::Channel& channel = push.channel;
   const uint64_t token =
       stripe_token(channel.session, push.cargo->manifest, push.object, push.stripe);
-  TrainJoiner joiner(*channel.outbox, channel.path);
-  wire::Outbox* const outbox = std::exchange(channel.outbox, &joiner);
+  const auto load = std::make_shared<std::pair<StripePtr, std::vector<Range>>>();
+  Train train(channel, load);
   if (!std::exchange(push.begun, true)) announce(channel, *push.cargo, push.stripe);
   const double ports_burst =
       setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
   const auto pieces = static_cast<uint32_t>(
       std::min<double>(train_pieces(push.kbit), std::max<double>(ports_burst, Link::kLeastTrain)));
-  const std::vector<Range> ranges = push.rest.take_front(pieces * kPieceBytes, SIZE_MAX);
-  thread_local TrainBuffer buffer;
-  Packer packer({.token = token}, *push.bytes, ranges, push.rest.bytes() / kPieceBytes);
-  const uint32_t datagrams = packer.send_train(channel, buffer);
+  *load = {push.bytes, push.rest.take_front(pieces * kPieceBytes, SIZE_MAX)};
+  Packer packer({.token = token}, *push.bytes, load->second, push.rest.bytes() / kPieceBytes);
+  const uint32_t datagrams = train.add(packer);
   allowance_bytes_ -= std::min(allowance_bytes_, size_t{datagrams} * kPieceBytes);
   setup_.owner.on_pushed(channel, *push.cargo, datagrams, now);
-  channel.outbox = outbox;
-  return joiner.wire_bytes();
+  return train.wire_bytes();
 }
 
 Instant Pusher::advance(double part, Instant now) {

@@ -3,6 +3,7 @@
 #include "transfer/coding/repair.h"
 #include "transfer/coding/stripes.h"
 #include "transfer/fetch/window.h"
+#include "transfer/serve/train.h"
 
 namespace tessera::transfer {
 
@@ -84,26 +85,22 @@ void Transmission::open_with_split(wire::Channel& channel, const PreparedBlock& 
 }
 
 size_t Transmission::send_train(double rate, Duration wait) {
-  wire::Outbox* const outbox = channel_.outbox;
-  TrainJoiner joiner(*outbox, channel_.path);
-  channel_.outbox = &joiner;
+  Train train(channel_, plan_);
   if (opening_) std::exchange(opening_, nullptr)(channel_);
   const double in_a_burst = rate * to_seconds(kBurst) / kWireBytesPerDatagram;
   const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(channel_));
   auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, Link::kLeastTrain, full_train));
-  thread_local TrainBuffer buffer;
   while (room > 0 && datagrams_left_ > 0) {
     if (!packer_ || packer_->done()) {
       const SendPlan::Stretch& stretch = plan_->stretches()[next_stretch_++];
       const wire::DataHeader header{stretch.part, 0, wire::to_wire_ms(wait), token_};
       packer_.emplace(header, stretch.bytes, stretch.ranges, datagrams_left_ - stretch.datagrams);
     }
-    const uint32_t sent = packer_->send_train(channel_, buffer, room);
+    const uint32_t sent = train.add(*packer_, room);
     room -= sent;
     datagrams_left_ -= sent;
   }
-  channel_.outbox = outbox;
-  return joiner.wire_bytes();
+  return train.wire_bytes();
 }
 
 void Transmission::refuse() {

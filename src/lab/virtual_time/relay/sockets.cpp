@@ -52,10 +52,17 @@ void CrewOutbox::send_train(const wire::Path& path, ByteView train, size_t strid
   free_at = std::max(free_at, machine_.now() + model::cost::kWakeUp);
   const Duration beyond_batches =
       free_at - machine_.now() - cost_of_send(SendCrew::kBatches * SendCrew::kBatchBytes);
-  machine_.charge(std::max(beyond_batches,
-                           model::cost::kHandOver + model::cost::kHandOverByte.of(train.size())));
+  machine_.charge(
+      std::max(beyond_batches,
+               model::cost::kHandOver + model::cost::kHandOverByte.of(copies_ ? train.size() : 0)));
   busy_ += cost_of_send(train.size());
   outbox_.send_at(free_at += cost_of_send(train.size()), path, train, stride);
+}
+
+void CrewOutbox::send_made(const wire::Path& /*path*/, Maker make) {
+  copies_ = false;
+  make(*this);
+  copies_ = true;
 }
 
 void RelayPort::Outbox::send_at(Instant at, const wire::Path& path, ByteView train, size_t stride) {

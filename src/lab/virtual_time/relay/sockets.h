@@ -111,12 +111,13 @@ class RelayPort {
 };
 
 // net::SendCrew. Its threads do nothing else, so each is only the time at which it will be free.
-class CrewOutbox final : public wire::Outbox {
+class CrewOutbox final : public wire::Crew {
  public:
   CrewOutbox(Part& machine, const RelayPort::Outbox& outbox, unsigned threads, Duration& busy)
       : machine_(machine), outbox_(outbox), free_at_(threads, kLongAgo), busy_(busy) {}
 
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  void send_made(const wire::Path& path, Maker make) override;
   void flush() { own_left_ = net::SendCrew::kOwnSends; }
   const RelayPort::SendBuffer& buffer() const { return outbox_.buffer(); }
 
@@ -126,6 +127,7 @@ class CrewOutbox final : public wire::Outbox {
   std::vector<Instant> free_at_;
   Duration& busy_;
   size_t own_left_ = net::SendCrew::kOwnSends;
+  bool copies_ = true;  // What is sent now is the caller's, and not a maker's.
 };
 
 }  // namespace tessera::virtual_time
