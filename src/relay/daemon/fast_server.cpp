@@ -114,13 +114,10 @@ class FastServer {
     if (more > 0) resources_.shared().fast_send_failures += more;
   }
 
+  // Each batch wakes one more serving thread for as long as requests wait.
   void ring() {
     ++bell_;
-    if (path_.waiting() > 1) {
-      bell_.notify_all();
-    } else {
-      bell_.notify_one();
-    }
+    bell_.notify_one();
   }
 
   supervisor::ChildResources& resources_;
