@@ -171,6 +171,18 @@ TEST_F(Downloading, ARequestLeavesAQueueFarLongerThanAnotherRelayToldEarlier) {
   EXPECT_TRUE(asked.front().withdrawn);
 }
 
+// Its withdrawal would come too late.
+TEST_F(Downloading, ARequestThatAFarRelayIsAboutToServeStays) {
+  add_relay(Manner::honest, 300ms).queue = 200ms;
+  Source& near = *add_relay(Manner::honest, 20ms).source;
+  near.usable = false;
+  run_for(310ms);
+  near.usable = true;
+  near.note_wait(0s, now);
+  EXPECT_TRUE(run_for(1s));
+  EXPECT_FALSE(asked.front().withdrawn);
+}
+
 TEST_F(Downloading, InAHerdARelayThatReadsLateIsNotAskedAgain) {
   for (const Duration rtt : {20ms, 30ms}) add_relay(Manner::honest, rtt).queue = 300ms;
   run_for(100ms);
