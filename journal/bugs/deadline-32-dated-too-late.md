@@ -20,3 +20,4 @@ Rank 3. **Found by** a model tester, reading the fixes of [deadline-13](deadline
 
 **Tests.** `SeldomPolled.NorWhenItsFirstWordIsOfALaterBlock` failed in five phases of six, and `CrowdedRelay.ItsBlockIsNotTakenForNewAfterABacklog` in six rounds of eight.
 With polls every 4 s the node could fetch the second block in time, so that story now withholds it, over 15 rounds. Those polls also remove the second cause, so it passes without the second fix.
+With polls every 5 s it still fails without that fix, and passes with it. `Staleness.ASlowMeshMakesNoBlockLookNew` fails without it in any case.

@@ -258,6 +258,9 @@ void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);
     EXPECT_GT(result.broken(port == slow ? "P2" : broken), 0U);
+    if (result.broken("P1") == 0) {
+      EXPECT_LE(result.mesh, 2s);
+    }
     EXPECT_EQ(result.recovery, std::nullopt);
     EXPECT_GT(total(result.ports.dropped_out), 0U);
     EXPECT_EQ(total(result.ports.dropped_in) > 0, port != slow);
