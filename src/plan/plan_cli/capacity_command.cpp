@@ -11,6 +11,7 @@
 
 #include "plan_cli/commands.h"
 #include "transfer/coding/packer.h"
+#include "wire/lanes.h"
 #include "wire/messages.h"
 #include "wire/roster.h"
 
@@ -38,6 +39,12 @@ constexpr double kSketchPercent = 2.2;
 constexpr double kUsefulPart = 0.9;
 constexpr double kHomeLineMbit = 50;
 constexpr double kRoundTripsSeconds = 3 * 0.16;
+// A mempool lacks no more than this of what is public, and forecasts bring that ahead of the block.
+// A recipe with its notices and repair data is then all that is left.
+constexpr double kMostForecastPercent = 10;
+constexpr double kRecipeBytes = 10'000;
+// Ten lanes carry what eight restore.
+constexpr double kLanesExcess = double{wire::kLanes} / (wire::kLanes - wire::kSpareLanes);
 
 // What a network asks of the ports, in one unit: Mbit sent, or packets in and out together.
 struct Load {
@@ -70,7 +77,7 @@ struct Load {
   // Each second, for a peer. They are too small to count in bits.
   double heartbeats = 0;
   double neighbours;  // All of them, each second.
-  double port;
+  double port;        // All of one relay's together.
 };
 
 class Ports {
@@ -95,14 +102,14 @@ class Ports {
             .each = in_mbit(lacking),
             .poll = (kPollReplyBytes + framing_bytes) * kMbitPerByte,
             .neighbours = servers * command.serve_mbit,
-            .port = command.port_mbit};
+            .port = command.port_mbit * command.fronts_per_relay};
     packets = mbit;
     packets.whole = in_packets(whole);
     packets.each = in_packets(lacking);
     packets.poll = 2;
     packets.heartbeats = kHeartbeatsPerSecond;
     packets.neighbours *= lacking > 0 ? packets.each / mbit.each : packets.whole / mbit.whole;
-    packets.port = command.port_packets_per_s.value_or(INFINITY);
+    packets.port = command.port_packets_per_s.value_or(INFINITY) * command.fronts_per_relay;
   }
 
   bool suffice(uint32_t up, double crowd = 0) const {
@@ -136,27 +143,39 @@ class Ports {
 };
 
 double expected_seconds(CapacityCommand command, uint32_t up) {
-  command.known_tx_percent = std::max(command.known_tx_percent - kSketchPercent, 0.0);
-  const Ports ports(command);
-  return ports.seconds(up) / kUsefulPart + ports.mbit.each / kHomeLineMbit + kRoundTripsSeconds;
+  const bool follows = !command.no_forecasts && Ports(command).keep_up(up) &&
+                       100 - command.known_tx_percent <= kMostForecastPercent;
+  const double taken_percent = follows ? 100 * kRecipeBytes / command.block_bytes
+                                       : 100 - command.known_tx_percent + kSketchPercent;
+  command.known_tx_percent = std::max(100 - taken_percent, 0.0);
+  // On lanes the last client has no mempool.
+  const Ports helped(command);
+  const double by_lanes =
+      kLanesExcess * (helped.seconds(up) / kUsefulPart + helped.mbit.whole / kHomeLineMbit);
+  command.serving_percent = 0;
+  const Ports alone(command);
+  const double from_relays = alone.seconds(up) / kUsefulPart + alone.mbit.each / kHomeLineMbit;
+  return std::min(by_lanes, from_relays) + kRoundTripsSeconds;
 }
 
 std::string describe_relays_up(const CapacityCommand& command, const Ports& ports, Json& rows) {
   Table table{{"Relays up", "Time to all", fmt::format("Port for {:g} s", command.deadline_s),
                "Packets/s", "Deadline", "Largest crowd", "Expected"}};
   for (uint32_t up = command.relays; up > 0; --up) {
+    const double port_mbit = ports.mbit.rate_needed(up) / command.fronts_per_relay;
+    const double port_packets = ports.packets.rate_needed(up) / command.fronts_per_relay;
     rows.push_back({{"relays", up},
                     {"time_to_all_s", ports.seconds(up)},
-                    {"port_mbit_needed", ports.mbit.rate_needed(up)},
-                    {"port_packets_per_s_needed", ports.packets.rate_needed(up)},
+                    {"port_mbit_needed", port_mbit},
+                    {"port_packets_per_s_needed", port_packets},
                     {"meets_deadline", ports.suffice(up)},
                     {"keeps_up", ports.keep_up(up)},
                     {"largest_crowd", ports.largest_crowd(up)},
                     {"expected_s", expected_seconds(command, up)}});
     const char* shortfall = ports.keep_up(up) ? "missed" : "overloaded";
     table.push_back({std::to_string(up), fmt::format("{:.2f} s", ports.seconds(up)),
-                     fmt::format("{:.0f} Mbit/s", std::ceil(ports.mbit.rate_needed(up))),
-                     fmt::format("{:.0f}", std::ceil(ports.packets.rate_needed(up))),
+                     fmt::format("{:.0f} Mbit/s", std::ceil(port_mbit)),
+                     fmt::format("{:.0f}", std::ceil(port_packets)),
                      ports.suffice(up) ? "met" : shortfall, std::to_string(ports.largest_crowd(up)),
                      fmt::format("{:.1f} s", expected_seconds(command, up))});
   }
@@ -191,8 +210,8 @@ Output CapacityCommand::run() const {
       "whatever the order of service: a relay cannot tell them from honest nodes.\n"
       "A client needs {:.2f} Mbit/s. At a block every {:g} s, with polls and without neighbours,\n"
       "a relay sends {:.0f} Mbit/s on average and handles {:.0f} packets a second.\n"
-      "These are floors, but for the expected time. That adds sketches, loss, and the round trips\n"
-      "of a home line without forecasts. Blocks that come close together take longer.\n",
+      "These are floors, but for the expected time. That allows for forecasts, sketches, lanes,\n"
+      "loss and a home line's round trips. Blocks that come close together take longer.\n",
       port_mbit, port_packets_per_s ? fmt::format(" and {:g} packets/s", *port_packets_per_s) : "",
       fewest ? fmt::format("at least {} relays must be up", *fewest)
              : fmt::format("even {} relays are too few", wire::kMaxRelays),

@@ -68,6 +68,7 @@ struct TopologyCommand {
 struct CapacityCommand {
   uint32_t clients = 14350;
   uint32_t relays = 8;
+  uint32_t fronts_per_relay = 1;
   uint32_t block_bytes = 1'500'000;
   double port_mbit = 10'000;
   std::optional<double> port_packets_per_s;
@@ -77,6 +78,7 @@ struct CapacityCommand {
   double ipv6_percent = 0;
   double serving_percent = 0;
   double serve_mbit = 200;
+  bool no_forecasts = false;
   Output run() const;
 };
 

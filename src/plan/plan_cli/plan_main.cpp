@@ -120,9 +120,12 @@ void add_options(CLI::App& app, TopologyCommand& command) {
 void add_options(CLI::App& app, CapacityCommand& command) {
   app.add_option("--clients", command.clients, "Nodes plus pools")->check(kClientCount);
   app.add_option("--relays", command.relays, "How many")->check(kRelayCount);
+  app.add_option("--fronts-per-relay", command.fronts_per_relay, "Each has a port")
+      ->check(CLI::Range(1, 64));
   app.add_option("--block-bytes", command.block_bytes, "A block's size")
       ->check(CLI::Range(80, 1'000'000'000));
-  app.add_option("--port-mbit", command.port_mbit, "Each relay's port")->check(kPositive);
+  app.add_option("--port-mbit", command.port_mbit, "Each relay's port, or each front's")
+      ->check(kPositive);
   app.add_option("--port-packets-per-s", command.port_packets_per_s,
                  "What each port can handle, in and out together. Default: no limit")
       ->check(kPositive);
@@ -136,6 +139,8 @@ void add_options(CLI::App& app, CapacityCommand& command) {
                  "Clients that serve their neighbours")
       ->check(kPercent);
   app.add_option("--serve-mbit", command.serve_mbit, "The rate of each")->check(kPositive);
+  app.add_flag("--no-forecasts", command.no_forecasts,
+               "Expect clients to fetch what they lack only after the block");
 }
 
 void add_options(CLI::App& app, RoutersCommand& command) {

@@ -263,10 +263,26 @@ TEST_F(Plan, SmallDatagramsOverloadAPortThatHasRoomForTheBlocks) {
 
 // The runs are in journal/many-clients.md.
 TEST_F(Plan, CapacityExpectsMeasuredRunsWithinAQuarter) {
-  EXPECT_NEAR(json("capacity")["by_relays_up"][0]["expected_s"], 3.3, 3.3 / 4);
-  EXPECT_NEAR(
-      json("capacity --clients 143500 --known-tx-percent 97.2")["by_relays_up"][0]["expected_s"],
-      2.2, 2.2 / 4);
+  const std::map<std::string, double> seconds{
+      {"", 3.3},
+      {"--clients 143500 --known-tx-percent 97.2 --no-forecasts", 2.2},
+      {"--clients 143500 --known-tx-percent 97.2", 0.58},
+      {"--serving-percent 30", 1.2}};
+  for (const auto& [flags, measured] : seconds) {
+    EXPECT_NEAR(json("capacity " + flags)["by_relays_up"][0]["expected_s"], measured, measured / 4)
+        << flags;
+  }
+}
+
+TEST_F(Plan, FrontsShareTheLoadOfTheirRelay) {
+  const auto wide =
+      json("capacity --port-mbit 4000 --port-packets-per-s 200000")["by_relays_up"][0];
+  const auto four = json(
+      "capacity --port-mbit 1000 --port-packets-per-s 50000 --fronts-per-relay 4")["by_relays_up"]
+                                                                                  [0];
+  EXPECT_EQ(four["time_to_all_s"], wide["time_to_all_s"]);
+  for (const char* need : {"port_mbit_needed", "port_packets_per_s_needed"})
+    EXPECT_DOUBLE_EQ(four[need], wide[need].get<double>() / 4);
 }
 
 TEST_F(Plan, TheLargestCrowdJustFillsThePorts) {
