@@ -12,6 +12,11 @@ void add_fronts(monitor::Metrics& metrics, const Status& fronts) {
     const monitor::Metrics::Labels labels{{"front", front["name"]}};
     metrics.gauge("tessera_relay_front_heard", "1 while the front answers on its feed.",
                   front["heard"] == true ? 1 : 0, labels);
+    if (!front["heard"]) continue;
+    for (const std::string name : {"polls", "joins", "sent_bytes"}) {
+      metrics.counter(fmt::format("tessera_relay_front_{}_total", name),
+                      "By the front's own count.", front[name].get<double>(), labels);
+    }
   }
 }
 
