@@ -128,7 +128,9 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
     return send_at_ = now + kHelloRetry + entropy_.below(kHelloRetry);
   }
   joining_.reset();
-  const size_t path = hellos_++ % paths.size();
+  // As polls do, joins spread over more than two addresses, which may be those of fronts.
+  const size_t first = paths.size() > 2 ? hello_nonce_ / (kPathMask + 1) : 0;
+  const size_t path = (first + hellos_++) % paths.size();
   outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
   const bool hurry = urgent && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
   const Duration wait = hurry || hellos_ < paths.size() ? kUrgentHelloPeriod
