@@ -156,6 +156,7 @@ void Front::Impl::on_agreed(const feed::Agreed& agreed, Instant now) {
 }
 
 void Front::Impl::send_paid(const wire::Path& path, ByteView train, size_t stride, Instant now) {
+  assert(stride > 0);
   context_.port.charge(transfer::wire_bytes(path, train, stride), now);
   context_.clients.send_train(path, train, stride);
 }
