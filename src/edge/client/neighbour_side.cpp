@@ -336,7 +336,8 @@ neighbours::Reach NeighbourSide::reach() const {
     if (const auto& said = contact.announcement(); said && contact.serves_directly()) {
       reach.hear_all &= said->hears_all();
     } else if (contact.listed()) {
-      reach.others_heard = std::min(reach.others_heard, contact.proof().answered());
+      reach.all = false;
+      reach.all_have &= contact.proof().answered() != kLongAgo;
     }
   }
   return reach;

@@ -77,6 +77,7 @@ void Neighbour::on_watching(const wire::Watching& watching, Instant arrived) {
 
 void Neighbour::on_have(Instant arrived) {
   if (unanswered_ > 0 || poll_at_ < polled_ + kWatchPeriod) return;
+  if (interest_ == Interest::none && stated_ != interest_) return poll_within(0s);
   const Instant latest = std::min(polled_ + 2 * kWatchPeriod, greeted_ + kGreetPeriod);
   poll_at_ = std::max(poll_at_, std::min(arrived + kWatchPeriod, latest));
 }
@@ -87,9 +88,10 @@ bool Neighbour::may_have_checked(Instant now) {
   return true;
 }
 
+// Under load, relays drop out of reach and back. So a late watch stands until it costs a datagram.
 void Neighbour::set_interest(Interest interest) {
-  if (std::exchange(interest_, interest) == interest) return;
-  watch_owed_ = true;
+  if (std::exchange(interest_, interest) == interest || interest == stated_) return;
+  if (interest == Interest::none && stated_ == Interest::late) return;
   if (!given_up()) poll_at_ = kLongAgo;
 }
 
@@ -98,7 +100,7 @@ void Neighbour::poll(wire::Watch watch, Instant now) {
   if (unanswered_ > 0 && now >= polled_ + path.rtt() + path.margin()) path.on_timeout(polled_, now);
   watch.nonce = stamps_.make(now);
   watch.interest = interest_;
-  watch_owed_ |= interest_ != Interest::none;
+  watch_owed_ |= std::exchange(stated_, interest_) != Interest::none || interest_ != Interest::none;
   if (has_session(now) && watch_owed_) source->channel.send(watch);
   // Silence may mean that it has restarted, or that this client's port has changed. Polls may
   // follow each other sooner than a path that was once slow times out.

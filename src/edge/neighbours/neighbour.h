@@ -77,7 +77,8 @@ class Neighbour {
 
   wire::Stamps stamps_;
   Interest interest_ = Interest::none;
-  bool watch_owed_ = false;  // It may not know the present interest.
+  Interest stated_ = Interest::none;  // in the last poll
+  bool watch_owed_ = false;           // It may not know that.
   bool doubted_ = false;
   Instant greeted_ = kLongAgo;
   Instant renewed_ = kLongAgo;

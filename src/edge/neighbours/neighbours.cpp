@@ -16,10 +16,10 @@ constexpr Duration kRelaysGrace = 1200ms;
 constexpr Duration kWariness = 5s;
 // After the first relay has answered, those of the other family have had their chance.
 constexpr uint64_t kReviewsForAFamily = 4;
-// A lost poll or a late reply must not cost a watch at every neighbour. But a relay that is seldom
-// polled may have had a block since its last answer, which needs the last of its 5 s.
+// A lost poll or a late reply must not cost a watch at every neighbour. Nor must a new client's
+// three round trips with the furthest relay, one of them lost.
 constexpr Duration kLateReply = 300ms;
-constexpr Duration kLongestUnheard = 4s;
+constexpr Duration kAdmission = 2s;
 
 }  // namespace
 
@@ -136,7 +136,7 @@ void Neighbours::pass_up(wire::Offer offer, Instant now) {
 std::vector<transfer::Source*> Neighbours::ways_to_words(Instant now) const {
   std::vector<transfer::Source*> ways = ways_up(now);
   const Reach reach = setup_.host.reach();
-  if ((reach.all() && reach.hear_all) || !upstream(now).empty()) return ways;
+  if ((reach.all && reach.hear_all) || !upstream(now).empty()) return ways;
   Neighbourhood::Members answering;
   std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(answering),
                        &Neighbour::answers);
@@ -194,14 +194,10 @@ Instant Neighbours::chase(bool direct, Instant now) {
 // Any relay that is missed may be the one honest relay, and any neighbour the one way to it.
 Instant Neighbours::mind_missed_relays(bool in_reach, Instant now) {
   const Reach reach = setup_.host.reach();
-  if ((in_reach && reach.all()) || neighbourhood_.members().empty())
+  if ((in_reach && reach.all) || neighbourhood_.members().empty())
     return misses_a_relay_since_ = kNever;
   misses_a_relay_since_ = std::min(misses_a_relay_since_, now);
-  // One that has never answered may be admitting the client just now.
-  const Instant due = reach.others_heard == kLongAgo
-                          ? misses_a_relay_since_ + kLongestUnheard / 2
-                          : std::min(misses_a_relay_since_ + kLateReply,
-                                     std::min(reach.others_heard, now) + kLongestUnheard);
+  const Instant due = misses_a_relay_since_ + (reach.all_have ? kLateReply : kAdmission);
   if (now < due) return due;
   watches_all_until_ = now + kWariness;
   return kNever;

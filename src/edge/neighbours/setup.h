@@ -32,10 +32,9 @@ struct RelaysTip {
 
 // The relays that answer directly.
 struct Reach {
-  Instant others_heard = kNever;  // the earliest of the other relays' last answers
-  bool hear_all = true;           // Each of them does.
-
-  bool all() const { return others_heard == kNever; }
+  bool all = true;       // of the roster
+  bool all_have = true;  // at some time
+  bool hear_all = true;  // Each of them does.
 };
 
 class Host {

@@ -462,6 +462,7 @@ Instant Contact::next_poll(size_t path) const {
       (polling.unanswered == 0 && polling.poll_at != polling.phase))
     return polling.poll_at;
   // It may hold a block that no other has, and another such gap would outlast P8's 6 s.
+  if (polling.unanswered == 1) return std::max(polling.poll_at, polling.polled + kPollPeriod / 2);
   if (polling.unanswered > 0 && polling.unanswered <= kQuickRepeats) return polling.phase;
   return polling.phase +
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
