@@ -31,8 +31,8 @@
 // 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
 // 19  side blocks   UnnamedSides      get_headers, describe   0.6 s doubling to 30 s, while some
 //                                                             relay has more than it can name
-// 20  have          Watchers          have                    0.7 s doubling to 2 s, in a split
-//                                                             mesh, until it is noted
+// 20  have          Watchers          have                    0.5 s for those who can wait; 1 s
+//                                                             in a split mesh, until it is noted
 // 21  stripe        Inflow            ask for a stripe        when one is overdue; see inflow.h
 //
 // Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 21 belong to libraries

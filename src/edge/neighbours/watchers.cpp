@@ -12,14 +12,10 @@ constexpr ptrdiff_t kLatestPolls = 64;
 // liars sign must leave room for the eighth's.
 constexpr double kWavesPerSecond = 12;
 constexpr Duration kWavesAhead = 1500ms;
-// Blocks on each other's heels would bring a burst of waves. Word of the best tip never waits, but
-// that of a lesser one keeps this far from a large wave.
-constexpr size_t kLargeWave = 32;
-constexpr Duration kRestAfterWave = 1s;
 // By then most clients have the block, and the wave takes nothing from its delivery.
 constexpr Duration kLateness = 500ms;
-// A path that returns leaves the block 3 s of its 5. By the end the watcher has polled.
-constexpr Duration kLongestRepeatGap = 2s;
+// A path that returns leaves the block 4 s of its 5. By the end the watcher has polled.
+constexpr Duration kRepeatGap = 1s;
 constexpr Duration kRepeatedFor = wire::kWatchLife / 3;
 
 }  // namespace
@@ -148,8 +144,6 @@ void Watchers::await_note(Watcher& watcher, const Item& item, Instant now) const
   });
   watcher.unnoted.push_back(item.mark);
   watcher.told = now;
-  watcher.repeats = {};
-  watcher.repeats.on_asked(now);
 }
 
 void Watchers::on_noted(const wire::Path& path, const wire::Noted& noted) {
@@ -158,46 +152,40 @@ void Watchers::on_noted(const wire::Path& path, const wire::Noted& noted) {
   }
 }
 
-Instant Watchers::repeat(Instant now) {
-  std::vector<std::pair<uint64_t, wire::Have>> haves;
-  for (const Item& item : items_) {
-    const auto cut_off = std::ranges::find(item.words, true, &Word::may_be_alone);
-    if (cut_off != item.words.end() && stock_.holds(item.tip))
-      haves.emplace_back(item.mark, have_of(item, cut_off - item.words.begin()));
-  }
-  if (haves.empty()) return kNever;
-  Instant next = kNever;
-  for (Watcher& watcher : watchers_) {
-    const auto due = [&] { return watcher.repeats.due(transfer::kRetryLimit, kLongestRepeatGap); };
-    if (watcher.unnoted.empty() || now >= std::min(watcher.told + kRepeatedFor, watcher.expires))
-      continue;
-    if (now >= due()) {
-      watcher.repeats.on_asked(now);
-      for (const auto& each : haves) {
-        if (std::ranges::count(watcher.unnoted, each.first) == 0) continue;
-        port_.ration(Ration::brief, watcher.channel.path, now,
-                     [&] { watcher.channel.send(each.second); });
-      }
-    }
-    next = std::min(next, due());
-  }
-  return next;
+void Watchers::tell(Watcher& watcher, const wire::Have& have, Instant now) {
+  if (now < watcher.expires)
+    port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
 }
 
 // The time is the port's and not an item's, which a run of blocks would replace before it came.
-Instant Watchers::tell_the_rest(Instant now) {
-  if (now < late_wave_at_) return late_wave_at_;
+Instant Watchers::follow_up(Instant now) {
+  const auto lone_word = [](const Item& item) -> size_t {
+    return std::ranges::find(item.words, true, &Word::may_be_alone) - item.words.begin();
+  };
+  const auto is_repeated = [&](const Item& item) {
+    return lone_word(item) < item.words.size() && stock_.holds(item.tip);
+  };
+  const bool repeats = std::ranges::any_of(items_, is_repeated);
+  const auto due = [&] {
+    return std::min(late_wave_at_, repeats ? followed_up_ + kRepeatGap : kNever);
+  };
+  if (now < due()) return due();
   for (Item& item : items_) {
-    const std::optional<size_t> word = std::exchange(item.late_word, std::nullopt);
-    if (!word) continue;
-    const wire::Have have = have_of(item, *word);
+    const bool first = std::exchange(item.has_rest, false);
+    const bool again = is_repeated(item);
+    if (!first && !again) continue;
+    const wire::Have have = have_of(item, lone_word(item));
     for (Watcher& watcher : watchers_) {
-      if (now >= watcher.expires || watcher.interest != Interest::late) continue;
-      port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
-      await_note(watcher, item, now);
+      const Duration since = now - watcher.told;
+      if (std::ranges::count(watcher.unnoted, item.mark) > 0 &&
+          ((first && item.lets_wait(watcher.interest)) ||
+           (again && since >= kRepeatGap / 2 && since < kRepeatedFor)))
+        tell(watcher, have, now);
     }
   }
-  return late_wave_at_ = kNever;
+  late_wave_at_ = kNever;
+  followed_up_ = now;
+  return due();
 }
 
 Instant Watchers::advance(Instant now) {
@@ -206,12 +194,6 @@ Instant Watchers::advance(Instant now) {
     const Told due = item.told == Told::whole || stock_.holds(item.tip) ? Told::whole : Told::news;
     const bool only_seconds = item.told == due;
     if (only_seconds && (due != Told::whole || item.seconded || item.words.size() < 2)) continue;
-    if (due == Told::whole && !item.whole_at) item.whole_at = rested_;
-    const auto is_better = [&](const Item& other) { return other.work > item.work; };
-    if (now < item.whole_at && std::ranges::any_of(items_, is_better)) {
-      next = std::min(next, item.whole_at.value());
-      continue;
-    }
     const auto waves = [&](const Word& signer) -> transfer::Pacer& {
       return waves_.try_emplace(signer.relay, kWavesPerSecond).first->second;
     };
@@ -230,20 +212,17 @@ Instant Watchers::advance(Instant now) {
     if (misdescribes(item)) continue;
     const wire::Have have = have_of(item, signer - item.words.begin());
     if (due == Told::whole && !only_seconds) {
-      item.late_word = signer - item.words.begin();
+      item.has_rest = true;
+      item.superseded = std::ranges::max_element(items_, {}, &Item::work)->work > item.work;
       late_wave_at_ = std::min(late_wave_at_, item.came_late ? now : now + kLateness);
     }
-    size_t told = 0;
     for (Watcher& watcher : watchers_) {
-      if (now >= watcher.expires || !wants(watcher.interest, item)) continue;
-      if (watcher.interest == Interest::late || (only_seconds && !wants_news(watcher.interest)))
-        continue;
-      port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
+      if (only_seconds ? !wants_news(watcher.interest) : !wants(watcher.interest, item)) continue;
+      if (!item.lets_wait(watcher.interest)) tell(watcher, have, now);
       if (!only_seconds) await_note(watcher, item, now);
-      if (++told == kLargeWave && due == Told::whole) rested_ = now + kRestAfterWave;
     }
   }
-  return std::min({next, tell_the_rest(now), repeat(now)});
+  return std::min(next, follow_up(now));
 }
 
 }  // namespace tessera::neighbours

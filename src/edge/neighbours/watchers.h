@@ -1,12 +1,15 @@
 // Tells the clients that watch a serving port what it has, as it gets it.
 //
-// It keeps each relay's latest announcement, and passes one on at once to those who want news, and
-// to all once it can serve the whole of that announcement's tip. Those who can wait are told half a
-// second later, unless the word has come here late itself. Watchers have Places, and what
-// they are told is rationed like any reply. While most relays have a block, a watcher also learns
-// of it from its own relays or guide. Otherwise this port may be its only way, so word of a whole
-// block is repeated until the watcher has noted it, or its next poll is due. Those who want news
-// are also given a second relay's word of it (see News).
+// 1. It keeps each relay's latest announcement, and passes one on at once to those who want news.
+//    Those are also given a second relay's word of it (see News).
+// 2. All are told once it can serve the whole of that announcement's tip.
+// 3. Some are told that half a second later: those who asked for it, and those who want no news if
+//    a better tip is known. A run of blocks so costs them few datagrams. A word that has come here
+//    late does not wait again.
+// 4. While most relays have a block, a watcher also learns of it from its own relays or guide.
+//    Otherwise word of it is repeated, until the watcher has noted it or its next poll is due.
+//
+// Watchers have Places, and what they are told is rationed like any reply.
 #pragma once
 
 #include "neighbours/requests.h"
@@ -52,7 +55,6 @@ class Watchers {
     uint64_t nonce = 0;               // of its last poll
     std::vector<uint64_t> unnoted{};  // marks of what it has been told since
     Instant told = kLongAgo;          // of the latest of them
-    transfer::Retry repeats{};
   };
   struct Word {
     wire::RelayId relay = 0;
@@ -69,13 +71,17 @@ class Watchers {
     ledger::Work work;
     // Of all who have said so. A watcher may not know one's key, or may have revoked it.
     std::vector<Word> words{};
-    std::optional<Instant> whole_at{};  // when its wave may leave, if a better tip is known
     Told told = Told::nothing;
     std::vector<ledger::Hash> sides{};
     std::optional<wire::RelayId> first_told{};  // whose word went first
     bool seconded = false;                      // Another's has followed.
     bool came_late = false;
-    std::optional<size_t> late_word{};  // for those who are still to be told late
+    bool superseded = false;  // when it became whole
+    bool has_rest = false;    // Those who wait have yet to be told that it is whole.
+
+    bool lets_wait(Interest interest) const {
+      return interest == Interest::late || (superseded && interest == Interest::blocks);
+    }
   };
 
   // Null if it wants nothing.
@@ -85,8 +91,8 @@ class Watchers {
   // `lot` chooses among its signers.
   wire::Have have_of(const Item& item, uint64_t lot) const;
   void await_note(Watcher& watcher, const Item& item, Instant now) const;
-  Instant repeat(Instant now);
-  Instant tell_the_rest(Instant now);
+  void tell(Watcher& watcher, const wire::Have& have, Instant now);
+  Instant follow_up(Instant now);
   static bool wants_news(Interest interest) {
     return interest >= Interest::news && interest != Interest::late;
   }
@@ -101,7 +107,7 @@ class Watchers {
   Places<Watcher> watchers_{kMostWatchers};
   std::vector<Item> items_;
   Instant late_wave_at_ = kNever;
-  Instant rested_ = kLongAgo;                                          // from the last large wave
+  Instant followed_up_ = kLongAgo;
   std::map<wire::RelayId, std::pair<ledger::Work, uint64_t>> latest_;  // its work and seq
   std::map<wire::RelayId, transfer::Pacer> waves_;                     // of what each has signed
 };
