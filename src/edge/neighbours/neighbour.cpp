@@ -37,7 +37,7 @@ Neighbour::Neighbour(const wire::Path& path, uint8_t place, Origin its_origin, c
 bool Neighbour::authenticates(const wire::Sealed& sealed) const {
   const wire::Session& session = source->channel.session;
   return greeted_ != kLongAgo && sealed.envelope.id == session.credential.id &&
-         sealed.authentic(session.secret);
+         (sealed.authentic(session.secret) || sealed.authentic(former_secret_));
 }
 
 bool Neighbour::on_answer(uint64_t nonce, Instant arrived) {
@@ -50,8 +50,12 @@ bool Neighbour::on_answer(uint64_t nonce, Instant arrived) {
 
 bool Neighbour::on_greeting(const wire::Greeting& greeting, Instant arrived) {
   if (!on_answer(greeting.nonce, arrived)) return false;
+  // The doubt was needless, and a new secret would cost a watch and the lanes' pushes meanwhile.
+  if (watched_ == answered_ && arrived < greeted_ + kGreetPeriod) return true;
   wire::Session& session = source->channel.session;
   const bool renewed = session.secret.k0 != greeting.secret.k0;
+  if (renewed || greeted_ == kLongAgo)
+    former_secret_ = greeted_ == kLongAgo ? greeting.secret : session.secret;
   session.secret = greeting.secret;
   session.credential.epoch = greeting.epoch;
   if (greeted_ == kLongAgo) {
@@ -70,6 +74,7 @@ void Neighbour::on_watching(const wire::Watching& watching, Instant arrived) {
   // An earlier poll may have stated another interest.
   if (!on_answer(watching.nonce, arrived) || answered_ + 1ms < polled_) return;
   unanswered_ = 0;
+  watched_ = answered_;
   if (poll_at_ == kLongAgo) return;
   watch_owed_ = false;
   poll_at_ = polled_ + kWatchPeriod;

@@ -76,6 +76,7 @@ class Neighbour {
   bool on_answer(uint64_t nonce, Instant arrived);
 
   wire::Stamps stamps_;
+  wire::Secret former_secret_{};  // Answers under it may be on their way down a long chain.
   Interest interest_ = Interest::none;
   Interest stated_ = Interest::none;  // in the last poll
   bool watch_owed_ = false;           // It may not know that.
@@ -84,6 +85,7 @@ class Neighbour {
   Instant renewed_ = kLongAgo;
   Instant polled_ = kLongAgo;
   Instant answered_ = kLongAgo;  // when the last poll that got an answer was sent
+  Instant watched_ = kLongAgo;   // and the last that got a sealed one
   Instant poll_at_;
   uint32_t unanswered_ = 0;
   transfer::Pacer checks_{100};  // a second: under 1% of a core
