@@ -180,9 +180,10 @@ const RelayPath& Chain::choose_relay(const std::vector<RelayPath>& relays, Insta
 
 void Chain::send(bool direct, bool sends_up, Instant now) {
   const bool overdue = now >= overdue_at();
-  const bool by_relay =
-      !sends_up && hops_ == 0 && now < std::min(settled_, explored_) + 2 * kRoundPeriod;
-  const bool searches = overdue || (!direct && guide_ == nullptr && !by_relay);
+  const bool by_relay = !sends_up && !setup_.pool && hops_ == 0 &&
+                        now < std::min(settled_, explored_) + 2 * kRoundPeriod;
+  const bool searches = overdue || (!direct && guide_ == nullptr && !by_relay) ||
+                        (!direct && sends_up && now >= explored_ + kRoundPeriod);
   // If all who lose their relays at once asked all that they know, they would swamp each other.
   const bool only_close = searches && (!overdue || now < overdue_at() + kSearchGap);
   requests_.remove_if([&](const Request& each) { return now >= each.sent + wire::kWordLife; });

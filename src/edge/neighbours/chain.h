@@ -38,7 +38,7 @@ class Chain {
   std::optional<wire::Attestation> on_attested(Neighbour* from, const wire::Attested& attested,
                                                Instant arrived);
   void forget(const Neighbour& neighbour);
-  // `sends_up`: it may have a block for the relays, and must know every neighbour that has a way.
+  // `sends_up`: a block is on its way up, so it must know every neighbour that has a way.
   Instant advance(bool direct, bool sends_up, Instant now);
 
   // Null while a relay is in reach, or no chain is known.

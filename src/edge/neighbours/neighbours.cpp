@@ -249,9 +249,8 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   };
   set_needs();  // A search begins with those that are watched.
   Instant next = server_ ? server_->advance(now, wall) : kNever;
-  const bool sends_up = setup_.pool || stalled || passes_up(now);
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
-  next = std::min(next, chain_.advance(direct && !passes_up(now), sends_up, now));
+  next = std::min(next, chain_.advance(direct && !passes_up(now), stalled || passes_up(now), now));
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();
