@@ -230,7 +230,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
-| [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins | yes |
+| [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins |  |
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
 | [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late |  |
 | [deadline-7](deadline-7-load-below-capacity.md) | Honest load below the ports' capacity makes clients late | yes |

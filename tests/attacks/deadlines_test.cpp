@@ -1,7 +1,6 @@
 // Ways that are hard to find, and on which a block is owed all the same.
 #include "attacks/chain_story.h"
 #include "sim/impostor.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -62,15 +61,6 @@ TEST_F(OneWayCarrier, DepositsTheBlockThatItCarries) {
 class HardWays : public ChainStory {
  protected:
   HardWays() : ChainStory(6) {}
-  void TearDown() override {
-    for (const Violation& violation : world.observer.violations())
-      EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
-    known_bug(bug, [this] { ChainStory::TearDown(); });
-  }
-
-  Hosts server(size_t index) const { return only(servers[index]->host()); }
-
-  std::string_view bug;
 };
 
 class SoundCarriers : public ChainStory {
@@ -178,7 +168,6 @@ TEST_F(SecretiveGuide, ARacesLoserArrivesThoughTheGuideNeverNamesIt) {
 
 // Each hop must have found its guide before the next can.
 TEST_F(HardWays, TheEndOfALongChainStaysFreshAsAHijackBegins) {
-  bug = "deadline-4";
   for (size_t place = 1; place < servers.size(); ++place)
     world.network.link(servers[place - 1]->host(), servers[place]->host()).delay = 120ms;
   for (int round = 0; round < 5; ++round) {

@@ -28,7 +28,7 @@
 // 16  watch         Neighbour         watch, greet            21 s after the last Have; the
 //                                                             path's timeout if lost
 // 17  chase         Neighbours        watch, greet            0.4 s while blocks or offers stall
-// 18  attestation   Chain             ask for an attestation  1 s; 0.45 s in a search
+// 18  attestation   Chain             ask for an attestation  1 s; 0.45 s or less in a search
 // 19  side blocks   UnnamedSides      get_headers, describe   0.6 s doubling to 30 s, while some
 //                                                             relay has more than it can name
 // 20  have          Watchers          have                    0.5 s for those who can wait; 1 s

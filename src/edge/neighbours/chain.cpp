@@ -127,18 +127,27 @@ Instant Chain::overdue_at() const {
   return unanswered_ + std::min(kSearchGap + latency_ * 3 / 2, kRoundPeriod);
 }
 
-Instant Chain::send_at(bool direct, Instant now) const {
+Instant Chain::round_at(bool direct, Instant now) const {
   if (direct && !has_askers()) return kNever;
   if (now >= overdue_at()) {
     // A search begins at once. What was asked in a session that had ended was lost.
-    const auto renewed = [&](const auto& member) { return member->renewed() > sent_; };
+    const auto renewed = [&](const auto& member) { return member->renewed() > round_; };
     const bool at_once =
-        sent_ < overdue_at() || std::ranges::any_of(neighbourhood_.members(), renewed);
-    return sent_ + (at_once ? kLeastGap : kSearchGap);
+        round_ < overdue_at() || std::ranges::any_of(neighbourhood_.members(), renewed);
+    return round_ + (at_once ? kLeastGap : kSearchGap);
   }
   const Instant for_others =
-      has_askers() ? sent_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap) : kNever;
+      has_askers() ? round_ + (direct || guide_ != nullptr ? kLeastGap : kSearchGap) : kNever;
   return direct ? for_others : std::min({for_others, explored_ + kRoundPeriod, overdue_at()});
+}
+
+// Those behind a server are cut off together with it, and cannot wait for a round at each hop. Most
+// servers have a guide within half a round, and so send no more.
+Instant Chain::send_at(bool direct, Instant now) const {
+  const bool hurries = has_askers() && !direct && guide_ == nullptr && unanswered_ != kNever &&
+                       now < unanswered_ + kGivingUp;
+  return std::min(round_at(direct, now),
+                  hurries ? std::max(sent_ + kLeastGap, unanswered_ + kSearchGap / 2) : kNever);
 }
 
 // All but the guide: those with a new session first, and then those that have waited longest.
@@ -180,10 +189,13 @@ const RelayPath& Chain::choose_relay(const std::vector<RelayPath>& relays, Insta
 
 void Chain::send(bool direct, bool sends_up, Instant now) {
   const bool overdue = now >= overdue_at();
+  const bool between_rounds = now < round_at(direct, now);
+  if (!between_rounds) round_ = now;
   const bool by_relay = !sends_up && !setup_.pool && hops_ == 0 &&
                         now < std::min(settled_, explored_) + 2 * kRoundPeriod;
-  const bool searches = overdue || (!direct && guide_ == nullptr && !by_relay) ||
-                        (!direct && sends_up && now >= explored_ + kRoundPeriod);
+  const bool has_enough =
+      guide_ != nullptr ? !sends_up || now < explored_ + kRoundPeriod : by_relay;
+  const bool searches = overdue || (!direct && !has_enough);
   // If all who lose their relays at once asked all that they know, they would swamp each other.
   const bool only_close = searches && (!overdue || now < overdue_at() + kSearchGap);
   requests_.remove_if([&](const Request& each) { return now >= each.sent + wire::kWordLife; });
@@ -209,6 +221,12 @@ void Chain::send(bool direct, bool sends_up, Instant now) {
   if (direct && !overdue) return;
 
   if (guide_ != nullptr) ask(*guide_, root, overdue, now);
+  if (between_rounds) {
+    const auto answers = [](const Neighbour* each) { return each->source->path.misses() == 0; };
+    for (Neighbour* each : by_turns(true) | std::views::filter(answers) | std::views::take(2))
+      ask(*each, root, false, now);
+    return;
+  }
   if (!searches && now < explored_ + kRoundPeriod) return;
   explored_ = now;
   if (!searches && guide_ != nullptr && ++rounds_ % kRoundsPerTurn != 0) return;

@@ -17,6 +17,7 @@
 // Limits. One timer sends: a round a second, or one every 450 ms in a search, and for a server's
 // askers every 100 ms at most. A round asks one relay and the guide. All others together are asked
 // eight times a second at most, after a first 32. In a search a poll goes with the question.
+// For its first 3 s, a server's askers also go to two close neighbours between the rounds.
 #pragma once
 
 #include <list>
@@ -74,6 +75,7 @@ class Chain {
   transfer::AttestationBatch& waiting();
   bool has_askers() const { return waiting_ && waiting_->size() > 0; }
   Instant overdue_at() const;
+  Instant round_at(bool direct, Instant now) const;
   Instant send_at(bool direct, Instant now) const;
   std::vector<Neighbour*> by_turns(bool only_close);
   Neighbour* last_to_answer(Instant now) const;
@@ -92,6 +94,7 @@ class Chain {
   Instant carried_ = kLongAgo;   // when an answer last skipped an asker
   Instant split_ = kLongAgo;
   Instant sent_ = kLongAgo;
+  Instant round_ = kLongAgo;
   Instant explored_ = kLongAgo;
   uint32_t rounds_ = 0;
   std::map<const Neighbour*, Instant>
