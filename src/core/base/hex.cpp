@@ -2,8 +2,6 @@
 // and a table 2 to 3. So this works on the compiler's vectors, which become SSE2 or NEON.
 #include "base/hex.h"
 
-#include "base/spare_bytes.h"
-
 namespace tessera {
 namespace {
 
@@ -76,7 +74,7 @@ std::string to_hex(ByteView bytes) { return hex_between("", bytes, ""); }
 std::optional<Bytes> from_hex(std::string_view text) {
   if (text.size() % 2 != 0) return std::nullopt;
   const ByteView in = bytes_of_text(text);
-  Bytes bytes = bytes_for_block(text.size() / 2);
+  Bytes bytes(text.size() / 2);
   Lanes good = ~Lanes{};
   const size_t whole = bytes.size() / kStep * kStep;
   uint8_t* const out = bytes.data();

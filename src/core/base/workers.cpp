@@ -15,18 +15,13 @@ namespace {
 // Waking a thread costs about as much as checking a few signatures.
 constexpr size_t kStepsPerThread = 8;
 
-// From here on, hashing takes several times longer than waking a thread.
-constexpr size_t kBytesWorthSpreading = 100'000;
-// The largest block then takes each of them a millisecond.
-constexpr unsigned kMostSharedThreads = 8;
-
 // A helper may start after the loop has ended. It then finds no step left, and never uses `body`.
 struct Loop {
   Loop(size_t steps, const std::function<void(size_t)>& step)
       : count(steps), body(step), unfinished(static_cast<ptrdiff_t>(steps)) {}
 
-  void work() noexcept {
-    for (size_t index = next++; index < count; index = next++) {
+  void work(size_t first) noexcept {
+    for (size_t index = first; index < count; index = next++) {
       body(index);
       unfinished.count_down();
     }
@@ -34,7 +29,7 @@ struct Loop {
 
   size_t count;
   const std::function<void(size_t)>& body;
-  std::atomic<size_t> next = 0;
+  std::atomic<size_t> next = 1;  // The first step is the caller's.
   std::latch unfinished;
 };
 
@@ -71,9 +66,9 @@ void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
 void Workers::run(size_t count, size_t helpers, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<Loop>(count, body);
   for (size_t helper = 0; helper < std::min(helpers_.size(), helpers); ++helper) {
-    boost::asio::post(*queue_, [loop] { loop->work(); });
+    boost::asio::post(*queue_, [loop] { loop->work(loop->next++); });
   }
-  loop->work();
+  loop->work(0);
   loop->unfinished.wait();
 }
 
@@ -91,19 +86,12 @@ void Workers::in_parallel(size_t count, const std::function<void(size_t)>& body)
   }
 }
 
-void Workers::both(const std::function<void()>& first, const std::function<void()>& second) {
-  in_parallel(2, [&](size_t index) { index == 0 ? first() : second(); });
+void Workers::offer(std::function<void()> job) {
+  if (!helpers_.empty()) boost::asio::post(*queue_, std::move(job));
 }
 
-void spread(size_t count, size_t bytes, const std::function<void(size_t)>& body) {
-  if (bytes < kBytesWorthSpreading) {
-    for (size_t index = 0; index < count; ++index) body(index);
-    return;
-  }
-  // It is never destroyed, since other threads may use it while the program exits.
-  static Workers& shared =
-      *new Workers(std::min(std::thread::hardware_concurrency(), kMostSharedThreads));
-  shared.in_parallel(count, body);
+void Workers::both(const std::function<void()>& first, const std::function<void()>& second) {
+  in_parallel(2, [&](size_t index) { index == 0 ? first() : second(); });
 }
 
 }  // namespace tessera

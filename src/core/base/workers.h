@@ -25,6 +25,8 @@ class Workers {
   // The same for steps that are each worth a thread, and that may throw: it throws one of those.
   void in_parallel(size_t count, const std::function<void(size_t)>& body);
   void both(const std::function<void()>& first, const std::function<void()>& second);
+  // Nobody waits for it, and without helpers it never runs. It must not throw.
+  void offer(std::function<void()> job);
 
  private:
   void run(size_t count, size_t helpers, const std::function<void(size_t)>& body);
@@ -32,9 +34,5 @@ class Workers {
   std::unique_ptr<boost::asio::io_context> queue_;
   std::vector<std::jthread> helpers_;
 };
-
-// As Workers::in_parallel(), on a few threads that the whole process shares, for steps that hash or
-// code `bytes` in all. If those are few, the caller does it alone.
-void spread(size_t count, size_t bytes, const std::function<void(size_t)>& body);
 
 }  // namespace tessera

@@ -1,21 +1,17 @@
 #include "ledger/block.h"
 
+#include <algorithm>
 #include <cstring>
 
-#include "base/workers.h"
-#include "ledger/merkle.h"
+#include "base/warm_heap.h"
+#include "ledger/tx_hashes.h"
 
 namespace tessera::ledger {
 namespace {
 
-// One input and no outputs.
-constexpr size_t kSmallestTransaction = 51;
-
-// Transactions are hashed side by side in batches of this many. A typical one takes 50 us.
-constexpr size_t kHashedTogether = 64;
-
 bool same_bytes(ByteView a, ByteView b) {
-  return a.size() == b.size() && std::memcmp(a.data(), b.data(), a.size()) == 0;
+  return a.size() == b.size() &&
+         (a.data() == b.data() || std::memcmp(a.data(), b.data(), a.size()) == 0);
 }
 
 // The last commitment counts.
@@ -68,7 +64,22 @@ std::string_view to_string(BodyFault fault) {
   return "unknown fault";
 }
 
-ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely, uint32_t witness_time) {
+void Guesses::add(uint32_t offset, TxPtr transaction) {
+  guesses_.push_back({offset, transaction->bytes(), &transaction->txid(), &transaction->wtxid()});
+  owners_.push_back(std::move(transaction));
+}
+
+void Guesses::add(uint32_t offset, const Block& source, std::span<const BlockTx> run) {
+  for (const BlockTx& transaction : run) {
+    guesses_.push_back({offset, source.bytes(transaction), &transaction.txid, &transaction.wtxid});
+    offset += transaction.size;
+  }
+  if (owners_.empty() || owners_.back().get() != &source)
+    owners_.push_back(source.shared_from_this());
+}
+
+ParsedBlock parse_block(Bytes bytes, const Guesses& likely, uint32_t witness_time) {
+  note_block_in_memory(bytes.size());
   Block block(std::move(bytes));
   if (const BodyFault fault = block.read(likely, witness_time); fault != BodyFault::none) {
     return {nullptr, fault, std::move(block.bytes_)};
@@ -76,7 +87,20 @@ ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely, uint32_t wit
   return {std::make_shared<const Block>(std::move(block))};
 }
 
-BodyFault Block::read(std::span<const TxPtr> likely, uint32_t witness_time) {
+// Most guesses follow the one before.
+void Block::take_hashes(const Guesses& likely) {
+  auto place = transactions_.begin();
+  for (const Guesses::Guess& guess : likely.guesses_) {
+    if (place == transactions_.end() || place->offset != guess.offset)
+      place = std::ranges::lower_bound(transactions_, guess.offset, {}, &BlockTx::offset);
+    if (place == transactions_.end() || !same_bytes(bytes(*place), guess.bytes)) continue;
+    place->txid = *guess.txid;
+    place->wtxid = *guess.wtxid;
+    ++place;
+  }
+}
+
+BodyFault Block::read(const Guesses& likely, uint32_t witness_time) {
   Reader reader(bytes_);
   header_ = reader.get<Header>();
   hash_ = header_.hash();
@@ -85,47 +109,22 @@ BodyFault Block::read(std::span<const TxPtr> likely, uint32_t witness_time) {
     return BodyFault::malformed;
   }
 
-  std::vector<TxEncoding> encodings(count);
-  TxFields fields;
-  for (TxEncoding& tx : encodings) tx = read_transaction(reader, fields);
+  const std::vector<TxEncoding> encodings = read_transactions(reader, count);
   if (!reader.finished()) return BodyFault::malformed;
-
-  transactions_.reserve(count);
-  std::vector<Hash> txids(count);
-  std::vector<size_t> unknown;
-  size_t unknown_bytes = 0;
-  for (size_t index = 0; index < count; ++index) {
-    const TxEncoding& tx = encodings[index];
-    transactions_.push_back({static_cast<uint32_t>(tx.whole.data() - bytes_.data()),
-                             static_cast<uint32_t>(tx.whole.size())});
-    witness_bytes_ += tx.whole.size() - tx.stripped_size();
-    const Transaction* guess = index < likely.size() ? likely[index].get() : nullptr;
-    if (guess != nullptr && same_bytes(guess->bytes(), tx.whole)) {
-      txids[index] = guess->txid();
-      transactions_[index].wtxid = guess->wtxid();
-    } else {
-      unknown.push_back(index);
-      unknown_bytes += tx.whole.size();
-    }
-  }
-
-  spread((unknown.size() + kHashedTogether - 1) / kHashedTogether, 2 * unknown_bytes,
-         [&](size_t batch) {
-           const size_t end = std::min(unknown.size(), (batch + 1) * kHashedTogether);
-           for (size_t i = batch * kHashedTogether; i < end; ++i) {
-             const size_t index = unknown[i];
-             txids[index] = encodings[index].txid();
-             transactions_[index].wtxid = sha256d(encodings[index].whole);
-           }
-         });
-  for (size_t index = 0; index < count; ++index) transactions_[index].txid = txids[index];
+  for (const TxEncoding& tx : encodings) witness_bytes_ += tx.whole.size() - tx.stripped_size();
+  transactions_ = places_in(bytes_, encodings);
+  take_hashes(likely);
+  hash_unknown(transactions_, encodings);
 
   const TxFields first = fields_of(encodings[0].whole);
-  const BodyFault tree_fault = check_tree(merkle_root(std::move(txids)), header_, first, encodings);
-  return tree_fault != BodyFault::none ? tree_fault : check_witnesses(first, witness_time);
+  const BodyFault tree_fault =
+      check_tree(merkle_root(ids_of(transactions_, &BlockTx::txid), likely.txid_subtrees_), header_,
+                 first, encodings);
+  return tree_fault != BodyFault::none ? tree_fault : check_witnesses(first, likely, witness_time);
 }
 
-BodyFault Block::check_witnesses(const TxFields& first, uint32_t witness_time) {
+BodyFault Block::check_witnesses(const TxFields& first, const Guesses& likely,
+                                 uint32_t witness_time) {
   const std::optional<Hash> commitment = find_commitment(first);
   if (!commitment) return witness_bytes_ == 0 ? BodyFault::none : BodyFault::uncommitted_witness;
   has_commitment_ = true;
@@ -137,9 +136,8 @@ BodyFault Block::check_witnesses(const TxFields& first, uint32_t witness_time) {
   const bool only_nonce = items == 1 && nonce.size() == sizeof(Hash) &&
                           std::all_of(first.inputs.begin() + 1, first.inputs.end(),
                                       [](const TxInput& input) { return input.witness.empty(); });
-  std::vector<Hash> wtxids(transactions_.size());
-  std::ranges::transform(transactions_, wtxids.begin(), &BlockTx::wtxid);
-  return only_nonce && witness_commitment(std::move(wtxids), nonce) == *commitment
+  return only_nonce && witness_commitment(ids_of(transactions_, &BlockTx::wtxid), nonce,
+                                          likely.wtxid_subtrees_) == *commitment
              ? BodyFault::none
              : BodyFault::wrong_witness_commitment;
 }

@@ -7,6 +7,7 @@
 // The one exception is a ledger on which BIP141 may not be in force yet: see witnesses_in_doubt().
 #pragma once
 
+#include "ledger/merkle.h"
 #include "ledger/transaction.h"
 
 namespace tessera::ledger {
@@ -37,12 +38,37 @@ struct ParsedBlock {
   BodyFault fault = BodyFault::none;
   Bytes refused;  // If there is a fault: the bytes, handed back.
 };
-// Uses a second thread if there is much to hash. `likely` has, by position in the block, a guess or
-// null. A transaction with the very bytes of its guess is not hashed again; a wrong guess does no
-// harm. A block from before `witness_time` may have a commitment and no witnesses.
-ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely = {}, uint32_t witness_time = 0);
 
-class Block {
+// Transactions that a block is likely to have, by their offsets in it. One with the very bytes of
+// its guess is not hashed again; a wrong guess does no harm.
+class Guesses {
+ public:
+  void reserve(size_t count) { guesses_.reserve(guesses_.size() + count); }
+  void add(uint32_t offset, TxPtr transaction);
+  // Some of `source`'s, in a row.
+  void add(uint32_t offset, const Block& source, std::span<const BlockTx> run);
+
+ private:
+  friend class Block;
+  friend class BlockStream;
+  struct Guess {
+    uint32_t offset = 0;
+    ByteView bytes;
+    const Hash* txid = nullptr;
+    const Hash* wtxid = nullptr;
+  };
+
+  std::vector<Guess> guesses_;
+  std::vector<std::shared_ptr<const void>> owners_;  // of what those point to
+  // These are no guesses: only a BlockStream sets them, for its own bytes.
+  std::vector<MerkleRoot> txid_subtrees_;
+  std::vector<MerkleRoot> wtxid_subtrees_;
+};
+
+// A block from before `witness_time` may have a commitment and no witnesses.
+ParsedBlock parse_block(Bytes bytes, const Guesses& likely = {}, uint32_t witness_time = 0);
+
+class Block : public std::enable_shared_from_this<Block> {
  public:
   ByteView bytes() const { return bytes_; }
   const Header& header() const { return header_; }
@@ -61,11 +87,12 @@ class Block {
   }
 
  private:
-  friend ParsedBlock parse_block(Bytes bytes, std::span<const TxPtr> likely, uint32_t witness_time);
+  friend ParsedBlock parse_block(Bytes bytes, const Guesses& likely, uint32_t witness_time);
   explicit Block(Bytes bytes) : bytes_(std::move(bytes)) {}
 
-  BodyFault read(std::span<const TxPtr> likely, uint32_t witness_time);
-  BodyFault check_witnesses(const TxFields& first, uint32_t witness_time);
+  BodyFault read(const Guesses& likely, uint32_t witness_time);
+  void take_hashes(const Guesses& likely);
+  BodyFault check_witnesses(const TxFields& first, const Guesses& likely, uint32_t witness_time);
 
   Bytes bytes_;
   Header header_;

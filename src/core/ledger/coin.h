@@ -32,8 +32,27 @@ struct ByOutPoint {
   bool operator()(const OutPoint& at, const Coin& coin) const { return at == coin.at; }
   bool operator()(const Coin& a, const Coin& b) const { return a.at == b.at; }
 };
-using CoinSet = boost::unordered_flat_set<Coin, ByOutPoint, ByOutPoint>;
-using OutPointSet = boost::unordered_flat_set<OutPoint, ByOutPoint>;
+// A block's tables are filled at once and at random. To fetch their memory in order first saves a
+// quarter of the time.
+template <class T>
+struct TableAllocator : std::allocator<T> {
+  static constexpr size_t kMostFetchedBytes = size_t{4} << 20;
+  static constexpr size_t kLineBytes = 64;
+
+  TableAllocator() = default;
+  template <class Other>
+  TableAllocator(const TableAllocator<Other>& /*other*/) {}  // NOLINT(*-explicit-*)
+
+  T* allocate(size_t count) {
+    T* table = std::allocator<T>::allocate(count);
+    for (size_t at = 0; at < std::min(count * sizeof(T), kMostFetchedBytes); at += kLineBytes)
+      reinterpret_cast<volatile uint8_t*>(table)[at] = 0;
+    return table;
+  }
+};
+using CoinSet = boost::unordered_flat_set<Coin, ByOutPoint, ByOutPoint, TableAllocator<Coin>>;
+using OutPointSet =
+    boost::unordered_flat_set<OutPoint, ByOutPoint, std::equal_to<>, TableAllocator<OutPoint>>;
 
 Bytes p2wpkh_script(const KeyHash& owner);
 // Appends the transaction's spendable outputs.

@@ -7,29 +7,10 @@
 #include <openssl/sha.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <random>
 
 namespace tessera::ledger {
 namespace {
-
-using Chunk = std::array<uint8_t, SHA256_CBLOCK>;
-
-// The last chunk of a message of this size, which is a multiple of 32, less the message's part.
-constexpr Chunk padding_for(size_t size) {
-  Chunk chunk{};
-  chunk[size % chunk.size()] = 0x80;
-  chunk[chunk.size() - 2] = 8 * size / 256;
-  return chunk;
-}
-
-// Padding that is known beforehand spares OpenSSL's buffering, which costs as much as the rounds.
-void finish(SHA256_CTX& context, const Chunk& last, uint8_t* hash) {
-  SHA256_Transform(&context, last.data());
-  for (size_t i = 0; i < std::size(context.h); ++i) {
-    boost::endian::store_big_u32(hash + 4 * i, context.h[i]);
-  }
-}
 
 uint64_t folded_product(uint64_t a, uint64_t b) {
   const __uint128_t product = static_cast<__uint128_t>(a) * b;
@@ -71,20 +52,6 @@ Hash sha256(std::initializer_list<ByteView> parts) {
 Hash sha256d(std::initializer_list<ByteView> parts) { return sha256(sha256(parts).bytes); }
 Hash sha256(ByteView bytes) { return sha256({bytes}); }
 Hash sha256d(ByteView bytes) { return sha256d({bytes}); }
-
-Hash merkle_parent(const Hash& left, const Hash& right) {
-  static constexpr Chunk kAfterPair = padding_for(2 * sizeof(Hash));
-  const std::array pair{left, right};
-  Chunk inner = padding_for(sizeof(Hash));
-  SHA256_CTX context;
-  SHA256_Init(&context);
-  SHA256_Transform(&context, bytes_of(pair).data());
-  finish(context, kAfterPair, inner.data());
-  Hash hash;
-  SHA256_Init(&context);
-  finish(context, inner, hash.bytes.data());
-  return hash;
-}
 
 KeyHash hash160(ByteView bytes) {
   const Hash inner = sha256(bytes);

@@ -28,9 +28,6 @@ Hash sha256d(std::initializer_list<ByteView> parts);
 Hash sha256(ByteView bytes);
 Hash sha256d(ByteView bytes);
 
-// sha256d of the two, in three quarters of the time.
-Hash merkle_parent(const Hash& left, const Hash& right);
-
 // RIPEMD-160 of SHA-256: what a P2WPKH output commits to.
 using KeyHash = std::array<uint8_t, 20>;
 KeyHash hash160(ByteView bytes);

@@ -2,39 +2,31 @@
 
 #include <algorithm>
 
-#include "base/workers.h"
+#include "ledger/hash_batch.h"
 
 namespace tessera::ledger {
 namespace {
 
-// Subtrees of this many leaves are hashed side by side. Each takes 50 us.
-constexpr size_t kSubtreeLeaves = 256;
-// A node takes three rounds of SHA-256.
-constexpr size_t kHashedPerLeaf = 192;
-
 // Of a tree with room for `width` leaves. It overwrites them.
-MerkleRoot reduce(std::span<Hash> leaves, size_t width) {
+MerkleRoot reduce(std::span<Hash> level, size_t width) {
   bool ambiguous = false;
-  for (size_t size = leaves.size(); width > 1; size = (size + 1) / 2, width = (width + 1) / 2) {
-    for (size_t left = 0; left < size; left += 2) {
-      const size_t right = std::min(left + 1, size - 1);
-      ambiguous |= left != right && leaves[left] == leaves[right];
-      leaves[left / 2] = merkle_parent(leaves[left], leaves[right]);
-    }
+  for (; width > 1; width = (width + 1) / 2, level = merkle_parents(level)) {
+    for (size_t right = 1; right < level.size(); right += 2)
+      ambiguous |= level[right - 1] == level[right];
   }
-  return {leaves[0], ambiguous};
+  return {level[0], ambiguous};
 }
 
 }  // namespace
 
-MerkleRoot merkle_root(std::vector<Hash> leaves) {
-  assert(!leaves.empty());
+MerkleRoot merkle_root(std::vector<Hash> leaves, std::span<const MerkleRoot> known) {
+  assert(!leaves.empty() && known.size() * kSubtreeLeaves <= leaves.size());
   if (leaves.size() <= kSubtreeLeaves) return reduce(leaves, leaves.size());
-  std::vector<MerkleRoot> subtrees((leaves.size() - 1) / kSubtreeLeaves + 1);
-  spread(subtrees.size(), leaves.size() * kHashedPerLeaf, [&](size_t index) {
-    const std::span<Hash> rest = std::span(leaves).subspan(index * kSubtreeLeaves);
-    subtrees[index] = reduce(rest.first(std::min(rest.size(), kSubtreeLeaves)), kSubtreeLeaves);
-  });
+  std::vector<MerkleRoot> subtrees(known.begin(), known.end());
+  while (subtrees.size() * kSubtreeLeaves < leaves.size()) {
+    const std::span<Hash> rest = std::span(leaves).subspan(subtrees.size() * kSubtreeLeaves);
+    subtrees.push_back(reduce(rest.first(std::min(rest.size(), kSubtreeLeaves)), kSubtreeLeaves));
+  }
   leaves.resize(subtrees.size());
   std::ranges::transform(subtrees, leaves.begin(), &MerkleRoot::root);
   MerkleRoot top = reduce(leaves, leaves.size());
@@ -42,9 +34,10 @@ MerkleRoot merkle_root(std::vector<Hash> leaves) {
   return top;
 }
 
-Hash witness_commitment(std::vector<Hash> wtxids, ByteView nonce) {
+Hash witness_commitment(std::vector<Hash> wtxids, ByteView nonce,
+                        std::span<const MerkleRoot> known) {
   wtxids.at(0) = Hash{};
-  return sha256d({bytes_of(merkle_root(std::move(wtxids)).root), nonce});
+  return sha256d({bytes_of(merkle_root(std::move(wtxids), known).root), nonce});
 }
 
 }  // namespace tessera::ledger

@@ -1,5 +1,6 @@
 #include "ledger/rules.h"
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 namespace tessera::ledger {
@@ -99,7 +100,8 @@ class SpendingCheck {
   CheckedBlock run(const Block& block) && {
     // An input with its witness takes about 150 bytes, and brings about one output with it.
     const size_t inputs = block.bytes().size() / 150;
-    touched_.reserve(2 * inputs);
+    made_by_.reserve(block.transactions().size());
+    spent_.reserve(inputs);
     result_.change.created.reserve(inputs);
     result_.change.spent.reserve(inputs);
     result_.first_spent.push_back(0);
@@ -117,7 +119,22 @@ class SpendingCheck {
   }
 
  private:
-  static constexpr uint32_t kSpent = UINT32_MAX;
+  struct ByTxid {
+    using is_avalanching = void;
+    size_t operator()(const Hash* txid) const { return table_hash(*txid); }
+    bool operator()(const Hash* a, const Hash* b) const { return *a == *b; }
+  };
+
+  // Null unless an earlier transaction of this block has made it.
+  const Coin* find_made(const OutPoint& at) const {
+    const auto maker = made_by_.find(&at.txid);
+    if (maker == made_by_.end()) return nullptr;
+    const auto [begin, end] = maker->second;
+    const auto coins = std::span(result_.change.created).first(end).subspan(begin);
+    const auto coin = std::ranges::lower_bound(coins, at.index, {},
+                                               [](const Coin& each) { return each.at.index; });
+    return coin != coins.end() && coin->at.index == at.index ? &*coin : nullptr;
+  }
 
   Violation add(const TxFields& tx, const Hash& txid) {
     const bool first = result_.first_spent.size() == 1;
@@ -138,21 +155,23 @@ class SpendingCheck {
     if (!is_final(tx, context_)) return Violation::not_final;
 
     std::vector<Coin>& created = result_.change.created;
-    size_t index = created.size();
+    const size_t before = created.size();
     append_coins(created, tx, txid, context_);
-    for (; index < created.size(); ++index) touched_.emplace(created[index].at, index);
+    made_by_.try_emplace(&txid, before, created.size());
     return Violation::none;
   }
 
   Violation spend_inputs(const TxFields& tx) {
     if (tx.is_coinbase()) return Violation::second_coinbase;
     for (const TxInput& input : tx.inputs) {
-      const auto [seen, is_new] = touched_.try_emplace(input.spends, kSpent);
-      if (!is_new && seen->second == kSpent) return Violation::double_spend;
-      const auto stored = coins_.find(input.spends);
-      if (is_new && stored == coins_.end()) return Violation::missing_input;
-      const Coin& coin = is_new ? *stored : result_.change.created[seen->second];
-      seen->second = kSpent;
+      const Coin* made = find_made(input.spends);
+      const auto stored = made != nullptr ? coins_.end() : coins_.find(input.spends);
+      if (made == nullptr && stored == coins_.end()) return Violation::missing_input;
+      const Coin& coin = made != nullptr ? *made : *stored;
+      const bool is_first = made != nullptr
+                                ? spent_made_.insert(made - result_.change.created.data()).second
+                                : spent_.insert(&coin).second;
+      if (!is_first) return Violation::double_spend;
 
       if (coin.is_reward && context_.height - coin.height < params_.maturity) {
         return Violation::immature_spend;
@@ -168,8 +187,10 @@ class SpendingCheck {
   BlockContext context_;
   const ChainParams& params_;
   const CoinSet& coins_;
-  // For each coin that this block has made or spent: its index in `created`, or kSpent.
-  boost::unordered_flat_map<OutPoint, uint32_t, ByOutPoint> touched_;
+  // These name coins by their places, and so fit the processor's cache. Those of `created` move.
+  boost::unordered_flat_map<const Hash*, std::pair<uint32_t, uint32_t>, ByTxid, ByTxid> made_by_;
+  boost::unordered_flat_set<ptrdiff_t> spent_made_;
+  boost::unordered_flat_set<const Coin*> spent_;  // of `coins_`
   CheckedBlock result_;
   Amount claimed_ = 0;
   Amount fees_ = 0;

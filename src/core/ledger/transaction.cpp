@@ -16,6 +16,16 @@ ByteView consumed(ByteView before, const Reader& reader) {
   return before.first(before.size() - reader.rest().size());
 }
 
+// A block's transactions are read in turn, often from another core's cache, and in steps that the
+// processor cannot foresee. To ask for an address that is not there does no harm.
+[[gnu::always_inline]] inline void fetch_ahead_of(ByteView transaction) {
+  constexpr size_t kAheadBytes = 4096;
+  constexpr size_t kLineBytes = 64;
+  const uintptr_t ahead = reinterpret_cast<uintptr_t>(transaction.data()) + kAheadBytes;
+  for (size_t at = 0; at < std::min(transaction.size(), kAheadBytes); at += kLineBytes)
+    __builtin_prefetch(std::bit_cast<const void*>(ahead + at));
+}
+
 // Counts are never trusted: each loop ends with the bytes, so memory follows the input's size.
 void read_inputs_and_outputs(Reader& reader, TxFields& fields) {
   fields.inputs.clear();
@@ -42,7 +52,8 @@ bool TxFields::has_witness() const {
 }
 
 Hash TxEncoding::txid() const {
-  return sha256d({whole.first(sizeof(uint32_t)), core, whole.last(sizeof(uint32_t))});
+  const std::array<ByteView, 3> parts = stripped();
+  return sha256d({parts[0], parts[1], parts[2]});
 }
 
 TxEncoding read_transaction(Reader& reader, TxFields& fields) {
@@ -60,6 +71,7 @@ TxEncoding read_transaction(Reader& reader, TxFields& fields) {
     if (!fields.has_witness()) reader.fail();
   }
   fields.lock_time = reader.get<uint32_t>();
+  fetch_ahead_of(consumed(start, reader));
   return {consumed(start, reader), core};
 }
 

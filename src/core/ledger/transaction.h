@@ -46,6 +46,10 @@ struct TxEncoding {
 
   size_t stripped_size() const { return core.size() + 2 * sizeof(uint32_t); }
   bool has_witness() const { return whole.size() != stripped_size(); }
+  // What the txid covers.
+  std::array<ByteView, 3> stripped() const {
+    return {whole.first(sizeof(uint32_t)), core, whole.last(sizeof(uint32_t))};
+  }
   Hash txid() const;
 };
 

@@ -4,6 +4,7 @@
 // request sizes and waits are all bounded.
 #pragma once
 
+#include <any>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -23,6 +24,7 @@ struct Request {
   std::string body;
   std::string authorization;
   bool repeatable = false;  // For a client: it does no harm if the server gets it twice.
+  std::any notes;           // For a server: what `preview` has made of the body.
 };
 
 struct Response {
@@ -42,6 +44,9 @@ struct ServerLimits {
   Duration reply_within = 2s;
   // If set, a request with another Authorization header is answered with status 401.
   std::string authorization;
+  // If set, it is shown what has come of a body whenever the server waits for more. `expected` is
+  // the stated length, or 0.
+  std::function<void(std::string_view body, size_t expected, std::any& notes)> preview;
 };
 
 class Server {

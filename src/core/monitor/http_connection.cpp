@@ -92,6 +92,8 @@ void Connection::parse() {
     return answer(turn_, refusal(error));
   }
   if (parser_->is_done()) return handle();
+  if (service_.limits.preview)
+    service_.limits.preview(parser_->get().body(), parser_->content_length().value_or(0), notes_);
   service_.on_buffered();
   read();
 }
@@ -144,7 +146,8 @@ void Connection::handle() {
   const std::string_view target = message.target();
   try {
     service_.handler({message.method_string(), std::string(target.substr(0, target.find('?'))),
-                      std::move(message.body()), message[http::field::authorization]},
+                      std::move(message.body()), message[http::field::authorization], false,
+                      std::exchange(notes_, {})},
                      make_reply());
   } catch (const std::exception& failure) {
     answer(turn, {500, fmt::format("{}\n", failure.what())});
@@ -169,6 +172,7 @@ void Connection::answer(uint64_t turn, Response response) {
   timer_.cancel();
   auto& request = parser_->get();
   std::string().swap(request.body());
+  notes_.reset();
   const bool stays_open = parser_->is_done() && parser_->keep_alive();
   response_ = {};
   response_.result(response.status);

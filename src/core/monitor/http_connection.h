@@ -50,6 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   boost::beast::flat_buffer buffer_;
   std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
   boost::beast::http::response<boost::beast::http::string_body> response_;
+  std::any notes_;
   uint64_t turn_ = 0;  // Counts answers, so that a late reply is not taken for the next one.
   Instant heard_ = monotonic_now();
   bool authorized_ = false;

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/warm_heap.h"
 #include "monitor/http_connection.h"
 #include "monitor/socket_address.h"
 
@@ -55,7 +56,9 @@ class Server::Impl {
   void run() {
     while (!io_->stopped()) {
       try {
-        io_->run();
+        if (!service_.limits.preview) io_->run();
+        io_->run_for(1s);
+        keep_heap_warm(4);  // A block's text, the block and its index.
       } catch (const std::exception& error) {
         log_line("an HTTP connection is closed: {}", error.what());
       }

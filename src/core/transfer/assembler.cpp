@@ -1,6 +1,5 @@
 #include "transfer/assembler.h"
 
-#include "base/spare_bytes.h"
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/segments.h"
 
@@ -9,7 +8,7 @@ namespace {
 
 class OwnBuffer final : public PartBuffer {
  public:
-  explicit OwnBuffer(size_t size) : bytes_(bytes_for_block(size)) {}
+  explicit OwnBuffer(size_t size) : bytes_(size) {}
 
   void write(uint32_t offset, ByteView bytes) override {
     assert(offset + bytes.size() <= bytes_.size());
@@ -25,6 +24,15 @@ class OwnBuffer final : public PartBuffer {
  private:
   Bytes bytes_;
 };
+
+// A mempool's transactions are cold. So many are copied in the time that one takes to come.
+constexpr size_t kFetchedAhead = 8;
+
+[[gnu::always_inline]] inline void prefetch(const ledger::TxPtr& transaction) {
+  constexpr size_t kLineBytes = 64;
+  for (size_t at = 0; transaction && at < transaction->bytes().size(); at += kLineBytes)
+    __builtin_prefetch(&transaction->bytes()[at]);
+}
 
 using SlotOfId = boost::unordered_flat_map<uint64_t, uint32_t>;
 
@@ -49,7 +57,6 @@ std::vector<ledger::TxPtr> match(std::span<const Sketch::Slot> slots, const Slot
   for (const auto& [slot, transaction] : candidates) {
     const ByteView bytes = (*transaction)->bytes();
     if (bytes.size() != slots[slot].range.size()) continue;
-    __builtin_prefetch(bytes.data());
     if (matches[slot] != nullptr) ambiguous.push_back(slot);
     matches[slot] = *transaction;
   }
@@ -61,13 +68,12 @@ std::vector<ledger::TxPtr> match(std::span<const Sketch::Slot> slots, const Slot
 void copy_from(const ledger::Block& source, std::span<const Sketch::Slot> slots, SlotOfId& open,
                const ledger::Hash& block, PartBuffer& body, RangeSet& unknown) {
   const std::vector<ledger::BlockTx>& transactions = source.transactions();
-  std::vector<ledger::Hash> wtxids(transactions.size());
-  std::ranges::transform(transactions, wtxids.begin(), &ledger::BlockTx::wtxid);
-  const std::vector<uint64_t> ids = short_ids(block, wtxids);
+  const std::vector<uint64_t> ids = short_ids(block, source);
   for (size_t i = 0; i < ids.size(); ++i) {
     const auto found = open.find(ids[i]);
     if (found == open.end() || slots[found->second].range.size() != transactions[i].size) continue;
     body.write(slots[found->second].range.begin, source.bytes(transactions[i]));
+    body.filled_from.add(slots[found->second].range.begin, source, {&transactions[i], 1});
     unknown.remove(slots[found->second].range);
     open.erase(found);
   }
@@ -88,23 +94,27 @@ std::unique_ptr<PartBuffer> Assembler::make_buffer(const wire::BlockInfo& info, 
   return make_own_buffer(part == wire::Part::body ? info.body_bytes : info.sketch_bytes);
 }
 
-// `from_mempool` gets an entry for each slot.
 RangeSet Assembler::fill_slots(const wire::BlockInfo& info, std::span<const Sketch::Slot> slots,
-                               PartBuffer& body, std::vector<ledger::TxPtr>& from_mempool) {
+                               PartBuffer& body) {
   if (slots.empty()) return {};
   const ledger::Hash block = info.header.hash();
   SlotOfId open;
   open.reserve(slots.size());
   for (uint32_t i = 0; i < slots.size(); ++i) open.emplace(slots[i].short_id, i);
+  std::vector<ledger::TxPtr> from_mempool;
   if (mempool_ != nullptr) from_mempool = match(slots, open, block, *mempool_);
   from_mempool.resize(slots.size());
   RangeSet unknown;
+  open.clear();
+  body.filled_from.reserve(slots.size());
   for (size_t i = 0; i < slots.size(); ++i) {
+    if (i + kFetchedAhead < slots.size()) prefetch(from_mempool[i + kFetchedAhead]);
     if (from_mempool[i] == nullptr) {
       unknown.add(slots[i].range);
+      open.emplace(slots[i].short_id, i);
     } else {
       body.write(slots[i].range.begin, from_mempool[i]->bytes());
-      open.erase(slots[i].short_id);
+      body.filled_from.add(slots[i].range.begin, std::move(from_mempool[i]));
     }
   }
   for (const ledger::Block* source : stock_.sources_for(info.header)) {
@@ -117,21 +127,18 @@ RangeSet Assembler::fill(const wire::BlockInfo& info, PartBuffer& sketch, PartBu
   const std::optional<Sketch> parsed = parse_sketch(info, sketch.bytes());
   if (!parsed) return RangeSet({0, info.body_bytes});
   body.write(0, parsed->prefix);
-  std::vector<ledger::TxPtr> matches;
-  RangeSet unknown = fill_slots(info, parsed->slots, body, matches);
-  matches.insert(matches.begin(), nullptr);  // the coinbase
-  body.filled_from = std::move(matches);
-  return unknown;
+  body.filled_from = {};
+  return fill_slots(info, parsed->slots, body);
 }
 
 std::optional<RangeSet> Assembler::follow(const wire::BlockInfo& info, ByteView recipe,
                                           PartBuffer& body) {
   const auto pages = pages_of_recipe(recipe, stock_);
-  const std::optional<Recipe> parsed = pages ? parse_recipe(info, recipe, *pages) : std::nullopt;
+  std::optional<Recipe> parsed = pages ? parse_recipe(info, recipe, *pages) : std::nullopt;
   if (!parsed) return std::nullopt;
   for (const Recipe::Piece& piece : parsed->pieces) body.write(piece.offset, piece.bytes);
-  std::vector<ledger::TxPtr> matches;
-  return fill_slots(info, parsed->slots, body, matches);
+  body.filled_from = std::move(parsed->from_pages);
+  return fill_slots(info, parsed->slots, body);
 }
 
 bool Assembler::segment_matches(const wire::BlockInfo& info, PartBuffer& body, size_t index) {

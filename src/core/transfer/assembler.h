@@ -25,8 +25,8 @@ class PartBuffer {
   // Parses the part as a block. A buffer may give its bytes up to a block that parses.
   virtual ledger::ParsedBlock parse();
 
-  // What a sketch put into this body, by position in the block. It saves hashing them again.
-  std::vector<ledger::TxPtr> filled_from;
+  // What a sketch or a recipe put into this body. It saves hashing them again.
+  ledger::Guesses filled_from;
 };
 
 // Zeroed bytes in memory of its own.
@@ -88,7 +88,7 @@ class Assembler {
 
  private:
   RangeSet fill_slots(const wire::BlockInfo& info, std::span<const Sketch::Slot> slots,
-                      PartBuffer& body, std::vector<ledger::TxPtr>& from_mempool);
+                      PartBuffer& body);
 
   Stock stock_;
   const Mempool* mempool_;

@@ -15,9 +15,13 @@ bool Mempool::add(ledger::TxPtr transaction, uint64_t sender, wire::TxMark mark)
   if (const auto found = held_.find(brief_id(wtxid)); found != held_.end()) {
     Held& held = found->second;
     const bool publishes = mark.is_public && !held.mark.is_public && wtxids_[held.index] == wtxid;
-    if (publishes) held.mark = mark;
+    if (publishes) {
+      held.mark = mark;
+      --private_count_;
+    }
     return publishes;
   }
+  if (!mark.is_public) ++private_count_;
   Share& share = shares_[sender];
   share.bytes += cost_of(*transaction);
   bytes_ += cost_of(*transaction);
@@ -37,6 +41,7 @@ void Mempool::remove(const ledger::Hash& wtxid) {
   const auto found = held_.find(brief_id(wtxid));
   if (found == held_.end()) return;
   const Held& held = found->second;
+  if (!held.mark.is_public) --private_count_;
   Share& share = shares_.at(held.sender);
   share.bytes -= cost_of(*transactions_[held.index]);
   bytes_ -= cost_of(*transactions_[held.index]);

@@ -33,6 +33,7 @@ class Mempool {
   // The first public mark that it came with, or else the first. Private if it is not held.
   wire::TxMark mark_of(uint64_t id) const;
   bool empty() const { return held_.empty(); }
+  bool has_private() const { return private_count_ > 0; }
   size_t size() const { return held_.size(); }
   size_t bytes() const { return bytes_; }
 
@@ -54,6 +55,7 @@ class Mempool {
 
   size_t max_bytes_;
   size_t bytes_ = 0;
+  size_t private_count_ = 0;
   std::vector<ledger::Hash> wtxids_;
   std::vector<ledger::TxPtr> transactions_;
   boost::unordered_flat_map<uint64_t, Held> held_;

@@ -107,8 +107,9 @@ void BlockCollector::advance(Instant now) {
                 [&](const auto& each) { return now - each.second > kRetryRejectedAfter; });
   if (queue_.empty() && !more_to_list_ && !awaits_headers_) scout_.clear();
   if (!scout_.advance(relays_.chain().tip().work, now)) return;
-  queue_.advance(now,
-                 [&](const ledger::Hash& block) { return relays_.chain().find(block) != nullptr; });
+  queue_.advance(now, [&](const ledger::Hash& block) {
+    return relays_.chain().find(block) != nullptr || relays_.has_from_pool(block);
+  });
   if (!relays_.in_step()) {
     compare_now_ = true;
   } else if (!queue_.has_listed() &&

@@ -116,6 +116,7 @@ void BlockSender::announce_tip(std::optional<Instant> since) {
     send_block({Item::kCompactBlock, tip.hash}, *chain.body(tip.hash));
   } else {
     announce(entries);
+    if (takes_whole_tips_ && since && chain.body(tip.hash)) node_.prepare(chain.body(tip.hash));
   }
 }
 
@@ -205,6 +206,7 @@ void BlockSender::refuse(const Item& item) {
 void BlockSender::send_block(const Item& item, const ledger::Block& block) {
   const bool wants_compact = item.kind() == Item::kCompactBlock;
   const bool is_compact = wants_compact && may_send_compact(item.hash);
+  takes_whole_tips_ = !compact_ && item.hash == relays_.chain().tip().hash;
   if (is_compact) {
     const uint64_t nonce = salt_ ^ Reader(item.hash.bytes).get<uint64_t>();
     node_.send("cmpctblock", encode_compact(block, nonce));

@@ -84,6 +84,7 @@ class BlockSender {
   RelayPort& relays_;
   const uint64_t salt_;
   bool prefers_headers_ = false;
+  bool takes_whole_tips_ = false;  // as the last block that it was sent shows
   std::optional<CompactMode> compact_;
   std::optional<ledger::Hash> announced_;
   // The last block of a full answer to getblocks. A node asks for more only when told the tip.

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/error.h"
+#include "base/warm_heap.h"
 #include "bridge/message_stream.h"
 #include "wire/nonce_tree.h"
 
@@ -19,6 +20,10 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kRelaysTime = 2500ms;
 // A node that works answers the comparison of chains in every period.
 constexpr Duration kQuiet = 2 * BlockCollector::kComparePeriod;
+// As a peer a node is sent half as many bytes as by `submitblock`, or a hundredth. So the call
+// waits for as long as that takes on one site: to read both at once would delay the node.
+constexpr Duration kPeersHeadStart = 10ms;
+constexpr size_t kLeastBytesForHeadStart = 250'000;
 // Transactions go to the client in batches: one datagram lists 128 of them.
 constexpr Duration kBatchTime = 20ms;
 
@@ -102,6 +107,9 @@ class Coordinator::Node : public RelayPort {
     coordinator_.arrivals_.on_other_peer(block, just_now, monotonic_now(), wall_now());
   }
 
+  bool has_from_pool(const ledger::Hash& block) const override {
+    return block == coordinator_.pools_block_;
+  }
   bool has_room_to_submit(Errand errand) const override {
     return (errand == Errand::news ? coordinator_.submitted_ : coordinator_.refilled_).has_room();
   }
@@ -190,6 +198,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       is_pool_(client.pool_key.has_value()),
       send_all_transactions_(options.send_all_transactions),
       sends_templates_(is_pool_ && options.send_templates),
+      instant_templates_(options.instant_templates),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
       notifier_(options.notify, {}),
       runner_(telling(std::bind_front(&Coordinator::on_trouble, this), client), *this,
@@ -306,6 +315,7 @@ void Coordinator::tick() {
   if (auto troubles = node_troubles(); troubles != node_troubles_) {
     runner_.set_troubles(node_troubles_ = std::move(troubles));
   }
+  keep_heap_warm(4);  // A block as text, and as a message.
   ticker_.expires_after(kTick);
   ticker_.async_wait([this](boost::system::error_code) { tick(); });
 }
@@ -351,7 +361,11 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
     chain_.set_tip(entry);
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
-    for (RpcNodes::Node& node : rpc_nodes_) node.feed.on_tip(entry);
+    const ledger::BlockPtr body = chain_.body(entry.hash);
+    const bool peers_first = body && body->bytes().size() >= kLeastBytesForHeadStart &&
+                             count_nodes(&Peer::is_node) >= rpc_nodes_.size();
+    for (RpcNodes::Node& node : rpc_nodes_)
+      node.feed.on_tip(entry, peers_first ? now + kPeersHeadStart : kLongAgo);
     spdlog::info("tip {} at height {}", entry.hash.hex(), entry.height);
     own_blocks_.review(chain_);
   });
@@ -486,6 +500,7 @@ void Coordinator::update_in_step() {
 }
 
 void Coordinator::submit(ledger::BlockPtr block, Duration timeout, const Done& done) {
+  if (chain_.find(block->header().parent) != nullptr) pools_block_ = block->hash();
   submit_in(++last_id_, std::move(block), Way::pool, "pool software", done, {.timeout = timeout});
 }
 
@@ -497,6 +512,7 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   auto record = [this, source = std::move(source), done,
                  since = monotonic_now()](const client::SubmitResult& result) {
     if (!done(result)) return;
+    if (pools_block_ == result.block) pools_block_ = {};
     ++results_[result.state];
     if (result.state == State::saved) {
       const Duration took = monotonic_now() - since;

@@ -48,6 +48,7 @@ class Coordinator : private client::Listener {
   class Node;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
@@ -93,6 +94,7 @@ class Coordinator : private client::Listener {
   const bool is_pool_;
   const bool send_all_transactions_;
   const bool sends_templates_;
+  const bool instant_templates_;
   const uint64_t nonce_;
   notify::Notifier notifier_;  // Used on the client's thread.
   runner::Runner runner_;
@@ -125,13 +127,16 @@ class Coordinator : private client::Listener {
   prometheus::Histogram& lead_;
   Arrivals arrivals_;
   OwnBlocks own_blocks_;
+  ledger::Hash pools_block_;  // its latest, while that is on its way and has a known parent
   client::Counters counted_;  // at the last block
   uint64_t hidden_blocks_ = 0;
   std::map<client::SubmitResult::State, uint64_t> results_;
   uint64_t transactions_ = 0;
   std::array<uint64_t, 2> loans_{};  // by whether they were confirmed
 
-  ledger::Work noted_work_;  // Used on the client's thread.
+  // These two are used on the client's thread.
+  ledger::Work noted_work_;
+  ledger::Work early_work_;  // of the last block that a relay told of before it had stored it
   RpcNodes rpc_nodes_;
   CallRouter router_;
   AheadSender ahead_;

@@ -2,6 +2,7 @@
 #include <boost/asio/post.hpp>
 
 #include "bridge/coordinator.h"
+#include "neighbours/clock_lag.h"
 
 namespace tessera::bridge {
 namespace {
@@ -31,6 +32,19 @@ void Coordinator::on_new_tip(const NewTip& tip, Instant heard) {
   };
   if (compare_peer_ && std::ranges::none_of(own_blocks_.recent(), is_pools))
     compare_peer_->on_relays_tip(tip.hash, heard);
+}
+
+// The header stays out of the client's tree, since no relay may ever hold that block.
+void Coordinator::on_validated(const ledger::Header& header) {
+  const ledger::HeaderTree& known = runner_.headers();
+  const ledger::Entry* parent = known.find(header.parent);
+  if (!instant_templates_ || parent == nullptr || parent->work < std::max(noted_work_, early_work_))
+    return;
+  ledger::HeaderTree tree(known.params(), known.anchor_at(parent));
+  if (tree.add(header, wall_now() + neighbours::kMostClockLag) != ledger::HeaderVerdict::ok) return;
+  early_work_ = tree.best()->work;
+  boost::asio::post(io_, [this, tip = NewTip::of(*tree.best(), tree)] { router_.on_tip(tip); });
+  notifier_.on_tip_announced(*tree.best());
 }
 
 void Coordinator::on_tip_announced(const ledger::Entry& entry) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <utility>
@@ -77,9 +78,19 @@ void MessageStream::deliver() {
 void MessageStream::send(std::string_view command, ByteView payload) {
   if (backlog() > kMaxBacklogMessages * max_message_bytes_)
     throw Hangup("it does not read what it asks for");
-  append_plain(waiting_, Frame::of(magic_.value(), command, payload));
+  const bool is_prepared =
+      prepared_ && command == "block" && payload.data() == prepared_->bytes().data();
+  append_plain(waiting_,
+               is_prepared ? prepared_frame_ : Frame::of(magic_.value(), command, payload));
   append(waiting_, payload);
   if (writing_.empty()) write();
+}
+
+void MessageStream::prepare(const ledger::BlockPtr& block) {
+  asio::post(socket_.get_executor(), [self = shared_from_this(), block] {
+    self->prepared_ = block;
+    self->prepared_frame_ = Frame::of(self->magic_.value(), "block", block->bytes());
+  });
 }
 
 void MessageStream::write() {

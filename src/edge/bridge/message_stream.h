@@ -27,6 +27,7 @@ class MessageStream : public NodePort, public std::enable_shared_from_this<Messa
 
   // Throws Hangup at kMaxBacklogMessages.
   void send(std::string_view command, ByteView payload) override;
+  void prepare(const ledger::BlockPtr& block) override;
   size_t backlog() const override { return waiting_.size() + writing_.size(); }
 
  private:
@@ -44,6 +45,8 @@ class MessageStream : public NodePort, public std::enable_shared_from_this<Messa
   Handlers handlers_;
   Frame frame_;
   Bytes payload_;
+  ledger::BlockPtr prepared_;
+  Frame prepared_frame_;  // Its checksum takes longer than the node's question.
   Bytes waiting_;
   Bytes writing_;
 };

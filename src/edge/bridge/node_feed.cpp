@@ -36,7 +36,8 @@ void NodeFeed::add(const Place& place, const Waiting& waiting) {
   start();
 }
 
-void NodeFeed::on_tip(const ledger::Entry& entry) {
+void NodeFeed::on_tip(const ledger::Entry& entry, Instant from) {
+  held_until_ = from;
   tip_work_ = entry.work;
   start();
 }
@@ -243,7 +244,7 @@ asio::awaitable<void> NodeFeed::feed() {
   Instant failing_since = kNever;
   while (!waiting_.empty()) {
     const Instant now = monotonic_now();
-    const auto due = [&](const auto& each) { return std::max(due_at(each), now); };
+    const auto due = [&](const auto& each) { return std::max({due_at(each), held_until_, now}); };
     const auto next = std::ranges::min_element(waiting_, {}, due);
     const Place place = next->first;
     const auto call = out_of_turn_.find(place.second);

@@ -52,7 +52,8 @@ class NodeFeed {
 
   // Blocks that the relays have validated.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
-  void on_tip(const ledger::Entry& entry);
+  // No block goes before `from`.
+  void on_tip(const ledger::Entry& entry, Instant from = kLongAgo);
   // A pool's block, at once. Those that build on it wait for the answer. If the node does not
   // answer, or lacks the parent, it goes again whether or not a relay ever has it.
   boost::asio::awaitable<NodeVerdict> submit_now(ledger::BlockPtr block, std::string more_params);
@@ -110,6 +111,7 @@ class NodeFeed {
   size_t waiting_bytes_ = 0;
   std::map<ledger::Hash, Instant> expected_;  // Fetched and not yet given; until when it may take.
   ledger::Work tip_work_;
+  Instant held_until_ = kLongAgo;
   std::multimap<ledger::Hash, Instant> out_of_turn_;  // unanswered calls of submit_now()
   boost::circular_buffer<Taken> taken_{256};
   boost::circular_buffer<ledger::Hash> orphans_{256};

@@ -64,39 +64,16 @@ std::optional<std::string_view> block_text(const json& call) {
   return hex.get<std::string_view>();
 }
 
-// The first stretch between two quotes that is long enough for a block.
-std::string_view find_long_text(std::string_view body) {
-  for (size_t open = body.find('"'); open != std::string_view::npos;) {
-    const size_t close = body.find('"', open + 1);
-    if (close != std::string_view::npos && close - open > 2 * sizeof(ledger::Header)) {
-      return body.substr(open + 1, close - open - 1);
-    }
-    open = close;
-  }
-  return {};
-}
-
-// The JSON parser takes 13 ms over a 1.5 MB block, on its way to the relays. So it is first given
-// the body with kPlaceholder for what looks like the block. If that was right, `hex` is set.
-std::optional<json> parse_around_block(std::string_view body, std::string_view& hex) {
-  if (const std::string_view text = find_long_text(body);
-      !text.empty() && text.find('\\') == std::string_view::npos) {
-    const auto start = static_cast<size_t>(text.data() - body.data());
-    auto request = rpc::parse_json(fmt::format("{}{}{}", body.substr(0, start), kPlaceholder,
-                                               body.substr(start + text.size())));
-    const auto has_it = [](const json& call) { return block_text(call) == kPlaceholder; };
-    if (request && (has_it(*request) || std::ranges::count_if(*request, has_it) == 1)) {
-      hex = text;
-      return request;
-    }
-  }
-  return rpc::parse_json(body);
+// The position of the one call whose block is kPlaceholder.
+std::optional<size_t> holder_of_placeholder(const json& request) {
+  const auto has_it = [](const json& call) { return block_text(call) == kPlaceholder; };
+  if (has_it(request)) return 0;
+  if (!request.is_array() || std::ranges::count_if(request, has_it) != 1) return std::nullopt;
+  return std::ranges::find_if(request, has_it) - request.begin();
 }
 
 // Returns whether a node might take what the bridge refuses: the roster may be the stricter.
-bool read_block(PoolCall& call, std::string_view hex, const ledger::ChainParams& chain) {
-  ledger::ParsedBlock parsed =
-      ledger::parse_block(from_hex(hex).value_or(Bytes{}), {}, chain.witness_time);
+bool read_block(PoolCall& call, ledger::ParsedBlock parsed, const ledger::ChainParams& chain) {
   ledger::BlockPtr other_form;
   if (parsed.fault == BodyFault::wrong_witness_commitment) {
     parsed = ledger::parse_block(with_witness_nonce(parsed.refused));
@@ -154,7 +131,7 @@ void read_template_terms(PoolCall& call, const json& params) {
 }
 
 // `text` is the call as it is written.
-PoolCall read_call(const json& fields, std::string_view text, std::string_view lifted,
+PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifted,
                    const ledger::ChainParams& chain) {
   PoolCall call;
   const Written written(fields.is_object() ? text : "");
@@ -163,7 +140,11 @@ PoolCall read_call(const json& fields, std::string_view text, std::string_view l
   const json& method = member(fields, "method");
   if (method.is_string()) call.method = method;
   if (const auto hex = block_text(fields)) {
-    if (read_block(call, hex == kPlaceholder ? lifted : *hex, chain)) {
+    ledger::ParsedBlock parsed =
+        lifted != nullptr && hex == kPlaceholder
+            ? lifted->parse(chain.witness_time)
+            : ledger::parse_block(from_hex(*hex).value_or(Bytes{}), {}, chain.witness_time);
+    if (read_block(call, std::move(parsed), chain)) {
       call.for_node = written.with_only(call.method);
     }
     const auto params =
@@ -222,13 +203,32 @@ monitor::Response PoolCall::error(RpcError code, std::string_view message) const
   return to_response(version_2 ? 200 : status, std::move(body));
 }
 
-PoolRequest::PoolRequest(std::string_view body, const ledger::ChainParams& chain) {
+// The JSON parser takes 13 ms over a 1.5 MB block, on its way to the relays, and each search of the
+// text 0.15. So the body is first read with kPlaceholder for what looks like the block. That stands
+// if it was one.
+PoolRequest::PoolRequest(std::string_view body, const ledger::ChainParams& chain,
+                         ComingBlock block) {
+  block.read_on(body);
+  if (const std::string_view lifted = block.text_in(body); !lifted.empty()) {
+    const auto start = static_cast<size_t>(lifted.data() - body.data());
+    const std::string rest = fmt::format("{}{}{}", body.substr(0, start), kPlaceholder,
+                                         body.substr(start + lifted.size()));
+    if (read(rest, &block, chain)) return;
+  }
+  read(body, nullptr, chain);
+}
+
+bool PoolRequest::read(std::string_view body, ComingBlock* lifted,
+                       const ledger::ChainParams& chain) {
+  calls.clear();
+  is_batch = false;
   const auto refuse = [&](RpcError code, const std::string& message) {
     PoolCall& call = calls.emplace_back();
     call.refusal = call.error(code, message);
   };
-  std::string_view lifted;
-  const std::optional<json> request = parse_around_block(body, lifted);
+  const std::optional<json> request = rpc::parse_json(body);
+  const std::optional<size_t> holder = request ? holder_of_placeholder(*request) : std::nullopt;
+  if (lifted != nullptr && !holder) return false;
   if (!request) {
     refuse(RpcError::not_json,
            fmt::format("The request must be JSON, with at most {} levels and {} values",
@@ -243,6 +243,7 @@ PoolRequest::PoolRequest(std::string_view body, const ledger::ChainParams& chain
       calls.push_back(read_call(request->at(calls.size()), text, lifted, chain));
     }
   }
+  return holder && *holder < calls.size() && calls[*holder].block != nullptr;
 }
 
 monitor::Response PoolRequest::join(std::vector<monitor::Response> answers) const {

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bridge/coming_block.h"
 #include "bridge/node_rpc.h"
 #include "client/client.h"
 
@@ -57,13 +58,20 @@ struct PoolCall {
 struct PoolRequest {
   static constexpr size_t kMostCalls = 1000;
 
-  // Takes untrusted text. What cannot be read becomes one refused call.
-  PoolRequest(std::string_view body, const ledger::ChainParams& chain);
+  // Takes untrusted text. What cannot be read becomes one refused call. `block` may have read some
+  // of it.
+  PoolRequest(std::string_view body, const ledger::ChainParams& chain,
+              ComingBlock block = ComingBlock());
   // The whole answer, from one for each call.
   monitor::Response join(std::vector<monitor::Response> answers) const;
 
   bool is_batch = false;
   std::vector<PoolCall> calls;
+
+ private:
+  // Returns whether `lifted`, which has been taken out of the body, is a call's block. It may be
+  // null.
+  bool read(std::string_view body, ComingBlock* lifted, const ledger::ChainParams& chain);
 };
 
 }  // namespace tessera::bridge

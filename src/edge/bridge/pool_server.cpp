@@ -28,6 +28,15 @@ bool is_for_mining(std::string_view method) {
   return std::ranges::count(kMethods, method) > 0;
 }
 
+ComingBlock& block_in(std::any& notes, size_t expected) {
+  if (!notes.has_value()) notes = std::make_shared<ComingBlock>(expected);
+  return *std::any_cast<std::shared_ptr<ComingBlock>&>(notes);
+}
+
+void preview(std::string_view body, size_t expected, std::any& notes) {
+  block_in(notes, expected).read_on(body);
+}
+
 monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::Endpoint& address,
                                  const std::filesystem::path& credentials) {
   if (credentials.empty() && !is_loopback(address)) {
@@ -36,7 +45,7 @@ monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::E
   }
   constexpr size_t kEnvelopeBytes = 65'536;
   return {2 * size_t{chain.max_block_bytes} + kEnvelopeBytes, PoolServer::kLongestCall,
-          credentials.empty() ? "" : rpc::read_authorization(credentials)};
+          credentials.empty() ? "" : rpc::read_authorization(credentials), preview};
 }
 
 }  // namespace
@@ -52,8 +61,9 @@ struct PoolServer::Gift {
 
 // One request, until it is answered and the node has had its calls.
 struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
-  Exchange(std::string_view body, const ledger::ChainParams& chain, asio::io_context& io)
-      : request(body, chain), bytes(body.size()), overdue(io), news(io) {}
+  Exchange(std::string_view body, ComingBlock block, const ledger::ChainParams& chain,
+           asio::io_context& io)
+      : request(body, chain, std::move(block)), bytes(body.size()), overdue(io), news(io) {}
 
   bool has_block() const {
     return std::ranges::any_of(request.calls, [](auto& call) { return call.block != nullptr; });
@@ -106,7 +116,9 @@ PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
 
 // On the server's thread, so that parsing delays no node.
 void PoolServer::receive(monitor::Request request, monitor::Reply reply) {
-  auto exchange = std::make_shared<Exchange>(std::exchange(request.body, {}), chain_, io_);
+  auto exchange = std::make_shared<Exchange>(std::exchange(request.body, {}),
+                                             std::move(block_in(request.notes, 0)), chain_, io_);
+  request.notes.reset();
   exchange->head = std::move(request);
   exchange->reply = std::move(reply);
   asio::post(io_, [this, exchange = std::move(exchange)] { start(exchange); });

@@ -30,6 +30,8 @@ class NodePort {
  public:
   virtual ~NodePort() = default;
   virtual void send(std::string_view command, ByteView payload) = 0;
+  // The node is about to ask for all of it.
+  virtual void prepare(const ledger::BlockPtr& /*block*/) {}
   // Bytes given to send() that the node has not taken yet.
   virtual size_t backlog() const = 0;
 };
@@ -49,6 +51,8 @@ class RelayPort {
   virtual void fetch(const ledger::Hash& block) = 0;
   // Asks for the headers below the root of chain(). If there are any, Peer::on_root follows.
   virtual void reach_back() = 0;
+  // Whether pool software has given the bridge this block, which is on its way to the relays.
+  virtual bool has_from_pool(const ledger::Hash& /*block*/) const { return false; }
   // All nodes together, gone ones too, may have only so much on its way to the relays.
   virtual bool has_room_to_submit(Errand errand) const = 0;
   // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.

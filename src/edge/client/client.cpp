@@ -21,6 +21,7 @@
 #include "neighbours/clock_lag.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/dispatch.h"
+#include "wire/validated.h"
 
 namespace tessera::client {
 namespace {
@@ -352,6 +353,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         submitter_.on_receipt(message.receipt, now);
         neighbours_.on_receipt(message.receipt, now);
       },
+      [&](const wire::Validated& word) { context_.listener.on_validated(word.header); },
       [&](const wire::Voucher& voucher) { contact.on_voucher(sealed, voucher); },
       [&](const wire::TxWant& want) { transactions_.on_want(want, now); });
 }

@@ -49,6 +49,9 @@ class Listener {
   // A relay has validated a block with more work than any announced or held before. Its header is
   // checked and has joined the tree; its body has not come yet. A pool can start to mine on it.
   virtual void on_tip_announced(const ledger::Entry& /*entry*/) {}
+  // A relay tells a pool that it has validated this block, and is storing it: see wire/validated.h.
+  // Nothing of the header is checked, and it may be old news.
+  virtual void on_validated(const ledger::Header& /*header*/) {}
   // The tip moved to a held block with strictly more work. Its ancestors normally come first; when
   // they take over two seconds, the tip goes ahead.
   virtual void on_tip(const ledger::Entry& /*entry*/) {}

@@ -70,6 +70,10 @@ void Reporter::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   later([this, block, &entry] { listener_.on_block(block, entry); });
 }
 
+void Reporter::on_validated(const ledger::Header& header) {
+  if (at_once()) listener_.on_validated(header);
+}
+
 void Reporter::on_tip_announced(const ledger::Entry& entry) {
   // The rest of this step may rebuild the whole block, and miners wait.
   if (at_once()) return listener_.on_tip_announced(entry);

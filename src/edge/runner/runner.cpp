@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
-#include "base/spare_bytes.h"
+#include "base/warm_heap.h"
 #include "runner/hidden_addresses.h"
 #include "runner/reporter.h"
 #include "runner/sockets.h"
@@ -200,10 +200,7 @@ class Runner::Impl : public Reporter {
     has_news_ ? take_snapshot() : renew_diagnosis();  // Before the listener hears of it.
     flush(monotonic_now());
     for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
-    for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front()) {
-      mempool_.remove_mined(*recent_blocks_.front());
-    }
-    keep_spare_bytes();
+    keep_heap_warm(2);
     sockets_.wait(std::min(deadline, housekeeping_due_));
   }
 
@@ -225,6 +222,8 @@ class Runner::Impl : public Reporter {
 
   void keep_house() {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
+    for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front())
+      mempool_.remove_mined(*recent_blocks_.front());
     if (state_) {
       client::Memory memory = client_.memory();
       if (!options_.follow) memory.record = state_->memory().record;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/warm_heap.h"
 #include "daemon/feed_link.h"
 #include "daemon/front_status.h"
 #include "daemon/pages.h"
@@ -38,6 +39,7 @@ class FrontDaemon {
       watched_ = {link_->watch(), {mailbox_.descriptor(), POLLIN}};
       for (const Input& input : inputs_)
         watched_.push_back({has_room(input, now) ? input.socket : -1, POLLIN});
+      keep_heap_warm(4);  // A block, and its stripes.
       wait_until(next, watched_);
       if ((watched_[kLink].revents & ~POLLOUT) != 0) link_->read(monotonic_now());
       for (size_t i = 0; i < inputs_.size(); ++i) {

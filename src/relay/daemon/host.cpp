@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/warm_heap.h"
 #include "config/kept_roster.h"
 #include "daemon/signed_roster.h"
 #include "overview/record.h"
@@ -30,6 +31,7 @@ Bytes read_overview(const std::filesystem::path& data_dir) try {
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
            int editions_file, Opening& opening)
     : config_(config),
+      mailbox_(mailbox),
       id_(config.id),
       data_dir_(config.data_dir),
       editions_file_(editions_file),
@@ -64,6 +66,13 @@ void Host::stop_workers() {
   for (daemon::Worker& worker : workers_) worker.stop();
   witness_.stop();
   candidate_writer_.stop();
+}
+
+// A block's coins and their tables take five times its size.
+void Host::keep_heaps_warm() {
+  if (!keep_heap_warm(2)) return;
+  run(Worker::validation, [] { keep_heap_warm(6); }, [](Instant) {});
+  run(Worker::archive, [] { keep_heap_warm(2); }, [](Instant) {});
 }
 
 void Host::copy_floor(const Bytes& record, const std::function<void()>& done) {

@@ -22,8 +22,11 @@ class Host final : public slowpath::Host {
        int editions_file, Opening& opening);
 
   void run(Worker worker, std::function<void()> work, Callback done) override;
+  void post(const Callback& news) override { mailbox_.post(news); }
   // Call it before destroying anything that a job refers to.
   void stop_workers();
+  // Of the calling thread, and of the workers on a block's way: see base/warm_heap.h.
+  void keep_heaps_warm();
 
   void on_given(const ledger::Hash& block, Instant last_byte) override;
   void on_held(const ledger::Entry& entry) override;
@@ -55,6 +58,7 @@ class Host final : public slowpath::Host {
              Duration ago = {});
 
   const settings::RelayConfig& config_;  // A reload replaces it.
+  Mailbox& mailbox_;
   wire::RelayId id_;
   std::filesystem::path data_dir_;
   int editions_file_;

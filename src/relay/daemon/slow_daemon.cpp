@@ -95,6 +95,7 @@ class SlowDaemon {
       watched_ = {{signals_.get(), POLLIN}, {mailbox_.descriptor(), POLLIN}};
       for (const int socket : mesh_sockets_) watched_.push_back({socket, POLLIN});
       feeds_.flush(watched_, monotonic_now());
+      host_.keep_heaps_warm();
       wait_until(next, watched_);
       for (size_t local = 0; local < mesh_sockets_.size(); ++local) {
         if (watched_[kFirstMeshWatch + local].revents != 0) drain_mesh(local);

@@ -8,12 +8,10 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "base/error.h"
-#include "base/spare_bytes.h"
 
 namespace tessera::daemon {
 
 void wait_until(Instant next, std::span<pollfd> watched) {
-  keep_spare_bytes();
   const Instant now = monotonic_now();
   const Duration wait = std::max(next, now) - now;
   const timespec timeout{wait / 1s, (wait % 1s).count()};

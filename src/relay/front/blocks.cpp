@@ -1,14 +1,14 @@
 #include "front/blocks.h"
 
-#include "base/spare_bytes.h"
+#include "ledger/block_stream.h"
 
 namespace tessera::front {
 
 void Blocks::add(const feed::Block& block) {
-  Bytes bytes = bytes_for_block(block.bytes.size());
-  copy_bytes(block.bytes, bytes);
+  ledger::BlockStream stream;
+  stream.append(block.bytes);
   // Whether it may lack witnesses is for the slow path to judge.
-  const ledger::BlockPtr parsed = ledger::parse_block(std::move(bytes), {}, UINT32_MAX).block;
+  const ledger::BlockPtr parsed = stream.finish(UINT32_MAX).block;
   assert(parsed);
   if (blocks_.size() == feed::kBlocksAtHand) blocks_.pop_back();
   blocks_.push_front(std::make_shared<transfer::PreparedBlock>(parsed));

@@ -68,8 +68,9 @@ transfer::SendPlanPtr PushPlans::ordinary(const wire::Subscribe& terms) {
   }
   plan->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
   // What few had sent to the relay, the client will lack too. If most of the block was news, that
-  // says more about the relay's mempool than about the client's.
-  if (tip_.novel.bytes() < info.body_bytes / 2) {
+  // says more about the relay's mempool than about the client's. But a pool that asks for more
+  // than a node may would rather be sent it than wait a round trip.
+  if (tip_.novel.bytes() < info.body_bytes / 2 || terms.body_datagrams > kMostNodeDatagrams) {
     plan->add(Part::body, transfer::RangeSet(tip_.novel).take_front(budget, SIZE_MAX));
     plan->add_repair(Part::body,
                      transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));

@@ -14,6 +14,8 @@
 
 namespace tessera::front {
 
+inline constexpr uint16_t kMostNodeDatagrams = 324;
+
 // The pages must not catch up while this lasts.
 class PushPlans {
  public:

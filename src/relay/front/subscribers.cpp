@@ -10,7 +10,6 @@ using fastpath::Order;
 
 // Addresses under one key: its sites, and for a subscription's life the ports that they have left.
 constexpr size_t kSitesPerPool = 64;
-constexpr uint16_t kMostNodeDatagrams = 324;
 constexpr uint16_t kMostPoolDatagrams = 1296;
 // Pushes to nodes leave this much of the port to pools' requests and to polls.
 constexpr double kNodeShare = 0.85;

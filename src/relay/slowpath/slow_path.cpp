@@ -3,6 +3,7 @@
 #include "slowpath/clients/announcer.h"
 #include "slowpath/clients/archive.h"
 #include "slowpath/clients/attester.h"
+#include "slowpath/clients/early_word.h"
 #include "slowpath/clients/header_service.h"
 #include "slowpath/clients/listing.h"
 #include "slowpath/clients/pool_watch.h"
@@ -118,6 +119,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
     tip_moved_ = now;
     archive_.warm_cache();
   }
+  void on_valid(const Entry& entry, Instant now) override {
+    if (announcer_.current()) early_word_.tell(entry.header, now);
+  }
   void on_invalid(const Hash& hash, std::string_view reason) override;
   void on_body_unknown(const Hash& hash) override {
     body_votes_.ask_about(*quarantine_.find(hash));
@@ -169,6 +173,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Listing listing_{context_};
   Attester attester_{context_};
   PoolWatch pools_;
+  EarlyWord early_word_{context_};
   Certifier certifier_{context_, inventory_, mesh_};
   RosterWatch roster_watch_{context_, mesh_};
   RosterCensus census_{context_.roster(), context_.limits.subscribers};
@@ -246,6 +251,11 @@ bool SlowPath::Impl::is_costly_repeat(const wire::Sealed& sealed, const wire::Pa
 bool SlowPath::Impl::from_anyone(const wire::Sealed& sealed, const fastpath::Sender& sender,
                                  wire::Channel& channel, Instant now) {
   if (sealed.type() == Type::upload) {
+    CutThrough& cut_through = intake_.cut_through();
+    if (sender.kind == SenderKind::pool) cut_through.on_pool_upload(sender.session, sealed.payload);
+    if (sender.kind == SenderKind::peer &&
+        cut_through.on_peer_upload(sealed.payload, splits_.named_by(SenderKind::pool), now))
+      return true;
     return splits_.named_by(sender.kind).take(sealed.envelope.id, sealed.payload) ||
            fetcher_.on_data(sealed.payload, now);
   }
@@ -301,6 +311,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
           [&](const wire::Subscribe& /*terms*/) {
             census_.on_subscribe(channel, now);
             if (pool) pools_.probe(sender->member, channel, now);
+            if (pool) early_word_.on_subscribe(channel, now);
           },
           [&](const wire::Enlist& enlist) {
             if (!pool) listing_.on_enlist(channel, enlist, now);
@@ -402,6 +413,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             Mesh::on_notice(peer, notice);
           },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },
+          [&](const wire::PassedOffer& offer) {
+            intake_.on_passed_offer(*sender, peer, offer, now);
+          },
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) {
             tracker_.on_description(peer.id, answer, now);
@@ -436,6 +450,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   }
 
   // In the order of a block's way through the relay, so that each step follows in the same call.
+  if (intake_.cut_through().advance(now)) return now;
   tracker_.advance(now, context_.block_clock);
   early_checks_.advance();
   Instant next = body_votes_.advance(now);

@@ -51,6 +51,8 @@ class Host {
   // is called from inside run(), nor after the slow path is destroyed.
   virtual void run(Worker worker, std::function<void()> work,
                    std::function<void(Instant now)> done) = 0;
+  // From inside a job: runs `news` as it will run `done`, and before that. A host may leave it out.
+  virtual void post(const std::function<void(Instant now)>& /*news*/) {}
 
   // Milestones, for logs, traces and checkers.
   virtual void on_given(const ledger::Hash& /*block*/, Instant /*last_byte*/) {}

@@ -56,6 +56,7 @@ class Chain::Impl {
         held(log, params, read_old_headers(records, read_base(params), readers), readers),
         coins(images, held, readers, options),
         workers(options.threads),
+        writer(std::min(options.threads, 2U)),
         background(std::max(options.threads, 1U) - 1, kBackgroundNiceness),
         signatures(workers, background, options.signature_cache),
         opened(recover()),
@@ -85,7 +86,8 @@ class Chain::Impl {
   }
 
   Outcome accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
-                 const std::stop_token& interrupt, bool vouched) {
+                 const std::stop_token& interrupt, bool vouched,
+                 const std::function<void()>& on_valid) {
     if (const Entry* entry = held.find(block->hash())) {
       if (options.validator && block->witnesses_in_doubt(held.params().witness_time)) {
         if (auto refusal = ask_validator(*block, entry->parent, vouched)) return *refusal;
@@ -103,11 +105,19 @@ class Chain::Impl {
     const Entry* parent = held.find_or_base(block->header().parent);
     if (!parent) return refuse_orphan(*block);
     if (auto refusal = check_header_and_size(*block)) return *refusal;
-    if (!options.validator) return validate_and_store(block, parent, note, state, interrupt);
+    if (!options.validator)
+      return validate_and_store(block, parent, note, state, interrupt, on_valid);
 
     if (auto refusal = ask_validator(*block, parent, vouched)) return *refusal;
+    if (on_valid) on_valid();
     log.begin_block(block->bytes());
     return accepted(block, commit(*block, note, std::nullopt, state));
+  }
+
+  void look_ahead(const ledger::Block& block) {
+    const std::lock_guard lock(writing);
+    const Entry* parent = held.best();
+    if (!options.validator && parent->hash == block.header().parent) find_coins(block, parent, {});
   }
 
   // No block of the run is held until all are synced, so each sees those before it by their layers.
@@ -201,6 +211,8 @@ class Chain::Impl {
   HeldBlocks held;
   CoinState coins;
   Workers workers;
+  // Always the same thread writes beside the validation, since its memory has been touched.
+  Workers writer;
   // One thread fewer: even behind a nice thread, one that wakes for a datagram waits milliseconds.
   Workers background;
   SignatureChecker signatures;
@@ -293,42 +305,55 @@ class Chain::Impl {
     return searches_.back().second;
   }
 
-  // Nothing if it was interrupted.
-  std::optional<ledger::CheckedBlock> check_spending(const ledger::Block& block,
-                                                     const Entry* parent,
-                                                     const std::stop_token& interrupt) {
+  // Null if it was interrupted.
+  const ledger::CoinSet* find_coins(const ledger::Block& block, const Entry* parent,
+                                    const std::stop_token& interrupt) {
     keep_up();
     CoinState::Search& search = search_for(block, parent);
     bool finished = false;
     coins.mending(parent, [&] { finished = coins.run(search, interrupt); });
-    if (!finished) return std::nullopt;
-    return ledger::check_spending(block, held.context_after(parent), held.params(), search.found);
+    return finished ? &search.found : nullptr;
+  }
+
+  std::optional<ledger::CheckedBlock> check_spending(const ledger::Block& block,
+                                                     const Entry* parent,
+                                                     const std::stop_token& interrupt) {
+    const ledger::CoinSet* found = find_coins(block, parent, interrupt);
+    if (found == nullptr) return std::nullopt;
+    return ledger::check_spending(block, held.context_after(parent), held.params(), *found);
   }
 
   Outcome validate_and_store(const ledger::BlockPtr& block, const Entry* parent, ByteView note,
-                             std::optional<ByteView> state, const std::stop_token& interrupt) {
+                             std::optional<ByteView> state, const std::stop_token& interrupt,
+                             const std::function<void()>& on_valid) {
     // Taking a write back needs a sync, which a block that gives way must not make others wait for.
     const bool writes_early = !interrupt.stop_possible();
     std::optional<ledger::CheckedBlock> checked;
-    std::vector<size_t> unseen;
-    workers.both([&] { checked = check_spending(*block, parent, interrupt); },
-                 [&] {
-                   if (writes_early) log.begin_block(block->bytes());
-                   unseen = signatures.unseen(*block);
-                 });
-    std::optional violation = checked ? std::optional(checked->violation) : std::nullopt;
-    if (violation == Violation::none)
-      violation = signatures.check(*block, *checked, unseen, interrupt);
-    if (!violation) return {.reason = "a block on the tip came first", .interrupted = true};
+    std::optional<Violation> violation;
+    writer.both(
+        [&] {
+          checked = check_spending(*block, parent, interrupt);
+          if (!checked) return;
+          violation =
+              checked->violation != Violation::none
+                  ? checked->violation
+                  : signatures.check(*block, *checked, signatures.unseen(*block), interrupt);
+        },
+        [&] {
+          if (writes_early) log.begin_block(block->bytes());
+        });
+    if (!checked || !violation)
+      return {.reason = "a block on the tip came first", .interrupted = true};
     if (violation != Violation::none) {
       log.abandon();
       return invalid(to_string(*violation));
     }
+    if (on_valid) on_valid();
     if (!writes_early) log.begin_block(block->bytes());
     Commit stored;
     LayerPtr layer;
     // The layer first, and so on this thread: spread over malloc's arenas, each would keep some.
-    workers.both(
+    writer.both(
         [&] {
           layer = std::make_shared<CoinLayer>(checked->change, parent->height + 1,
                                               block->bytes().size());
@@ -409,13 +434,14 @@ bool Chain::holds(const ledger::Hash& hash) const {
 }
 
 Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optional<ByteView> state,
-                      const std::stop_token& interrupt, bool vouched) {
+                      const std::stop_token& interrupt, bool vouched,
+                      const std::function<void()>& on_valid) {
   std::optional<Busy::Spell> accepting;
   if (!interrupt.stop_possible()) accepting.emplace(impl_->accepting);
   try {
     Outcome outcome;
     impl_->write([&] {
-      outcome = impl_->accept(block, note, state, interrupt, vouched);
+      outcome = impl_->accept(block, note, state, interrupt, vouched, on_valid);
       if (outcome.block) impl_->housekeeper.after_block();
     });
     return outcome;
@@ -423,6 +449,13 @@ Outcome Chain::accept(const ledger::BlockPtr& block, ByteView note, std::optiona
     const std::lock_guard lock(impl_->writing);
     impl_->housekeeper.after_disk_error(dynamic_cast<const DiskFull*>(&error) != nullptr);
     return unavailable(error.what());
+  }
+}
+
+void Chain::look_ahead(const ledger::Block& block) {
+  try {
+    impl_->look_ahead(block);
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): accept() tries again.
   }
 }
 

@@ -171,9 +171,16 @@ class Chain {
   //
   // `vouched`: relays have validated these very bytes. That settles a verdict of `body_unknown`,
   // and no other.
+  //
+  // `on_valid` is called when a new block has passed validation, before it is durable.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt,
-                 const std::stop_token& interrupt = {}, bool vouched = false);
+                 const std::stop_token& interrupt = {}, bool vouched = false,
+                 const std::function<void()>& on_valid = nullptr);
+
+  // Looks up the coins of a block that accept() is about to be given, which then goes on from
+  // there. It leaves any trouble to that.
+  void look_ahead(const ledger::Block& block);
 
   // For catching up: validates new blocks that each build on the one before, and makes them durable
   // with one fsync. It stops short of the first that it cannot take, for which accept() gives the

@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "ledger/hash.h"
+#include "ledger/block.h"
 #include "store/recent_set.h"
 
 namespace tessera::store {
@@ -29,6 +29,15 @@ class SignatureCache {
   bool contains(const ledger::Hash& wtxid) const {
     const std::lock_guard lock(mutex_);
     return wtxids_.find(wtxid) != nullptr;
+  }
+  // The positions of the block's other transactions, after the coinbase.
+  std::vector<size_t> unseen(const ledger::Block& block) const {
+    const std::lock_guard lock(mutex_);
+    std::vector<size_t> unseen;
+    for (size_t index = 1; index < block.transactions().size(); ++index) {
+      if (wtxids_.find(block.transactions()[index].wtxid) == nullptr) unseen.push_back(index);
+    }
+    return unseen;
   }
   // In place of a check: adds it, if the shared cache has it.
   bool borrow(const ledger::Hash& wtxid) {

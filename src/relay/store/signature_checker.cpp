@@ -40,12 +40,7 @@ std::optional<Violation> SignatureChecker::verify(Workers& workers, ByteView tx,
 }
 
 std::vector<size_t> SignatureChecker::unseen(const ledger::Block& block) const {
-  const std::vector<ledger::BlockTx>& transactions = block.transactions();
-  std::vector<size_t> unseen;
-  for (size_t index = 1; index < transactions.size(); ++index) {
-    if (!cache_->contains(transactions[index].wtxid)) unseen.push_back(index);
-  }
-  return unseen;
+  return cache_->unseen(block);
 }
 
 std::optional<Violation> SignatureChecker::check(const ledger::Block& block,

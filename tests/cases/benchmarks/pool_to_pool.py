@@ -13,7 +13,6 @@ import argparse
 import gc
 import http.client
 import json
-import os
 import random
 import socket
 import statistics
@@ -23,6 +22,7 @@ import time
 
 from kit import chain
 from kit.bridges import save
+from kit.disks import SLOW, slow_syncs
 from kit.harness import (
     DIR,
     ROSTER,
@@ -54,15 +54,6 @@ flags.add_argument("--node-ms", type=int, default=0, help="a pool's node takes s
 flags.add_argument("--instant-templates", action="store_true")
 ASKED, COLUMNS = flags.parse_args(), ["hashblock", "rawblock", "B node", "template"]
 MINED, PUBLISHED, SEEN, NEWS = {}, {}, {}, threading.Condition()
-SLOW_SYNC = """#include <sys/syscall.h>
-#include <unistd.h>
-static int slowly(int call, int fd) {{
-  if (access("{}", F_OK) == 0) usleep({});
-  return syscall(call, fd);
-}}
-int fsync(int fd) {{ return slowly(SYS_fsync, fd); }}
-int fdatasync(int fd) {{ return slowly(SYS_fdatasync, fd); }}
-"""
 
 
 def note(what, block):
@@ -170,14 +161,12 @@ def time_block(nodes, tip, txs, percent):
 def main():
     prefix, rounds = funded_chain(102, ASKED.bytes)
     MINED.update({block.hash: block.raw for block in prefix})
-    (DIR / "slow.c").write_text(SLOW_SYNC.format(DIR / "slow", 1000 * ASKED.sync_ms))
-    sh(f"cc -shared -fPIC -o {DIR}/slow.so {DIR}/slow.c")
-    env = {**os.environ, "LD_PRELOAD": f"{DIR}/slow.so"}
+    env = slow_syncs(ASKED.sync_ms / 1000)
     start_relays(env)
     assert save(prefix).returncode == 0
     nodes = [start_pool(i, prefix, env) for i in range(2)]
     subscribe(8701, on_published)
-    (DIR / "slow").touch()
+    SLOW.touch()
     gc.disable()
     sys.setswitchinterval(0.0002)
     tip, _ = time_block(nodes, prefix[-1], next(rounds), ASKED.ahead[0])

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "ledger/block_stream.h"
 #include "ledger/merkle.h"
 #include "miner/assembly.h"
 
@@ -50,10 +51,14 @@ TEST_F(Body, EveryWholeTransactionIsFoundInAPiece) {
 
 TEST_F(Body, GuessesAtItsTransactionsChangeNoResult) {
   const miner::Mined mined = mine(10'000);
-  std::vector<TxPtr> likely = miner::loose_transactions(*mined.block);
-  likely.insert(likely.begin(), nullptr);
-  std::swap(likely[1], likely[2]);
-  likely.pop_back();
+  const std::span places = mined.block->transactions();
+  std::vector<TxPtr> loose = miner::loose_transactions(*mined.block);
+  std::swap(loose[0], loose[1]);
+  Guesses likely;
+  likely.add(places[8].offset, *mined.block, places.subspan(8, places.size() - 9));
+  for (size_t i = 0; i < 6; ++i) likely.add(places[i + 1].offset, loose[i]);
+  likely.add(places[7].offset - 1, *mined.block, places);
+  likely.add(UINT32_MAX, loose[3]);
 
   const BlockPtr block = parse_block(mined.bytes, likely).block;
   ASSERT_TRUE(block);
@@ -64,6 +69,30 @@ TEST_F(Body, GuessesAtItsTransactionsChangeNoResult) {
     Bytes changed = mined.bytes;
     changed[index] ^= 1;
     ASSERT_FALSE(parse_block(changed, likely).block) << index;
+  }
+}
+
+TEST(BlockStream, GivesWhatParsingAllAtOnceDoes) {
+  miner::Miner miner(ChainParams::regtest(), {.block_bytes = 250'000});
+  const miner::Mined mined = miner.mine({.bytes = 250'000});
+  ASSERT_GT(mined.block->transactions().size(), 2 * kSubtreeLeaves);
+  std::vector<Bytes> bodies{mined.bytes, {mined.bytes.begin(), mined.bytes.end() - 1}};
+  for (size_t at = sizeof(Header); at < mined.bytes.size(); at += at / 8) {
+    bodies.push_back(mined.bytes);
+    bodies.back()[at] ^= 1;
+  }
+  for (size_t piece = 1; const Bytes& body : bodies) {
+    BlockStream stream;
+    for (size_t at = 0; at < body.size(); at += piece)
+      stream.append(ByteView(body).subspan(at, std::min(piece, body.size() - at)));
+    const ParsedBlock parsed = stream.finish();
+    ASSERT_EQ(parsed.fault, parse_block(body).fault) << piece;
+    ASSERT_EQ(parsed.block != nullptr, body == mined.bytes);
+    if (parsed.block) {
+      EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(parsed.block->transactions())),
+                                     std::as_bytes(std::span(mined.block->transactions()))));
+    }
+    piece += 997;
   }
 }
 
@@ -130,14 +159,14 @@ TEST(Merkle, MatchesBitcoin) {
 }
 
 TEST(Merkle, LargeTreesMatchThoseMadeLevelByLevel) {
-  for (const size_t count : {255, 256, 257, 258, 511, 512, 513, 768, 1025, 4097}) {
+  for (const size_t count : {1, 2, 3, 5, 255, 256, 257, 258, 511, 512, 513, 768, 1025, 4097}) {
     std::vector<Hash> leaves(count);
     for (size_t i = 0; i < count; ++i) leaves[i] = sha256(bytes_of(i));
     std::vector<Hash> level = leaves;
     while (level.size() > 1) {
       if (level.size() % 2 != 0) level.push_back(level.back());
       for (size_t i = 0; i < level.size(); i += 2)
-        level[i / 2] = merkle_parent(level[i], level[i + 1]);
+        level[i / 2] = sha256d({level[i].bytes, level[i + 1].bytes});
       level.resize(level.size() / 2);
     }
     EXPECT_EQ(merkle_root(leaves).root, level[0]) << count;

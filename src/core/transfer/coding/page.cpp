@@ -36,8 +36,12 @@ ledger::BlockPtr make_page(std::span<const ledger::TxPtr> transactions) {
   Bytes body;
   append_plain(body, header_of(ledger::merkle_root(std::move(txids)).root));
   append_compact_size(body, all.size());
-  for (const ledger::TxPtr& transaction : all) append(body, transaction->bytes());
-  return ledger::parse_block(std::move(body), all).block;
+  ledger::Guesses known;
+  for (const ledger::TxPtr& transaction : all) {
+    known.add(body.size(), transaction);
+    append(body, transaction->bytes());
+  }
+  return ledger::parse_block(std::move(body), known).block;
 }
 
 wire::PageInfo page_info(const wire::BlockInfo& info) {

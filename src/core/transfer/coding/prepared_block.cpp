@@ -1,18 +1,15 @@
 #include "transfer/coding/prepared_block.h"
 
-#include "base/workers.h"
 #include "transfer/coding/repair.h"
 #include "transfer/coding/sketch.h"
 
 namespace tessera::transfer {
 
 wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes) {
-  wire::BlockInfo info{.header = Reader(body).get<ledger::Header>(),
-                       .body_bytes = static_cast<uint32_t>(body.size()),
-                       .sketch_bytes = static_cast<uint32_t>(sketch_bytes)};
-  spread(wire::kSegments, body.size(),
-         [&](size_t i) { info.digests[i] = segment_digest(body, i); });
-  return info;
+  return {.header = Reader(body).get<ledger::Header>(),
+          .body_bytes = static_cast<uint32_t>(body.size()),
+          .sketch_bytes = static_cast<uint32_t>(sketch_bytes),
+          .digests = segment_digests(body)};
 }
 
 PreparedBlock::PreparedBlock(ledger::BlockPtr block, Split split)

@@ -14,13 +14,14 @@ class Numbering {
   }
 
   // The bytes of `count` transactions from `first` on, as far as they lie in one page. Both move on
-  // past them. Empty if there are none.
-  ByteView take(uint64_t& first, uint64_t& count) const {
+  // past them. Empty if there are none. They are added to `noted` as being at `place`.
+  ByteView take(uint64_t& first, uint64_t& count, uint32_t place, ledger::Guesses& noted) const {
     const auto end = std::ranges::upper_bound(ends_, first);
     if (end == ends_.end()) return {};
     const ledger::Block& page = *pages_[end - ends_.begin()];
     const auto taken =
         std::span(page.transactions()).last(*end - first).first(std::min(count, *end - first));
+    noted.add(place, page, taken);
     first += taken.size();
     count -= taken.size();
     const uint32_t offset = taken.front().offset;
@@ -97,7 +98,7 @@ std::optional<Recipe> parse_recipe(const wire::BlockInfo& info, ByteView bytes,
   };
   uint64_t next = 0;
   const auto refer = [&](uint64_t count) {
-    while (count > 0 && in.ok()) put(numbering.take(next, count));
+    while (count > 0 && in.ok()) put(numbering.take(next, count, offset, recipe.from_pages));
   };
   while (!in.rest().empty()) {
     const uint64_t step = read_varint(in);

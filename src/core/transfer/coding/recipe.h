@@ -50,6 +50,7 @@ struct Recipe {
   };
   std::vector<Piece> pieces;
   std::vector<Sketch::Slot> slots;
+  ledger::Guesses from_pages;
 };
 
 // The pages that it refers to; nothing unless the stock has them.

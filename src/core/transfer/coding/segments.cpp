@@ -1,10 +1,19 @@
 #include "transfer/coding/segments.h"
 
-#include "wire/networks.h"
+#include "ledger/hash_batch.h"
 
 namespace tessera::transfer {
+namespace {
 
-// Within its network, an IPv4 host is told by its last byte, and an IPv6 one by its /64.
+ByteView segment(ByteView body, size_t index) {
+  const Range range = segment_range(static_cast<uint32_t>(body.size()), index);
+  return body.subspan(range.begin, range.size());
+}
+
+uint64_t digest_of(const ledger::Hash& hash) { return Reader(hash.bytes).get<uint64_t>(); }
+
+}  // namespace
+
 Range segment_range(uint32_t body_bytes, size_t index) {
   const auto edge = [&](size_t i) {
     return static_cast<uint32_t>(body_bytes * i / wire::kSegments);
@@ -13,8 +22,17 @@ Range segment_range(uint32_t body_bytes, size_t index) {
 }
 
 uint64_t segment_digest(ByteView body, size_t index) {
-  const Range range = segment_range(static_cast<uint32_t>(body.size()), index);
-  return Reader(ledger::sha256(body.subspan(range.begin, range.size())).bytes).get<uint64_t>();
+  return digest_of(ledger::sha256(segment(body, index)));
+}
+
+std::array<uint64_t, wire::kSegments> segment_digests(ByteView body) {
+  std::array<ByteView, wire::kSegments> segments;
+  for (size_t i = 0; i < segments.size(); ++i) segments[i] = segment(body, i);
+  std::array<ledger::Hash, wire::kSegments> hashes;
+  ledger::sha256_each(segments, hashes);
+  std::array<uint64_t, wire::kSegments> digests{};
+  std::ranges::transform(hashes, digests.begin(), digest_of);
+  return digests;
 }
 
 Segments segments_of(uint32_t body_bytes, Range range) {

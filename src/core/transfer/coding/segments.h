@@ -23,6 +23,7 @@ void for_each_segment(Segments segments, Visit visit) {
 // The bytes that BlockInfo::digests[index] covers. The last ones of a tiny block are empty.
 Range segment_range(uint32_t body_bytes, size_t index);
 uint64_t segment_digest(ByteView body, size_t index);
+std::array<uint64_t, wire::kSegments> segment_digests(ByteView body);
 
 // The segments that hold any of these bytes, which lie within the body.
 Segments segments_of(uint32_t body_bytes, Range range);

@@ -53,6 +53,12 @@ std::vector<uint64_t> short_ids(const ledger::Hash& block, std::span<const ledge
   return ids;
 }
 
+std::vector<uint64_t> short_ids(const ledger::Hash& block, const ledger::Block& source) {
+  std::vector<ledger::Hash> wtxids(source.transactions().size());
+  std::ranges::transform(source.transactions(), wtxids.begin(), &ledger::BlockTx::wtxid);
+  return short_ids(block, wtxids);
+}
+
 void append_short_id(Bytes& out, uint64_t id) { append(out, bytes_of(id).first(kShortIdBytes)); }
 
 uint64_t read_short_id(Reader& in) {
@@ -82,9 +88,10 @@ Bytes make_sketch(const ledger::Block& block) {
   Bytes sketch;
   append_compact_size(sketch, transactions.size());
   ledger::append_sized(sketch, block.bytes(transactions.front()));
-  for (const ledger::BlockTx& transaction : std::span(transactions).subspan(1)) {
-    append_short_id(sketch, short_id(block.hash(), transaction.wtxid));
-    append_varint(sketch, transaction.size);
+  const std::vector<uint64_t> ids = short_ids(block.hash(), block);
+  for (size_t i = 1; i < transactions.size(); ++i) {
+    append_short_id(sketch, ids[i]);
+    append_varint(sketch, transactions[i].size);
   }
   const size_t body_bytes = block.bytes().size();
   if (body_bytes < kLeastBodyBytes || 2 * sketch.size() > body_bytes) return {};

@@ -13,6 +13,7 @@ namespace tessera::transfer {
 uint64_t short_id(const ledger::Hash& block, const ledger::Hash& wtxid);
 // The same for many, and faster.
 std::vector<uint64_t> short_ids(const ledger::Hash& block, std::span<const ledger::Hash> wtxids);
+std::vector<uint64_t> short_ids(const ledger::Hash& block, const ledger::Block& source);
 
 void append_short_id(Bytes& out, uint64_t id);
 uint64_t read_short_id(Reader& in);

@@ -106,6 +106,9 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
     joined_.handover_.on_delivered(block, joined_.now_);
   }
   void on_carried(const ledger::Hash& block) override { joined_.listener_.on_carried(block); }
+  void on_validated(const ledger::Header& header) override {
+    joined_.listener_.on_validated(header);
+  }
   void on_contested(const ledger::Hash& block) override { joined_.listener_.on_contested(block); }
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override {
     joined_.handover_.on_withheld(block, relay);

@@ -17,6 +17,8 @@ constexpr size_t kTypicalSketchBytes = 40'000;
 constexpr size_t kTypicalBlockBytes = 1'500'000;
 constexpr int64_t kTrainDatagrams = wire::kTrainPieces;
 constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
+// A pool's nearest relay pushes all that was unseen, up to a typical block.
+constexpr int64_t kNearestPoolDatagrams = kTypicalBlockBytes / wire::kPieceBytes;
 // More than any difference of distance.
 constexpr Duration kHandicap = 300ms;
 // Restoring more than this takes longer than asking for it.
@@ -49,7 +51,7 @@ void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
   damaged_pieces_ = damaged_pieces_ == 0 ? damaged : (damaged_pieces_ + damaged) / 2;
 }
 
-wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool) const {
+wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool, bool nearest) const {
   const transfer::Link& link = *context_.downlink;
   const auto datagrams_in = [&](Duration time) {
     const int64_t count = time / std::max(link.time_for(wire::kPieceBytes), Duration(1));
@@ -58,6 +60,7 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool) const {
   wire::Subscribe terms{.sketch = context_.assembler.knows_transactions()};
   const bool far = rtt >= wire::kFarFollower && !waves_.empty() && terms.sketch;
   int64_t wanted = pool || far ? kPoolDatagrams : kTrainDatagrams;
+  if (pool && nearest && terms.sketch) wanted = kNearestPoolDatagrams;
   // A slow link that needs the whole block should not stand idle for the first round trip.
   if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)
     wanted = std::max(wanted, datagrams_in(rtt));
@@ -169,7 +172,7 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) 
     std::optional<wire::Subscribe> terms;
     if (pool || rank < kNodeNotices) terms = {.backup = !pool};
     if (rank < (pool ? kPoolPushes : kNodePushes))
-      terms = pushed_terms(ranked[rank].first + kIncumbency, pool);
+      terms = pushed_terms(ranked[rank].first + kIncumbency, pool, rank == 0);
     ranked[rank].second->subscribe(terms, all, now);
   }
 }

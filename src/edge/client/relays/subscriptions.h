@@ -37,7 +37,7 @@ class Subscriptions {
   Span span_of(const std::deque<Contact>& contacts, Instant now) const;
   Duration distance_to(const Contact& contact, Duration rtt, const Span& span) const;
   bool stays(const Contact& best, Instant now);
-  wire::Subscribe pushed_terms(Duration rtt, bool pool) const;
+  wire::Subscribe pushed_terms(Duration rtt, bool pool, bool nearest) const;
 
   Context& context_;
   const transfer::Suppliers& suppliers_;

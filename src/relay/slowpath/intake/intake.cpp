@@ -130,6 +130,7 @@ std::string Intake::name_of(const fastpath::Sender& sender, const wire::Channel&
 
 // The first that offered or announced it. Its bytes may have come from several.
 std::string Intake::peer_that_sent(const wire::BlockInfo& info, const Hash& hash) const {
+  if (const auto id = cut_through_.passer_of(hash)) return fmt::format("relay {}", *id);
   for (const auto& [block, id] : peer_offers_) {
     if (block == hash) return fmt::format("relay {}", id);
   }
@@ -180,7 +181,7 @@ Intake::Offerer* Intake::find_offerer(const transfer::SourcePtr& source) {
 
 bool Intake::is_from_member(const Job& job) {
   const Offerer* offerer = find_offerer(job.offerer);
-  return offerer != nullptr ? !offerer->party.is_node() : !job.offerer;
+  return offerer != nullptr ? !offerer->party.is_node() : !job.offerer || cut_through_.owns(job);
 }
 
 bool Intake::under_way(const transfer::SourcePtr& offerer, const wire::BlockInfo& info) const {
@@ -278,6 +279,8 @@ Intake::Answer Intake::collect(const fastpath::Sender& sender, const wire::Chann
   }
   fetcher_.fetch_from_offerer(offer.info, hash, offerer.source,
                               claim_of(offer.data_follows, sender, hash), now);
+  if (sender.kind == SenderKind::pool && offer.data_follows && !is_stray(offer.info))
+    cut_through_.on_pool_offer(sender.session, offer.info);
   return {State::fetching};
 }
 
@@ -343,6 +346,17 @@ void Intake::on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wir
                             claim_of(offer.data_follows, sender, hash), true, now);
 }
 
+void Intake::on_passed_offer(const fastpath::Sender& sender, Peer& peer,
+                             const wire::PassedOffer& offer, Instant now) {
+  const Hash hash = offer.info.header.hash();
+  const Party party = Party::of(sender, {});
+  if (cut_through_.knows(hash) || !work_.allows({party, hash}, now) ||
+      judge(offer.info, hash, party, name_of(sender, peer.channel())))
+    return;
+  work_.spend({party, hash}, cost_of(party, offer.info.body_bytes), now);
+  cut_through_.on_passed_offer(offer, peer.id, now);
+}
+
 // What this relay lacked itself, and if the port has time, what it has only just been sent.
 transfer::RangeSet Intake::likely_lacking(const Arrival& arrival, Instant now) const {
   transfer::RangeSet ranges = recent_.in(*arrival.prepared->block(), now);
@@ -391,6 +405,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   const std::string sender =
       offerer != nullptr ? offerer->name : peer_that_sent(download.info(), download.hash());
   if (!download.block()) {
+    if (cut_through_.owns(job)) return;  // The relay that passed it names the pool.
     context_.count("bad_bodies");
     context_.host.on_refused(
         {download.hash(), sender, to_string(download.fault()), kind == SenderKind::node});
@@ -409,6 +424,7 @@ void Intake::on_download_ended(const Job& job, Instant now) {
   const Hash& hash = download.hash();
   if (offerer != nullptr) offerer->trial_ends = now + kTrial;
   context_.host.on_given(hash, download.last_progress());
+  quarantine_.expect(download.block());
   const transfer::Split split = splits_.of(*download.block(), download.novel(),
                                            offerer != nullptr ? offerer->party.ticket : 0);
   const Arrival arrival{std::make_shared<transfer::PreparedBlock>(download.block(), split),

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "slowpath/forecast/recent_transactions.h"
+#include "slowpath/intake/cut_through.h"
 #include "slowpath/intake/deep_forks.h"
 #include "slowpath/intake/places.h"
 #include "slowpath/intake/quarantine.h"
@@ -38,6 +39,9 @@ class Intake {
                  const wire::BranchPage& page, Instant now);
   void on_peer_offer(const fastpath::Sender& sender, Peer& peer, const wire::PeerOffer& offer,
                      Instant now);
+  void on_passed_offer(const fastpath::Sender& sender, Peer& peer, const wire::PassedOffer& offer,
+                       Instant now);
+  CutThrough& cut_through() { return cut_through_; }
   // The peer has told what it holds.
   void on_holdings(const Peer& peer);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);
@@ -108,6 +112,7 @@ class Intake {
   const Splits& splits_;
   std::map<OffererKey, Offerer> offerers_;
   boost::circular_buffer<std::pair<ledger::Hash, wire::RelayId>> peer_offers_{256};
+  CutThrough cut_through_{context_, mesh_, fetcher_};
   DeepForks deep_forks_{inventory_};
   // An older one that still waits is dropped. Its peer fetches the block when it hears of the tip.
   boost::circular_buffer<Forward> forwards_{1024};

@@ -22,6 +22,8 @@ constexpr size_t kCatchUpShare = 3;
 constexpr size_t kMostRunBlocks = 64;
 constexpr size_t kMostRunBytes = 1 << 20;
 constexpr ledger::Height kTakenSingly = 112;
+// To describe less takes under 0.2 ms, which is not worth a job.
+constexpr size_t kLeastBytesToLookAhead = 500'000;
 constexpr size_t kMostVerdicts = 1 << 14;
 constexpr Duration kRetry = 200ms;
 // A block that has waited this long is forgotten. If it matters, someone still has it.
@@ -149,6 +151,15 @@ void Quarantine::make_room(const Item* added) {
     context_.count("pushed_out");
     owner_.on_lost(hash);
   }
+}
+
+void Quarantine::expect(const ledger::BlockPtr& block) {
+  if (!items_.empty() || block->bytes().size() < kLeastBytesToLookAhead ||
+      block->header().parent != inventory_.tip().hash)
+    return;
+  context_.host.run(
+      Host::Worker::validation, [&chain = context_.chain, block] { chain.look_ahead(*block); },
+      [](Instant /*now*/) {});
 }
 
 void Quarantine::add(Arrival arrival, Origin from, Instant now) {
@@ -301,25 +312,23 @@ void Quarantine::add_run() {
   }
 }
 
-// Coding takes a third as long as storing, so the manifest is ready with the verdict. If this
-// worker is late, or the block is one stripe and not worth a job, it is coded when it is accepted.
-void Quarantine::code_meanwhile(const Item& item) {
-  if (item.arrival.objects.body || item.retry_at != kLongAgo ||
+// Coding takes less time than storing, so the manifest is ready with the verdict. Whoever needs it
+// first does it, and the other waits. A block of one stripe is not worth a job.
+void Quarantine::code_meanwhile(Item& item) {
+  if (item.coding.valid() || item.retry_at != kLongAgo ||
       size_of(item) <= transfer::StripeLayout::kBytesPerStripe)
     return;
-  const auto coded = std::make_shared<Arrival>(item.arrival);
+  item.coding = std::async(std::launch::deferred, [arrival = item.arrival]() mutable {
+    arrival.code();
+    return arrival.objects;
+  });
   context_.host.run(
       Host::Worker::archive,
-      [coded, &host = context_.host] {
-        coded->code();
-        host.on_coded(coded->prepared->info().body_bytes);
+      [coding = item.coding, bytes = size_of(item), &host = context_.host] {
+        coding.wait();
+        host.on_coded(bytes);
       },
-      [this, coded](Instant /*now*/) {
-        const auto found = items_.find(coded->prepared->hash());
-        if (found != items_.end() && found->second.validating &&
-            found->second.arrival.prepared == coded->prepared)
-          found->second.arrival.objects = coded->objects;
-      });
+      [](Instant /*now*/) {});
 }
 
 void Quarantine::validate(Item& item, Instant started) {
@@ -342,10 +351,15 @@ void Quarantine::validate(Item& item, Instant started) {
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
   const bool vouched =
       item.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
+  // A block that could not be stored before will hardly be now.
+  const auto on_valid = [this, &entry, &host = context_.host,
+                         is_news = extends_tip(entry) && item.retry_at == kLongAgo] {
+    if (is_news) host.post([this, &entry](Instant now) { owner_.on_valid(entry, now); });
+  };
   const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
       Host::Worker::validation,
-      [&chain = context_.chain, blocks = std::move(blocks), record, vouched,
+      [&chain = context_.chain, blocks = std::move(blocks), record, vouched, on_valid,
        interrupt = side_validation_.get_token(), outcomes] {
         if (blocks.size() > 1) {
           for (store::ValidBlock& block : chain.accept_run(blocks))
@@ -353,7 +367,7 @@ void Quarantine::validate(Item& item, Instant started) {
         }
         if (outcomes->empty())
           outcomes->push_back(
-              chain.accept(blocks[0].block, blocks[0].note, record, interrupt, vouched));
+              chain.accept(blocks[0].block, blocks[0].note, record, interrupt, vouched, on_valid));
       },
       [this, record, outcomes](Instant now) {
         if (record && outcomes->front().block) floor_.on_stored(*record);
@@ -386,7 +400,7 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
   if (outcome.interrupted) return;
   if (outcome.kind == store::Outcome::Kind::unavailable) {
     item.waits_because = outcome.reason;
-    item.arrival.objects = {};  // They would treble what a waiting block takes.
+    item.coding = {};  // It would treble what a waiting block takes.
     set_inconclusive(item, outcome.inconclusive);
     item.body_unknown = outcome.body_unknown;
     if (item.body_unknown) owner_.on_body_unknown(entry.hash);
@@ -404,6 +418,7 @@ void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant n
   }
   held_back_because_.clear();
   Arrival arrival = item.arrival;
+  if (outcome.block && item.coding.valid()) arrival.objects = item.coding.get();
   const std::string sender = item.from.name;
   const Stages stages{item.from.receiving, validating_since_ - item.since, now - validating_since_};
   erase(item);

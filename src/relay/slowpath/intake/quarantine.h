@@ -21,6 +21,7 @@
 
 #include <boost/circular_buffer.hpp>
 #include <deque>
+#include <future>
 #include <ranges>
 
 #include "slowpath/context.h"
@@ -37,6 +38,8 @@ class Quarantine {
     virtual ~Owner() = default;
     // Whether the floor should rise with the next block, to save a second write.
     virtual bool announces() const = 0;
+    // A child of the tip has passed validation, and is still to be stored. That may fail.
+    virtual void on_valid(const ledger::Entry& /*entry*/, Instant /*now*/) {}
     // The block is in the inventory and the cache.
     virtual void on_accepted(const ledger::Entry& entry, Arrival arrival, Instant now) = 0;
     // It is in the inventory. Called from here for blocks that come back with a lost ancestor.
@@ -69,11 +72,14 @@ class Quarantine {
     Instant turn = kLongAgo;  // in the line; later only for a block that is merely shown again
     bool validating = false;
     std::multimap<ledger::Hash, Item*>::iterator among_children;
+    std::shared_future<transfer::Objects> coding;  // while it is validated
   };
 
   Quarantine(Context& context, Inventory& inventory, Floor& floor, Owner& owner)
       : context_(context), inventory_(inventory), floor_(floor), owner_(owner) {}
 
+  // It is about to be added. If it will be validated at once, that begins while it is described.
+  void expect(const ledger::BlockPtr& block);
   void add(Arrival arrival, Origin from, Instant now);
   const Item* find(const ledger::Hash& hash) const;
   void vouch_for(const ledger::Hash& hash);
@@ -117,7 +123,7 @@ class Quarantine {
   void review_changed(Instant now);
   const Item* first_in_line() const;
   void add_run();
-  void code_meanwhile(const Item& item);
+  void code_meanwhile(Item& item);
   void validate(Item& item, Instant started);
   void on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now);
   void regain(std::span<const ledger::Header> headers, Instant now);

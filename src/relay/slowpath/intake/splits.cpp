@@ -8,6 +8,7 @@ using transfer::Split;
 // Unless they are most of the block.
 Split with_private(const Split& split, const ledger::Block& block,
                    const transfer::Mempool& mempool) {
+  if (!mempool.has_private()) return split;
   const transfer::RangeSet ranges = split.ranges(block);
   const Split wider(block, [&](const ledger::BlockTx& transaction) {
     const uint64_t id = transfer::brief_id(transaction.wtxid);

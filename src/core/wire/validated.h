@@ -1,0 +1,17 @@
+// From a relay to the pools, while it waits for its disk: it has validated this child of its tip.
+//
+// That is no announcement and no receipt. The relay may yet lose the block, so no tip moves by it.
+// It is all that an instant template needs.
+#pragma once
+
+#include "wire/messages.h"
+
+namespace tessera::wire {
+
+struct Validated {
+  static constexpr Type kType = Type{0x3f};
+  ledger::Header header;
+  TESSERA_FIELDS(header)
+};
+
+}  // namespace tessera::wire
