@@ -40,3 +40,6 @@ bridge asks twice before it calls a template off.
 `Cases.stratum_mines_on_instant_template` pauses bcoin, and has a stratum server and a miner find a block on the bridge's template: before segwit, after it, and at a
 retarget. Two relays and two bcoin nodes accept each block, and every field but the times and the id equals that of bcoin's own template. The server and the miner are the test's own.
 Bitcoin Core was not run.
+
+A model tester ran 459 blocks with uneven times and 61 different targets through two sites of one key. One site had two bcoin nodes, which were paused and killed at random.
+Each site lent 412 tips, no call failed, and no answer went backwards. Every instant template equalled a third bcoin's own, but for one: where a vote began, it did not yet signal. That block is valid.

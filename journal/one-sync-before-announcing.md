@@ -24,5 +24,6 @@ read side by side.
 afterwards. That hides the last sync. But receipts then rested on the candidate, and a model tester read two ways to lose a receipted block from that disk: a restart offers the
 candidate again only while it has more work than the tip, so a rival and a second crash drop it; and `floor_dir` was never required to be a real disk. Neither was reproduced.
 Another try must let only the announcement go early, and must mind that a pool with a hidden address takes an announcement for a receipt.
+[The verdict now has a message of its own](pool-to-pool-overlap.md#the-verdict-goes-early-and-nothing-else).
 
 **Test.** `crash_between_floor_writes`, with a valid block and an invalid one.

@@ -1,7 +1,7 @@
 # From one pool's block to another's new work
 
 **The problem.** Two bridges and two relays on loopback took 45 to 60 ms over a block of 1.5 MB, of which 98% had gone ahead. The floor is about 8.
-All figures are of real time, in ms.
+All figures are of real time, in ms. [The second round](pool-to-pool-overlap.md) answers the questions that this one leaves open.
 
 Three turns on an idle 32-core virtual machine, with the script that became `bench/pools/run pool_to_pool`. Each figure is the median of five blocks. All three targets are missed.
 

@@ -1,0 +1,36 @@
+#include "attacks/story.h"
+
+namespace tessera::sim {
+namespace {
+
+class PoolPush : public Story {
+ protected:
+  static constexpr size_t kBytes = 400'000;
+
+  PoolPush() : Story({.block_bytes = kBytes}) {}
+};
+
+TEST_F(PoolPush, APoolNeedNotAskForABlockThatWasMostlyUnseen) {
+  for (int measured = 0; measured < 2; ++measured) {  // It learns what its line carries.
+    const Block& block = mine({.bytes = kBytes});
+    node.submit(block);
+    ASSERT_TRUE(arrives(block, 5s));
+  }
+  const Block& block = mine({.bytes = kBytes});
+  std::vector<ledger::TxPtr> seen = miner::loose_transactions(*block.block);
+  seen.resize(seen.size() / 10);
+  pool.learn(seen);
+  pool.send_ahead(seen);
+  world.run_for(10s);
+
+  const Recording sent = record(world, only(pool.host()), relays());
+  node.submit(block);
+  EXPECT_TRUE(arrives(block, 5s));
+  const auto is_request = [](const Packet& packet) {
+    return wire::type_of(packet.bytes) == wire::Type::request;
+  };
+  EXPECT_EQ(std::ranges::count_if(*sent, is_request), 0);
+}
+
+}  // namespace
+}  // namespace tessera::sim
