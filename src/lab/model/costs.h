@@ -50,15 +50,15 @@ inline constexpr Duration kSlowTurn = 5us;         // *
 inline constexpr Duration kSlowDatagram = 3us;     // *
 inline constexpr PerByte kSlowReceivedByte{1500};  // *
 // Rebuilding, checking and describing a block that it is given; caching one that it holds.
-inline constexpr PerByte kSlowGivenByte{2300};
+inline constexpr PerByte kSlowGivenByte{1690};
 inline constexpr PerByte kSlowHeldByte{700};  // *
 
 // Its workers: any job, a transaction's signatures on one thread, and a block's other rules.
 inline constexpr Duration kJob = 20us;  // *
 inline constexpr Duration kSignatures = 92us;
-inline constexpr PerByte kStoredByte{3800};
-inline constexpr PerByte kLoadedByte{3100};
-inline constexpr PerByte kCodedByte{1780};
+inline constexpr PerByte kStoredByte{4120};
+inline constexpr PerByte kLoadedByte{1810};
+inline constexpr PerByte kCodedByte{1820};
 inline constexpr Duration kSync = 1ms;  // *
 
 inline constexpr Duration kJoin = 35us;
@@ -76,12 +76,12 @@ inline constexpr Duration kClientSignature = 56us;
 // Restoring a piece from a repair symbol.
 inline constexpr Duration kClientRepairSymbol = 12us;
 // By the bytes of the body: transfer::Assembler's steps. finish() hashes only what was not known.
-inline constexpr PerByte kClientFill{460};
-inline constexpr PerByte kClientFollow{50};
+inline constexpr PerByte kClientFill{480};
+inline constexpr PerByte kClientFollow{70};
 inline constexpr PerByte kClientDigest{630};
-inline constexpr PerByte kClientFinishKnown{1170};
-inline constexpr PerByte kClientFinishNew{2970};
-inline constexpr PerByte kClientPrepare{700};
+inline constexpr PerByte kClientFinishKnown{790};
+inline constexpr PerByte kClientFinishNew{1710};
+inline constexpr PerByte kClientPrepare{420};
 // Collecting or coding a stripe and checking it, by its bytes; restoring an object from parity.
 inline constexpr PerByte kClientStripe{840};
 inline constexpr PerByte kClientRestore{100};

@@ -25,7 +25,9 @@ class ChargingAssembler final : public SharedAssembler {
   std::optional<transfer::RangeSet> follow(const wire::BlockInfo& info, ByteView recipe,
                                            transfer::PartBuffer& body) override {
     venue_.charge(model::cost::kClientFollow.of(info.body_bytes));
-    return SharedAssembler::follow(info, recipe, body);
+    std::optional<transfer::RangeSet> missing = SharedAssembler::follow(info, recipe, body);
+    if (missing) filled_.push_back({info.header, info.body_bytes - missing->bytes()});
+    return missing;
   }
   bool segment_matches(const wire::BlockInfo& info, transfer::PartBuffer& body,
                        size_t index) override {
@@ -100,7 +102,7 @@ class ChargingAssembler final : public SharedAssembler {
     std::unique_ptr<StripeBuffer> buffer_;
   };
 
-  // What a sketch took from the mempool is not hashed again.
+  // What was taken from the mempool or from pages is not hashed again.
   struct Filled {
     ledger::Header header;
     size_t bytes = 0;
