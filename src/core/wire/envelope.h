@@ -78,6 +78,7 @@ enum class Type : uint8_t {
   ask_stripe = 0x77,
   ask_catalogue = 0x7c,
   report = 0x7f,
+  validated = 0x3f,
   // A sealed datagram on its way through neighbours. The second never reaches a relay.
   carried = 0x70,
   carried_upload = 0x71,
@@ -99,6 +100,8 @@ enum class Type : uint8_t {
   news = 0x4d,
   ask_record = 0x4e,
   record_piece = 0x4f,
+  fronts_news = 0x08,
+  passed_offer = 0x3f,
   // Sealed; between a client and a serving port only.
   watch = 0x50,
   watching = 0x51,

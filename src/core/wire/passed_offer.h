@@ -7,7 +7,7 @@
 namespace tessera::wire {
 
 struct PassedOffer {
-  static constexpr Type kType = Type{0x3f};
+  static constexpr Type kType = Type::passed_offer;
   BlockInfo info;
   uint64_t token = 0;  // of the uploads that follow
   TESSERA_FIELDS(info, token)

@@ -9,7 +9,7 @@
 namespace tessera::wire {
 
 struct Validated {
-  static constexpr Type kType = Type{0x3f};
+  static constexpr Type kType = Type::validated;
   ledger::Header header;
   TESSERA_FIELDS(header)
 };

@@ -64,7 +64,7 @@ struct News {
 
 // Goes with the News of a relay that has fronts on other machines.
 struct FrontsNews {
-  static constexpr wire::Type kType{0x08};
+  static constexpr wire::Type kType = wire::Type::fronts_news;
   struct Front {
     enum class State : uint8_t { lost, serving, draining };
     wire::List<char, 20> name;  // The one on the relay's own machine has none.
