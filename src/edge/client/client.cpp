@@ -78,6 +78,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
   void doubt_relays(Instant now);
   void update_budget(Instant now);
+  Instant advance_all(Instant now, WallTime wall);
   Instant advance_contacts(Instant now);
   Instant advance_uplink(Instant now);
   void review(Instant now);
@@ -180,6 +181,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   uint64_t dropped_ = 0;
   uint64_t answers_ = 0;              // to requests, that have paid for the next
   std::vector<wire::Path> carriers_;  // that the contacts may try
+  Instant all_due_ = kLongAgo;        // Until then, a turn for stripes alone needs no other module.
+  Instant stripes_due_ = kNever;
   Instant contacts_due_ = kLongAgo;
   Instant plain_notice_at_ = kLongAgo;  // from the relay that pushes
   Instant review_at_ = kLongAgo;
@@ -234,10 +237,13 @@ void Client::Impl::set_roster(wire::RosterPtr roster, Instant now) {
 }
 
 bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  const std::optional<Type> type = wire::type_of(datagram);
+  const bool of_stripes =
+      type == Type::data || type == Type::stripe_follows || type == Type::ask_stripe;
+  (of_stripes ? stripes_due_ : all_due_) = kLongAgo;
   if (options_.serve && path.local == options_.serve->local) {
     return neighbours_.at_serving_port(path, datagram, arrived);
   }
-  const std::optional<Type> type = wire::type_of(datagram);
   if (!type && datagram.size() >= 2) {
     for (Contact& contact : contacts_) contact.on_other_version(path, arrived);
   }
@@ -266,8 +272,10 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
-  if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
-  if (lanes_.receiver().on_data(header, in, neighbours_.may_arrive_by(path), arrived)) return true;
+  const bool known_address = neighbours_.may_arrive_by(path);
+  if (!known_address && fetcher_.is_neighbours(header.token)) return false;
+  if (lanes_.receiver().on_data(header, in, known_address, arrived)) return true;
+  all_due_ = kLongAgo;
   if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
@@ -600,8 +608,24 @@ void Client::Impl::review_route(Instant now) {
   }
 }
 
+// A large block wakes a client for each of fifty trains, and a server for hundreds.
 Instant Client::Impl::advance(Instant now, WallTime wall) {
   egress_.set_time(now);
+  transfer::Receiver& receiver = lanes_.receiver();
+  const bool for_stripes = stripes_due_ <= now && now < all_due_;
+  if (for_stripes) stripes_due_ = receiver.advance(now);
+  if (receiver.take_news() || !for_stripes) {
+    all_due_ = kNever;  // A listener's call may bring it forward.
+    const Instant next = advance_all(now, wall);
+    all_due_ = std::min(all_due_, next);
+    receiver.take_news();
+  }
+  if (neighbours::Server* server = neighbours_.all().server())
+    stripes_due_ = std::min(stripes_due_, server->push(now));
+  return std::max(std::min(all_due_, stripes_due_), now);
+}
+
+Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
   egress_.on_replies(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
@@ -612,7 +636,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, anchoring_.advance(now, latest));
   if (fetches_blocks(now)) forecast_.pause(now);
   context_.downlink->set_backlog(tracker_.backlog(now), now);
-  next = std::min(next, lanes_.receiver().advance(now));
+  stripes_due_ = lanes_.receiver().advance(now);
   if (!fetcher_.jobs().empty()) doubt_relays(now);
   next = std::min(next, fetcher_.advance(now));
   for (const Entry* entry : progress_.take_wanted()) {
@@ -642,6 +666,11 @@ Client::Client(Options options, wire::Outbox& outbox, transfer::Assembler& assem
 
 Client::~Client() = default;
 
+Client::Impl& Client::change() {
+  impl_->all_due_ = kLongAgo;
+  return *impl_;
+}
+
 void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   ++impl_->datagrams_;
   impl_->egress_.set_time(arrived);
@@ -659,7 +688,7 @@ void Client::leave(Instant now) {
 }
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
-  impl_->contacts_due_ = kLongAgo;
+  change().contacts_due_ = kLongAgo;
   const Unconfirmed unconfirmed = impl_->transactions_.unconfirmed(*block);
   if (impl_->options_.pool_key && impl_->tree_.find(block->hash()) == nullptr)
     impl_->self_report_.on_block(block->hash(), now);
@@ -667,10 +696,10 @@ void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) 
   impl_->update_budget(now);
 }
 
-void Client::withdraw(const ledger::Hash& block) { impl_->submitter_.give_up(block, false); }
+void Client::withdraw(const ledger::Hash& block) { change().submitter_.give_up(block, false); }
 
 void Client::set_seen(const ledger::Hash& block, bool seen, Instant now) {
-  impl_->submitter_.set_seen(block, seen, now);
+  change().submitter_.set_seen(block, seen, now);
 }
 
 Instant Client::word_due(const ledger::Hash& block) const {
@@ -679,7 +708,7 @@ Instant Client::word_due(const ledger::Hash& block) const {
 
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
                         Audience audience) {
-  if (impl_->options_.pool_key) impl_->transactions_.add(transactions, audience, now);
+  if (impl_->options_.pool_key) change().transactions_.add(transactions, audience, now);
 }
 
 std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Instant now) {
@@ -687,13 +716,13 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
   if (roster->chain != held.chain) throw InputError("changing the roster's chain needs a restart");
   wire::RosterChoice choice = wire::choose_roster(*roster, held, false);
   impl_->require_a_way(*choice.roster);
-  impl_->set_roster(std::move(choice.roster), now);
+  change().set_roster(std::move(choice.roster), now);
   impl_->roster_watch_.restart();
   return std::move(choice.warnings);
 }
 
 void Client::add_neighbour(const wire::Endpoint& address, Instant now) {
-  impl_->neighbours_.add(address, now);
+  change().neighbours_.add(address, now);
   impl_->update_budget(now);
 }
 
@@ -702,11 +731,13 @@ std::optional<wire::Endpoint> Client::guide() const {
   return guide != nullptr ? std::optional(guide->address()) : std::nullopt;
 }
 
-void Client::fetch(const ledger::Hash& block) { impl_->request(block); }
+void Client::fetch(const ledger::Hash& block) { change().request(block); }
 
-void Client::owe_from(ledger::Height height, Instant /*now*/) { impl_->progress_.owe_from(height); }
+void Client::owe_from(ledger::Height height, Instant /*now*/) {
+  change().progress_.owe_from(height);
+}
 
-void Client::reach_back() { impl_->anchoring_.reach_back(); }
+void Client::reach_back() { change().anchoring_.reach_back(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
 
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }

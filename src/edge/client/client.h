@@ -349,6 +349,9 @@ class Client {
 
  private:
   class Impl;
+  // For each call that may give advance() something to do.
+  Impl& change();
+
   std::unique_ptr<Impl> impl_;
 };
 

@@ -82,7 +82,7 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       },
       [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
       [&](const wire::HoldLanes& hold) { pusher.on_hold(channel, hold, now); },
-      [&](const wire::AskStripe& ask) { pusher.on_ask(channel.path.remote, ask, now); },
+      [&](const wire::AskStripe& ask) { pusher.on_ask(channel, ask, now); },
       [&](const wire::Noted& noted) { watchers.on_noted(channel.path, noted); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);
@@ -129,12 +129,17 @@ void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry,
     words.tell(asker, entry.hash, ordered);
 }
 
+Instant Server::push(Instant now) {
+  port.set_time(now);
+  return pusher.advance(requests.idle() ? 1 : 0.5, now);
+}
+
 Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
   Instant next = offers.advance(now, wall + kMostClockLag);
   // A head goes before the word of its block, which would make its receiver ask for the sketch.
-  next = std::min(next, pusher.advance(requests.idle() ? 1 : 0.5, now));
+  push(now);
   next = std::min({next, watchers.advance(now), backorders.advance(now, wall), words.advance(now)});
   return std::min(next, requests.advance(now));
 }

@@ -24,7 +24,9 @@ class Server final : transfer::Pusher::Owner {
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
   // It is the client's own now, on a relay's word.
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now);
+  // It pushes too, but only push() says when that is next due.
   Instant advance(Instant now, WallTime wall);
+  Instant push(Instant now);
   // Charges what the client would send from another port to carry this block on. False if it must
   // not.
   bool admit_carrying(const ledger::Header& header, size_t bytes) {
@@ -38,7 +40,7 @@ class Server final : transfer::Pusher::Owner {
   Backorders backorders;
   Requests requests;
   transfer::Pusher pusher{{port.cap(), *this, wire::kWatchLife, transfer::Transmission::kBurst, 1,
-                           &port.data_outbox()}};
+                           &port.data_outbox(), true}};
   Watchers watchers;
   Offers offers;
   Enlister enlister;

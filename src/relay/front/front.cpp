@@ -122,9 +122,7 @@ bool Front::Impl::settles(const wire::Sealed& sealed, const fastpath::Sender& se
   return wire::dispatch(
       sealed,
       [&](const wire::HoldLanes& hold) { subscribers_.pusher().on_hold(channel, hold, now); },
-      [&](const wire::AskStripe& ask) {
-        subscribers_.pusher().on_ask(channel.path.remote, ask, now);
-      },
+      [&](const wire::AskStripe& ask) { subscribers_.pusher().on_ask(channel, ask, now); },
       [&](const wire::Follow& follow) {
         if (pages_.current().forecast != 0) subscribers_.on_follow(channel, pool, follow, now);
       });

@@ -24,7 +24,9 @@ constexpr uint32_t kPublicBytesToPool = 100'000;
 // A client asks for a body from its start, so its end can be sent unasked without overlap.
 uint32_t tail_of(const wire::Subscribe& terms, const wire::BlockInfo& info) {
   if (terms.sketch && info.sketch_bytes > 0) return 0;
-  return std::min(terms.body_datagrams * wire::kPieceBytes, info.body_bytes);
+  const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
+  // Less would not make up for its send.
+  return budget < info.body_bytes / 128 ? 0 : std::min(budget, info.body_bytes);
 }
 
 }  // namespace
@@ -62,7 +64,7 @@ transfer::SendPlanPtr PushPlans::ordinary(const wire::Subscribe& terms) {
   const uint32_t budget = terms.body_datagrams * wire::kPieceBytes;
   auto plan = std::make_shared<transfer::SendPlan>(tip_.prepared);
   if (!terms.sketch || info.sketch_bytes == 0) {
-    if (budget > 0)
+    if (tail_of(terms, info) > 0)
       plan->add(Part::body, {{info.body_bytes - tail_of(terms, info), info.body_bytes}});
     return known = plan;
   }

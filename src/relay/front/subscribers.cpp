@@ -195,6 +195,14 @@ void Subscribers::push(const transfer::Parcel& parcel, Instant now) {
   }
 }
 
+// Everyone lacks more of this block than the port could send soon, so the servers must bring it.
+// Any data behind a notice would hold up their stripes, and come again with those.
+bool Subscribers::is_herd(const wire::Manifest& manifest) const {
+  const transfer::StripeLayout least(manifest.of(manifest.object_for(wire::Object::head)).bytes);
+  return least.needed == transfer::StripeLayout::kMostNeeded && !pusher_.idle() &&
+         context_.port.time_for(nodes_.size() * least.object_bytes) > 2 * kLongestWave;
+}
+
 void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
                        std::optional<Arrival> tip, Instant now) {
   // A wave for a new tip replaces all before it, unless there may be recipes among them: those are
@@ -209,11 +217,13 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
   if (tip && tip->parcel) push(*tip->parcel, now);
+  const bool herd = tip && tip->parcel && is_herd(tip->parcel->manifest);
   if (tip) {
     const ledger::BlockPtr told = std::exchange(told_, tip->prepared->block());
     news_->plans.emplace(std::move(*tip), told.get(), forecast_);
   }
   tell_pools(now);
+  if (herd) news_->plans.reset();
 }
 
 // A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes

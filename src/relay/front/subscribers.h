@@ -63,6 +63,7 @@ class Subscribers final : transfer::Pusher::Owner {
   uint32_t rank(const wire::Channel& to, Instant now) const override;
   void on_pushed(const wire::Channel& to, const transfer::Cargo& cargo, uint32_t datagrams,
                  Instant now) override;
+  bool is_herd(const wire::Manifest& manifest) const;
   bool has_spare_notices(Instant now) const;
   void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue,
                 Instant now);

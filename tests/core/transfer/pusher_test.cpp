@@ -15,6 +15,9 @@ using wire::Object;
 // A port of 16 Mbit/s, which has eleven lanes.
 class Pushing : public testing::Test, public Pusher::Owner {
  protected:
+  explicit Pushing(bool serves_others = false)
+      : pusher({port, *this, wire::kSubscriptionLife, 3ms, 1, nullptr, serves_others}) {}
+
   bool may_push(const wire::Channel& /*to*/, Instant /*now*/) const override { return welcome; }
   uint32_t rank(const wire::Channel& to, Instant /*now*/) const override {
     return to.path.remote == elder ? 0 : 1;
@@ -25,11 +28,15 @@ class Pushing : public testing::Test, public Pusher::Owner {
     return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, network, host}, 1000};
   }
 
+  wire::Channel channel(const wire::Endpoint& to) {
+    return {.outbox = &outbox, .path = {to}, .to_client = true};
+  }
+
   // Each lane has the stripe of its rank.
   wire::LanesHeld hold(const wire::Endpoint& from, std::initializer_list<uint8_t> ranks) {
     wire::HoldLanes message{.terms = terms};
     for (const uint8_t rank : ranks) message.lanes.push_back({rank, rank});
-    pusher.on_hold({.outbox = &outbox, .path = {from}, .to_client = true}, message, now);
+    pusher.on_hold(channel(from), message, now);
     if (message.lanes.empty()) return {};
     return message_in<wire::LanesHeld>(outbox.take().back().second);
   }
@@ -44,8 +51,8 @@ class Pushing : public testing::Test, public Pusher::Owner {
   }
 
   void ask(const wire::Endpoint& from, uint8_t stripe, std::initializer_list<Range> ranges) {
-    pusher.on_ask(from, {sample_prepared()->hash(), Object::body, stripe, terms.line_kbit, ranges},
-                  now);
+    pusher.on_ask(channel(from),
+                  {sample_prepared()->hash(), Object::body, stripe, terms.line_kbit, ranges}, now);
   }
 
   // Where each datagram of data went.
@@ -58,7 +65,7 @@ class Pushing : public testing::Test, public Pusher::Owner {
     return receivers;
   }
 
-  const Objects objects = code_objects(*sample_prepared(), {});
+  Objects objects = code_objects(*sample_prepared(), {});
   const StripeLayout& body = objects.body->layout();
   wire::LaneTerms terms{.object = Object::body, .line_kbit = 400'000, .most_bytes = UINT32_MAX};
   bool welcome = true;
@@ -66,7 +73,7 @@ class Pushing : public testing::Test, public Pusher::Owner {
   Instant now{1h};
   Recorder outbox;
   Pacer port{mbit_to_bytes_per_s(16)};
-  Pusher pusher{{port, *this, wire::kSubscriptionLife, 3ms}};
+  Pusher pusher;
 };
 
 TEST_F(Pushing, UsesTwoSpareRanksAndSendsNoHolderMoreThanItNeeds) {
@@ -173,6 +180,42 @@ TEST_F(Pushing, AsksBringAHolderAnObjectsWorthAndAStrangerNothing) {
   EXPECT_EQ(sent, body.needed * body.pieces());
 }
 
+TEST_F(Pushing, ALossIsMendedAfterAWholeObjectWasAskedFor) {
+  pusher.add(cargo(), now);
+  hold(address(1), {0});
+  for (uint32_t stripe = 0; stripe < body.needed; ++stripe)
+    ask(address(1), stripe, {{0, body.sent_bytes()}});
+  run_for(1s);
+  ask(address(1), 0, {{0, kPieceBytes}});
+  EXPECT_EQ(run_for(1s).size(), 1);
+}
+
+TEST_F(Pushing, ASlowLinesBodyPassesTheHeadsOfItsBlock) {
+  terms.object = Object::head;
+  for (uint8_t network = 2; network < 10; ++network) hold(address(network), {1});
+  terms = {.object = Object::body, .line_kbit = 56'000, .most_bytes = UINT32_MAX};
+  hold(address(1), {1});
+  objects.head = code_objects(*sample_prepared(), RangeSet({1000, 100'000})).head;
+  pusher.add(cargo(Object::head), now);
+  pusher.add(cargo(), now += 1ms);
+  EXPECT_EQ(std::ranges::count(run_for(100ms), address(1)), body.pieces());
+  EXPECT_FALSE(pusher.idle());
+}
+
+class PushingToAnyone : public Pushing {
+ protected:
+  PushingToAnyone() : Pushing(true) {}
+};
+
+TEST_F(PushingToAnyone, OneWithNoLaneIsServedAfterTheHolders) {
+  pusher.add(cargo(), now);
+  hold(address(1), {0});
+  for (const uint8_t network : {2, 1}) ask(address(network), 9, {{0, body.sent_bytes()}});
+  const auto sent = run_for(1s);
+  ASSERT_EQ(sent.size(), 2 * body.pieces());
+  EXPECT_EQ(sent.front(), address(1));
+}
+
 TEST_F(Pushing, NewcomersWhoPoseAsServersNeitherPassAnElderNorShutItsAsksOut) {
   hold(elder, {0});
   terms.passed_on = 1;
@@ -224,7 +267,7 @@ TEST_F(Pushing, MalformedAsksAndThoseForUnknownBlocksComeToNothing) {
   ask(address(1), 0, {{1, kPieceBytes}});
   ask(address(1), 1, {{2 * kPieceBytes, kPieceBytes}});
   ask(address(1), 2, {{body.sent_bytes(), body.sent_bytes() + kPieceBytes}});
-  pusher.on_ask(address(1), {.ranges = {{0, kPieceBytes}}}, now);
+  pusher.on_ask(channel(address(1)), {.ranges = {{0, kPieceBytes}}}, now);
   EXPECT_THAT(run_for(Pusher::kPushLife + 1ms), testing::IsEmpty());
   EXPECT_TRUE(pusher.idle());
 }

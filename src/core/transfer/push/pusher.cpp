@@ -15,7 +15,7 @@ constexpr int kTrainsPerAdvance = 96;
 
 uint64_t hash_of(const wire::Endpoint& holder) { return wire::siphash({}, bytes_of(holder)); }
 
-// With a small object it is worth joining in one train.
+// It has the size of a data datagram, so that it needs no send of its own.
 void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
   wire::StripeFollows follows{cargo.object,      stripe, cargo.whole != nullptr,
                               cargo.holds_block, {},     cargo.signed_manifest};
@@ -23,8 +23,7 @@ void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
   Writer bare(buffer);
   wire::encode(bare, follows);
   const size_t size = sizeof(wire::Envelope) + bare.written().size() + wire::kMacBytes;
-  if (cargo.layout.needed == 1)
-    follows.padding.bytes = static_cast<uint16_t>(wire::kDataBytes - size);
+  follows.padding.bytes = static_cast<uint16_t>(wire::kDataBytes - size);
   channel.send(follows);
 }
 
@@ -42,17 +41,10 @@ CargoPtr Pusher::find(const ledger::Hash& block, wire::Object object) const {
   return nullptr;
 }
 
-void Pusher::queue(LaneTable::Holder& holder, const Turn& turn, Push push) {
-  ++holder.channel.counter;  // The copy uses this one.
+void Pusher::queue(const Turn& turn, Push push) {
   if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
-  if (!holder.clocks) {
-    holder.clocks = std::make_shared<LaneTable::Holder::Clocks>();
-    holder.clocks->fill(kLongAgo);
-  }
-  push.ready_at = turn.kind == Kind::lane
-                      ? std::shared_ptr<Instant>(holder.clocks, &holder.clocks->at(push.stripe))
-                      : std::make_shared<Instant>(kLongAgo);
-  by_holder_.emplace(hash_of(holder.channel.path.remote), pushes_.emplace(turn, std::move(push)));
+  const uint64_t holder = hash_of(push.channel.path.remote);
+  by_holder_.emplace(holder, pushes_.emplace(turn, std::move(push)));
   poke();
 }
 
@@ -71,6 +63,11 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
   stored_.push_back({cargo});
   last_added_ = std::max(now, last_added_ + Duration(1));  // Those of one moment keep their order.
   poke();
+  // The two objects of a block take their turns together.
+  Instant since = last_added_;
+  for (const auto& [turn, push] : pushes_) {
+    if (turn.kind == Kind::lane && push.block == cargo->block) since = turn.since;
+  }
   const StripeLayout& layout = cargo->layout;
   const bool is_head = cargo->object == wire::Object::head;
   for (LaneTable::Holder& holder : table_.holders(now)) {
@@ -79,15 +76,23 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
         !setup_.owner.may_push(holder.channel, now))
       continue;
     const uint32_t rank = setup_.owner.rank(holder.channel, now);
+    if (!holder.clocks) {
+      holder.clocks = std::make_shared<LaneTable::Holder::Clocks>();
+      holder.clocks->fill(kLongAgo);
+    }
     for (const wire::Lane& lane : lanes_in_use({lanes.data(), lanes.size()}, layout)) {
       // A server can send no body and no missing transaction until it has all of a head.
       const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
       const uint32_t kbit = lane_kbit(terms, lane, layout);
-      queue(holder,
-            {rank, layout.needed == 1 ? Kind::ahead : Kind::lane, last_added_, !waited_for,
+      ++holder.channel.counter;  // The copy uses this one.
+      queue({rank, layout.needed == 1 ? Kind::ahead : Kind::lane, since, !waited_for,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
-             RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, cargo});
+             RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false,
+             layout.needed == 1
+                 ? std::make_shared<Instant>(kLongAgo)
+                 : std::shared_ptr<Instant>(holder.clocks, &holder.clocks->at(lane.stripe)),
+             cargo});
     }
   }
   size_t on_lanes = 0;
@@ -96,7 +101,8 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       std::max({allowance_bytes_, on_lanes, table_.most_lanes() * layout.sent_bytes()});
 }
 
-void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now) {
+void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, Instant now) {
+  const wire::Endpoint& from = channel.path.remote;
   ptrdiff_t waiting = 0;
   for (auto [next, last] = by_holder_.equal_range(hash_of(from)); next != last;) {
     const Pushes::iterator entry = next++->second;
@@ -116,19 +122,21 @@ void Pusher::on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Inst
       return;
     ranges.add(range);
   }
-  LaneTable::Holder* holder = table_.find(from);
-  if (ranges.empty() || holder == nullptr || ask.stripe >= wire::kCodedStripes ||
-      waiting >= kMostAsked || !setup_.owner.may_push(holder->channel, now))
+  const LaneTable::Holder* holder = table_.find(from);
+  if (ranges.empty() || (holder == nullptr && !setup_.serves_others) ||
+      ask.stripe >= wire::kCodedStripes || waiting >= kMostAsked ||
+      !setup_.owner.may_push(channel, now))
     return;
-  const uint32_t rank = setup_.owner.rank(holder->channel, now);
+  const uint32_t rank = setup_.owner.rank(channel, now) + (holder == nullptr ? 1 : 0);
   if (pushes_.size() > kMostCargoes * table_.lanes() / 2 + kMostAsked) {
     if (pushes_.rbegin()->first.rank <= rank) return;
     remove(std::prev(pushes_.end()));
   }
-  const bool goes_ahead = ranges.bytes() <= kMostMendedBytes || holder->held.terms.passed_on > 0;
-  queue(*holder, {rank, goes_ahead ? Kind::ahead : Kind::asked, now},
-        {holder->channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
-         now + kPushLife, true});
+  const bool goes_ahead =
+      ranges.bytes() <= kMostMendedBytes || (holder != nullptr && holder->held.terms.passed_on > 0);
+  queue({rank, goes_ahead ? Kind::ahead : Kind::asked, now},
+        {channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit, now + kPushLife,
+         true});
 }
 
 // Whether its bytes are at hand. An ask may come before its cargo, and is only then judged.
@@ -138,9 +146,11 @@ bool Pusher::load(Push& push) {
     if (!push.cargo) return false;
     const StripeLayout& layout = push.cargo->layout;
     push.rest.remove({layout.sent_bytes(), UINT32_MAX});
-    uint32_t& asked = std::ranges::find(stored_, push.cargo, &Stored::cargo)
-                          ->asked_bytes[hash_of(push.channel.path.remote)];
-    if (asked >= layout.needed * layout.sent_bytes()) push.rest = {};
+    auto& accounts = std::ranges::find(stored_, push.cargo, &Stored::cargo)->asked_bytes;
+    if (accounts.size() > LaneTable::kMostLanes) accounts.erase(accounts.begin());
+    uint32_t& asked = accounts[hash_of(push.channel.path.remote)];
+    const uint32_t stripes = layout.needed + (push.rest.bytes() <= kMostMendedBytes ? 2 : 0);
+    if (asked >= stripes * layout.sent_bytes()) push.rest = {};
     asked += push.rest.bytes();
   }
   if (!push.bytes) push.bytes = push.cargo->stripe(push.stripe);

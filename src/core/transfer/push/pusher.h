@@ -6,8 +6,8 @@
 //    servers ask for, then lanes, and then what others ask for. Among lanes, the earlier block goes
 //    first, then those that others wait for, and those that take longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
-//    object has, and with kMostAsked stripes waiting. It may stop any push. Where too many wait, a
-//    later rank gives way.
+//    object has, for two stripes' worth of mends beyond that, and with kMostAsked waiting. It may
+//    stop any push. Where too many wait, a later rank gives way.
 // 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.
 //
 // It keeps the last kMostCargoes objects. Pushers with different holders share nothing but the
@@ -48,6 +48,7 @@ class Pusher {
     Duration lead;                   // It sends while the port is no further ahead than this.
     double part = 1;                 // of the port's rate, by which lanes are capped and priced
     wire::Outbox* outbox = nullptr;  // for stripes, if not the holder's own
+    bool serves_others = false;      // They may ask without holding a lane, and go last.
   };
 
   explicit Pusher(const Setup& setup)
@@ -55,7 +56,7 @@ class Pusher {
 
   // Both come from a proven address.
   void on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, Instant now);
-  void on_ask(const wire::Endpoint& from, const wire::AskStripe& ask, Instant now);
+  void on_ask(const wire::Channel& from, const wire::AskStripe& ask, Instant now);
   void set_hops(uint8_t hops, Instant now) { table_.set_hops(hops, now); }
 
   // Of one object of one block it takes the first cargo, and the first that is whole. Call poke()
@@ -95,10 +96,10 @@ class Pusher {
     uint32_t kbit = 0;
     Instant expires;
     bool asked = false;
+    std::shared_ptr<Instant> ready_at = std::make_shared<Instant>(kLongAgo);
     CargoPtr cargo{};  // These two are null until they are at hand.
     StripePtr bytes{};
     bool begun = false;
-    std::shared_ptr<Instant> ready_at{};
   };
   struct Stored {
     CargoPtr cargo;
@@ -106,7 +107,7 @@ class Pusher {
   };
   using Pushes = std::multimap<Turn, Push>;
 
-  void queue(LaneTable::Holder& holder, const Turn& turn, Push push);
+  void queue(const Turn& turn, Push push);
   Pushes::iterator remove(Pushes::iterator push);
   bool load(Push& push);
   size_t send_train(Push& push, Instant now);

@@ -32,6 +32,7 @@ Receiver::Entry* Receiver::open(const CargoPtr& cargo, Instant now) {
     entries_.erase(idlest);
   }
   entries_.push_back({{cargo, lanes_, assembler_, counters_, now}});
+  news_ = true;
   return &entries_.back();
 }
 
@@ -72,6 +73,8 @@ void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows
   if (!parent || !claimed || follows.stripe >= wire::kCodedStripes) return;
   if (parent->told.lanes.empty()) parent->source->channel.send(parent->told);
   Entry* entry = admit(*parent, follows, now);
+  news_ |= entry == nullptr || entry->handed_over ||
+           entry->inflow.cargo()->layout.needed < StripeLayout::kMostNeeded;
   if (entry != nullptr && follows.holds_block && from.neighbour &&
       std::ranges::count(entry->claims, parent->source) == 0)
     entry->claims.push_back(parent->source);
@@ -162,6 +165,7 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
     }
   }
   if (now < entry.inflow.stalls_at() || std::exchange(entry.handed_over, true)) return;
+  news_ = true;
   if (cargo.object == Object::head) {
     const auto head =
         cargo.whole ? parse_head(download.info(), cargo.whole->bytes()) : std::nullopt;
@@ -169,6 +173,12 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
     download.take_checked(wire::Part::sketch, 0, head->sketch, now);
     for (const Head::Run& run : head->runs)
       download.take_checked(wire::Part::body, run.offset, run.bytes, now);
+    // Everyone now lacks some public transactions. Servers must have theirs from the relays first.
+    if (cargo.layout.needed < StripeLayout::kMostNeeded || lanes_.terms().passed_on > 0 ||
+        fetcher_.suppliers().first_in_line)
+      return;
+    for (const SourcePtr& relay : fetcher_.suppliers().relays)
+      relay->note_wait(std::max(relay->expected_wait(now), lanes_.load(cargo.layout)), now);
   } else if (cargo.whole) {
     download.take_checked(wire::Part::body, 0, cargo.whole->bytes(), now);
   } else {

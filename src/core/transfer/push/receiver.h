@@ -57,6 +57,8 @@ class Receiver {
   void on_download_ended(const Download& download, bool stranded, Instant now);
   // Call it just before the fetcher's.
   Instant advance(Instant now);
+  // False if, since the last call, large objects have only grown, which concerns nobody else.
+  bool take_news() { return std::exchange(news_, false); }
 
   // The last block did, so a head would probably not do for the next.
   bool needed_a_body() const { return needed_a_body_; }
@@ -88,6 +90,7 @@ class Receiver {
   Fetcher& fetcher_;
   FetchCounters counters_;
   bool needed_a_body_ = false;
+  bool news_ = false;
   Instant last_whole_ = kLongAgo;  // when a large object was
   Instant advanced_ = kLongAgo;
   std::list<Entry> entries_;                                     // the oldest first
