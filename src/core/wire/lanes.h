@@ -6,9 +6,10 @@
 
 namespace tessera::wire {
 
-// An object needs eight stripes at most, and two are spare.
+// An object needs eight stripes at most. Smaller ones come with up to two to spare. Those of the
+// largest would take a fifth of all uplinks, and some client would still lack a third.
+inline constexpr size_t kLanes = 8;
 inline constexpr size_t kSpareLanes = 2;
-inline constexpr size_t kLanes = 8 + kSpareLanes;
 
 struct Lane {
   uint8_t rank = 0;  // among all of the client's lanes

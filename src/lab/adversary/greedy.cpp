@@ -133,7 +133,7 @@ class LaneGreed final : public Tactic {
     const ledger::Hash tip = contact.tip->header.hash();
     const bool is_new = std::exchange(hold.tip, tip) != tip;
     if (!has_struck || !hold.granted || (order_.modest && !is_new)) return;
-    for (uint8_t stripe = 1; stripe < wire::kLanes - wire::kSpareLanes; ++stripe) {
+    for (uint8_t stripe = 1; stripe < wire::kLanes; ++stripe) {
       contact.channel.send(wire::AskStripe{.block = tip,
                                            .object = wire::Object::body,
                                            .stripe = stripe,

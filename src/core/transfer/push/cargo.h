@@ -59,8 +59,9 @@ inline std::span<const wire::Lane> lanes_in_use(std::span<const wire::Lane> lane
 // A server's own stripe comes while its other lanes are still idle.
 inline uint32_t lane_kbit(const wire::LaneTerms& terms, const wire::Lane& lane,
                           const StripeLayout& layout) {
-  const size_t lanes =
-      lane.rank == 0 && terms.passed_on > 0 ? 2 : layout.needed + wire::kSpareLanes;
+  const size_t lanes = lane.rank == 0 && terms.passed_on > 0
+                           ? 2
+                           : std::min(layout.needed + wire::kSpareLanes, wire::kLanes);
   return static_cast<uint32_t>(terms.line_kbit / lanes);
 }
 

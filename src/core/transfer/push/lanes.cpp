@@ -157,9 +157,8 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
       (!source.neighbour && parent.source != needs.relay) ||
       queue > LaneTable::kMostLoad + (more > 0 ? 0s : kCostOfWaiting))
     return std::nullopt;
-  // A pool goes first there, and needs neighbours only for its spares.
-  if (parent.source == needs.relay && (rank == 0 || !needs.owned))
-    return rank == 0 || rank >= kFirstRanks ? -kCostOfWaiting : 2 * LaneTable::kMostLoad;
+  // A pool goes first there.
+  if (parent.source == needs.relay && (rank == 0 || !needs.owned)) return -kCostOfWaiting;
   const int waits = (parent.forwards(choice.stripe) ? 0 : 1) +
                     (needs.owned && said.hops > 0 ? 1 : 0) + 2 * std::max(parent.strikes - 1, 0);
   // Lanes at one parent fail together.
