@@ -274,7 +274,11 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   wire::decode(in, header);
   const bool known_address = neighbours_.may_arrive_by(path);
   if (!known_address && fetcher_.is_neighbours(header.token)) return false;
-  if (lanes_.receiver().on_data(header, in, known_address, arrived)) return true;
+  const auto offset = in.get<uint32_t>();
+  const ByteView piece = in.take(in.get<uint16_t>());
+  if (piece.size() == wire::kPieceBytes &&
+      lanes_.receiver().on_data({header, offset, piece, arrived, arrived}, known_address))
+    return true;
   all_due_ = kLongAgo;
   if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
@@ -678,6 +682,18 @@ void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived)
   if (taken && Egress::is_answer(datagram)) impl_->egress_.on_answers(1);
   if (!taken) ++impl_->dropped_;
   impl_->diagnoser_.on_datagram(datagram, taken, arrived);
+}
+
+bool Client::receive(const wire::Path& path, const transfer::Pieces& pieces) {
+  Impl& self = *impl_;
+  self.egress_.set_time(pieces.last);
+  if ((self.options_.serve && path.local == self.options_.serve->local) ||
+      !self.lanes_.receiver().on_data(pieces, self.neighbours_.may_arrive_by(path)))
+    return false;
+  self.datagrams_ += pieces.count();
+  self.stripes_due_ = kLongAgo;
+  self.diagnoser_.on_supplied(pieces.last);
+  return true;
 }
 
 Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now, wall); }

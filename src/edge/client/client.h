@@ -17,6 +17,7 @@
 #include "client/status.h"
 #include "ledger/block.h"
 #include "transfer/counters.h"
+#include "transfer/push/pieces.h"
 #include "transfer/workshop.h"
 #include "wire/channel.h"
 #include "wire/endpoint.h"
@@ -267,6 +268,9 @@ class Client {
   // `arrived` should be when the datagram came off the link: the spacing of arrivals is how the
   // client measures its link. It may lie before the `now` of an earlier call.
   void receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  // The same for a run of data datagrams, for a host of many clients. False unless they are of a
+  // stripe: the host must then give them one by one.
+  bool receive(const wire::Path& path, const transfer::Pieces& pieces);
   // Does what is due, and returns when it next must be called.
   Instant advance(Instant now, WallTime wall);
 

@@ -25,6 +25,7 @@ class Diagnoser {
 
   // `taken`: it was authentic, and of use.
   void on_datagram(ByteView datagram, bool taken, Instant arrived);
+  void on_supplied(Instant arrived) { supplied_ = arrived; }
   // Call after Freshness::update(). It needs no wake-up of its own, since polls go on.
   void advance(Instant now, WallTime wall);
   const std::optional<Diagnosis>& diagnosis() const { return told_; }

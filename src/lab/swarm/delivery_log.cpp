@@ -142,6 +142,10 @@ void DeliveryLog::on_receive(const wire::Endpoint& from, ByteView datagram, Inst
   add(kind, from, 1, arrived);
 }
 
+void DeliveryLog::on_receive(const wire::Endpoint& from, const transfer::Pieces& pieces) {
+  add(on_data(pieces.header, pieces.last), from, pieces.count(), pieces.last);
+}
+
 // What nobody asked for is a push, which may be of any block that is lacking.
 DeliveryLog::Kind DeliveryLog::on_data(const wire::DataHeader& header, Instant arrived) {
   Question* question = question_of(header.token);

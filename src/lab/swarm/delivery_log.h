@@ -15,6 +15,7 @@
 
 #include "model/delivery_trace.h"
 #include "transfer/coding/range_set.h"
+#include "transfer/push/pieces.h"
 
 namespace tessera::swarm {
 
@@ -29,9 +30,10 @@ class DeliveryLog {
   void on_header(const ledger::Header& header, const ledger::Hash& hash, Instant now);
   // Nothing if its header was not reported, or the block was before.
   std::optional<model::Arrival> on_block(const ledger::Hash& hash, Instant now);
-  // These two are only for while it lacks a block.
+  // These are only for while it lacks a block.
   void on_send(const wire::Endpoint& to, ByteView train, size_t stride, Instant now);
   void on_receive(const wire::Endpoint& from, ByteView datagram, Instant arrived);
+  void on_receive(const wire::Endpoint& from, const transfer::Pieces& pieces);
 
   // Of all its waits, in order, and timed from `origin`.
   std::vector<model::Exchange> exchanges(

@@ -91,6 +91,11 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
     client_.receive(path, *passed, arrived);
     if (!logged && logs(path)) deliveries_.on_receive(path.remote, *passed, arrived);
   }
+  bool take(const wire::Path& path, const transfer::Pieces& pieces) override {
+    if (middleman_ || !client_.receive(path, pieces)) return false;
+    if (logs(path)) deliveries_.on_receive(path.remote, pieces);
+    return true;
+  }
   Instant advance(Instant now) override {
     const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;
     return std::min(middleman_due, client_.advance(now, shared_.setup.venue->wall()));

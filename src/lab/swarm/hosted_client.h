@@ -31,6 +31,9 @@ class HostedClient {
  public:
   virtual ~HostedClient() = default;
   virtual void receive(const wire::Path& path, ByteView datagram, Instant arrived) = 0;
+  virtual bool take(const wire::Path& /*path*/, const transfer::Pieces& /*pieces*/) {
+    return false;
+  }
   virtual Instant advance(Instant now) = 0;
   // Bit I: relay I has admitted it, and has announced a tip to it.
   virtual uint64_t admitted_by(Instant now) const = 0;

@@ -28,7 +28,8 @@ class ComparingStripe final : public transfer::StripeBuffer {
 
   void write(uint32_t piece, ByteView bytes) override {
     counters_.compared_bytes += kPieceBytes;
-    if (std::memcmp(true_piece(piece).data(), bytes.data(), kPieceBytes) == 0) return;
+    const uint8_t* truth = true_piece(piece).data();
+    if (truth == bytes.data() || std::memcmp(truth, bytes.data(), kPieceBytes) == 0) return;
     wrong_.insert(piece);
     StripeBuffer::write(piece, bytes);
   }

@@ -75,18 +75,37 @@ class LinkQueue {
   // When the rest of that datagram's train is out, at the latest.
   Instant train_exit() const;
 
-  // Calls `take(path, datagram, exit)` for each datagram that is out by `now`.
-  template <class Take>
-  void deliver(Instant now, Take take) {
+  // Calls `take(path, datagram, exit)` for each datagram that is out by `now`. A run of pieces
+  // goes to `take_run(path, pieces)` instead, unless that returns false.
+  template <class Take, class TakeRun>
+  void deliver(Instant now, Take take, TakeRun take_run) {
     wire::DatagramBuffer buffer;
     while (exit_ <= now) {
-      take(front_->path, front_->read(offset_, buffer), exit_);
-      offset_ += front_->stride;
+      Packet& packet = *front_;
+      const Run run = next_run(now);
+      bool taken = false;
+      if (packet.is_run) {
+        transfer::Pieces pieces = packet.pieces(run.offset, run.count);
+        pieces.first = run.first;
+        pieces.last = run.first + (run.count - 1) * run.gap;
+        taken = take_run(packet.path, pieces);
+      }
+      for (uint32_t i = 0; i < run.count && !taken; ++i)
+        take(packet.path, packet.read(run.offset + i * packet.stride, buffer),
+             run.first + i * run.gap);
       find_next();
     }
   }
 
  private:
+  struct Run {
+    uint32_t offset = 0;
+    uint32_t count = 0;
+    Instant first;
+    Duration gap{};
+  };
+
+  Run next_run(Instant now);
   void find_next();
 
   Lane lane_;

@@ -18,6 +18,24 @@ size_t offset_in(const uint8_t* head) {
   return Reader(ByteView(head, kHeadBytes).last(wire::kChunkHeaderBytes)).get<uint32_t>();
 }
 
+wire::DataHeader header_in(const uint8_t* head) {
+  Reader in(wire::unsealed_payload({head, kHeadBytes}));
+  wire::DataHeader header;
+  wire::decode(in, header);
+  return header;
+}
+
+// Whether `next` has the same token, and the following piece.
+bool continues(const uint8_t* head, const uint8_t* next) {
+  constexpr size_t kToken = kHeadBytes - wire::kChunkHeaderBytes - sizeof(uint64_t);
+  return std::memcmp(head + kToken, next + kToken, sizeof(uint64_t)) == 0 &&
+         offset_in(next) == offset_in(head) + wire::kPieceBytes;
+}
+
+bool has_whole_piece(const uint8_t* head) {
+  return Reader(ByteView(head, kHeadBytes).last(2)).get<uint16_t>() == wire::kPieceBytes;
+}
+
 bool ends_in(ByteView datagram, ByteView body) {
   if (datagram.size() < kHeadBytes) return false;
   const size_t offset = offset_in(datagram.data());
@@ -35,6 +53,15 @@ ByteView Packet::read(size_t offset, wire::DatagramBuffer& buffer) {
   copy_bytes({head, kHeadBytes}, datagram);
   copy_bytes({body + offset_in(head), datagram.size() - kHeadBytes}, datagram.subspan(kHeadBytes));
   return datagram;
+}
+
+transfer::Pieces Packet::pieces(size_t offset, size_t count) {
+  assert(is_run && count > 0);
+  const size_t first = offset / wire::kDataBytes;
+  const size_t begin = offset_in(head_of(*this, first));
+  return {.header = header_in(head_of(*this, first + count - 1)),
+          .offset = static_cast<uint32_t>(begin),
+          .bytes = {body + begin, count * wire::kPieceBytes}};
 }
 
 void PacketPool::add_slab() {
@@ -87,8 +114,12 @@ Packet* PacketPool::fold(ByteView train, size_t stride, ByteView body) {
       return nullptr;
   }
   Packet* packet = take(datagrams * kHeadBytes);
-  for (size_t i = 0; i < datagrams; ++i)
-    std::memcpy(head_of(*packet, i), &train[i * stride], kHeadBytes);
+  packet->is_run = train.size() % stride == 0;
+  for (size_t i = 0; i < datagrams; ++i) {
+    const uint8_t* head = &train[i * stride];
+    std::memcpy(head_of(*packet, i), head, kHeadBytes);
+    packet->is_run &= has_whole_piece(head) && (i == 0 || continues(head - stride, head));
+  }
   packet->body = body.data();
   packet->size = train.size();
   packet->stride = stride;
@@ -101,6 +132,7 @@ Packet* PacketPool::unfold(Packet* packet) {
   const uint8_t size_class = whole->size_class;
   *whole = *packet;
   std::tie(whole->home, whole->body, whole->size_class) = std::tuple(this, nullptr, size_class);
+  whole->is_run = false;
   wire::DatagramBuffer buffer;
   for (size_t offset = 0; offset < packet->size; offset += packet->stride)
     copy_bytes(packet->read(offset, buffer), whole->datagram_at(offset));

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "model/on_path.h"
+#include "transfer/push/pieces.h"
 #include "wire/channel.h"
 
 namespace tessera::swarm {
@@ -50,6 +51,7 @@ struct alignas(64) Packet {
   uint16_t port = 0;    // to which a neighbour in the same swarm sent it
   uint16_t sender = 0;  // in virtual time: the part that it comes from
   uint8_t size_class = 0;
+  bool is_run = false;  // It is folded, and all of it is consecutive whole pieces under one token.
 
   // Neither is for a folded train.
   ByteSpan bytes() {
@@ -59,6 +61,8 @@ struct alignas(64) Packet {
   ByteSpan datagram_at(size_t offset) { return bytes().subspan(offset, size_at(offset)); }
   // The datagram at this offset, which may be put together in `buffer`.
   ByteView read(size_t offset, wire::DatagramBuffer& buffer);
+  // Of a run: so many datagrams from this offset, with no times.
+  transfer::Pieces pieces(size_t offset, size_t count);
   size_t size_at(size_t offset) const { return std::min<size_t>(stride, size - offset); }
   uint32_t datagrams() const { return (size + stride - 1) / stride; }
 };

@@ -301,6 +301,11 @@ void Shard::send_to_neighbour(Station& station, const wire::Path& path, ByteView
 
 void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView train, size_t stride,
                          Instant exit) {
+  // Data is folded apart from the message that leads it.
+  if (train.size() > stride && wire::type_of(train) == wire::Type::stripe_follows) {
+    leave_uplink(station, path, train.first(stride), stride, exit - 1ns);
+    train = train.subspan(stride);
+  }
   const Resident* to = peers_.resident_at(path.remote);
   Packet* packet = to != nullptr ? fold(train, stride) : nullptr;
   if (packet == nullptr) packet = pool_.copy_of(train);
@@ -406,9 +411,14 @@ void Shard::deliver(Station& station) {
   if (station.downlink.next_exit() > now_) return;
   note_lag(next_delivery(station.downlink));
   in_client(station, [&] {
-    station.downlink.deliver(now_, [&](const wire::Path& path, ByteView datagram, Instant exit) {
+    const auto take = [&](const wire::Path& path, ByteView datagram, Instant exit) {
       venue_.charge(cost_of(datagram));
       station.hosted->receive(path, datagram, exit);
+    };
+    station.downlink.deliver(now_, take, [&](const wire::Path& path, const transfer::Pieces& run) {
+      const bool taken = station.hosted->take(path, run);
+      if (taken) venue_.charge(run.count() * model::cost::kClientDatagram);
+      return taken;
     });
   });
   if (station.downlink.next_exit() != kNever)

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "swarm/lag_meter.h"
+#include "transfer/coding/packer.h"
 
 namespace tessera::swarm {
 namespace {
@@ -82,14 +85,55 @@ TEST(LinkQueue, HandsOverEachDatagramOfATrainAtItsOwnTimeAndNeverEarly) {
   const auto note = [&](const wire::Path&, ByteView, Instant exit) {
     exits.push_back(exit - kStart);
   };
-  queue.deliver(kStart + 1ms - 1ns, note);
+  const auto no_run = [](const wire::Path&, const transfer::Pieces&) { return false; };
+  queue.deliver(kStart + 1ms - 1ns, note, no_run);
   EXPECT_TRUE(exits.empty());
-  queue.deliver(kStart + 3500us, note);
+  queue.deliver(kStart + 3500us, note, no_run);
   EXPECT_THAT(exits, testing::ElementsAre(1ms, 2ms, 2500us, 3500us));
   EXPECT_EQ(queue.next_exit(), kStart + 4500us);
-  queue.deliver(kStart + 1s, note);
+  queue.deliver(kStart + 1s, note, no_run);
   EXPECT_EQ(exits.size(), 6);
   EXPECT_EQ(queue.next_exit(), kNever);
+}
+
+TEST(LinkQueue, RunsHaveTheBytesAndTimesOfTheirDatagrams) {
+  Bytes stripe(50 * size_t{wire::kPieceBytes});
+  std::iota(stripe.begin(), stripe.end(), 0);
+  const wire::Range all{0, static_cast<uint32_t>(stripe.size())};
+  wire::Channel channel{.to_client = true};
+  transfer::TrainBuffer buffer;
+  const auto train = transfer::Packer({.token = 7}, stripe, {&all, 1}).pack_train(channel, buffer);
+
+  size_t runs = 0;
+  const auto arrivals = [&](bool takes_runs) {
+    Counters counters;
+    PacketPool pool;
+    LinkQueue queue(
+        Lane({.loss = 0.1, .downlink_mbit = 50}, Direction::to_client, SmallDice(1, 0), counters),
+        pool);
+    for (int i = 0; i < 2; ++i) {
+      Packet* packet = pool.fold(train.bytes, train.stride, stripe);
+      packet->at = kStart;
+      queue.push(packet);
+    }
+    std::vector<std::pair<Bytes, Instant>> pieces;
+    const auto take = [&](const wire::Path&, ByteView bytes, Instant exit) {
+      pieces.emplace_back(Bytes(bytes.end() - wire::kPieceBytes, bytes.end()), exit);
+    };
+    const auto take_run = [&](const wire::Path& path, const transfer::Pieces& run) {
+      const Duration gap = (run.last - run.first) / std::max(run.count() - 1, 1U);
+      for (uint32_t i = 0; takes_runs && i < run.count(); ++i)
+        take(path, run.bytes.first(size_t{i + 1} * wire::kPieceBytes), run.first + i * gap);
+      runs += takes_runs ? 1 : 0;
+      return takes_runs;
+    };
+    for (Instant now = kStart; queue.next_exit() != kNever; now += 3ms)
+      queue.deliver(now, take, take_run);
+    EXPECT_EQ(pieces.size() + counters.lost, 100);
+    return pieces;
+  };
+  EXPECT_EQ(arrivals(true), arrivals(false));
+  EXPECT_THAT(runs, testing::AllOf(testing::Gt(2), testing::Lt(30)));
 }
 
 TEST(LagHistogram, NeverUnderstatesAPercentile) {

@@ -174,7 +174,8 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   flow.begun = std::min(flow.begun, arrived);
   flow.heard = arrived;
   // Only its first train shows the line's rate.
-  if (flow.passed <= train_pieces(flow.kbit)) source.link->on_datagram(flow.train, arrived);
+  if (flow.passed < wire::kTrainPieces && flow.passed <= train_pieces(flow.kbit))
+    source.link->on_datagram(flow.train, arrived);
 
   if (outcome == ignored && flow.pieces >= layout().data_pieces) end(flow, arrived);
   if (outcome == wrong) {
@@ -198,13 +199,15 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   grown_ |= outcome == checked || outcome == whole;
 }
 
-bool Inflow::on_data(const wire::DataHeader& header, Reader chunks, bool known_address,
-                     Instant arrived) {
+bool Inflow::on_data(const Pieces& pieces, bool known_address) {
+  const wire::DataHeader& header = pieces.header;
   const auto flow = std::ranges::find(flows_, header.token, &Flow::token);
   if (flow == flows_.end() || (flow->sender->parent->source->neighbour && !known_address))
     return false;
-  for_each_chunk(
-      chunks, [&](uint32_t offset, ByteView piece) { take_piece(*flow, offset, piece, arrived); });
+  const Duration gap = (pieces.last - pieces.first) / std::max<int64_t>(pieces.count() - 1, 1);
+  for (uint32_t i = 0, at = 0; i < pieces.count(); ++i, at += kPieceBytes)
+    take_piece(*flow, pieces.offset + at, pieces.bytes.subspan(at, kPieceBytes),
+               pieces.first + i * gap);
   flow->left = header.left;
   if (header.left == 0 && flow->state == State::awaited) due_ = kLongAgo;
   return true;

@@ -15,6 +15,7 @@
 #include "transfer/coding/object_decoder.h"
 #include "transfer/counters.h"
 #include "transfer/push/lanes.h"
+#include "transfer/push/pieces.h"
 
 namespace tessera::transfer {
 
@@ -35,7 +36,7 @@ class Inflow {
   // It says that it holds the block.
   void on_claim(const Source& source, Instant now);
   // False if the token is not its own. See Receiver::on_data().
-  bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
+  bool on_data(const Pieces& pieces, bool known_address);
   // Unless it is `wanted`, it asks for nothing.
   Instant advance(bool wanted, Instant now);
   // In place of advance(): its lanes have been busy with an earlier object for this long.

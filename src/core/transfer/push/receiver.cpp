@@ -90,15 +90,14 @@ void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows
   }
 }
 
-bool Receiver::on_data(const wire::DataHeader& header, Reader chunks, bool known_address,
-                       Instant arrived) {
-  if (header.token == 0) return false;
+bool Receiver::on_data(const Pieces& pieces, bool known_address) {
+  if (pieces.header.token == 0) return false;
   for (Entry& entry : entries_) {
-    if (entry.inflow.on_data(header, chunks, known_address, arrived)) return true;
+    if (entry.inflow.on_data(pieces, known_address)) return true;
   }
-  if (std::ranges::count(declined_, header.token) == 0) return false;
-  counters_.data_bytes += wire::kPieceBytes;
-  counters_.duplicate_bytes += wire::kPieceBytes;
+  if (std::ranges::count(declined_, pieces.header.token) == 0) return false;
+  counters_.data_bytes += pieces.bytes.size();
+  counters_.duplicate_bytes += pieces.bytes.size();
   return true;
 }
 

@@ -50,7 +50,7 @@ class Receiver {
 
   void on_follows(const Source& from, const wire::StripeFollows& follows, Instant now);
   // False if no lane has its token. A neighbour's counts only at an address that is known to it.
-  bool on_data(const wire::DataHeader& header, Reader chunks, bool known_address, Instant arrived);
+  bool on_data(const Pieces& pieces, bool known_address);
   // The host has it now, by whatever way.
   void on_block(const ledger::Hash& block, Instant now);
   // It has its block. `stranded`: no relay is in reach.

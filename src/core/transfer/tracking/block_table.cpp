@@ -283,7 +283,14 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
 
 BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
                                           size_t batch) {
-  hearing_.advance([&](HolderId id) { return owner.standing_of(id, now); }, now);
+  // Neighbours matter only to a block that a relay denies, and to look at all of them is costly.
+  const bool plain =
+      rows_.empty() || (rows_.size() == 1 && !rows_.begin()->second.said.denied_by_a_relay());
+  hearing_.advance(
+      [&](HolderId id) {
+        return plain && !is_relay(id) ? Standing::in_reach : owner.standing_of(id, now);
+      },
+      now);
   Decisions decisions;
   Loads loads(window, sponsored_);
   for (const Lane lane : kLanes) {

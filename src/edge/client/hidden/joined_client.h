@@ -55,6 +55,9 @@ class JoinedClient {
 
   // These are as a Client's.
   void receive(const wire::Path& path, ByteView datagram, Instant arrived);
+  bool receive(const wire::Path& path, const transfer::Pieces& pieces) {
+    return !chain_ && own().receive(path, pieces);
+  }
   Instant advance(Instant now, WallTime wall);
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
   void withdraw(const ledger::Hash& block);
