@@ -28,8 +28,9 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   const bool direct = hops == 0 && nearest != nullptr;
   if (direct && turn < kFirstReview) return;
   had_pages_ |= has_pages;
-  const bool fills =
-      parts_.context.assembler.knows_transactions() || (had_pages_ && !receiver_.needed_a_body());
+  // A hijack may cut a node off from transactions too.
+  const bool knows = parts_.context.assembler.knows_transactions();
+  const bool fills = receiver_.needed_a_body() ? knows && direct : knows || had_pages_;
   transfer::Lanes::Needs needs{
       .object = fills ? wire::Object::head : wire::Object::body,
       .neighbours = parts_.fetcher.suppliers().neighbours,

@@ -46,8 +46,8 @@ class Stripes : public testing::Test {
 
 TEST_F(Stripes, OneIsEnoughUpTo64KbAndEightForAnySize) {
   EXPECT_EQ(StripeLayout(1).needed, 1);
-  EXPECT_EQ(StripeLayout(65'536).needed, 1);
-  EXPECT_EQ(StripeLayout(65'537).needed, 2);
+  EXPECT_EQ(StripeLayout(98'304).needed, 1);
+  EXPECT_EQ(StripeLayout(98'305).needed, 2);
   EXPECT_EQ(StripeLayout(4'000'000).needed, 8);
   EXPECT_EQ(StripeLayout(1'500'000).repair_pieces, 6);
 }

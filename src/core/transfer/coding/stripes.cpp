@@ -48,7 +48,8 @@ StripePtr with_repair(const StripeLayout& layout, Bytes data) {
 
 StripeLayout::StripeLayout(uint32_t bytes)
     : object_bytes(bytes),
-      needed(std::clamp(divide_up(bytes, kBytesPerStripe), 1U, kMostNeeded)),
+      needed(bytes <= kMostSingleBytes ? 1
+                                       : std::min(divide_up(bytes, kBytesPerStripe), kMostNeeded)),
       data_pieces(divide_up(bytes, needed * wire::kPieceBytes)),
       repair_pieces(RepairCode(data_bytes()).symbols_for(data_pieces * kExpectedLoss)) {}
 

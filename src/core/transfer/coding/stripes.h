@@ -19,6 +19,8 @@ struct StripeLayout {
   // Two spare stripes of this size take a home line of 50 Mbit/s 21 ms. Smaller ones would make a
   // client wait for more parents.
   static constexpr uint32_t kBytesPerStripe = 64 << 10;
+  // A server passes a single stripe on at once, and the usual head has 30 to 70 KB.
+  static constexpr uint32_t kMostSingleBytes = 96 << 10;
 
   explicit StripeLayout(uint32_t bytes);
 

@@ -90,6 +90,7 @@ class Download {
   bool unanswered() const { return futile_requests_ > 1; }
   // Or all who have claimed it have denied it, lied or failed. Or its block is not admitted.
   bool in_doubt() const;
+  bool met_a_liar() const { return failed_checks_ > 0; }
   // A relay has itself claimed the block as described.
   bool described_by_relay() const { return described_by_relay_; }
 

@@ -43,7 +43,7 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
       lane_kbit_(lane_kbit(lanes.terms(), {.rank = 1}, layout())),
       lane_time_(time_for(layout().pieces(), lane_kbit_)) {
   for (const ParentPtr& parent : lanes_.parents()) {
-    if (parent->told_at != kLongAgo)
+    if (parent->told_at != kLongAgo || layout().needed > 1)
       senders_.push_back({parent, load_of(*parent, cargo_->manifest)});
   }
   for (Sender& sender : senders_) {
@@ -60,6 +60,11 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
             {.sender = &sender, .kbit = lane_kbit(terms, lane, layout()), .expected = expected});
     }
   }
+  for (const Flow& flow : flows_)
+    load_ += flow.sender != nullptr ? flow.sender->load / wire::kLanes : 0s;
+  for (Sender& sender : senders_) {
+    if (sender.parent->told_at == kLongAgo) sender.load = load_;
+  }
   if (layout().needed > 1) expect_stripe_by(now);
 }
 
@@ -72,7 +77,7 @@ void Inflow::await(Flow& flow, const Flow& as) {
 
 // A single stripe is quicker asked for than waited for.
 void Inflow::expect_stripe_by(Instant begins) {
-  const Duration slack = layout().needed > 1 ? kPatience + lanes_.load(layout()) : kLaneBurst;
+  const Duration slack = layout().needed > 1 ? kPatience + load_ : kLaneBurst;
   stalls_at_ = std::max(stalls_at_, begins + lane_time_ + slack);
 }
 
@@ -258,7 +263,7 @@ Inflow::Offer Inflow::best_offer(Instant now, const Sender* but) {
   Offer best;
   for (Sender& sender : senders_) {
     if (sender.has == Sender::Has::nothing || sender.free_at == kNever || &sender == but ||
-        sender.parent->granted().empty())
+        (!sender.parent->source->neighbour && sender.parent->granted().empty()))
       continue;
     const Source& source = *sender.parent->source;
     const bool holds = sender.has == Sender::Has::all;
@@ -286,12 +291,13 @@ Instant Inflow::ask_for_more(Instant now) {
   wire::List<Flow*, wire::kCodedStripes> called;
   Instant bar = kLongAgo;  // What ends by then is good enough.
   const auto is_good = [&](Instant its) { return its <= bar; };
-  // A question brings one stripe to spare, unless all would come from one parent.
+  // A question brings one stripe to spare, unless uplinks are full or all would come from one.
   while (asked_ < 2 * wire::kCodedStripes) {
     const ptrdiff_t surplus = std::ranges::count_if(ends, is_good) - ptrdiff_t{layout().needed};
     const bool spare = !called.empty() && surplus >= 0;
     const Offer offer = best_offer(now, spare ? called.front()->sender : nullptr);
-    if (offer.sender == nullptr || (spare && (surplus > 0 || offer.begins + lane_time_ > bar)))
+    if (offer.sender == nullptr ||
+        (spare && (surplus > 0 || load_ > kLeastGain || offer.begins + lane_time_ > bar)))
       break;
     if (!spare) {
       bar = std::max(bar, offer.begins + lane_time_ + kLeastGain);

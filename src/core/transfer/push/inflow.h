@@ -109,6 +109,7 @@ class Inflow {
   Instant began_;
   uint32_t lane_kbit_;
   Duration lane_time_;  // of one stripe
+  Duration load_{};     // of the average parent
   Instant stalls_at_ = kLongAgo;
   Instant due_ = kLongAgo;
   bool grown_ = false;

@@ -55,8 +55,11 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
       checks_.free_at() > now + Inflow::kPatience)
     return nullptr;
   const auto has_most = [&](const Fetcher::Job& job) {
-    return job.download->info() == claimed.info &&
-           job.download->missing().bytes() < claimed.of(follows.object).bytes / 2;
+    const Download& download = *job.download;
+    const uint32_t bytes = claimed.of(follows.object).bytes;
+    return download.info() == claimed.info && (download.missing().bytes() < bytes / 2 ||
+                                               (download.missing().bytes() < bytes / 8 * 7 &&
+                                                now < download.last_progress() + kLaneBurst));
   };
   if (host_.pusher() == nullptr && std::ranges::any_of(fetcher_.jobs(), has_most)) return nullptr;
   checks_.charge(1, now);
@@ -147,7 +150,8 @@ void Receiver::on_download_ended(const Download& download, bool stranded, Instan
   if (bytes <= StripeLayout::kBytesPerStripe) return;
   const bool pushed = std::ranges::any_of(entries_, [&](const Entry& entry) {
     const Cargo& cargo = *entry.inflow.cargo();
-    return cargo.block == download.hash() && cargo.object == Object::body && entry.handed_over;
+    return cargo.block == download.hash() && cargo.object == Object::body && entry.handed_over &&
+           cargo.manifest.head.bytes > 0;
   });
   const Duration on_the_line = from_seconds(bytes / kbit_to_bytes_per_s(lanes_.terms().line_kbit));
   const bool slow = now > download.started() + on_the_line + 2 * Inflow::kPatience;
@@ -190,7 +194,7 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
   }
 }
 
-Instant Receiver::pushed_until(const Download& download, Instant now) const {
+Instant Receiver::pushed_until(const Download& download, Instant now) {
   const Instant limit = std::max(download.started(), last_whole_) + Inflow::kLimit;
   if (now >= limit) return kLongAgo;
   const StripeLayout body(download.info().body_bytes);
@@ -199,7 +203,7 @@ Instant Receiver::pushed_until(const Download& download, Instant now) const {
   const bool lacks_much = lacking > std::max(body.data_bytes(), lanes_.terms().least_bytes);
   const bool claimed = download.feeds().a_neighbour_holds();
 
-  bool has_begun = false;
+  const Cargo* begun = nullptr;
   for (const Entry& entry : entries_) {
     const Cargo& cargo = *entry.inflow.cargo();
     if (cargo.manifest.info != download.info()) continue;
@@ -209,13 +213,18 @@ Instant Receiver::pushed_until(const Download& download, Instant now) const {
         : is_large(cargo)        ? download.wants_sketch() || lacks_much
                                  : lacks_much && (cargo.object == Object::body || !claimed);
     if (now < entry.inflow.stalls_at() && of_use) return std::min(limit, entry.inflow.stalls_at());
-    has_begun = true;
+    if (begun == nullptr || cargo.object == Object::body) begun = &cargo;
   }
+  // A download finds liars one at a time, and stripes find them all at once.
+  if (begun != nullptr && begun->object == Object::head && download.met_a_liar() && lacks_much &&
+      lacking > body.object_bytes / 2 && lanes_.bring(body) &&
+      open(std::make_shared<Cargo>(begun->manifest, begun->signed_manifest, Object::body), now))
+    return now + Duration(1);
   // The sketch of a large block is a herd by itself.
   const bool awaits_sketch = download.wants_sketch() &&
                              download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
                                                                      lanes_.terms().least_bytes);
-  if (has_begun || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
+  if (begun != nullptr || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
   const Instant patience = download.started() + Inflow::kPatience;
   if (busy(now)) return patience + lanes_.load(body);
   if (!host_.is_new(download.hash())) return kLongAgo;

@@ -82,7 +82,7 @@ class Receiver {
   void pass_on(const CargoPtr& cargo, Instant now);
   void on_growth(const CargoPtr& cargo, Instant now);
   void hand_over(Entry& entry, Download& download, Instant now);
-  Instant pushed_until(const Download& download, Instant now) const;
+  Instant pushed_until(const Download& download, Instant now);
 
   Host& host_;
   Lanes& lanes_;
