@@ -49,7 +49,7 @@ StripePtr with_repair(const StripeLayout& layout, Bytes data) {
 StripeLayout::StripeLayout(uint32_t bytes)
     : object_bytes(bytes),
       needed(bytes <= kMostSingleBytes ? 1
-                                       : std::min(divide_up(bytes, kBytesPerStripe), kMostNeeded)),
+                                       : std::min((bytes - 1) / kBytesPerStripe + 1, kMostNeeded)),
       data_pieces(divide_up(bytes, needed * wire::kPieceBytes)),
       repair_pieces(RepairCode(data_bytes()).symbols_for(data_pieces * kExpectedLoss)) {}
 

@@ -220,8 +220,8 @@ bool Inflow::on_data(const Pieces& pieces, bool known_address) {
 
 // Of its next piece.
 Instant Inflow::due_of(const Flow& flow) {
-  if (flow.begun == kNever) return flow.expected;
   const PathEstimator& path = flow.sender->parent->source->path;
+  if (flow.begun == kNever) return flow.expected + (flow.asked ? path.margin() : 0s);
   return std::max({flow.begun, flow.heard, flow.told + path.rtt()}) + path.margin() +
          time_for(train_pieces(flow.kbit), flow.kbit);
 }
@@ -234,8 +234,8 @@ Instant Inflow::end_of(const Flow& flow, Instant now) const {
     const Duration taken = now - flow.begun - flow.sender->parent->source->path.margin();
     rest = std::clamp<Duration>(taken * lacking / std::max(flow.pieces, 1U), rest, rest + kLimit);
   }
-  const Instant due = due_of(flow);
-  return std::max(due, now + 2 * (now - due)) + rest;
+  const Instant resumes = now + 2 * std::max<Duration>(now - due_of(flow), 0s);
+  return (flow.begun == kNever ? std::max(resumes, flow.expected) : resumes) + rest;
 }
 
 // The loss of its end shows only by silence.
@@ -271,15 +271,19 @@ Inflow::Offer Inflow::best_offer(Instant now, const Sender* but) {
         std::max(sender.free_at, now + source.path.rtt() + (holds ? 0s : kPatience + sender.load));
     uint32_t asked = 0;
     uint32_t owed = 0;
+    bool has_sent = false;
     for (const Flow& flow : flows_) {
       if (flow.sender != &sender) continue;
       asked += flow.asked ? 1 : 0;
+      has_sent |= flow.pieces > 1;
       if (flow.state != State::awaited) continue;
       begins = std::max(begins, end_of(flow, now) - lane_time_);
       ++owed;
     }
     begins += owed * sender.parent->said.lane_us * 1us;
-    if (asked < (holds ? layout().needed : 1) && begins < best.begins) best = {&sender, begins};
+    // The first to hold a herd's block is asked by all who watch it.
+    const uint32_t most = !holds ? 1 : has_sent || load_ <= kLeastGain ? layout().needed : 2;
+    if (asked < most && begins < best.begins) best = {&sender, begins};
   }
   return best;
 }
@@ -290,6 +294,8 @@ Instant Inflow::ask_for_more(Instant now) {
   std::ranges::transform(flows_, ends.begin(), [&](const Flow& flow) { return end_of(flow, now); });
   wire::List<Flow*, wire::kCodedStripes> called;
   Instant bar = kLongAgo;  // What ends by then is good enough.
+  // Where all is slow, as on a full line, each question makes it slower.
+  const Duration gain = kLeastGain + kLeastGain * asked_ / 4;
   const auto is_good = [&](Instant its) { return its <= bar; };
   // A question brings one stripe to spare, unless uplinks are full or all would come from one.
   while (asked_ < 2 * wire::kCodedStripes) {
@@ -300,7 +306,7 @@ Instant Inflow::ask_for_more(Instant now) {
         (spare && (surplus > 0 || load_ > kLeastGain || offer.begins + lane_time_ > bar)))
       break;
     if (!spare) {
-      bar = std::max(bar, offer.begins + lane_time_ + kLeastGain);
+      bar = std::max(bar, offer.begins + lane_time_ + gain);
       if (std::ranges::count_if(ends, is_good) >= layout().needed) break;
     }
     const auto last = std::ranges::max_element(ends);
@@ -316,13 +322,14 @@ Instant Inflow::ask_for_more(Instant now) {
   }
 
   // The new ones share the line with what is left of the good ones. The others would overflow a
-  // slow line by beginning after all.
+  // slow line by beginning after all, but where uplinks are full they may still be the sooner.
   double stripes = 0;
   for (Flow& flow : flows_) {
     if (flow.state != State::awaited || called.empty()) continue;
     if (is_good(ends.at(stripe_of(flow)))) {
       stripes += 1 - static_cast<double>(flow.pieces) / layout().pieces();
-    } else if (lane_time_ > kLeastGain && called.front()->sender->has == Sender::Has::all) {
+    } else if (lane_time_ > kLeastGain && load_ <= kLeastGain && flow.begun == kNever &&
+               called.front()->sender->has == Sender::Has::all) {
       stop(flow, now);
     }
   }

@@ -61,7 +61,7 @@ bool Lanes::bring(const StripeLayout& layout) const {
   size_t lanes = 0;
   for (const ParentPtr& parent : parents_)
     lanes += parent->said.granted > 0 ? lanes_in_use(parent->granted(), layout).size() : 0;
-  return takes(terms_, layout) && lanes >= layout.needed;
+  return takes(terms_, layout) && 2 * lanes >= layout.needed;
 }
 
 Duration Lanes::load(const StripeLayout& layout) const {
@@ -201,10 +201,10 @@ void Lanes::update_terms(const Needs& needs) {
   follow(terms_.line_kbit, kLineGain * line / 125);
   follow(terms_.least_bytes, needs.least_bytes);
   const auto lanes =
-      static_cast<uint32_t>(std::ranges::find(lanes_, nullptr, &Choice::parent) - lanes_.begin());
+      static_cast<uint32_t>(lanes_.size() - std::ranges::count(lanes_, nullptr, &Choice::parent));
   terms_.most_bytes = static_cast<uint32_t>(std::min<double>(
       kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2,
-      lanes < StripeLayout::kMostNeeded ? lanes * StripeLayout::kBytesPerStripe : UINT32_MAX));
+      2 * lanes < StripeLayout::kMostNeeded ? lanes * StripeLayout::kBytesPerStripe : UINT32_MAX));
 }
 
 void Lanes::tell(Parent& parent, Instant now) {

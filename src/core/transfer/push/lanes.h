@@ -75,7 +75,7 @@ class Lanes {
   // With all who were parents or may become ones.
   const std::vector<ParentPtr>& parents() const { return parents_; }
   ParentPtr parent_at(const Source& source) const;
-  // Whether such an object would be pushed, on enough lanes to restore it.
+  // Whether such an object would be pushed, at least half of it. The rest can be asked for.
   bool bring(const StripeLayout& layout) const;
   // How long the average parent would need if all of its lanes took such an object.
   Duration load(const StripeLayout& layout) const;

@@ -253,7 +253,8 @@ Instant Receiver::advance(Instant now) {
     for (const Fetcher::Job& job : fetcher_.jobs()) {
       if (job.offerer || job.download->info() != cargo.manifest.info) continue;
       hand_over(entry, *job.download, now);
-      wanted |= job.pushed;
+      wanted |= job.pushed &&
+                (cargo.object == Object::body || !job.download->feeds().a_neighbour_holds());
     }
     if (std::exchange(entry.waits, std::ranges::any_of(entries_, is_ahead)))
       entry.inflow.postpone(now - before);
