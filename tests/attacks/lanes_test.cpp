@@ -32,13 +32,24 @@ class Lanes : public ChainStory {
     world.run_for(3s);
     return count;
   }
+  // Counts the node's messages of one type for which `matters` holds.
+  template <class Message>
+  Interference counting_the_nodes(size_t& count, bool (*matters)(const Message&)) {
+    return apply({{only(node.host()), ~Hosts{}, Harm::none, [&count, matters](Packet& packet) {
+                     const auto sealed = wire::Sealed::split(packet.bytes);
+                     if (sealed && sealed->type() == Message::kType)
+                       count += matters(wire::parse<Message>(sealed->payload).value());
+                     return true;
+                   }}});
+  }
+  Hosts every_other_server() const {
+    Hosts hosts;
+    for (size_t place = 0; place < servers.size(); place += 2) hosts.set(servers[place]->host());
+    return hosts;
+  }
   Hosts turn_half_rogue(RogueKind kind) {
-    Hosts rogues;
-    for (size_t place = 0; place < servers.size(); place += 2) {
-      servers[place]->turn_rogue(kind);
-      rogues.set(servers[place]->host());
-    }
-    return rogues;
+    for (size_t place = 0; place < servers.size(); place += 2) servers[place]->turn_rogue(kind);
+    return every_other_server();
   }
 
   std::optional<Interference> hijacked;
@@ -65,6 +76,65 @@ TEST_F(Lanes, BringEachBlockOfAWithheldBranchOnceAndAtTheLinesRate) {
   world.run_for(2s);
   for (const Block* block : branch) EXPECT_TRUE(node.holds(*block));
   EXPECT_LT(count, 1.4 * kPieces * 3);
+}
+
+TEST_F(Lanes, OfALeafStayWhereTheyAreThroughAHijack) {
+  world.run_for(10s);
+  size_t given_back = 0;
+  const auto tap = counting_the_nodes<wire::HoldLanes>(
+      given_back, [](const auto& hold) { return hold.lanes.empty(); });
+  const auto hijack = separate(every_other_server() | only(node.host()), relays());
+  world.run_for(8s);
+  EXPECT_EQ(given_back, 0U);
+}
+
+TEST_F(Lanes, AtARelayLastOverAOneWayPath) {
+  const auto hijack = apply({cut(only(servers[0]->host()), relays()),
+                             cut(world.client_hosts(), only(servers[0]->host()))});
+  world.run_for(wire::kSubscriptionLife + 5s);
+  size_t stripes = 0;
+  const auto tap =
+      apply({counting(relays(), only(servers[0]->host()), wire::StripeFollows::kType, stripes)});
+  publish(mine({.bytes = kBytes}));
+  EXPECT_GT(stripes, 0U);
+}
+
+TEST_F(Lanes, BringASmallBlockOnlyToALeafThatMissesItsRelay) {
+  world.run_for(5s);
+  size_t stripes = 0;
+  const auto tap =
+      apply({counting(~Hosts{}, only(node.host()), wire::StripeFollows::kType, stripes)});
+  publish(mine());
+  world.run_for(1s);
+  EXPECT_EQ(stripes, 0U);
+  strand(node);
+  publish(mine());
+  world.run_for(1s);
+  EXPECT_EQ(stripes, 3U);
+}
+
+TEST_F(Lanes, ThatKeepASlowLinesPaceAreNotReplaced) {
+  world.network.set_line(node.host(), {.down_mbit = 12});
+  for (int count = 0; count < 2; ++count) publish(mine({.bytes = kBytes}));
+  strand(node);
+  size_t asked = 0;
+  const auto tap = counting_the_nodes<wire::AskStripe>(
+      asked, [](const auto& ask) { return !ask.ranges.empty(); });
+  const auto mute = without_requests();
+  publish(mine({.bytes = kBytes}));
+  EXPECT_EQ(asked, 0U);
+}
+
+TEST_F(Lanes, AreMadeUpForByAnyOneNeighbourThatIsStillHeard) {
+  thin.stop();
+  strand(node);
+  for (const size_t place : {0, 1, 2}) {
+    const auto hijack =
+        separate(only(node.host()), world.client_hosts() & ~only(servers[place]->host()));
+    const Block& block = mine({.bytes = kBytes});
+    pool.submit(block);
+    EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 1500ms)) << place;
+  }
 }
 
 TEST_F(Lanes, MakeUpForCorruptParentsAndReplaceThem) {

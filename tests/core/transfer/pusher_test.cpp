@@ -244,6 +244,16 @@ TEST_F(Pushing, ItIsOverdrawnByWhatAFullTableWouldTakeUntilTheNextObject) {
   EXPECT_FALSE(pusher.overdrawn());
 }
 
+TEST_F(Pushing, ARepeatThatCrossesTheFirstTrainChangesNothing) {
+  pusher.add(cargo(), now);
+  hold(address(1), {0});
+  ask(address(1), 9, {{0, body.sent_bytes()}});
+  const size_t first = run_for(10ms).size();
+  ASSERT_GT(first, 0U);
+  ask(address(1), 9, {{0, body.sent_bytes()}});
+  EXPECT_EQ(first + run_for(1s).size(), body.pieces());
+}
+
 TEST_F(Pushing, AFalseManifestWithTrueDigestsHasOtherTokens) {
   const auto token = [](const wire::Manifest& manifest) {
     return stripe_token({}, manifest, Object::body, 0);

@@ -200,11 +200,8 @@ void Lanes::update_terms(const Needs& needs) {
       std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);
   follow(terms_.least_bytes, needs.least_bytes);
-  const auto lanes =
-      static_cast<uint32_t>(lanes_.size() - std::ranges::count(lanes_, nullptr, &Choice::parent));
-  terms_.most_bytes = static_cast<uint32_t>(std::min<double>(
-      kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2,
-      2 * lanes < StripeLayout::kMostNeeded ? lanes * StripeLayout::kBytesPerStripe : UINT32_MAX));
+  terms_.most_bytes =
+      static_cast<uint32_t>(kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2);
 }
 
 void Lanes::tell(Parent& parent, Instant now) {

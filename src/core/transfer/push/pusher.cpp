@@ -110,8 +110,8 @@ void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, In
     if (push.channel.path.remote != from) continue;
     if (push.block != ask.block || push.object != ask.object || push.stripe != ask.stripe) {
       waiting += push.asked ? 1 : 0;
-    } else if (!push.begun && !ask.ranges.empty()) {
-      return;  // It keeps its place.
+    } else if (!ask.ranges.empty() && (!push.begun || ask.ranges[0].size() == push.bytes->size())) {
+      return;  // It keeps its place. A repeat may have crossed its first train.
     } else {
       remove(entry);
     }
