@@ -53,6 +53,17 @@ Context make_context(const Options& options, Egress& outbox, transfer::Assembler
           now - options.randomness.back() * 4ms};
 }
 
+// Nothing unless it is data, and its first chunk has the size of a piece.
+std::optional<transfer::Pieces> piece_in(ByteView datagram, Instant arrived) {
+  if (wire::type_of(datagram) != Type::data) return std::nullopt;
+  Reader in(wire::unsealed_payload(datagram));
+  transfer::Pieces piece{.first = arrived, .last = arrived};
+  wire::decode(in, piece.header);
+  piece.offset = in.get<uint32_t>();
+  piece.bytes = in.take(in.get<uint16_t>());
+  return piece.bytes.size() == wire::kPieceBytes ? std::optional(piece) : std::nullopt;
+}
+
 }  // namespace
 
 class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
@@ -238,8 +249,7 @@ void Client::Impl::set_roster(wire::RosterPtr roster, Instant now) {
 
 bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
   const std::optional<Type> type = wire::type_of(datagram);
-  const bool of_stripes =
-      type == Type::data || type == Type::stripe_follows || type == Type::ask_stripe;
+  const bool of_stripes = type == Type::stripe_follows || type == Type::ask_stripe;
   (of_stripes ? stripes_due_ : all_due_) = kLongAgo;
   if (options_.serve && path.local == options_.serve->local) {
     return neighbours_.at_serving_port(path, datagram, arrived);
@@ -272,14 +282,7 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
-  const bool known_address = neighbours_.may_arrive_by(path);
-  if (!known_address && fetcher_.is_neighbours(header.token)) return false;
-  const auto offset = in.get<uint32_t>();
-  const ByteView piece = in.take(in.get<uint16_t>());
-  if (piece.size() == wire::kPieceBytes &&
-      lanes_.receiver().on_data({header, offset, piece, arrived, arrived}, known_address))
-    return true;
-  all_due_ = kLongAgo;
+  if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
   if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
@@ -676,6 +679,7 @@ Client::Impl& Client::change() {
 }
 
 void Client::receive(const wire::Path& path, ByteView datagram, Instant arrived) {
+  if (const auto piece = piece_in(datagram, arrived); piece && receive(path, *piece)) return;
   ++impl_->datagrams_;
   impl_->egress_.set_time(arrived);
   const bool taken = impl_->receive(path, datagram, arrived);

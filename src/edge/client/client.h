@@ -268,8 +268,8 @@ class Client {
   // `arrived` should be when the datagram came off the link: the spacing of arrivals is how the
   // client measures its link. It may lie before the `now` of an earlier call.
   void receive(const wire::Path& path, ByteView datagram, Instant arrived);
-  // The same for a run of data datagrams, for a host of many clients. False unless they are of a
-  // stripe: the host must then give them one by one.
+  // Its first step for data, which a host may take for a whole run of datagrams. False unless they
+  // are of a stripe: the host must then give them one by one.
   bool receive(const wire::Path& path, const transfer::Pieces& pieces);
   // Does what is due, and returns when it next must be called.
   Instant advance(Instant now, WallTime wall);
