@@ -88,7 +88,7 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       queue({rank, layout.needed == 1 ? Kind::ahead : Kind::lane, since, !waited_for,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
-             RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false,
+             RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, true,
              layout.needed == 1
                  ? std::make_shared<Instant>(kLongAgo)
                  : std::shared_ptr<Instant>(holder.clocks, &holder.clocks->at(lane.stripe)),
@@ -104,12 +104,14 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
 void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, Instant now) {
   const wire::Endpoint& from = channel.path.remote;
   ptrdiff_t waiting = 0;
+  bool first = true;
   for (auto [next, last] = by_holder_.equal_range(hash_of(from)); next != last;) {
     const Pushes::iterator entry = next++->second;
     const Push& push = entry->second;
     if (push.channel.path.remote != from) continue;
     if (push.block != ask.block || push.object != ask.object || push.stripe != ask.stripe) {
       waiting += push.asked ? 1 : 0;
+      first &= !push.asked || push.block != ask.block;
     } else if (!ask.ranges.empty() && (!push.begun || ask.ranges[0].size() == push.bytes->size())) {
       return;  // It keeps its place. A repeat may have crossed its first train.
     } else {
@@ -136,7 +138,7 @@ void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, In
       ranges.bytes() <= kMostMendedBytes || (holder != nullptr && holder->held.terms.passed_on > 0);
   queue({rank, goes_ahead ? Kind::ahead : Kind::asked, now},
         {channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit, now + kPushLife,
-         true});
+         true, first});
 }
 
 // Whether its bytes are at hand. An ask may come before its cargo, and is only then judged.
@@ -164,7 +166,8 @@ size_t Pusher::send_train(Push& push, Instant now) {
       stripe_token(channel.session, push.cargo->manifest, push.object, push.stripe);
   const auto load = std::make_shared<std::pair<StripePtr, std::vector<Range>>>();
   Train train(channel, load);
-  if (!std::exchange(push.begun, true)) announce(channel, *push.cargo, push.stripe);
+  if (!std::exchange(push.begun, true) && push.announced)
+    announce(channel, *push.cargo, push.stripe);
   const double ports_burst =
       setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
   const auto pieces = static_cast<uint32_t>(
