@@ -121,7 +121,7 @@ bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& foll
           : flow.sender != sender && flow.begun == kNever;
   if (welcome && open()) await(flow, {.sender = sender, .kbit = lane_kbit_});
   if (flow.sender != sender || flow.state == State::free) return false;
-  if (flow.begun == kNever && layout().needed == 1) expect_stripe_by(now);
+  if (flow.begun == kNever) expect_stripe_by(now);
   flow.begun = std::min(flow.begun, now);
   due_ = kLongAgo;
   return true;

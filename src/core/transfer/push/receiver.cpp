@@ -229,7 +229,7 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
   if (busy(now)) return patience + lanes_.load(body);
   if (!host_.is_new(download.hash())) return kLongAgo;
   // A large head is on its way before any neighbour has the block. A body may only then be made.
-  if (!claimed) return patience + lanes_.load(body);
+  if (!claimed) return patience + 2 * lanes_.load(body);
   return lanes_.terms().object == Object::body ? patience : kLongAgo;
 }
 
