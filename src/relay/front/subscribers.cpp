@@ -217,13 +217,12 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
   if (tip && tip->parcel) push(*tip->parcel, now);
-  const bool herd = tip && tip->parcel && is_herd(tip->parcel->manifest);
+  if (tip && tip->parcel && is_herd(tip->parcel->manifest)) tip.reset();
   if (tip) {
     const ledger::BlockPtr told = std::exchange(told_, tip->prepared->block());
     news_->plans.emplace(std::move(*tip), told.get(), forecast_);
   }
   tell_pools(now);
-  if (herd) news_->plans.reset();
 }
 
 // A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes
