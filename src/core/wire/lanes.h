@@ -69,8 +69,8 @@ struct StripeFollows {
   TESSERA_FIELDS(object, stripe, holds_object, holds_block, padding, manifest)
 };
 
-// From one who holds a lane. It replaces what that parent still has to send it of this stripe, so
-// with no ranges it stops a push.
+// From one who holds a lane, or to a serving port. It replaces what that parent still has to send
+// it of this stripe, so with no ranges it stops a push, unless it gives a new rate.
 struct AskStripe {
   static constexpr Type kType = Type::ask_stripe;
   ledger::Hash block{};

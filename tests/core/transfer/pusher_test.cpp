@@ -52,7 +52,9 @@ class Pushing : public testing::Test, public Pusher::Owner {
 
   void ask(const wire::Endpoint& from, uint8_t stripe, std::initializer_list<Range> ranges) {
     pusher.on_ask(channel(from),
-                  {sample_prepared()->hash(), Object::body, stripe, terms.line_kbit, ranges}, now);
+                  {sample_prepared()->hash(), Object::body, stripe,
+                   ranges.size() > 0 ? terms.line_kbit : 0, ranges},
+                  now);
   }
 
   // Where each datagram of data went.
@@ -113,6 +115,19 @@ TEST_F(Pushing, ASlowLaneKeepsToItsRateAndHoldsUpNoOther) {
   EXPECT_EQ(std::ranges::count(sent, address(1)), body.pieces());
   EXPECT_NEAR(std::ranges::count(sent, address(2)), 25, 3);
   EXPECT_FALSE(pusher.backlogged());
+}
+
+TEST_F(Pushing, ALanesRateIsRaisedWhileItRunsOrBeforeItsCargoComes) {
+  terms.line_kbit = 3500;
+  for (const uint8_t network : {1, 2}) hold(address(network), {1});
+  terms.line_kbit = 400'000;
+  ask(address(1), 1, {{0, body.sent_bytes()}});
+  pusher.add(cargo(), now);
+  pusher.advance(1, now);
+  pusher.on_ask(channel(address(2)), {sample_prepared()->hash(), Object::body, 1, 400'000}, now);
+  const auto sent = run_for(200ms);
+  for (const uint8_t network : {1, 2})
+    EXPECT_EQ(std::ranges::count(sent, address(network)), body.pieces());
 }
 
 TEST_F(Pushing, AllLanesTogetherKeepToThePortsRate) {

@@ -195,6 +195,7 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   } else if (outcome == checked) {
     end(flow, arrived);
     cargo_->early.at(stripe) = decoder_->stripe(stripe);
+    hurry(arrived);
   } else if (outcome == whole) {
     end(flow, arrived);
     cargo_->whole = decoder_->object();
@@ -363,6 +364,24 @@ void Inflow::stop_surplus(Instant now) {
   std::ranges::stable_sort(
       order, {}, [&](const Flow* flow) { return std::pair(!runs(*flow), end_of(*flow, now)); });
   for (Flow* flow : std::span(order).subspan(layout().needed + 1)) stop(*flow, now);
+}
+
+// Lanes begin up to half a second apart, so the last ones would leave most of a slow line idle.
+void Inflow::hurry(Instant now) {
+  const auto awaited = std::ranges::count(flows_, State::awaited, &Flow::state);
+  for (Flow& flow : flows_) {
+    if (flow.state != State::awaited) continue;
+    Source& source = *flow.sender->parent->source;
+    const auto kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / awaited);
+    const Duration rest = time_for(layout().pieces() - flow.passed, flow.kbit) -
+                          (flow.begun == kNever ? 0s : source.path.rtt());
+    if (kbit / 2 < flow.kbit || rest < kLeastGain) continue;
+    flow.kbit = kbit;
+    // A parent that has nothing of the object yet keeps only a question.
+    wire::AskStripe ask = question(flow, now);
+    if (flow.begun != kNever) ask.ranges.clear();
+    source.channel.send(ask);
+  }
 }
 
 bool Inflow::is_flooded() const {

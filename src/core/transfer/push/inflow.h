@@ -10,6 +10,7 @@
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
 //    parent could have begun: twice at most.
 // 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
+// 5. The share of the line that a stripe leaves when it is done goes to the others.
 #pragma once
 
 #include "transfer/coding/object_decoder.h"
@@ -100,6 +101,7 @@ class Inflow {
   Offer best_offer(Instant now, const Sender* but = nullptr);
   Instant ask_for_more(Instant now);
   void stop_surplus(Instant now);
+  void hurry(Instant now);
   bool is_flooded() const;
 
   CargoPtr cargo_;

@@ -12,7 +12,7 @@ namespace {
 // A parent that has left so many unanswered is dead, out of reach, or knows no lanes.
 constexpr uint8_t kMostUnanswered = 2;
 
-// A server has a whole herd about this long after its own stripe.
+// A server has a whole herd up to twice this long after its own stripe.
 constexpr Duration kCostOfWaiting = 250ms;
 // A move costs four datagrams.
 constexpr Duration kLeastGain = 40ms;
@@ -159,7 +159,7 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
     return std::nullopt;
   // A pool goes first there.
   if (parent.source == needs.relay && (rank == 0 || !needs.owned)) return -kCostOfWaiting;
-  const int waits = (parent.forwards(choice.stripe) ? 0 : 1) +
+  const int waits = (parent.forwards(choice.stripe) ? 0 : 2) +
                     (needs.owned && said.hops > 0 ? 1 : 0) + 2 * std::max(parent.strikes - 1, 0);
   // Lanes at one parent fail together.
   return source.path.rtt() / 2 + queue + waits * kCostOfWaiting + others * kLeastGain;

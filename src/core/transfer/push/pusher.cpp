@@ -41,6 +41,18 @@ CargoPtr Pusher::find(const ledger::Hash& block, wire::Object object) const {
   return nullptr;
 }
 
+// One that was asked for before its cargo came.
+Pusher::Pushes::iterator Pusher::find(const wire::Endpoint& to, const Cargo& cargo,
+                                      uint8_t stripe) {
+  for (auto [next, last] = by_holder_.equal_range(hash_of(to)); next != last; ++next) {
+    const Push& push = next->second->second;
+    if (!push.cargo && push.channel.path.remote == to && push.block == cargo.block &&
+        push.object == cargo.object && push.stripe == stripe)
+      return next->second;
+  }
+  return pushes_.end();
+}
+
 void Pusher::queue(const Turn& turn, Push push) {
   if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
   const uint64_t holder = hash_of(push.channel.path.remote);
@@ -83,7 +95,12 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
     for (const wire::Lane& lane : lanes_in_use({lanes.data(), lanes.size()}, layout)) {
       // A server can send no body and no missing transaction until it has all of a head.
       const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
-      const uint32_t kbit = lane_kbit(terms, lane, layout);
+      uint32_t kbit = lane_kbit(terms, lane, layout);
+      if (const auto asked = find(holder.channel.path.remote, *cargo, lane.stripe);
+          asked != pushes_.end()) {
+        kbit = asked->second.kbit;
+        remove(asked);
+      }
       ++holder.channel.counter;  // The copy uses this one.
       queue({rank, layout.needed == 1 ? Kind::ahead : Kind::lane, since, !waited_for,
              static_cast<double>(kbit) / layout.sent_bytes()},
@@ -107,12 +124,14 @@ void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, In
   bool first = true;
   for (auto [next, last] = by_holder_.equal_range(hash_of(from)); next != last;) {
     const Pushes::iterator entry = next++->second;
-    const Push& push = entry->second;
+    Push& push = entry->second;
     if (push.channel.path.remote != from) continue;
     if (push.block != ask.block || push.object != ask.object || push.stripe != ask.stripe) {
       waiting += push.asked ? 1 : 0;
       first &= !push.asked || push.block != ask.block;
-    } else if (!ask.ranges.empty() && (!push.begun || ask.ranges[0].size() == push.bytes->size())) {
+    } else if (ask.ranges.empty() ? ask.kbit > 0
+                                  : !push.begun || ask.ranges[0].size() == push.bytes->size()) {
+      push.kbit = ask.kbit;
       return;  // It keeps its place. A repeat may have crossed its first train.
     } else {
       remove(entry);

@@ -7,7 +7,7 @@
 //    first, then those that others wait for, and those that take longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, for two stripes' worth of mends beyond that, and with kMostAsked waiting. It may
-//    stop any push. Where too many wait, a later rank gives way.
+//    stop any push, or change its rate. Where too many wait, a later rank gives way.
 // 4. Nothing is sent again unasked, and what cannot leave within kPushLife is dropped.
 //
 // It keeps the last kMostCargoes objects. Pushers with different holders share nothing but the
@@ -108,6 +108,7 @@ class Pusher {
   };
   using Pushes = std::multimap<Turn, Push>;
 
+  Pushes::iterator find(const wire::Endpoint& to, const Cargo& cargo, uint8_t stripe);
   void queue(const Turn& turn, Push push);
   Pushes::iterator remove(Pushes::iterator push);
   bool load(Push& push);
