@@ -60,6 +60,7 @@ class Subscribers final : transfer::Pusher::Owner {
 
   void limit_sites(uint64_t pool);
   bool may_push(const wire::Channel& to, Instant now) const override;
+  bool is_pool(const wire::Channel& to) const override { return to.session.credential.epoch == 0; }
   uint32_t rank(const wire::Channel& to, Instant now) const override;
   void on_pushed(const wire::Channel& to, const transfer::Cargo& cargo, uint32_t datagrams,
                  Instant now) override;

@@ -195,7 +195,9 @@ void Lanes::promote_nearest(size_t first_rank) {
 void Lanes::update_terms(const Needs& needs) {
   terms_.object = needs.object;
   terms_.passed_on = !needs.owned ? 0 : needs.relay ? 1 : wire::kLanes;
-  ceiling_ = std::min(ceiling_ * kCeilingGrowth, kMostRate);
+  // A pool's lanes are all at a relay's port.
+  ceiling_ =
+      std::min(ceiling_ * kCeilingGrowth, needs.relay && !needs.owned ? 5 * kMostRate : kMostRate);
   const double line =
       std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);
