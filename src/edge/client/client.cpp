@@ -489,6 +489,7 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 
 // A hijack takes many relays at once, and the far ones are the last to be missed.
 void Client::Impl::doubt_relays(Instant now) {
+  const bool has_neighbours = neighbours_.all().neighbourhood().answering() > 0;
   const Contact* lost = nullptr;
   for (const Contact& contact : contacts_) {
     if ((lost == nullptr || contact.last_answered() > lost->last_answered()) &&
@@ -497,7 +498,7 @@ void Client::Impl::doubt_relays(Instant now) {
   }
   for (const Contact& contact : contacts_) {
     for (const transfer::SourcePtr& source : contact.sources())
-      source->doubted = lost != nullptr && !contact.outlived(*lost);
+      source->doubted = has_neighbours && lost != nullptr && !contact.outlived(*lost);
   }
 }
 

@@ -78,7 +78,7 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
                   std::max(source.expected_wait(now), guessed ? guess : 0s) +
                   source.time_for(source.bytes_due);
   if (terms.futile == 0) cost += source.handicap;
-  if (!source.neighbour && (source.doubted || terms.futile > 0) && a_neighbour_holds())
+  if (source.doubted || (!source.neighbour && terms.futile > 0 && a_neighbour_holds()))
     cost += kGrudge / 2;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);

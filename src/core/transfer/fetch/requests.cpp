@@ -212,7 +212,7 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     // One that gets nothing, as one of a false description does, leaves link and budget to others.
     const auto asked = std::ranges::count(flights_, false, &Flight::pushed);
     const bool untried = !answered_ && !suppliers_.first_in_line;
-    if ((unanswered() && asked > 0) || (untried && asked > 1)) return kNever;
+    if (unanswered() && asked > 0) return kNever;
     // When one relay has a queue, another may have as long a one, or few clients near it. Each
     // receiver guesses differently, so some go and see, and an even herd does not move at once.
     const Duration wait = suppliers_.first_in_line ? 0s : feeds_.last_wait().value_or(0s);
@@ -226,6 +226,9 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     if (feed == nullptr) return best.next_ready;
     const Source& source = *feed->source;
     const Link& link = *source.link;
+    // A neighbour that has claimed a new tip has as good as answered.
+    const bool sure = urgent_ && source.neighbour && link.measured_rate() > 0 && !in_doubt();
+    if (untried && asked > 1 && !sure) return kNever;
     // A backlog's window is small, and one lying or dead source would fill it.
     const bool barren = link.in_bulk() && source.backoff.failing && !source.delivers(now);
     if (barren && asked > 0) return kNever;
@@ -234,7 +237,7 @@ Instant Download::request_more(Instant now, FullLinks& full) {
         source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes();
     if (feed != best.feed && !sole_) bytes = std::min(bytes, feed->lost * wire::kPieceBytes);
     // The reply to the second of two requests soon shows the loss of the first.
-    if (untried) bytes = std::min(bytes, wire::kMaxRequestBytes / 2);
+    if (untried && asked < 2) bytes = std::min(bytes, wire::kMaxRequestBytes / 2);
     if (barren || (unanswered() && contradicted_)) bytes = kProbeBytes;
     bytes = std::min(bytes, unasked_.bytes());
 

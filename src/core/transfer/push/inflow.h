@@ -4,7 +4,7 @@
 // 1. A stripe should end at the pace that it has kept so far. One that is overdue should take twice
 //    as long again. So silence and a trickle need no rule of their own.
 // 2. Further stripes are asked for when that should make the object whole clearly sooner. They are
-//    asked of the parents that should begin soonest: one that holds the object once it has served
+//    asked of those that should begin soonest: one that holds the object once it has served
 //    its lanes, a relay or any other that has sent some after kPatience more, and none before the
 //    stripes that it already owes. Once enough of those run, the others are stopped.
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its

@@ -6,10 +6,8 @@
 //    can use. Manifests may differ, so a block may have kMostPerBlock Inflows.
 // 2. A download asks for nothing while an Inflow is bringing what it lacks. One that lacks much of
 //    a new tip also waits for the first stripe to begin. It never waits past Inflow::kLimit.
-// 3. What a head leaves lacking is asked for, even if it is most of the block: the nearest
-// neighbours
-//    then bring that sooner than ten parents. Bodies are taken once that was slow, or fell to
-//    relays.
+// 3. What a head leaves lacking is requested, even if it is most of the block: the nearest holders
+//    bring that sooner than all parents. After wrong bytes it is asked for as stripes.
 // 4. The blocks of a run follow each other on the lanes, so no stripe is late while a lower block's
 //    are still coming.
 #pragma once
@@ -60,7 +58,8 @@ class Receiver {
   // False if, since the last call, large objects have only grown, which concerns nobody else.
   bool take_news() { return std::exchange(news_, false); }
 
-  // The last block did, so a head would probably not do for the next.
+  // Most of the last block came as stripes, or was requested slowly or beside a relay. So a head
+  // would probably not do for the next.
   bool needed_a_body() const { return needed_a_body_; }
   // Lanes that moved now would lose their stripes.
   bool busy(Instant now) const {
