@@ -146,6 +146,7 @@ class Download {
 
   bool move_if_better(size_t index, Instant now);
   void withdraw(size_t index, Instant now);
+  bool would_collide(const Source& source, uint32_t bytes, Instant now) const;
   bool has_room(const Feed& feed, uint32_t bytes, Instant now) const;
   void send_spare(const Flight& flight, wire::Request request, Instant now);
   void send(Flight& flight, Instant now);

@@ -62,6 +62,7 @@ class Feeds {
   // Adds it if it is new.
   Feed& of(const SourcePtr& source);
   Feed& operator[](uint32_t id) { return feeds_[id]; }
+  const Feed& operator[](uint32_t id) const { return feeds_[id]; }
   auto begin() { return feeds_.begin(); }
   auto end() { return feeds_.end(); }
   auto begin() const { return feeds_.begin(); }

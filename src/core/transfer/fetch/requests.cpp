@@ -31,6 +31,7 @@ constexpr uint32_t kMostSparedMend = 2;
 constexpr Duration kMendsPatience = 250ms;
 // Each range spoils a piece or two, and a block's repair data has about thirty.
 constexpr size_t kLeastScattered = 16;
+constexpr Duration kLinksQueue = 100ms;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 
 }  // namespace
@@ -86,6 +87,24 @@ void Download::withdraw(size_t index, Instant now) {
   end_flight(index, now);
 }
 
+// Replies from far and near may meet in the link's queue, though their requests were spaced.
+bool Download::would_collide(const Source& source, uint32_t bytes, Instant now) const {
+  const Link& link = *source.link;
+  std::vector replies{std::pair(now + source.path.rtt(), bytes)};
+  for (const Flight& flight : flights_) {
+    const Instant comes = flight.sent + feeds_[flight.feed].source->path.rtt();
+    if (comes > now || !flight.waits())
+      replies.emplace_back(std::max(comes, now), flight.bytes_due);
+  }
+  std::ranges::sort(replies);
+  const Duration queue = std::max(kLinksQueue, 2 * link.time_for(bytes));
+  Instant free_at = now;
+  return std::ranges::any_of(replies, [&](const auto& reply) {
+    free_at = std::max(free_at, reply.first) + link.time_for(reply.second);
+    return free_at > reply.first + queue;
+  });
+}
+
 // When everyone wants the block, more in flight only lengthens the relays' queues, and commits
 // bytes to a relay before its load is known. But a node with no choice needs more of that port than
 // the others, and they leave it only for a queue that they can see.
@@ -94,7 +113,8 @@ bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   const Link& link = *source.link;
   const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.path.rtt();
   if (!link.has_room(bytes, rtt, source.expected_wait(now))) return false;
-  if (link.in_flight() == 0 || suppliers_.first_in_line || source.neighbour) return true;
+  if (link.in_flight() == 0 || suppliers_.first_in_line) return true;
+  if (source.neighbour) return !urgent_ || !would_collide(source, bytes, now);
   const std::optional<Duration> wait = feeds_.last_wait();
   if (wait && (*wait <= kShortQueue || !feeds_.has_other_than(feed))) return true;
   const auto requests = static_cast<uint32_t>(1 + source.path.rtt() / kDistancePerRequest);

@@ -172,7 +172,8 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
   if (cargo.object == Object::head) {
     const auto head =
         cargo.whole ? parse_head(download.info(), cargo.whole->bytes()) : std::nullopt;
-    if (!head) return;
+    // A few runs would save a body little, and share the blame with whoever sends wrong bytes.
+    if (!head || (download.needs_whole_body() && cargo.layout.needed == 1)) return;
     download.take_checked(wire::Part::sketch, 0, head->sketch, now);
     for (const Head::Run& run : head->runs)
       download.take_checked(wire::Part::body, run.offset, run.bytes, now);
