@@ -216,6 +216,20 @@ TEST_F(Downloading, ANeighbourIsAskedOnlyIfItHasClaimedTheBlock) {
   EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::supplier, 2)));
 }
 
+TEST_F(Downloading, AFarNeighbourFillsTheLineBeforeItHasAnswered) {
+  link = std::make_shared<Link>(mbit_to_bytes_per_s(50));
+  add_neighbour(Manner::honest, 250ms);
+  run_for(249ms);
+  EXPECT_EQ(most_in_flight, body_bytes);
+}
+
+TEST_F(Downloading, ADoubtedRelayYieldsToAFartherNeighbour) {
+  add_relay(Manner::silent, 20ms).source->doubted = true;
+  add_neighbour(Manner::honest, 150ms);
+  EXPECT_TRUE(run_for(1s));
+  EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::supplier, 1)));
+}
+
 TEST_F(Downloading, OneFarHonestNeighbourAmongNearRoguesIsEnough) {
   for (const Manner manner : {Manner::silent, Manner::busy, Manner::absent, Manner::promising,
                               Manner::halting, Manner::tampering}) {
