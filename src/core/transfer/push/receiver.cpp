@@ -52,6 +52,7 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
                            : nullptr;
   if (use == Host::Use::none || (had && had->whole) ||
       follows.object != claimed.object_for(parent.told.terms.object) ||
+      !takes(parent.told.terms, StripeLayout(claimed.of(follows.object).bytes)) ||
       checks_.free_at() > now + Inflow::kPatience)
     return nullptr;
   const auto has_most = [&](const Fetcher::Job& job) {
@@ -127,7 +128,6 @@ void Receiver::pass_on(const CargoPtr& cargo, Instant now) {
 
 void Receiver::on_growth(const CargoPtr& cargo, Instant now) {
   pass_on(cargo, now);
-  if (cargo->whole && is_large(*cargo)) last_whole_ = now;
   for (Entry& entry : entries_) {
     const Cargo& other = *entry.inflow.cargo();
     if (cargo->whole && other.object == cargo->object &&
@@ -140,6 +140,7 @@ void Receiver::on_block(const ledger::Hash& block, Instant now) {
   for (Entry& entry : entries_) {
     const CargoPtr& cargo = entry.inflow.cargo();
     if (cargo->block != block) continue;
+    if (is_large(*cargo)) last_whole_ = now;
     if (host_.pusher() == nullptr || cargo->object == Object::body) entry.inflow.close(now);
     pass_on(cargo, now);
   }

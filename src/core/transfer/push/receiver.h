@@ -90,7 +90,7 @@ class Receiver {
   FetchCounters counters_;
   bool needed_a_body_ = false;
   bool news_ = false;
-  Instant last_whole_ = kLongAgo;  // when a large object was
+  Instant last_whole_ = kLongAgo;  // when a block with a large object was
   Instant advanced_ = kLongAgo;
   std::list<Entry> entries_;                                     // the oldest first
   boost::circular_buffer<uint64_t> declined_{2 * wire::kLanes};  // tokens
