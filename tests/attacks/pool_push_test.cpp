@@ -23,13 +23,12 @@ TEST_F(PoolPush, APoolNeedNotAskForABlockThatWasMostlyUnseen) {
   pool.send_ahead(seen);
   world.run_for(10s);
 
-  const Recording sent = record(world, only(pool.host()), relays());
-  node.submit(block);
-  EXPECT_TRUE(arrives(block, 5s));
-  const auto is_request = [](const Packet& packet) {
-    return wire::type_of(packet.bytes) == wire::Type::request;
+  const auto is_no_request = [](const Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::request;
   };
-  EXPECT_EQ(std::ranges::count_if(*sent, is_request), 0);
+  const auto unanswered = apply({{only(pool.host()), relays(), Harm::impairs, is_no_request}});
+  node.submit(block);
+  EXPECT_TRUE(arrives(block, 500ms));
 }
 
 }  // namespace
