@@ -65,7 +65,7 @@ bool Neighbour::on_greeting(const wire::Greeting& greeting, Instant arrived) {
   if (renewed) renewed_ = arrived;
   if (renewed || !watch_owed_) {
     unanswered_ = 0;
-    poll_at_ = watch_owed_ || interest_ != Interest::none ? arrived : greeted_ + kGreetPeriod;
+    poll_at_ = owes_a_watch() ? arrived : greeted_ + kGreetPeriod;
   }
   return true;
 }
@@ -95,7 +95,8 @@ bool Neighbour::may_have_checked(Instant now) {
 
 // Under load, relays drop out of reach and back. So a late watch stands until it costs a datagram.
 void Neighbour::set_interest(Interest interest) {
-  if (std::exchange(interest_, interest) == interest || interest == stated_) return;
+  interest_ = interest;
+  if (interest == stated_) return;
   if (interest == Interest::none && stated_ == Interest::late) return;
   if (!given_up()) poll_at_ = kLongAgo;
 }
@@ -105,7 +106,8 @@ void Neighbour::poll(wire::Watch watch, Instant now) {
   if (unanswered_ > 0 && now >= polled_ + path.rtt() + path.margin()) path.on_timeout(polled_, now);
   watch.nonce = stamps_.make(now);
   watch.interest = interest_;
-  watch_owed_ |= std::exchange(stated_, interest_) != Interest::none || interest_ != Interest::none;
+  watch_owed_ = owes_a_watch();
+  stated_ = interest_;
   if (has_session(now) && watch_owed_) source->channel.send(watch);
   // Silence may mean that it has restarted, or that this client's port has changed. Polls may
   // follow each other sooner than a path that was once slow times out.

@@ -74,6 +74,9 @@ class Neighbour {
   static constexpr uint32_t kQuickPolls = 3;
 
   bool on_answer(uint64_t nonce, Instant arrived);
+  bool owes_a_watch() const {
+    return watch_owed_ || interest_ != Interest::none || stated_ != Interest::none;
+  }
 
   wire::Stamps stamps_;
   wire::Secret former_secret_{};  // Answers under it may be on their way down a long chain.

@@ -213,7 +213,8 @@ Instant Watchers::advance(Instant now) {
     const wire::Have have = have_of(item, signer - item.words.begin());
     if (due == Told::whole && !only_seconds) {
       item.has_rest = true;
-      item.superseded = std::ranges::max_element(items_, {}, &Item::work)->work > item.work;
+      item.superseded = late_wave_at_ != kNever &&
+                        std::ranges::max_element(items_, {}, &Item::work)->work > item.work;
       late_wave_at_ = std::min(late_wave_at_, item.came_late ? now : now + kLateness);
     }
     for (Watcher& watcher : watchers_) {

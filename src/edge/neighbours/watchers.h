@@ -4,8 +4,8 @@
 //    Those are also given a second relay's word of it (see News).
 // 2. All are told once it can serve the whole of that announcement's tip.
 // 3. Some are told that half a second later: those who asked for it, and those who want no news if
-//    a better tip is known. A run of blocks so costs them few datagrams. A word that has come here
-//    late does not wait again.
+//    they were just told of another and a better tip is known. A run of blocks so costs them few
+//    datagrams. A word that has come here late does not wait again.
 // 4. While most relays have a block, a watcher also learns of it from its own relays or guide.
 //    Otherwise word of it is repeated, until the watcher has noted it or its next poll is due.
 //
