@@ -198,6 +198,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-42](neighbour-42-carriers-hurried-for-ever.md) | A client on a one-way path never stopped hurrying its search |  |
 | [neighbour-43](neighbour-43-lossy-node-slows-carried-blocks.md) | One node's loss slowed the blocks that its volunteer carried |  |
 | [neighbour-45](neighbour-45-two-liars-end-the-watch.md) | Two lying relays kept a client from its one honest path |  |
+| [neighbour-47](neighbour-47-unnamed-rivals-behind-an-old-server.md) | Behind a server of 6f7cb8e, a new client missed the rivals that no announcement names |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |

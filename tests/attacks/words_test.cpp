@@ -66,5 +66,24 @@ TEST_F(Words, WithoutOneANeighboursDescriptionIsOnlyTheLastResort) {
   EXPECT_EQ(questions_about(miss_a_side_branch()), 2);
 }
 
+// An announcement names eight. A server of an earlier release can bring only their signed sizes.
+TEST_F(Words, WithoutThemRivalsThatNoAnnouncementNamesStillCome) {
+  const auto cut_off = separate(victim(), relays());
+  const auto earlier_release =
+      apply({{relays(), server(), Harm::none, [](Packet& packet) {
+                const auto type = wire::type_of(packet.bytes);
+                return type != wire::Word::kType && type != wire::Type::stripe_follows;
+              }}});
+  const Block& base = publish(mine());
+  publish(mine_on(base));
+  world.run_for(4s);
+  auto deaf = separate(victim(), server());
+  std::vector<const Block*> rivals(12);
+  for (const Block*& rival : rivals) pool.submit(*(rival = &mine_on(base)));
+  world.run_for(2s);
+  deaf.lift();
+  for (const Block* rival : rivals) EXPECT_TRUE(arrives(*rival, kClientDeadline));
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -135,18 +135,26 @@ bool Bodies::admit(const transfer::Download& download, const ledger::Block& bloc
       !is_news(size_entry(block.hash(), download.info().body_bytes))) {
     return true;
   }
-  auto& doubted = doubts_.blocks;
-  if (doubted.size() < doubted.capacity() && std::ranges::count(doubted, block.hash()) == 0)
-    doubted.push_back(block.hash());
+  doubt(block.hash());
   return false;
 }
 
-void Bodies::on_sizes(ByteView signed_sizes) {
+void Bodies::doubt(const ledger::Hash& block) {
+  auto& doubted = doubts_.blocks;
+  if (doubted.size() < doubted.capacity() && std::ranges::count(doubted, block) == 0)
+    doubted.push_back(block);
+}
+
+std::vector<ledger::Hash> Bodies::on_sizes(ByteView signed_sizes) {
   const auto sizes =
       !asked_ ? std::nullopt : wire::verify<wire::BodySizes>(signed_sizes, *setup_.roster);
-  if (!sizes) return;
-  for (const auto& [block, bytes] : sizes->bodies)
+  std::vector<ledger::Hash> blocks;
+  if (!sizes) return blocks;
+  for (const auto& [block, bytes] : sizes->bodies) {
     add({sizes->relay, {size_entry(block, bytes)}}, {});
+    blocks.push_back(block);
+  }
+  return blocks;
 }
 
 bool Bodies::proven(const ledger::Block& block) const {

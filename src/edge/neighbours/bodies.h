@@ -56,7 +56,10 @@ class Bodies {
     asked_ = !doubts_.blocks.empty();
     return std::exchange(doubts_, {});
   }
-  void on_sizes(ByteView signed_sizes);
+  // Returns the blocks that it is a valid word on.
+  std::vector<ledger::Hash> on_sizes(ByteView signed_sizes);
+  // The next question is about this block too, if it has room.
+  void doubt(const ledger::Hash& block);
 
  private:
   using Entry = wire::Catalogue::Entry;

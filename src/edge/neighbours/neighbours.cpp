@@ -43,7 +43,7 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
       [&](const wire::NeighbourList& list) {
         if (finds_) finder_.on_list(relay, from, list, now);
       },
-      [&](const wire::SignedSizes& sizes) { on_sizes(sizes, now); },
+      [&](const wire::SignedSizes& sizes) { on_sizes(nullptr, sizes, now); },
       [&](const wire::Word& word) { bodies_.on_word(relay, word, now); },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
@@ -61,7 +61,7 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
         unnamed_sides_.on_announcement(*news);
       },
       [&](const wire::SignedSizes& sizes) {
-        if (neighbour.may_have_checked(now)) on_sizes(sizes, now);
+        if (neighbour.may_have_checked(now)) on_sizes(&neighbour, sizes, now);
       },
       [&](const wire::Word& word) { bodies_.on_word(neighbour.holder(), word, now); },
       [&](const wire::Descriptions& said) {
@@ -84,8 +84,10 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
   }
 }
 
-void Neighbours::on_sizes(const wire::SignedSizes& sizes, Instant now) {
-  bodies_.on_sizes(sizes.statement);
+void Neighbours::on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now) {
+  for (const ledger::Hash& block : bodies_.on_sizes(sizes.statement)) {
+    if (from != nullptr) unnamed_sides_.on_signed(*from, block);
+  }
   if (server_) server_->words.on_sizes(sizes, now);
 }
 

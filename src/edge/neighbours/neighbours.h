@@ -57,7 +57,7 @@ class Neighbours {
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
-  void on_sizes(const wire::SignedSizes& sizes, Instant now);
+  void on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
   void pass_up(wire::Offer offer, Instant now);
   std::vector<transfer::Source*> ways_to_words(Instant now) const;
@@ -78,7 +78,7 @@ class Neighbours {
   Finder finder_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
   News news_{setup_, bodies_};
-  UnnamedSides unnamed_sides_{setup_, neighbourhood_};
+  UnnamedSides unnamed_sides_{setup_, neighbourhood_, bodies_};
   WithheldSides withheld_;
   std::unique_ptr<Server> server_;
   ledger::Work heard_work_;  // the most that has been signed for

@@ -36,6 +36,10 @@ void UnnamedSides::on_signed(const Neighbour& from, const ledger::Hash& block) {
 void UnnamedSides::begin_round(Instant now) {
   rounds_.on_asked(now);
   last_round_ = now;
+  for (const ledger::Hash& block : asked_) {
+    const ledger::Entry* entry = setup_.tree.find(block);
+    if (entry != nullptr && is_unproven(*entry)) bodies_.doubt(block);
+  }
   std::erase_if(crowded_, [&](const auto& relay) { return relay.second < lowest_height(); });
   Neighbourhood::Members informed;
   std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(informed),
