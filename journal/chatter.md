@@ -1,31 +1,54 @@
-# Whom a client watches
+# Whom a client watches, and what it sends under attack
 
 ## The problem
 
-A client that missed any relay watched all 32 neighbours, and each sent it a `Have` for each block. Watching only the close ones is easy. The hard part is that one honest
-path must stay enough, although a client cannot know of a block that only a far neighbour has.
+Under the attack a client made 175 to 275 sends for each block, against a target of 70. In the real lab each costs about 22 µs of some core.
+The hard part is that one honest path must stay enough, although a client cannot know of a block that only a far neighbour has.
 
-## The options
+## One datagram for each link and block is a floor
 
-| Design | Why not, or why |
+Take a client that misses some relay, and a neighbour that may have a chain to it. Let every relay that the client hears lie to it alone. To the client, that run looks like one
+with no block. To the neighbour and to the honest relay, it looks like one in which the client has been served. So in the good run too, the link must carry a datagram for each block,
+or one every few seconds.
+
+| Design | Outcome |
 |---|---|
-| Watch the close ones, and all once a block is overdue | In a split mesh, or behind one lying relay, nothing ever becomes overdue. |
-| Watch all, and let a server tell far watchers only in a split | The watches remain. With blocks 30 s apart they cost more than the `Have`s. |
-| **Watch all unless two relays have just said that they hear all** | It keeps P2 beside one liar and in a split. It costs a bit in the attestation, and a second relay's word every other second. |
+| Watch the close ones, and all once a block is overdue | In a split mesh, or behind a lying relay, nothing becomes overdue. |
+| Watch all unless two relays have just said that they hear all (98826d9e) | `have` fell from 43 to 16.5. It broke P2 beside two liars ([neighbour-45](bugs/neighbour-45-two-liars-end-the-watch.md)). The second relay's word and the watches for each dead relay cost more than it saved. |
+| Watch all unless *every* relay has just signed | Sound, but not built. It needs signatures gathered over the mesh, and a dead relay still makes everyone watch all. By my count it saves 5 in this scenario. |
+| A standing watch at all neighbours, always | Not built. It saves about 6 as a hijack begins, and costs 25 for each block in peace. NATs would still need a poll every 20 s. |
+| **Watch all while any relay is missed. The far ones tell half a second late.** | Chosen. By then most clients have the block, so those datagrams do not compete with it. A server that itself hears late passes the word on at once. |
 
-Only the last was built. Two relays that lie together can delay a block until an honest relay's word comes by turns. To rule that out takes a datagram on every link for every block.
+As at 6f7cb8e, such a `Have` is repeated only in a split mesh. If it is lost on the one honest path beside liars, the next poll or block makes up for it, within 21 s.
+An answer to each would cost 25 more sends.
 
 ## Measured
 
-The attack without its flood, at an eighth, seed 5101, in virtual time. Sends for each client and block; a block's share of the run is 4.4 s.
+The attack without its flood, at an eighth, seed 5101, in virtual time. Sends for each client and block; a block's share of the run is 4.5 s. Each column has questions and answers together.
 
-| | All | `have` | Watches | Attestations | Greetings | `carried` |
-|---|---|---|---|---|---|---|
-| Before | 275 | 43.1 | 21.9 | 30.4 | 11.0 | 100 |
-| With this, and the first lanes, which left `Have`s alone | 254 | 22.9 | 25.3 | 29.4 | 9.2 | 77 |
-| With later lanes, the quicker way up, and [this patch](chatter-relay-as-guide.patch) | 164 | 16.2 | 23.4 | 17.1 | 8.5 | 23 |
+| | All | `have` | Watches | Attestations | Greetings | `hello` | `poll` | `carried` |
+|---|---|---|---|---|---|---|---|---|
+| 55513e8b | 175 | 16.5 | 23.8 | 26.0 | 8.3 | 7.6 | 25.1 | 24.3 |
+| Late watches, which a `Have` renews; no second relay's word; a one-way client asks one neighbour and not eight | 168 | 30.6 | 17.2 | 13.2 | 8.8 | 6.6 | 24.2 | 25.4 |
+| The guide is polled only while news is open; a silent newcomer is greeted twice; no watches at a start; few hellos; the close ones are polled as a hijack begins | 157 | 26.8 | 16.6 | 14.2 | 7.5 | 0.5 | 24.3 | 25.8 |
+| With the changes to lanes and the way up of 11188dd0 | 142 | 26.7 | 16.3 | 14.2 | 7.2 | 0.5 | 24.3 | 22.2 |
+| A late watch ends only once it costs a datagram; [deadline-4](bugs/deadline-4-stale-as-a-hijack-begins.md) | 143 | 26.4 | 15.6 | 14.6 | 7.3 | 0.5 | 24.4 | 23.6 |
 
-**The target of 70 is missed.** Watches did not fall. The scenario kills a relay, which looks like a split, so everyone watches all and then stops again.
+**The target of 70 is missed, and is about the floor.** The promises need 26 `Have`s, 12 polls (each relay every 3 s) and about 9 for attestations (one a second). The blocks and forecasts themselves take over 20.
+What is left above that is mostly `carried`, and the first two seconds of the hijack, in which a client makes about 170 sends.
 
-I expected attestations to fall by a quarter, and they did not. A client whose relay answers over a one-way path has no guide, so it asks all close neighbours in every round.
-The patch ends that. It is not applied: `LongLine.*` and `SoundCarriers.*` then fail, probably because carriers rank their next hops by those answers. Its own gain was not measured apart.
+## What failed
+
+| Tried | What happened |
+|---|---|
+| Taking the relay for a one-way client's guide, [always](chatter-relay-as-guide.patch) | A submitter whose relays answer and drop its bytes found no way up (`--neighbours --seed 365`). Pools and stalled submitters still ask all that are close. |
+| Watching all as soon as a relay has not answered | Every new client did so while the far relays admitted it, and servers passed their bound on sends. One that has never answered now has 2 s. |
+| Watching all at a seldom polled relay's first repeat | In peace, one client in forty did that every 3 s, at 100 sends each. The repeat now comes after half a second, and the watches 0.3 s after it. |
+| Polling relays out of reach every 3 s on one relay's word | After a hijack the ports were 85% useful, where 90% is asked. The first relay to return now has the others polled at once. |
+
+## What could not be deleted
+
+- **The size questions.** With them dropped, `cut_off_across_activation --restart` fails on real processes in both mixes with 6f7cb8e: the client lacks three blocks for good. They also mend
+  [neighbour-47](bugs/neighbour-47-unnamed-rivals-behind-an-old-server.md). The guesses at bodies are gone.
+- **`Noted`.** The one neighbour on the far side of a split is seldom a parent, so lanes do not replace it. A poll in its place would cost two datagrams for one, and no answer at all would cost 20 repeats.
+  Its repeats, the late `Have`s and the rest after a large wave now share one timer.
