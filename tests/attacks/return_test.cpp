@@ -17,6 +17,10 @@ class MassReturn : public ChainStory {
 
 TEST_F(MassReturn, TheBlocksBelowTheTipComeFromNeighboursToo) {
   auto cut_off = separate(away, ~away);
+  // So it is a relay that tells of the blocks, and is asked about them.
+  const auto no_news = apply({{~away, away, Harm::impairs, [](const Packet& packet) {
+                                 return !sealed_message<wire::Have>(packet);
+                               }}});
   std::vector<const Block*> missed;
   while (missed.size() < 4) {
     pool.submit(*missed.emplace_back(&mine({.bytes = kBytes})));

@@ -40,7 +40,8 @@ PushPlans::PushPlans(Arrival tip, const ledger::Block* told, const Pages& foreca
   }
   for (const ledger::BlockTx& tx : std::span(block.transactions()).subspan(1)) {
     const Pages::Places* places = forecast.places_of(tx.wtxid);
-    const bool is_public = places != nullptr || sent_as_public(origins_.size());
+    // What only one side of a race has came mostly too late for the other, and is in mempools.
+    const bool is_public = !shared.empty() || places != nullptr || sent_as_public(origins_.size());
     origins_.push_back({places, is_public, shared.contains(tx.wtxid)});
     if (places == nullptr) {
       late_bytes_ += sent_as_public(origins_.size() - 1) ? tx.size : 0;
@@ -159,7 +160,9 @@ transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::
   return ordinary(sketch_only ? wire::Subscribe{.sketch = true} : terms);
 }
 
-transfer::SendPlanPtr PushPlans::brief(const wire::Follow* follow) { return recipe(follow, {}); }
+transfer::SendPlanPtr PushPlans::brief(const wire::Follow* follow, uint32_t pushed_end) {
+  return recipe(follow, {.pushed_end = pushed_end});
+}
 
 std::optional<wire::RivalNotice> PushPlans::rival_notice(uint32_t recipe_bytes) const {
   if (!tip_.rival_at) return std::nullopt;

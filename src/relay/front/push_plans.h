@@ -27,7 +27,7 @@ class PushPlans {
   transfer::SendPlanPtr full(const wire::Subscribe& terms, const wire::Follow* follow, bool pool,
                              uint32_t pushed_end = 0);
   // For a port that has no time for that: a recipe that includes no transaction, or null.
-  transfer::SendPlanPtr brief(const wire::Follow* follow);
+  transfer::SendPlanPtr brief(const wire::Follow* follow, uint32_t pushed_end);
 
   // What goes before a plan's recipe, if the block is a rival.
   std::optional<wire::RivalNotice> rival_notice(uint32_t recipe_bytes) const;
@@ -56,7 +56,7 @@ class PushPlans {
   using Sizes = std::array<uint32_t, 3>;
   struct Origin {
     const Pages::Places* places = nullptr;
-    bool is_public = false;  // A pool has sent it ahead as such.
+    bool is_public = false;  // Most mempools should hold it.
     bool in_rival = false;
 
     const Pages::Place* place_on(const wire::PageRange& pages) const;

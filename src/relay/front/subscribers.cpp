@@ -270,14 +270,14 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
   double budget = context_.port.rate() * to_seconds(kLongestWave) / transfer::kWireBytesPerDatagram;
   for (Turn& turn : turns) {
     if (!news_->plans || turn.place >= Order::kBackground) break;
-    turn.plan = news_->plans->full(turn.node->terms, turn.follow, false,
-                                   followers_.pushed_end(turn.follow, now));
+    const uint32_t pushed_end = followers_.pushed_end(turn.follow, now);
+    turn.plan = news_->plans->full(turn.node->terms, turn.follow, false, pushed_end);
     if (!turn.plan) continue;
     // Pushes go ahead of all requests, so later places get only a part of what the first leaves.
     // A recipe counts half, since a node that gets none asks for as much.
     const double datagrams = turn.plan->datagrams() * (turn.plan->recipe_bytes() > 0 ? 0.5 : 1);
     budget -= datagrams / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
-    if (budget < 0) turn.plan = news_->plans->brief(turn.follow);
+    if (budget < 0) turn.plan = news_->plans->brief(turn.follow, pushed_end);
     if (!turn.plan) continue;
     turn.wave = turn.node->terms.sketch || turn.plan->recipe_bytes() > 0 ? kSketch : kBody;
     const transfer::PreparedBlock& block = turn.plan->prepared();
