@@ -32,3 +32,4 @@ The worst block at full size has no rival, and its 99th percentile is already 40
 - At an eighth, a plain notice of a rival came 55 to 110 ms before its recipe, and the client asked for a sketch that it would not need.
 
 So the next steps are pages that follow the flow more closely, subscribers spread more evenly over the relays, and an earlier repeat of a small queued request.
+Those steps are in [steady-flow.md](steady-flow.md).

@@ -25,4 +25,4 @@ Blocks of up to 64 KB are not pushed unless they are tips. A fork of a hundred w
 ## A backlog
 
 `mass-return` is still pulled, since each returning client lacks other blocks. At an eighth, the next block took 311 ms before and 395 after, and the backlog 1,444 and 1,566.
-Nothing was done for it, and it was not run at full size.
+[steady-flow.md](steady-flow.md#a-crowds-return) has what was done for it later.

@@ -263,6 +263,8 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-40](deadline-40-new-block-behind-streamed-backlog.md) | On a slow and far stream, a new block waits behind a backlog |  |
 | [deadline-41](deadline-41-crowd-on-the-lanes.md) | Newcomers who posed as servers took a relay's port |  |
 | [deadline-43](deadline-43-runs-and-spares-on-the-way-up.md) | Three rare faults on the way up |  |
+| [deadline-44](deadline-44-recipe-lost-to-a-poll.md) | A recipe was thrown away if a poll had come first |  |
+| [deadline-45](deadline-45-overtaken-page-of-headers.md) | An overtaken page of headers drew its whole reply again |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
