@@ -39,7 +39,9 @@ These were found in traces of the last clients, and not timed apart:
 | Before | 873 | 523 | 498 |
 | With requests behind the wave | 1,477 | | |
 | With requests beside it | 643 | 376 | 466 |
-FULL
+| Seed 6101, once brief recipes count unreported pages and a rival's are seldom whole | 592 | 308 | 387 |
+
+**The target is missed.** Thirteen of that seed's 16 blocks meet it. The last clients of its worst race were promised three times their true wait, and so moved to a relay 140 to 160 ms away, where they lost a datagram.
 
 The share for requests had seemed dispensable at an eighth. But a request behind the wave is promised a wait by the trickle that the wave leaves, which was 1.3 s.
 The relay took that for strain, and made no more pages for a minute.

@@ -28,6 +28,9 @@ A serving port answered each block of each question in a datagram of its own. No
 that come within 30 ms. `--neighbours` 660000268 and `--rogues` 660000238 sent too much before that, and pass.
 Waiting also for the blocks that a server fetches on order was wrong: eight are under way at once, so 3,000 took over 33 s (`Cases.restart_leaves_cut_off_client_stale`).
 
+A sweep of 55513e8b from seed 830000000 had these failures: 1 of 20,000 plain seeds, 15 with `--neighbours`, 14 with `--rogues`, 53 with `--pools`, and 3 of 2,000 with `--impostors`.
+One had a block never delivered ([client-58](client-58-side-parent-lost-in-restart.md)), and three reported a storm from a pool.
+
 **Open.**
 
 | What shows | Cause |

@@ -69,6 +69,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
   std::vector<Relay> relays_;
   Pacer downlink_{mbit_to_bytes_per_s(100)};
   double loss_ = 0;
+  bool reorders_ = false;
   std::optional<uint32_t> lost_request_;
   std::multiset<uint64_t> tokens_in_queue_;  // at crowded relays
 
@@ -110,6 +111,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
     const Instant at_link =
         std::max(now_, Instant{relay.manner == Manner::crowded ? 2500ms : 0ms}) + relay.rtt +
         (relay.manner == Manner::cautious ? 50ms : 0ms);
+    if (reorders_) std::ranges::shuffle(out.sent, random_);
     for (auto& [path, reply] : out.take()) {
       relay.bytes_sent += reply.size();
       if (relay.manner == Manner::trickling) {
@@ -141,6 +143,15 @@ class Fetching : public testing::Test, Fetcher::Owner {
   Instant now_{};
   ledger::BlockPtr block_;
 };
+
+// The link needs 1.3 s.
+TEST_F(Fetching, ShortRepliesThatComeOutOfOrderDoNotSlowTheLink) {
+  add_relay(Manner::honest, 40ms);
+  downlink_.set_rate(mbit_to_bytes_per_s(2));
+  relays_[0].source->link->start_over(downlink_.rate());
+  reorders_ = true;
+  EXPECT_LT(fetch(), 2s);
+}
 
 // With a round trip below zero, a download would ask for nothing, without end.
 TEST_F(Fetching, TakesNoRoundTripFromAnAnswerThatItsHostPassedInLate) {

@@ -177,6 +177,7 @@ uint32_t Download::undelivered(const Flight& flight) const {
 }
 
 void Download::end_flight(size_t index, Instant now) {
+  const bool end_came = flights_[index].bytes_due == 0;
   expect_at_most(flights_[index], 0);
   const Flight flight = std::move(flights_[index]);
   flights_.erase(flights_.begin() + static_cast<ptrdiff_t>(index));
@@ -188,8 +189,11 @@ void Download::end_flight(size_t index, Instant now) {
   Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
   Link& link = *source.link;
-  // A queue at the supplier makes its own port the likelier place of a loss.
-  const uint32_t expected = source.wait > kAtOnce ? flight.train.received : flight.datagrams;
+  // A queue at the supplier makes its own port the likelier place of a loss. And a full queue cuts
+  // off the end of a short reply: if that came, it may have overtaken the rest.
+  const bool overtaken = end_came && flight.datagrams <= 2 * Link::kLeastTrain && !flight.pushed();
+  const uint32_t expected =
+      source.wait > kAtOnce || overtaken ? flight.train.received : flight.datagrams;
   if (source.neighbour) {
     link.on_slowed_train(flight.train, expected, now);
     if (const double rate = flight.train.rate(); rate > 0) source.path.on_rate(rate);
