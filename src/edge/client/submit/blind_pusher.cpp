@@ -23,8 +23,9 @@ constexpr double kRationBytesPerS = 10'000;
 constexpr Duration kPushesAhead = 3s;
 // What repair data is sized for, since nothing can be asked for again.
 constexpr double kUnansweredLoss = 0.05;
-// If a block's head is not enough, one of its first few copies is likely to get through.
-constexpr int kCopiesOfASprint = 8;
+// If a block's head is not enough, one of its first few copies is likely to get through. So many
+// of a usual block fit kHeadStart from 150 Mbit/s on.
+constexpr int kCopiesOfASprint = 6;
 // By how much a probe's timing is usually short, and at worst. A wide uplink's train takes 1 to 8
 // ms.
 constexpr Duration kUsualError = 250us;
