@@ -31,5 +31,19 @@ TEST_F(PoolPush, APoolNeedNotAskForABlockThatWasMostlyUnseen) {
   EXPECT_TRUE(arrives(block, 500ms));
 }
 
+TEST_F(PoolPush, NorNeedOneWithNoMempool) {
+  for (int measured = 0; measured < 2; ++measured) {
+    const Block& block = mine({.bytes = kBytes});
+    node.submit(block);
+    ASSERT_TRUE(arrives(block, 5s));
+  }
+  world.run_for(10s);
+  const Recording sent = record(world, only(pool.host()), relays());
+  const Block& block = mine({.bytes = kBytes});
+  node.submit(block);
+  EXPECT_TRUE(arrives(block, 5s));
+  for (const Packet& packet : *sent) EXPECT_NE(wire::type_of(packet.bytes), wire::Type::request);
+}
+
 }  // namespace
 }  // namespace tessera::sim

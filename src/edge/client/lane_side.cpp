@@ -24,7 +24,6 @@ bool LaneSide::receive(const transfer::Source& from, const wire::Sealed& sealed,
 
 void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
                       std::optional<uint32_t> hops, Instant now) {
-  const Options& options = parts_.context.options;
   const bool direct = hops == 0 && nearest != nullptr;
   if (direct && turn < kFirstReview) return;
   had_pages_ |= has_pages;
@@ -50,9 +49,7 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   } else if (relies && now >= doubts_until_) {
     needs.least_bytes = static_cast<uint32_t>(std::min<double>(herd_bytes, UINT32_MAX));
   }
-  // In a herd, servers' lanes would go ahead of a pool's requests.
-  const bool in_herds = options.pool_key && herd_bytes < options.roster->chain.max_block_bytes;
-  if (relay != nullptr && (server != nullptr || in_herds))
+  if (relay != nullptr && server != nullptr)
     needs.relay = *std::ranges::find(nearest->sources(), relay, &transfer::SourcePtr::get);
   const auto is_young = [&](const transfer::Fetcher::Job& job) {
     return job.urgent && now < job.download->started() + transfer::Inflow::kPatience;

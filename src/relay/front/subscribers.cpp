@@ -84,7 +84,8 @@ void Subscribers::on_pushed(const wire::Channel& to, const transfer::Cargo& carg
 bool Subscribers::on_subscribe(const wire::Channel& channel, bool pool,
                                const wire::Subscribe& terms, Instant now, bool carried) {
   const wire::Credential& credential = channel.session.credential;
-  Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife, carried};
+  Subscriber subscriber{channel, terms, now + wire::kSubscriptionLife, carried,
+                        terms.body_datagrams};
   subscriber.terms.body_datagrams =
       std::min(terms.body_datagrams, pool ? kMostPoolDatagrams : kMostNodeDatagrams);
   if (pool) {
@@ -217,24 +218,28 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
   to_nodes_.set_part(kNodeShare);
   news_.emplace(std::make_shared<const Bytes>(std::move(signed_announcement)), work);
   if (tip && tip->parcel) push(*tip->parcel, now);
-  if (tip && tip->parcel && is_herd(tip->parcel->manifest)) tip.reset();
+  const bool herd = tip && tip->parcel && is_herd(tip->parcel->manifest);
   if (tip) {
     const ledger::BlockPtr told = std::exchange(told_, tip->prepared->block());
     news_->plans.emplace(std::move(*tip), told.get(), forecast_);
   }
-  tell_pools(now);
+  tell_pools(herd, now);
+  if (herd) news_->plans.reset();
 }
 
 // A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes
-// first.
-void Subscribers::tell_pools(Instant now) {
+// first. Among equals the faster line goes first, since that is likely the larger pool's.
+void Subscribers::tell_pools(bool herd, Instant now) {
   std::vector<std::pair<Subscriber*, transfer::SendPlanPtr>> turns;
   for (auto& [key, pool] : pools_) {
+    // In a herd only the nearest relay sends data, which a pool asks for more than a node may.
+    const bool sends = news_->plans && (!herd || pool.burst_datagrams > kMostNodeDatagrams);
     turns.emplace_back(
-        &pool, news_->plans ? news_->plans->full(pool.terms, followers_.find(key), true) : nullptr);
+        &pool, sends ? news_->plans->full(pool.terms, followers_.find(key), true) : nullptr);
   }
   std::ranges::stable_sort(turns, {}, [](const auto& turn) {
-    return !turn.second ? 2 : turn.second->recipe_bytes() == 0 ? 1 : 0;
+    const auto& [pool, plan] = turn;
+    return std::tuple(!plan, plan && plan->recipe_bytes() == 0, -pool->burst_datagrams);
   });
   for (auto& [pool, plan] : turns) tell_one(*pool, std::move(plan), to_pools_, now);
 }
@@ -301,6 +306,8 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
 
 Instant Subscribers::advance(Instant now) {
   if (!to_pools_.idle()) {
+    // Those that have had their push may still lack a few transactions.
+    to_pools_.set_part(context_.fast.waiting > 0 ? kNodeShare : 1);
     const Instant next = to_pools_.advance(now);
     return to_pools_.idle() ? now : next;
   }

@@ -49,6 +49,7 @@ class Subscribers final : transfer::Pusher::Owner {
     wire::Subscribe terms;
     Instant expires;
     bool carried = false;
+    uint16_t burst_datagrams = 0;  // what its line takes at once
   };
   using Table = boost::unordered_flat_map<uint64_t, Subscriber>;
   struct News {
@@ -60,7 +61,6 @@ class Subscribers final : transfer::Pusher::Owner {
 
   void limit_sites(uint64_t pool);
   bool may_push(const wire::Channel& to, Instant now) const override;
-  bool is_pool(const wire::Channel& to) const override { return to.session.credential.epoch == 0; }
   uint32_t rank(const wire::Channel& to, Instant now) const override;
   void on_pushed(const wire::Channel& to, const transfer::Cargo& cargo, uint32_t datagrams,
                  Instant now) override;
@@ -68,7 +68,7 @@ class Subscribers final : transfer::Pusher::Owner {
   bool has_spare_notices(Instant now) const;
   void tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan, transfer::SendQueue& queue,
                 Instant now);
-  void tell_pools(Instant now);
+  void tell_pools(bool herd, Instant now);
   void tell_nodes(bool backups, Instant now);
   void sweep(Instant now);
 

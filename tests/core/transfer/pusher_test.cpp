@@ -22,7 +22,6 @@ class Pushing : public testing::Test, public Pusher::Owner {
   uint32_t rank(const wire::Channel& to, Instant /*now*/) const override {
     return to.path.remote == elder ? 0 : 1;
   }
-  bool is_pool(const wire::Channel& to) const override { return to.path.remote == address(201); }
   void TearDown() override { pusher.check(); }
 
   static wire::Endpoint address(uint8_t network, uint8_t host = 1) {
@@ -155,13 +154,6 @@ TEST_F(Pushing, LanesAreCappedAndDividedByNetwork) {
   EXPECT_EQ(hold(address(1, 3), {0}).granted, 0);
   EXPECT_EQ(hold(address(2), {0, 1, 2, 3, 4, 5, 6, 7}).granted, 5);
   EXPECT_EQ(pusher.lanes(), 11);
-}
-
-TEST_F(Pushing, APoolKeepsAllOfItsLanesInAFullTable) {
-  EXPECT_EQ(hold(address(201), {0, 1, 2, 3, 4}).granted, 5);
-  for (uint8_t network = 0; network < 20; ++network) hold(address(network), {0});
-  pusher.add(cargo(), now);
-  EXPECT_EQ(std::ranges::count(run_for(2s), address(201)), 5 * body.pieces());
 }
 
 TEST_F(Pushing, NewcomersRaiseTheLoadButNotAnEarlierHoldersPlace) {

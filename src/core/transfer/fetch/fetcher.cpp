@@ -189,7 +189,8 @@ Instant Fetcher::advance(Instant now) {
   for (size_t i = 0; i < jobs_.size(); ++i) {
     Instant from = jobs_[i].old ? old_from : kLongAgo;
     if (suppliers_.pushed_until && !jobs_[i].offerer) {
-      const Instant until = suppliers_.pushed_until(*jobs_[i].download, now);
+      const Instant until =
+          suppliers_.outruns_lanes() ? kLongAgo : suppliers_.pushed_until(*jobs_[i].download, now);
       jobs_[i].pushed = now < until;
       from = std::max(from, until);
     }

@@ -22,6 +22,13 @@ struct Suppliers {
   std::function<Instant(Download&, Instant now)> pushed_until;
   // Whether lanes would bring a body of this size.
   std::function<bool(uint32_t bytes)> is_pushed = [](uint32_t) { return false; };
+
+  // It is first in line at a relay that answers.
+  bool outruns_lanes() const {
+    return first_in_line && std::ranges::any_of(relays, [](const SourcePtr& relay) {
+             return relay->usable && relay->path.misses() == 0;
+           });
+  }
 };
 
 }  // namespace tessera::transfer

@@ -53,7 +53,7 @@ void LaneTable::answer(Holder& holder, bool welcome) const {
 }
 
 void LaneTable::on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, bool welcome,
-                        bool pool, Instant now) {
+                        Instant now) {
   const auto has_no_stripe = [](wire::Lane lane) { return lane.stripe >= wire::kCodedStripes; };
   if (hold.terms.object > wire::Object::body || std::ranges::any_of(hold.lanes, has_no_stripe))
     return;
@@ -62,21 +62,21 @@ void LaneTable::on_hold(const wire::Channel& channel, const wire::HoldLanes& hol
   Holder* holder = find(address);
   if (holder == nullptr) holder = &holders_.emplace_back();
 
-  const size_t had = std::exchange(*holder, {channel, hold, now + life_, pool}).places();
-  const size_t wanted = welcome ? holder->places() : 0;
-  size_t granted = std::min(had, wanted);
-  if (granted < had) keep_places(address, granted);
+  const size_t wanted = welcome ? hold.lanes.size() : 0;
+  size_t granted = std::min(holder->held.lanes.size(), wanted);
+  if (granted < holder->held.lanes.size()) keep_places(address, granted);
   for (; granted < wanted; ++granted) {
     if (places_.full()) {
       const std::optional<Place> taken = places_.displace_for(wire::network_of(address));
       if (!taken) break;
       Holder& loser = *find(taken->channel.path.remote);
-      loser.held.lanes.resize(loser.places() - 1);
+      loser.held.lanes.pop_back();
       answer(loser, false);
     }
     places_.add({{channel.path}});
   }
-  if (granted < holder->places()) holder->held.lanes.resize(granted);
+  *holder = {channel, hold, now + life_};
+  holder->held.lanes.resize(granted);
   if (!hold.lanes.empty()) answer(*holder, welcome);
   std::erase_if(holders_, [](const Holder& each) { return each.held.lanes.empty(); });
 }
@@ -92,7 +92,7 @@ void LaneTable::check() const {
   [[maybe_unused]] size_t lanes = 0;
   for (const Holder& holder : holders_) {
     assert(!holder.held.lanes.empty());
-    lanes += holder.places();
+    lanes += holder.held.lanes.size();
   }
   assert(lanes == places_.size());
 }

@@ -6,8 +6,7 @@
 //    Newcomers never worsen it. So when clients leave a busy parent only its newest do, and the
 //    load evens out between blocks with nothing that could oscillate.
 //
-// Invariant: each holder has one place for each of its lanes, and at least one. A pool has one for
-// all, or it would be the first to lose lanes to the servers, which hold one each.
+// Invariant: each holder has one place for each of its lanes, and at least one.
 #pragma once
 
 #include "transfer/push/cargo.h"
@@ -27,18 +26,15 @@ class LaneTable {
     wire::Channel channel;
     wire::HoldLanes held;  // with the lanes that it was granted
     Instant expires;
-    bool pool = false;
     // When each stripe's lane is free. The objects of a run follow each other on it.
     using Clocks = std::array<Instant, wire::kCodedStripes>;
     std::shared_ptr<Clocks> clocks{};
-
-    size_t places() const { return std::min(held.lanes.size(), pool ? 1 : wire::kLanes); }
   };
 
   LaneTable(double most_bytes_per_s, Duration life);
 
   // The channel is to a proven address. Unless it is `welcome`, it is granted nothing.
-  void on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, bool welcome, bool pool,
+  void on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, bool welcome,
                Instant now);
   void set_rate(double bytes_per_s) { lane_time_ = from_seconds(kUsualStripeBytes / bytes_per_s); }
   void set_hops(uint8_t hops, Instant now);

@@ -157,8 +157,7 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
       (!source.neighbour && parent.source != needs.relay) ||
       queue > LaneTable::kMostLoad + (more > 0 ? 0s : kCostOfWaiting))
     return std::nullopt;
-  // A pool goes first there.
-  if (parent.source == needs.relay && (rank == 0 || !needs.owned)) return -kCostOfWaiting;
+  if (parent.source == needs.relay && rank == 0) return -kCostOfWaiting;
   const int waits = (parent.forwards(choice.stripe) ? 0 : 2) +
                     (needs.owned && said.hops > 0 ? 1 : 0) + 2 * std::max(parent.strikes - 1, 0);
   // Lanes at one parent fail together.
@@ -195,9 +194,7 @@ void Lanes::promote_nearest(size_t first_rank) {
 void Lanes::update_terms(const Needs& needs) {
   terms_.object = needs.object;
   terms_.passed_on = !needs.owned ? 0 : needs.relay ? 1 : wire::kLanes;
-  // A pool's lanes are all at a relay's port.
-  ceiling_ =
-      std::min(ceiling_ * kCeilingGrowth, needs.relay && !needs.owned ? 5 * kMostRate : kMostRate);
+  ceiling_ = std::min(ceiling_ * kCeilingGrowth, kMostRate);
   const double line =
       std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);
@@ -257,7 +254,7 @@ void Lanes::review(const Needs& needs, bool busy, Instant now) {
     update_parents(needs, now);
     if (const uint64_t facts = digest(needs); std::exchange(chosen_by_, facts) != facts) {
       for (size_t rank = 0; rank < lanes_.size(); ++rank) choose(rank, needs);
-      promote_nearest(needs.owned || needs.relay ? 1 : 0);
+      promote_nearest(needs.owned ? 1 : 0);
     }
     update_terms(needs);
   }

@@ -56,7 +56,7 @@ class Lanes {
     uint32_t least_bytes = 0;  // Of an object of several stripes. Less is quicker asked of a relay.
     std::optional<uint8_t> owned;  // if it serves
     std::span<const SourcePtr> neighbours;
-    SourcePtr relay;                 // for a server or a pool
+    SourcePtr relay;                 // for a server
     std::function<bool()> may_send;  // A message that is held back must not count as unanswered.
   };
 

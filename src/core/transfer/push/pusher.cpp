@@ -31,8 +31,7 @@ void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
 
 void Pusher::on_hold(const wire::Channel& channel, const wire::HoldLanes& hold, Instant now) {
   table_.set_rate(setup_.port.rate() * setup_.part);
-  table_.on_hold(channel, hold, setup_.owner.may_push(channel, now), setup_.owner.is_pool(channel),
-                 now);
+  table_.on_hold(channel, hold, setup_.owner.may_push(channel, now), now);
 }
 
 CargoPtr Pusher::find(const ledger::Hash& block, wire::Object object) const {
@@ -104,7 +103,7 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       }
       ++holder.channel.counter;  // The copy uses this one.
       queue({rank, layout.needed == 1 ? Kind::ahead : Kind::lane, since, !waited_for,
-             (holder.pool ? -1.0 : 1.0) * kbit / layout.sent_bytes()},
+             static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
              RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, true,
              layout.needed == 1

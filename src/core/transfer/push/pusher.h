@@ -4,8 +4,7 @@
 // 2. Each lane keeps to its own rate, and all to the port's. Holders go by the owner's ranks,
 //    since all else is their own word. Within a rank, first go mends, small objects and what
 //    servers ask for, then lanes, and then what others ask for. Among lanes, the earlier block goes
-//    first, then those that others wait for, and those that take longest. Of pools, whose
-//    mean wait counts, the quickest go first.
+//    first, then those that others wait for, and those that take longest.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, for two stripes' worth of mends beyond that, and with kMostAsked waiting. It may
 //    stop any push, or change its rate. Where too many wait, a later rank gives way.
@@ -37,7 +36,6 @@ class Pusher {
     virtual ~Owner() = default;
     // Whether this holder may be sent block data at all.
     virtual bool may_push(const wire::Channel& to, Instant now) const = 0;
-    virtual bool is_pool(const wire::Channel& /*to*/) const { return false; }
     // The lowest goes first.
     virtual uint32_t rank(const wire::Channel& /*to*/, Instant /*now*/) const { return 0; }
     virtual void on_pushed(const wire::Channel& /*to*/, const Cargo& /*cargo*/,

@@ -29,7 +29,8 @@ Duration repeat_after(const transfer::PathEstimator& path) {
 bool changes_role(const wire::Subscribe& from, const wire::Subscribe& to) {
   return std::tie(from.sketch, from.backup) != std::tie(to.sketch, to.backup) ||
          (from.body_datagrams == 0) != (to.body_datagrams == 0) ||
-         from.body_datagrams > 2 * to.body_datagrams;
+         from.body_datagrams > 2 * to.body_datagrams ||
+         to.body_datagrams > from.body_datagrams + 8 * wire::kTrainPieces;
 }
 
 }  // namespace

@@ -17,8 +17,6 @@ constexpr size_t kTypicalSketchBytes = 40'000;
 constexpr size_t kTypicalBlockBytes = 1'500'000;
 constexpr int64_t kTrainDatagrams = wire::kTrainPieces;
 constexpr int64_t kPoolDatagrams = 4 * kTrainDatagrams;
-// A pool's nearest relay pushes all that was unseen, up to a typical block.
-constexpr int64_t kNearestPoolDatagrams = kTypicalBlockBytes / wire::kPieceBytes;
 // More than any difference of distance.
 constexpr Duration kHandicap = 300ms;
 // Restoring more than this takes longer than asking for it.
@@ -60,13 +58,14 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool, bool neares
   wire::Subscribe terms{.sketch = context_.assembler.knows_transactions()};
   const bool far = rtt >= wire::kFarFollower && !waves_.empty() && terms.sketch;
   int64_t wanted = pool || far ? kPoolDatagrams : kTrainDatagrams;
-  if (pool && nearest && terms.sketch) wanted = kNearestPoolDatagrams;
   // A slow link that needs the whole block should not stand idle for the first round trip.
   if (!terms.sketch && link.time_for(kTypicalBlockBytes) > 100ms)
     wanted = std::max(wanted, datagrams_in(rtt));
   // A whole block will come down lanes, so only a tiny one is worth the relay's port.
   if (!terms.sketch && suppliers_.is_pushed(kTypicalBlockBytes))
     wanted = transfer::Link::kLeastTrain;
+  // A pool waits for no lanes, so its nearest relay sends all that it lacks.
+  if (pool && nearest) wanted = UINT16_MAX;
   terms.body_datagrams = static_cast<uint16_t>(std::min(wanted, datagrams_in(kLongestBurst)));
   if (terms.sketch && link.time_for(kTypicalSketchBytes) > kLongestBurst) return {};
   // Repair data is several times the size of what it restores: worth it for a pool, if it comes
