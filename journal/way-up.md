@@ -65,10 +65,33 @@ sends no heads blindly, and it now leaves one-way paths. And the last clients of
 
 At an eighth, with the hijack 50 ms before a block (seed 5103), that block's way up was 23 ms, and every promise held.
 
+## A second pass
+
+Every pool's datagrams were traced, in virtual time.
+
+| Found | Change | Gain |
+|---|---|---|
+| The hidden block's 1.3 s came from the pool's own blind copies, which overran the line. Both guesses above were wrong. | [hidden-19](bugs/hidden-19-blind-copies-overrun-the-uplink.md) | Through a neighbour, 28 ms from the hidden address to a relay (an eighth, seed 5108) |
+| Eight copies take over half a second at 200 Mbit/s, so such pools waited 1.13 to 1.26 s. | Six are awaited. | That excess. In 1,500 seeds of `--pools`, 2,750 blocks left from a hidden address where 2,738 had before this pass, and 581 addresses were taken where 577 had been. Other changes of timing lie in between. |
+| Half of the blind heads went straight to relays that were known to be cut that way. | Those go last. | With other changes, the longest way up of seed 5101 fell from 117 to 69 ms. |
+| Public transactions that a hijack had kept back counted as private, which made one head 375 KB in place of 35. A pool whose mempool lags named so many that the block had no head. | The split leaves out all that was public. A relay narrows one that is a tenth of the block over its own. | Not measured alone |
+| Most carriers were cut off themselves, and far away, since the first to answer was kept. A detour also made a pool change to a farther relay. | Each neighbour races the carrier once. Relays are ranked by their straight round trips. | Seed 5101 at an eighth: pool delay from 131 to 123 ms, and `carried` from 27.2 to 25.9 |
+| Deposits and blind pushes were two senders. | One sends both. | One queue lane and one class fewer |
+
+Six further seeds at an eighth, two of them aimed at pools' networks and begun 0.1 s before a block, had ways up of 3 to 120 ms. Their pool delays were 99, 112, 160 and 176 ms, and 218 and 250 in the two with a hidden block.
+
+Weighed and not built:
+
+| Idea | Why not |
+|---|---|
+| A pool whose only relay is far uses carriers to a nearer one. That is the way up of 93 ms in seed 5105. | Cutting the path to a single relay would then be enough to make pools show themselves to their neighbours. |
+| A shorter wait for the hidden address | Word of a head that got out can take 0.65 s, and a pool that hears nothing cannot learn beforehand whether one would. |
+| One-way clients subscribe at every relay that they hear. | Renewals cost what the polls do. Servers now keep their lane over such a path, which is what they lacked. |
+| A one-way server with a chain polls only two relays, or the others every 7 s. | It would save about 4 or 2 of 150 sends. But a whole network's chains may lead through such paths, so two lying relays could then keep a block back. |
+| Every node that hears a relay keeps a one-way path, for its recipes. | It adds 10 to 20 sends, by estimate, and the last clients are those that hear none. |
+| A stricter lease for [deadline-14](bugs/deadline-14-throttled-upload.md) | By arithmetic the change of relay comes after 2.2 s, and the block then needs 4.3 s of the 6.2 allowed. Relays would have to combine their parts. |
+
 ## What is left
 
-- A client still makes 135 to 185 sends for each block, where the target is 70. No kind has over 32.
-- In a tenth of `whole-network`, the way up is 20 to 150 ms of a pool delay of 1,770. At a twentieth, two pools that were traced got only six and seven of a head's eight stripes from their
-  relay, and waited 0.7 s for servers.
-- Subscribing one-way clients at every relay was not built. Nodes now leave such paths, and the last clients that were traced were in chains.
-- `submit/` did not shrink. The blind pushes left `Submission` for a module of their own, which is larger than what it replaced.
+- `carried` is still 26 sends for each client and block in seed 5101. Half are polls, and each takes three sends on average.
+- `submit/` is hardly smaller.
