@@ -32,6 +32,8 @@ TEST_F(PoolPush, APoolNeedNotAskForABlockThatWasMostlyUnseen) {
 }
 
 TEST_F(PoolPush, NorNeedOneWithNoMempool) {
+  const auto one_relay = separate(only(pool.host()), only(1) | only(2));
+  world.run_for(5s);
   for (int measured = 0; measured < 2; ++measured) {
     const Block& block = mine({.bytes = kBytes});
     node.submit(block);

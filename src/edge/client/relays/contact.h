@@ -104,6 +104,7 @@ class Contact {
   // Nothing ends the subscription. Unless it `renews`, only a change is sent.
   void subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now);
   bool subscribed() const { return terms_.has_value(); }
+  bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
   // What the rest of the client means for this contact.
   struct Company {
     bool alone = false;             // No relay serves the client.
@@ -179,7 +180,6 @@ class Contact {
   size_t index_of(const transfer::Source& path) const;
   const Polling& polling_of(const transfer::Source& path) const { return polling_[index_of(path)]; }
   bool answers(size_t path, Instant now) const;
-  bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
   void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();

@@ -154,7 +154,7 @@ void Subscriptions::renew(std::deque<Contact>& contacts, Instant now, bool all) 
                         (doubtful ? 1s : 0s);
     // A relay keeps its part until another is clearly better.
     if (&contact == nearest_) distance = distance * 7 / 8 - 2ms;
-    if (contact.subscribed()) distance -= kIncumbency;
+    if (contact.is_pool() ? contact.pushes() : contact.subscribed()) distance -= kIncumbency;
     ranked.emplace_back(distance, &contact);
   }
   if (ranked.empty()) return;
