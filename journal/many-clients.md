@@ -5,6 +5,8 @@ lost their forecasts. At most 32,768 tickets were senior, so at 71,000 most hone
 
 Virtual runs are `tessera-lab run --virtual`. Real ones are `bench/scale/run 5241` and `push_bench` on an idle 32-core EPYC, old and new by turns, three times each.
 
+[A later entry](relay-costs.md) halves the cost of an idle node, and makes the threads pay.
+
 ## The roofline
 
 | Work | Floor | Measured, in real time | What lies between |

@@ -262,6 +262,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-39](deadline-39-replays-draw-two.md) | A replayed poll drew more than one datagram |  |
 | [deadline-40](deadline-40-new-block-behind-streamed-backlog.md) | On a slow and far stream, a new block waits behind a backlog |  |
 | [deadline-41](deadline-41-crowd-on-the-lanes.md) | Newcomers who posed as servers took a relay's port |  |
+| [deadline-42](deadline-42-honest-debts-in-a-herd.md) | Honest nodes ran into debt at the end of a herd |  |
 | [deadline-43](deadline-43-runs-and-spares-on-the-way-up.md) | Three rare faults on the way up |  |
 | [deadline-44](deadline-44-recipe-lost-to-a-poll.md) | A recipe was thrown away if a poll had come first |  |
 | [deadline-45](deadline-45-overtaken-page-of-headers.md) | An overtaken page of headers drew its whole reply again |  |
