@@ -14,8 +14,9 @@ constexpr Duration kLongestGuess = 2s;
 // so each must promise this much more than the last, up to the second.
 constexpr Duration kLeastGain = 200ms;
 constexpr Duration kMostGain = 1s;
-// A queue may move so many times as fast as it was told, since up to half of it is withdrawn.
-constexpr int kQueueHaste = 2;
+// A queue may move twice as fast as it was told, since half of it is withdrawn. To count on more
+// than this of that would keep juniors at the busiest relay.
+constexpr Duration kMostHaste = 400ms;
 // A shorter queue is no herd.
 constexpr Duration kShortQueue = 50ms;
 // A further request is in flight for each such distance, which fills a home line. Behind a queue
@@ -45,8 +46,9 @@ bool Download::move_if_better(size_t index, Instant now) {
   const Duration wait =
       promised ? flight.promised - flight.acknowledged : feeds_.last_wait().value_or(0s);
   // A promise that has been broken twice counts as being as far from its end as from its start.
-  const Duration rest = std::max(promised ? wait - kQueueHaste * (now - flight.acknowledged) : wait,
-                                 flight.promise_broken() ? now - flight.began : 0s);
+  const Duration rest = std::max(
+      promised ? flight.promised - now - std::min(now - flight.acknowledged, kMostHaste) : wait,
+      flight.promise_broken() ? now - flight.began : 0s);
   Feeds::Terms terms{now, last_progress_, futile_requests_};
   // A promise has made its round trip. A request that moved just before its turn would be served
   // twice, and a few of those put its asker behind a crowd.
