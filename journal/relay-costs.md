@@ -53,4 +53,18 @@ Each burst of transactions became about six pages, and each page cost every foll
 All 24 scenarios of `scenarios/flood/` were run once in virtual time, most at a tenth of their size. Two faults showed:
 [a crowd on the lanes](bugs/deadline-41-crowd-on-the-lanes.md), which has two new scenarios, and [honest debts](bugs/deadline-42-honest-debts-in-a-herd.md), which showed only at full size. No relay raised a groundless incident.
 
-FULLSIZE
+| At full size, in virtual time | Seed | Each block, s | Promises |
+|---|---|---|---|
+| `ambush-modest`, before the fixes | 5301 | 3.79, 3.68, 3.79 | Held |
+| `crowd-first-large`, likewise | 5301 | 3.78, 3.45, 3.31 | Held |
+| `ambush-after-restart`, likewise | 5301 | **7.71**, 3.73, 3.43, 3.29 | **P2 and P7 broken** |
+| The same, after them | 5301 | 3.91, 3.62, 3.52, 3.44 | Held |
+| `scale/ten-times` | 5331 | 0.60, 0.48, 0.44, 0.53 | Held |
+
+| `tessera-plan capacity` | Expects, s | The worst block in virtual time |
+|---|---|---|
+| A herd with no servers | 3.3 | 3.0 at a tenth; 3.8 beside a crowd |
+| `world-herd` | 1.07 | 1.06 at a tenth; 1.24 in [lanes](lanes.md) |
+| `ten-times` | 0.65 | 0.60 |
+| Its slice | 0.65 | **1.08**, for a few nodes that got no notice of the first block; 0.74 after that |
+| `whole-network` with no events | 1.9 | Not run here |
