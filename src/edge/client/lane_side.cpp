@@ -52,7 +52,8 @@ void LaneSide::review(uint64_t turn, const Contact* nearest, bool has_pages,
   if (relay != nullptr && server != nullptr)
     needs.relay = *std::ranges::find(nearest->sources(), relay, &transfer::SourcePtr::get);
   const auto is_young = [&](const transfer::Fetcher::Job& job) {
-    return job.urgent && now < job.download->started() + transfer::Inflow::kPatience;
+    return job.urgent &&
+           (job.pushed || now < job.download->started() + transfer::Inflow::kPatience);
   };
   lanes_.review(needs, receiver_.busy(now) || std::ranges::any_of(parts_.fetcher.jobs(), is_young),
                 now);

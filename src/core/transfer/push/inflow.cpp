@@ -82,8 +82,7 @@ void Inflow::expect_stripe_by(Instant begins) {
 }
 
 Inflow::Sender* Inflow::sender_at(const Source& source) {
-  const auto found = std::ranges::find_if(
-      senders_, [&](const Sender& each) { return each.parent->source.get() == &source; });
+  const auto found = std::ranges::find(senders_, &source, &Sender::source);
   return found != senders_.end() ? &*found : nullptr;
 }
 
@@ -210,6 +209,8 @@ bool Inflow::on_data(const Pieces& pieces, bool known_address) {
   const auto flow = std::ranges::find(flows_, header.token, &Flow::token);
   if (flow == flows_.end() || (flow->sender->parent->source->neighbour && !known_address))
     return false;
+  // So long a loss may be of a flood.
+  if (pieces.offset / kPieceBytes >= flow->passed + kLeastFloodedPieces) due_ = kLongAgo;
   const Duration gap = (pieces.last - pieces.first) / std::max<int64_t>(pieces.count() - 1, 1);
   for (uint32_t i = 0, at = 0; i < pieces.count(); ++i, at += kPieceBytes)
     take_piece(*flow, pieces.offset + at, pieces.bytes.subspan(at, kPieceBytes),

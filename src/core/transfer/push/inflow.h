@@ -61,6 +61,7 @@ class Inflow {
     Duration load{};  // How long all of its lanes take with this block.
     Has has = Has::nothing;
     Instant free_at = kLongAgo;
+    const Source* source = parent->source.get();  // It is sought for each train.
   };
   enum class State : uint8_t { free, awaited, done };
   struct Flow {
