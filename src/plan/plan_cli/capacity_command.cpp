@@ -11,7 +11,6 @@
 
 #include "plan_cli/commands.h"
 #include "transfer/coding/packer.h"
-#include "wire/lanes.h"
 #include "wire/messages.h"
 #include "wire/roster.h"
 
@@ -43,8 +42,8 @@ constexpr double kRoundTripsSeconds = 3 * 0.16;
 // A recipe with its notices and repair data is then all that is left.
 constexpr double kMostForecastPercent = 10;
 constexpr double kRecipeBytes = 10'000;
-// Ten lanes carry what eight restore.
-constexpr double kLanesExcess = double{wire::kLanes} / (wire::kLanes - wire::kSpareLanes);
+// Lanes begin at different times, and some stripes come twice.
+constexpr double kLanesExcess = 1.25;
 
 // What a network asks of the ports, in one unit: Mbit sent, or packets in and out together.
 struct Load {
