@@ -78,7 +78,8 @@ struct AskStripe {
   uint8_t stripe = 0;
   uint32_t kbit = 0;
   List<Range, 64> ranges;  // of whole pieces
-  TESSERA_FIELDS(block, object, stripe, kbit, ranges)
+  uint16_t lost = 0;       // so many pieces, if it is stopped for heavy loss
+  TESSERA_FIELDS(block, object, stripe, kbit, ranges, lost)
 };
 
 }  // namespace tessera::wire

@@ -29,6 +29,7 @@ class Requests {
   Duration wait() const { return queue_.backlog(kFirstLane); }
   bool idle() const { return queue_.idle(); }
   Instant advance(Instant now);
+  Uplink& uplink() { return uplink_; }
 
  private:
   static constexpr transfer::Lane kFirstLane = 1;  // Only repairs go before it.

@@ -50,6 +50,10 @@ class Server final : transfer::Pusher::Owner {
   bool may_push(const wire::Channel& to, Instant now) const override {
     return port.budget().has_data_for(wire::network_of(to.path.remote), 0, now);
   }
+  void on_pushed(const wire::Channel& to, const transfer::Cargo& /*cargo*/, uint32_t datagrams,
+                 Instant now) override {
+    requests.uplink().on_pushed(wire::network_of(to.path.remote), datagrams, now);
+  }
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
   void send_chain(wire::Channel& channel, const wire::GetChain& request);
 

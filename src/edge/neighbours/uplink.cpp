@@ -58,8 +58,22 @@ void Uplink::on_request(const wire::Channel& asker,
   reply.tests_rate = rate_for(network, now).value_or(0) < 2 * cap_.rate();
   replies_.add(std::move(reply));
 
-  lost_since_cut_.charge(kAnyone, lost.at_present_rate, now);
   cap_.on_lost(lost.at_present_rate);
+  cut_if_heavy(kAnyone, lost.at_present_rate, now);
+}
+
+void Uplink::on_pushed(wire::Network network, uint32_t datagrams, Instant now) {
+  sent_since_cut_.charge(network, datagrams, now);
+}
+
+void Uplink::on_push_lost(wire::Network network, uint32_t datagrams, Instant now) {
+  lost_.charge(network, datagrams, now);
+  const double most = sent_since_cut_.of(network, now) - lost_since_cut_.of(network, now);
+  if (most > 0) cut_if_heavy(network, std::min<double>(datagrams, most), now);
+}
+
+void Uplink::cut_if_heavy(wire::Network network, double lost, Instant now) {
+  lost_since_cut_.charge(network, lost, now);
   if (lost_since_cut_.total(now) <
       std::max(kLeastHeavyDatagrams, kHeavyLoss * sent_since_cut_.total(now))) {
     return;

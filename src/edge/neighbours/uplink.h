@@ -2,7 +2,8 @@
 //
 // 1. Loss is what an asker asks for again. Its own report misses a reply of which nothing came,
 //    which is how a full queue drops, and tells of a large loss only as fast as that is made good.
-//    So only bytes that left within the last second count, each of them once.
+//    So only bytes that left within the last second count, each of them once. A push
+//    is not asked for again, so its heavy loss is told as it is stopped.
 // 2. Light loss moves the rate by the rules of transfer::Port. Heavy loss cuts it deeply at
 //    once, and what left at a higher rate counts no further.
 // 3. The lower rate binds only networks that have themselves lost data in the last minutes. A slow
@@ -29,6 +30,8 @@ class Uplink {
   void on_withdrawal(const wire::Channel& asker, uint64_t token);
   // Call it whenever the queue has had its turn.
   void on_sent(uint32_t datagrams, Instant now);
+  void on_pushed(wire::Network network, uint32_t datagrams, Instant now);
+  void on_push_lost(wire::Network network, uint32_t datagrams, Instant now);
   // Whether it asks for only a few datagrams, of a block that this asker has just been sent.
   bool is_repair(const wire::Channel& asker, const wire::Request& request, Instant now) const;
 
@@ -57,6 +60,7 @@ class Uplink {
     uint32_t at_present_rate = 0;
   };
 
+  void cut_if_heavy(wire::Network network, double lost, Instant now);
   Repeats take_repeats(const wire::Channel& asker, const wire::Request& request, Instant now);
 
   transfer::Port& cap_;

@@ -145,8 +145,9 @@ void Inflow::stop(Flow& flow, Instant now) {
   if (late && layout().object_bytes > kLargeBytes) parent.strike();
   const Duration unsent = time_for(layout().pieces() - flow.passed, flow.kbit);
   if (layout().object_bytes > kLargeBytes &&
-      (flow.pieces == 0 || unsent > parent.source->path.rtt()))
-    parent.source->channel.send(wire::AskStripe{cargo_->block, cargo_->object, stripe_of(flow)});
+      (flow.pieces == 0 || flow.heavy_loss() > 0 || unsent > parent.source->path.rtt()))
+    parent.source->channel.send(
+        wire::AskStripe{cargo_->block, cargo_->object, stripe_of(flow), 0, {}, flow.heavy_loss()});
   decoder_->forget(stripe_of(flow));
   flow.state = State::free;
 }
@@ -385,10 +386,13 @@ void Inflow::hurry(Instant now) {
   }
 }
 
+// In pieces; 0 unless it is heavy.
+uint16_t Inflow::Flow::heavy_loss() const {
+  return passed >= kLeastFloodedPieces && 3 * pieces < 2 * passed ? passed - pieces : 0;
+}
+
 bool Inflow::is_flooded() const {
-  const auto lossy = std::ranges::count_if(flows_, [](const Flow& flow) {
-    return flow.passed >= kLeastFloodedPieces && 3 * flow.pieces < 2 * flow.passed;
-  });
+  const auto lossy = std::ranges::count_if(flows_, &Flow::heavy_loss);
   return 2 * lossy > layout().needed + 1;
 }
 

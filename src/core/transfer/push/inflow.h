@@ -79,6 +79,8 @@ class Inflow {
     uint8_t left = UINT8_MAX;  // to be sent
     uint8_t repeats = 0;
     Link::Train train{};
+
+    uint16_t heavy_loss() const;
   };
   struct Offer {
     Sender* sender = nullptr;
