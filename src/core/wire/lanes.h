@@ -79,7 +79,8 @@ struct AskStripe {
   uint32_t kbit = 0;
   List<Range, 64> ranges;  // of whole pieces
   uint16_t lost = 0;       // so many pieces, if it is stopped for heavy loss
-  TESSERA_FIELDS(block, object, stripe, kbit, ranges, lost)
+  bool sure = false;       // that the parent holds the object, so that no StripeFollows is needed
+  TESSERA_FIELDS(block, object, stripe, kbit, ranges, lost, sure)
 };
 
 }  // namespace tessera::wire

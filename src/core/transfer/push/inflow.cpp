@@ -256,6 +256,7 @@ Instant Inflow::repeat_at(const Flow& flow) const {
 wire::AskStripe Inflow::question(Flow& flow, Instant now) const {
   flow.told = now;
   wire::AskStripe ask{cargo_->block, cargo_->object, stripe_of(flow), flow.kbit};
+  ask.sure = flow.sender->has == Sender::Has::all;
   for (const Range& range :
        decoder_->missing(stripe_of(flow)).take_front(UINT32_MAX, ask.ranges.capacity()))
     ask.ranges.push_back(range);

@@ -121,14 +121,12 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
 void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, Instant now) {
   const wire::Endpoint& from = channel.path.remote;
   ptrdiff_t waiting = 0;
-  bool first = true;
   for (auto [next, last] = by_holder_.equal_range(hash_of(from)); next != last;) {
     const Pushes::iterator entry = next++->second;
     Push& push = entry->second;
     if (push.channel.path.remote != from) continue;
     if (push.block != ask.block || push.object != ask.object || push.stripe != ask.stripe) {
       waiting += push.asked ? 1 : 0;
-      first &= !push.asked || push.block != ask.block;
     } else if (ask.ranges.empty() ? ask.kbit > 0
                                   : !push.begun || ask.ranges[0].size() == push.bytes->size()) {
       push.kbit = ask.kbit;
@@ -157,7 +155,7 @@ void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, In
       ranges.bytes() <= kMostMendedBytes || (holder != nullptr && holder->held.terms.passed_on > 0);
   queue({rank, goes_ahead ? Kind::ahead : Kind::asked, now},
         {channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit, now + kPushLife,
-         true, first});
+         true, !ask.sure});
 }
 
 // Whether its bytes are at hand. An ask may come before its cargo, and is only then judged.

@@ -96,7 +96,7 @@ class Pusher {
     uint32_t kbit = 0;
     Instant expires;
     bool asked = false;
-    bool announced = true;  // Who asks for several stripes need hear only once what is held here.
+    bool announced = true;
     std::shared_ptr<Instant> ready_at = std::make_shared<Instant>(kLongAgo);
     CargoPtr cargo{};  // These two are null until they are at hand.
     StripePtr bytes{};
