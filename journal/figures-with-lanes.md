@@ -13,8 +13,7 @@ The seeds were 7101 to 7103.
 | Its KB for each client from relays; from neighbours | 124; 1,485 | 401 to 529; 1,840 to 1,892 |
 | The swarm's lag in it, ms | 189, 210, 380 | 528, 468, 458 |
 
-In virtual time the same herd took 1.2 s, on somewhat earlier code. The loss is not traced. A guess is that decoding and a half more bytes overload the lab's cores, so that lanes are late and
-clients turn to the relays, which adds load. If so, the fallback feeds itself, and would do that on any slow network too.
+In virtual time the same herd took 1.2 s, on somewhat earlier code. [herds-on-lanes.md](herds-on-lanes.md) traces the loss.
 
 ## Before lanes
 
