@@ -7,8 +7,9 @@
 **Cause.** Only repeated requests lowered the rate. The port pushed 16 MB, and began to learn only when its receivers had given up on their lanes.
 
 **Fix.** The message that stops a push tells of its heavy loss. `Uplink` counts that, up to what it has pushed to that network since its last cut.
-The first cut now comes within 0.4 s, and not after 0.8. The block takes 2.2 times its bytes.
+That makes only the first cut, within 0.4 s and not after 0.8. The block takes 2.47 times its bytes.
 
 **Wrong guesses.** That receivers noticed the flood late. And that the pusher could bound the claim by the push: most had ended before the word came.
+Letting pushes make every cut gave 2.2, but eight clients on thin lines of their own then took 6.9 s for a block, against 2.3.
 
 **Test.** The one above.

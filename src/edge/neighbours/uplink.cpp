@@ -69,7 +69,10 @@ void Uplink::on_pushed(wire::Network network, uint32_t datagrams, Instant now) {
 void Uplink::on_push_lost(wire::Network network, uint32_t datagrams, Instant now) {
   lost_.charge(network, datagrams, now);
   const double most = sent_since_cut_.of(network, now) - lost_since_cut_.of(network, now);
-  if (most > 0) cut_if_heavy(network, std::min<double>(datagrams, most), now);
+  // A first push overruns thin lines at the far end as well. Requests adapt to those, so only they
+  // take the search further.
+  if (most > 0 && cap_.rate() > cap_.ceiling() / 2)
+    cut_if_heavy(network, std::min<double>(datagrams, most), now);
 }
 
 void Uplink::cut_if_heavy(wire::Network network, double lost, Instant now) {
