@@ -31,7 +31,7 @@ In its third run the cores waited 19 s for their host, against 2 for 6f7cb8e.
 
 ## Virtual time
 
-`world-herd` at an eighth, seed 2, one run each: the last client of the first three blocks. The first two rows have blocks 3 s apart as the others do, but four of them.
+`world-herd` at an eighth, seed 2, one run each: the last client of the first three blocks. Blocks are 3 s apart.
 
 | Step | Last, ms | Sends | KB from neighbours |
 |---|---|---|---|
@@ -58,6 +58,15 @@ Spares do nothing for the last client, since among thousands one always has thre
 | Without those plans | 2,053 | 960 |
 | Pools keep their lanes in a full table; the last lanes are hurried | 2,256 | 547 |
 
+With that scenario's own six blocks, of which the first two are 1 s apart and the fourth and fifth are 0.4 s apart:
+
+| | Last, s | Pool delay, ms | KB from neighbours |
+|---|---|---|---|
+| Before | 3.31; 2.92; 2.78; 5.18; 4.69; 2.97 | 1,111 | 2,511 |
+| After | 3.51; 3.04; 2.35; 4.27; 5.01; 2.33 | 571 | 2,228 |
+
+So blocks that overlap gained nothing, and the target of 2 s is missed.
+
 ## What bounds it
 
 The busiest relay's port. In the herd it sends 160 MB to pools and 230 MB to servers, which takes 390 ms, while four other ports are idle after 100. The last
@@ -66,7 +75,8 @@ server then needs 235 ms for its lanes. Servers' uplinks are never more than 68%
 | Tried or weighed | Result |
 |---|---|
 | A server's price includes its wait at the relay ([patch](herds-on-lanes-lead.patch)) | 1,073; 1,054; 1,136 against 1,023; 960; 1,018. Early servers took up to 480 ms of lanes. |
-| That with nine lanes | 1,122; 997; 990, and ten more sends |
+| Pushing any size to a client with few lanes | `low_serving_cap_collapses` took 5.2 s, against 3.7. A client now takes only what its parents' ports carry in 2 s. |
+| The price above, with nine lanes | 1,122; 997; 990, and ten more sends |
 | A late server takes its stripe from a far relay, or from a neighbour that owns the same | Not built. Each should gain about 100 ms, and makes a server depend on one more path. |
 | The relay feeds all servers at once, and they pass on parts of a stripe | Not built. It should gain 250 ms, and needs a digest for each part. |
 | Small pools go after the servers | Not built. It should gain 130 ms, but a relay does not know a pool's share. |

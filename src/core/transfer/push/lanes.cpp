@@ -199,8 +199,16 @@ void Lanes::update_terms(const Needs& needs) {
       std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);
   follow(terms_.least_bytes, needs.least_bytes);
-  terms_.most_bytes =
-      static_cast<uint32_t>(kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2);
+  // Stripes that are too slow to be waited for would only take thin parents from the requests.
+  // A power of two seldom changes.
+  double supply = 0;
+  for (const ParentPtr& parent : parents_) {
+    if (std::ranges::count(lanes_, parent, &Choice::parent) > 0)
+      supply += 1e6 * kUsualStripeBytes / std::max(parent->said.lane_us, 1U);
+  }
+  const double most = kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2;
+  terms_.most_bytes = static_cast<uint32_t>(
+      std::min(most, std::exp2(std::floor(std::log2(1 + supply * to_seconds(kLongestObject))))));
 }
 
 void Lanes::tell(Parent& parent, Instant now) {
