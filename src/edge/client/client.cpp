@@ -483,7 +483,7 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   const Entry& entry = *tree_.find(download.hash());
   if (wants(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
-  if (job.urgent) lanes_.receiver().on_download_ended(download, neighbours_.hops(now) != 0, now);
+  if (job.urgent) lanes_.receiver().on_download_ended(download, neighbours_.hops(now) != 0);
   take_block(download.block(), entry, now);
 }
 

@@ -298,8 +298,9 @@ Instant Inflow::ask_for_more(Instant now) {
   std::ranges::transform(flows_, ends.begin(), [&](const Flow& flow) { return end_of(flow, now); });
   wire::List<Flow*, wire::kCodedStripes> called;
   Instant bar = kLongAgo;  // What ends by then is good enough.
-  // Where all is slow, as on a full line, each question makes it slower.
-  const Duration gain = kLeastGain + kLeastGain * asked_ / 4;
+  // Nobody knows its turn within a parent's load. And where all is slow, as on a full line, each
+  // question makes it slower.
+  const Duration gain = std::max(kLeastGain, load_ / 2) + kLeastGain * asked_ / 4;
   const auto is_good = [&](Instant its) { return its <= bar; };
   // A question brings one stripe to spare, unless uplinks are full or all would come from one.
   while (asked_ < 2 * wire::kCodedStripes) {
@@ -325,17 +326,11 @@ Instant Inflow::ask_for_more(Instant now) {
     ++asked_;
   }
 
-  // The new ones share the line with what is left of the good ones. The others would overflow a
-  // slow line by beginning after all, but where uplinks are full they may still be the sooner.
+  // The new ones share the line with what is left of the good ones.
   double stripes = 0;
-  for (Flow& flow : flows_) {
-    if (flow.state != State::awaited || called.empty()) continue;
-    if (is_good(ends.at(stripe_of(flow)))) {
+  for (const Flow& flow : flows_) {
+    if (flow.state == State::awaited && is_good(ends.at(stripe_of(flow))))
       stripes += 1 - static_cast<double>(flow.pieces) / layout().pieces();
-    } else if (lane_time_ > kLeastGain && load_ <= kLeastGain && flow.begun == kNever &&
-               called.front()->sender->has == Sender::Has::all) {
-      stop(flow, now);
-    }
   }
   for (Sender& sender : senders_) {
     wire::List<wire::AskStripe, StripeLayout::kMostNeeded> questions;

@@ -146,7 +146,7 @@ void Receiver::on_block(const ledger::Hash& block, Instant now) {
   }
 }
 
-void Receiver::on_download_ended(const Download& download, bool stranded, Instant now) {
+void Receiver::on_download_ended(const Download& download, bool stranded) {
   const uint32_t bytes = download.info().body_bytes;
   if (bytes <= StripeLayout::kBytesPerStripe) return;
   const bool pushed = std::ranges::any_of(entries_, [&](const Entry& entry) {
@@ -154,9 +154,12 @@ void Receiver::on_download_ended(const Download& download, bool stranded, Instan
     return cargo.block == download.hash() && cargo.object == Object::body && entry.handed_over &&
            cargo.manifest.head.bytes > 0;
   });
-  const Duration on_the_line = from_seconds(bytes / kbit_to_bytes_per_s(lanes_.terms().line_kbit));
-  const bool slow = now > download.started() + on_the_line + 2 * Inflow::kPatience;
-  needed_a_body_ = pushed || (download.bytes_received() > bytes / 2 && (slow || !stranded));
+  const bool queued = std::ranges::any_of(download.feeds(), [&](const Feed& feed) {
+    return feed.source->reported >= download.started() && feed.source->wait > Inflow::kPatience;
+  });
+  // Distance and rogues cost lanes more than they cost requests.
+  needed_a_body_ = (pushed || download.bytes_received() > bytes / 2) &&
+                   (!stranded || queued || (pushed && lanes_.terms().object == Object::body));
 }
 
 void Receiver::hand_over(Entry& entry, Download& download, Instant now) {

@@ -52,14 +52,14 @@ class Receiver {
   // The host has it now, by whatever way.
   void on_block(const ledger::Hash& block, Instant now);
   // It has its block. `stranded`: no relay is in reach.
-  void on_download_ended(const Download& download, bool stranded, Instant now);
+  void on_download_ended(const Download& download, bool stranded);
   // Call it just before the fetcher's.
   Instant advance(Instant now);
   // False if, since the last call, large objects have only grown, which concerns nobody else.
   bool take_news() { return std::exchange(news_, false); }
 
-  // Most of the last block came as stripes, or was requested slowly or beside a relay. So a head
-  // would probably not do for the next.
+  // Most of the last block came down its lanes, or was requested behind a long queue or beside a
+  // relay. So a head would probably not do for the next.
   bool needed_a_body() const { return needed_a_body_; }
   // Lanes that moved now would lose their stripes.
   bool busy(Instant now) const {
