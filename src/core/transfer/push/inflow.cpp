@@ -399,7 +399,8 @@ void Inflow::postpone(Duration time) {
 
 Instant Inflow::advance(bool wanted, Instant now) {
   if (now < due_) return open() ? due_ : kNever;
-  if (open() && is_flooded()) {
+  // Two trains say nothing of a line.
+  if (open() && layout().needed > 1 && is_flooded()) {
     double pieces = 0;
     for (const Flow& flow : flows_) pieces += flow.pieces;
     lanes_.on_flood(pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst));

@@ -53,6 +53,7 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
   if (use == Host::Use::none || (had && had->whole) ||
       follows.object != claimed.object_for(parent.told.terms.object) ||
       !takes(parent.told.terms, StripeLayout(claimed.of(follows.object).bytes)) ||
+      claimed.of(follows.object).bytes > lanes_.terms().most_bytes ||
       checks_.free_at() > now + Inflow::kPatience)
     return nullptr;
   const auto has_most = [&](const Fetcher::Job& job) {
