@@ -137,6 +137,25 @@ TEST_F(Lanes, AreMadeUpForByAnyOneNeighbourThatIsStillHeard) {
   }
 }
 
+TEST_F(Lanes, KeepTheirRateWhenASmallBlocksTrainsAreLost) {
+  strand(node);
+  size_t slowed = 0;
+  const auto tap = counting_the_nodes<wire::HoldLanes>(
+      slowed, [](const auto& hold) { return hold.terms.line_kbit < 50'000; });
+  std::map<uint64_t, size_t> seen;  // by token
+  auto lost = apply({{world.client_hosts(), only(node.host()), Harm::none, [&](Packet& packet) {
+                        if (wire::type_of(packet.bytes) != wire::Type::data) return true;
+                        Reader in(wire::unsealed_payload(packet.bytes));
+                        wire::DataHeader header;
+                        wire::decode(in, header);
+                        return ++seen[header.token] > 20 || seen.size() > 3;
+                      }}});
+  publish(mine({.bytes = 35'000}));
+  lost.lift();
+  world.run_for(3s);
+  EXPECT_EQ(slowed, 0U);
+}
+
 TEST_F(Lanes, MakeUpForCorruptParentsAndReplaceThem) {
   strand(node);
   const auto mute = without_requests();
