@@ -1,5 +1,7 @@
 # Lanes: pushing blocks through standing parents
 
+This is the first design. [Lanes under a hijack](lanes-under-a-hijack.md) changed its receiving side.
+
 ## The problem
 
 A hijack takes a client's pushes, forecasts and repair data all at once. Each step or loss then cost it a round trip of up to 250 ms. In a herd
