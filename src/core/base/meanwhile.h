@@ -24,8 +24,9 @@ class Meanwhile {
 
   explicit Meanwhile(std::function<Result()> compute)
       : job_(std::make_shared<Job>(std::move(compute))), result_(job_->by_helper.get_future()) {
-    offer_to_helpers([job = job_] {
-      if (!job->begun.exchange(true)) job->by_helper();
+    // One that nobody wants any more keeps no memory while it waits.
+    offer_to_helpers([wanted = std::weak_ptr<Job>(job_)] {
+      if (const auto job = wanted.lock(); job && !job->begun.exchange(true)) job->by_helper();
     });
   }
 
