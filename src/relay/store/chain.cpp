@@ -338,6 +338,7 @@ class Chain::Impl {
               checked->violation != Violation::none
                   ? checked->violation
                   : signatures.check(*block, *checked, signatures.unseen(*block), interrupt);
+          if (violation == Violation::none && on_valid) on_valid();
         },
         [&] {
           if (writes_early) log.begin_block(block->bytes());
@@ -348,7 +349,6 @@ class Chain::Impl {
       log.abandon();
       return invalid(to_string(*violation));
     }
-    if (on_valid) on_valid();
     if (!writes_early) log.begin_block(block->bytes());
     Commit stored;
     LayerPtr layer;
