@@ -12,6 +12,9 @@ priority. The target is 20. Some blocks were 60 to 230 ms late. All figures are 
 
 The first three are one traced run of seven blocks each, and the last is of three. A missed target is in bold.
 
+The gain is smaller on the busy machine at real-time priority, where threads had been cheap. By turns, the first row there took 26.2, 26.8 and 28.0 before, and 25.8, 23.7 and 21.4 after,
+with the fronts (1e7f5795). The worst blocks took 43, 34 and 34 before, and 71, 48 and 24 after.
+
 ## Two riddles
 
 Both were solved by a build that logs the start, length and processor of each step.
@@ -22,6 +25,7 @@ waking threads onto few cores, which real-time priority escapes: that is the ste
 
 **The late blocks** came from `spread`, which shared a loop among threads and waited for all. A helper that lost its core held the block up. Four of 40 blocks took 113 to 256,
 and the worst spent 67 in one call and 150 in another. `Meanwhile` replaces it: the caller waits 1 ms for a helper, and then does the work itself.
+Two of 40 blocks then still took 77 and 131. The second was traced, and waited for the disk, which others were using.
 
 ## The steps
 
