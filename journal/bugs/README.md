@@ -60,6 +60,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-38](relay-38-questions-crowd-out-answers.md) | Relays that restarted together beside a narrow link crowded out each other's answers |  |
 | [relay-39](relay-39-peers-asked-out-of-turn.md) | A relay may never ask the one peer that can give a second receipt |  |
 | [relay-40](relay-40-transactions-confirmed-too-soon.md) | A relay confirmed transactions that it never got |  |
+| [relay-42](relay-42-late-feed-keeps-clients.md) | A front with a late feed kept its clients stale |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |

@@ -98,8 +98,10 @@ class FrontDaemon {
     std::string trouble = trouble_;
     if (link_->line->closed) {
       trouble = link_->trouble;
-    } else if (link_->proven_secret()) {
-      trouble = front_.fed(now) ? "" : "its answers come too late";
+    } else if (link_->proven_secret() && front_.fed(now)) {
+      trouble.clear();
+    } else if (trouble.empty()) {
+      trouble = "its answers come too late";
     }
     if (std::exchange(trouble_, trouble) == trouble) return;
     trouble.empty() ? spdlog::info("it has its feed") : spdlog::warn("it has no feed: {}", trouble);

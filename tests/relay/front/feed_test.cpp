@@ -136,6 +136,21 @@ TEST_F(Feed, ACutFeedProvesNoFreshnessAndThenSendsClientsAway) {
   EXPECT_FALSE(a->poll(node).value().overdue);
 }
 
+TEST_F(Feed, AFrontWhoseFeedStaysLateKeepsItsClientsOnlyIfNoOtherIsTimely) {
+  const auto answers_over_a_late_feed = [&] {
+    for (int round = 0; round < 6; ++round) {
+      a->down = false;
+      run(240ms);
+      a->down = true;
+      run(10ms);
+    }
+    return a->poll(node).has_value();
+  };
+  EXPECT_FALSE(answers_over_a_late_feed());
+  b->up = false;
+  EXPECT_TRUE(answers_over_a_late_feed());
+}
+
 TEST_F(Feed, AnAnnouncementThatWasHeldUpIsAsOldAsItsSignature) {
   b->down = false;
   run(300ms);

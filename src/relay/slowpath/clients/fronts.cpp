@@ -13,6 +13,10 @@ constexpr uint16_t kLocalsPerFront = 16;
 constexpr size_t kJoinsPerJob = 32;
 // Of a front's message.
 constexpr size_t kLargestFrame = 2 * wire::kMaxDatagram;
+// Over a feed with a longer one, announcements are overdue before the next comes. It shows as the
+// gap between a front's Vitals, since each waits for the last one's answer.
+constexpr Duration kTimelyRoundTrip = wire::kRefreshDue - wire::kRefreshPeriod;
+static_assert(feed::kVitalsPeriod < kTimelyRoundTrip);
 // No machine has run for so long, and no sum of a few such times overflows.
 constexpr Instant kLatestStamp{24h * 365 * 50};
 
@@ -81,16 +85,24 @@ void Fronts::begin_feed(Front& front, Instant now) {
 
 void Fronts::on_vitals(Front& front, const feed::Vitals& vitals, Instant now) {
   const Instant expected = front.its_time(now);
+  const Instant last_stamp = front.vitals.stamp;
   front.vitals = vitals;
   front.vitals.stamp = std::clamp(vitals.stamp, kLongAgo, kLatestStamp);
   front.heard = now;
   // The last Vitals had waited, which made the bulletin look as much older.
   if (front.vitals.stamp > expected + feed::kVitalsPeriod) send_bulletin(front);
+  const bool late = front.fed && front.vitals.stamp > last_stamp + kTimelyRoundTrip;
   if (!front.fed) begin_feed(front, now);
   const auto serves = [&](const Front& other) {
     return &other != &front && other.leased(now) && !other.vitals.draining;
   };
-  put(front, feed::Lease{front.vitals.stamp + feed::kLeaseLife, peers_heard_,
+  const auto serves_timely = [&](const Front& other) {
+    return serves(other) && now <= other.heard + kTimelyRoundTrip;
+  };
+  // If its feed is still late, the short lease has ended when it comes.
+  const Duration life =
+      late && std::ranges::any_of(fronts_, serves_timely) ? kTimelyRoundTrip : feed::kLeaseLife;
+  put(front, feed::Lease{front.vitals.stamp + life, peers_heard_,
                          std::ranges::any_of(fronts_, serves), several_addresses_, fast_.drains});
 }
 
