@@ -24,6 +24,32 @@ on the same messages. It differs in three things: its stream is a pair of socket
 | Whose are the passes? | Each front's own. The "unproven" answer after a move is what makes a client subscribe again. | With a shared key, a client that a router moves would not notice. |
 | Attestations | Each question is passed on. | One root for each front would divide that load too. It is not built. |
 
+## Figures
+
+`bench/fronts/run`: 2,000 nodes with no servers take 600 KB from one site with ports of 2.5 Gbit/s. Three blocks in each run.
+
+| | One front, ms | Four, ms | Polls by front | Joins by front |
+|---|---|---|---|---|
+| Real time | 4,269, 4,367, 4,328 | 1,223, 1,171, 1,199 | 14,481, 14,487, 14,927, 14,579 | 497, 489, 495, 520 |
+| Real time, with every first hello to the first address, on a host that withheld its cores | 4,296, 4,311, 4,346 | 1,339, 1,209, 1,230 | 16,641, 14,342, 16,728, 11,521 | 1,934, 6, 60, 0 |
+| Virtual time, with those hellos | 4,290, 4,320, 4,329 | 1,148, 1,149, 1,227 | 18,619, 15,767, 15,532, 15,939 | 622, 489, 498, 391 |
+
+In `scenarios/faults/fronts.toml` the worst block takes 3.1 s of virtual time. Forty mixtures of faults with three fronts a relay kept every promise.
+
+One machine, before and after, by turns in real time. The host withheld much of its cores in the first run after, which is void, and some in the last two before and the last after.
+
+| | Before | After |
+|---|---|---|
+| Pool to pool with 98% sent ahead, median ms | 35.6, 32.0, 32.1 | 33.9, 39.3, 46.1 |
+| The same with none | 86, 95, 118 | 112, 127, 111 |
+| `typical.toml`, worst block, ms | 461, 542, 517 | 6,492, 467, 680 |
+| Its pool delay, ms | 64, 74, 74 | 409, 68, 75 |
+| Its relays' processor time, s | 118, 131, 139 | 156, 131, 142 |
+
+So these runs do not show that one machine is no slower: most of their medians are worse, by about as much as one side's runs differ. Two steps were timed alone, on a busy machine. From a signature to the first push
+took 1.1 ms and not 0.5, but that now includes the copy into the cache, which came before the signature. Receiving an upload of 1.5 MB took no longer.
+The front hashes each block again, beside its validation. If that proves to be the cost, the feed should carry the transactions' hashes.
+
 ## What went wrong on the way
 
 **A lagging front sent its clients to the store.** With the feeds on the relay's own 60 Mbit/s port, a block reached the other fronts 0.6 s after the first

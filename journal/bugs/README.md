@@ -97,6 +97,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-39](bridge-39-sites-evict-each-other.md) | Bridges that shared a pool's key lost their pushes |  |
 | [bridge-40](bridge-40-notice-gets-old-template.md) | A notice of a new tip got pool software the old template |  |
 | [bridge-41](bridge-41-shared-threads-at-the-task-limit.md) | The threads that share a block's hashes end a bridge at its limit of tasks |  |
+| [bridge-42](bridge-42-front-could-start-a-template.md) | A stolen front could make a pool mine on a block that no relay had validated |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |

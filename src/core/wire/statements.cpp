@@ -7,6 +7,7 @@
 #include "wire/catalogue.h"
 #include "wire/checkpoint.h"
 #include "wire/manifest.h"
+#include "wire/validated.h"
 
 namespace tessera::wire {
 namespace {
@@ -85,6 +86,8 @@ template std::optional<BodySizes> verify(ByteView, const Roster&);
 template Bytes sign(const Manifest&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Manifest> peek(ByteView);
 template std::optional<Manifest> verify(ByteView, const Roster&);
+template Bytes sign(const Validation&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Validation> verify(ByteView, const Roster&);
 template Bytes sign(const Catalogue&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Catalogue> peek(ByteView);
 template std::optional<Catalogue> verify(ByteView, const Roster&);

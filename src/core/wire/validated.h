@@ -8,10 +8,18 @@
 
 namespace tessera::wire {
 
+// It is signed, since a front can seal anything.
+struct Validation {
+  static constexpr uint8_t kKind = 9;
+  RelayId relay = 0;
+  ledger::Header header;
+  TESSERA_FIELDS(relay, header)
+};
+
 struct Validated {
   static constexpr Type kType = Type::validated;
-  ledger::Header header;
-  TESSERA_FIELDS(header)
+  ByteView validation;
+  TESSERA_FIELDS(validation)
 };
 
 }  // namespace tessera::wire

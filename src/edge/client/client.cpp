@@ -368,7 +368,11 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         submitter_.on_receipt(message.receipt, now);
         neighbours_.on_receipt(message.receipt, now);
       },
-      [&](const wire::Validated& word) { context_.listener.on_validated(word.header); },
+      [&](const wire::Validated& word) {
+        if (const auto valid =
+                wire::verify<wire::Validation>(word.validation, *context_.options.roster))
+          context_.listener.on_validated(valid->header);
+      },
       [&](const wire::Voucher& voucher) { contact.on_voucher(sealed, voucher); },
       [&](const wire::TxWant& want) { transactions_.on_want(want, now); });
 }

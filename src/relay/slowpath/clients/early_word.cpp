@@ -15,12 +15,15 @@ void EarlyWord::on_subscribe(const wire::Channel& site, Instant now) {
 
 void EarlyWord::tell(const ledger::Header& header, Instant now) {
   std::erase_if(sites_, [&](const auto& pool) { return pool.second.back().expires <= now; });
+  if (sites_.empty()) return;
+  const Bytes word = wire::sign(wire::Validation{context_.identity.id, header},
+                                context_.roster().chain, context_.signing_key());
   for (auto& [pool, sites] : sites_) {
     for (Site& site : sites) {
-      if (now < site.expires) site.channel.send(wire::Validated{header});
+      if (now < site.expires) site.channel.send(wire::Validated{word});
     }
   }
-  if (!sites_.empty()) context_.count("early_words");
+  context_.count("early_words");
 }
 
 }  // namespace tessera::slowpath
