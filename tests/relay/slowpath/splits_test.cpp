@@ -84,6 +84,13 @@ TEST_F(SplitsTest, APoolsThatIsFarTooLargeGivesWayToTheRelaysOwn) {
   EXPECT_THAT(split(), ElementsAre(range_of(5)));
 }
 
+TEST_F(SplitsTest, ABodyThatCameWithoutItsSketchIsJudgedByTheMempool) {
+  send_ahead([](size_t /*index*/) { return true; });
+  name(kOfferer, 0);
+  const RangeSet all({0, static_cast<uint32_t>(block.bytes().size())});
+  EXPECT_THAT(splits.of(block, all, kOfferer).ranges(block).ranges(), ElementsAre(range_of(5)));
+}
+
 TEST_F(SplitsTest, ANodesCountsOnlyIfItBroughtTheBlockAndIsNotFarTooLarge) {
   send_ahead([](size_t /*index*/) { return true; });
   name(kOfferer + 1, 16, node);

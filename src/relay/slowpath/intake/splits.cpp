@@ -34,8 +34,10 @@ Split Splits::of(const ledger::Block& block, const transfer::RangeSet& novel,
 }
 
 Split Splits::own(const ledger::Block& block, const transfer::RangeSet& novel) const {
+  // All of a body is news if it came without its sketch, as a blind copy does.
   const auto lacked = [&](const ledger::BlockTx& transaction) {
-    return !recent_.never_any() && novel.contains(transaction.offset);
+    return !recent_.never_any() && novel.contains(transaction.offset) &&
+           !mempool_.find(transfer::brief_id(transaction.wtxid));
   };
   return with_private({block, lacked}, block, mempool_);
 }
