@@ -26,3 +26,11 @@ Blocks of up to 64 KB are not pushed unless they are tips. A fork of a hundred w
 
 `mass-return` is still pulled, since each returning client lacks other blocks. At an eighth, the next block took 311 ms before and 395 after, and the backlog 1,444 and 1,566.
 [steady-flow.md](steady-flow.md#a-crowds-return) has what was done for it later.
+
+## On later lanes
+
+With no spare stripes, at an eighth and in virtual time, the run's median client took 2,382 ms, its 99th percentile 2,893, and the last 4,348. **The target is still missed.** By the traces:
+
+- Until 900 ms the servers' uplinks are half idle. They send their own stripes of all four blocks, and ask for the rest of the first only then.
+- A parent that has sent nothing of one block is waited for anew with each of the next, for 550 ms each.
+- A client with one far parent asks for bytes and stripes of three blocks at once, which overflows its line.

@@ -152,7 +152,7 @@ transfer::SendPlanPtr PushPlans::full(const wire::Subscribe& terms, const wire::
                                                      : kPublicBytesToNode;
   // A pool that may have to ask is sent no less than if it had no pages.
   const bool all_or_none = pool && terms.sketch && !tip_.rival_at;
-  const auto plan = recipe(follow, {budget, public_bytes, all_or_none, pushed_end});
+  transfer::SendPlanPtr plan = recipe(follow, {budget, public_bytes, all_or_none, pushed_end});
   if (plan || tip_.rival_at) return plan;
   // What is news to the relay may only be late, and in that mempool.
   const bool sketch_only =
