@@ -65,7 +65,9 @@ With that scenario's own six blocks, of which the first two are 1 s apart and th
 | Before | 3.31; 2.92; 2.78; 5.18; 4.69; 2.97 | 1,111 | 2,511 |
 | After | 3.51; 3.04; 2.35; 4.27; 5.01; 2.33 | 571 | 2,228 |
 
-So blocks that overlap gained nothing, and the target of 2 s is missed.
+So blocks that overlap gained nothing, and the target of 2 s is missed. Their last clients pull beside lanes that still flow, once 2.5 s have passed.
+Waiting for an object that is nearly whole ([patch](herds-on-lanes-wait.patch)) gave 3.41; 3.04; 2.39; 4.23; 4.76; 2.74, and was not kept.
+Pools held lanes at their relay in all of these runs. They are now pushed a plan instead.
 
 ## What bounds it
 

@@ -268,6 +268,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-43](deadline-43-runs-and-spares-on-the-way-up.md) | Three rare faults on the way up |  |
 | [deadline-44](deadline-44-recipe-lost-to-a-poll.md) | A recipe was thrown away if a poll had come first |  |
 | [deadline-45](deadline-45-overtaken-page-of-headers.md) | An overtaken page of headers drew its whole reply again |  |
+| [deadline-46](deadline-46-pushes-flood-a-slow-uplink.md) | A server learned nothing from the loss of its pushes |  |
 | [deadline-47](deadline-47-reordering-slows-the-link.md) | Reordered replies took a link down to its least rate |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
