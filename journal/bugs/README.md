@@ -61,6 +61,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-39](relay-39-peers-asked-out-of-turn.md) | A relay may never ask the one peer that can give a second receipt |  |
 | [relay-40](relay-40-transactions-confirmed-too-soon.md) | A relay confirmed transactions that it never got |  |
 | [relay-42](relay-42-late-feed-keeps-clients.md) | A front with a late feed kept its clients stale |  |
+| [relay-43](relay-43-restart-meets-dying-child.md) | A relay that was started just after a kill found its port in use |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -270,6 +271,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-45](deadline-45-overtaken-page-of-headers.md) | An overtaken page of headers drew its whole reply again |  |
 | [deadline-46](deadline-46-pushes-flood-a-slow-uplink.md) | A server learned nothing from the loss of its pushes |  |
 | [deadline-47](deadline-47-reordering-slows-the-link.md) | Reordered replies took a link down to its least rate |  |
+| [deadline-48](deadline-48-a-small-head-lowers-the-lanes-rate.md) | A small head lowers the lanes' rate for minutes |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <thread>
 
 #include "base/error.h"
 #include "directory/as_map.h"
@@ -22,6 +23,8 @@ namespace fs = std::filesystem;
 
 // What a socket address leaves for the name, once its folder is given as a descriptor.
 constexpr size_t kLongestSocketName = 80;
+// A killed relay's children hold its ports until a busy host has given each the time to end.
+constexpr Duration kLongestExit = 2s;
 
 // 0, or why not.
 int try_to_bind(const wire::Endpoint& address, int type) {
@@ -46,7 +49,12 @@ class HostCheck {
       : config_(config), data_dir_(std::move(data_dir)), may_hold_(may_hold) {}
 
   void address(std::string_view key, const wire::Endpoint& address, int type) {
-    const int error = try_to_bind(address, type);
+    int error = try_to_bind(address, type);
+    for (const Instant limit = monotonic_now() + kLongestExit;
+         error == EADDRINUSE && !may_hold_(address) && monotonic_now() < limit;) {
+      std::this_thread::sleep_for(20ms);
+      error = try_to_bind(address, type);
+    }
     if (error == 0 && !net::is_own_address(address)) {
       remarks.push_back(
           fmt::format("{} is not an address of this host now, so {} hears nothing there",
