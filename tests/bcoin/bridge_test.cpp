@@ -144,6 +144,12 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   ASSERT_TRUE(site.learns(miner.spare_transactions(1000)));
   ASSERT_TRUE(site.learns(miner::loose_transactions(*mined.block)));
   EXPECT_EQ(site.metric("transactions_sent_ahead_total"), site.metric("mempool_transactions"));
+  // A relay pushes a pool whatever it has not got yet itself.
+  for (const size_t relay : {0, 1}) {
+    ASSERT_TRUE(eventually([&] {
+      return status(relay)["mempool_transactions"] == site.metric("mempool_transactions");
+    }));
+  }
 
   EXPECT_THAT(pool.submitblock(forged.bytes).dump(), testing::HasSubstr("signature"));
   const double bytes_before = site.metric("received_bytes_total");

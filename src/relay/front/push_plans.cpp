@@ -72,8 +72,10 @@ transfer::SendPlanPtr PushPlans::ordinary(const wire::Subscribe& terms) {
   plan->add_protected(Part::sketch, {{0, info.sketch_bytes}}, kExpectedLoss);
   // What few had sent to the relay, the client will lack too. If most of the block was news, that
   // says more about the relay's mempool than about the client's. But a pool that asks for more
-  // than a node may would rather be sent it than wait a round trip.
-  if (tip_.novel.bytes() < info.body_bytes / 2 || terms.body_datagrams > kMostNodeDatagrams) {
+  // than a node may would rather be sent it than wait a round trip. A body that came whole before
+  // its sketch was used counts as news to the last byte, whatever was known of it.
+  const bool takes_all = terms.body_datagrams > kMostNodeDatagrams;
+  if (tip_.novel.bytes() < (takes_all ? info.body_bytes : info.body_bytes / 2)) {
     plan->add(Part::body, transfer::RangeSet(tip_.novel).take_front(budget, SIZE_MAX));
     plan->add_repair(Part::body,
                      transfer::RepairCode(info.body_bytes).symbols_for(terms.damaged_pieces));
