@@ -48,6 +48,7 @@ One machine, before and after, by turns in real time. The host withheld much of 
 
 So these runs do not show that one machine is no slower: most of their medians are worse, by about as much as one side's runs differ. Two steps were timed alone, on a busy machine. From a signature to the first push
 took 1.1 ms and not 0.5, but that now includes the copy into the cache, which came before the signature. Receiving an upload of 1.5 MB took no longer.
+[Later runs on a calm host](pool-to-pool-overlap.md), which were not by turns, gave 29 to 32 ms from pool to pool with fronts and 32 without, and with slow syncs 50 and 48.
 The front hashes each block again, beside its validation. If that proves to be the cost, the feed should carry the transactions' hashes.
 
 ## What went wrong on the way
