@@ -14,7 +14,7 @@ or one every few seconds.
 | Design | Outcome |
 |---|---|
 | Watch the close ones, and all once a block is overdue | In a split mesh, or behind a lying relay, nothing becomes overdue. |
-| Watch all unless two relays have just said that they hear all (98826d9e) | `have` fell from 43 to 16.5. It broke P2 beside two liars ([neighbour-45](bugs/neighbour-45-two-liars-end-the-watch.md)). The second relay's word and the watches for each dead relay cost more than it saved. |
+| Watch all unless two relays have just said that they hear all (98826d9e) | `have` fell from 43 to 16.5. It broke P2 beside two liars ([neighbour-45](bugs/neighbour-45-two-liars-end-the-watch.md)). The second relay's word and the watches for each dead relay took back much of that. |
 | Watch all unless *every* relay has just signed | Sound, but not built. It needs signatures gathered over the mesh, and a dead relay still makes everyone watch all. By my count it saves 5 in this scenario. |
 | A standing watch at all neighbours, always | Not built. It saves about 6 as a hijack begins, and costs 25 for each block in peace. NATs would still need a poll every 20 s. |
 | **Watch all while any relay is missed. The far ones tell half a second late.** | Chosen. By then most clients have the block, so those datagrams do not compete with it. A server that itself hears late passes the word on at once. |
@@ -33,6 +33,9 @@ The attack without its flood, at an eighth, seed 5101, in virtual time. Sends fo
 | The guide is polled only while news is open; a silent newcomer is greeted twice; no watches at a start; few hellos; the close ones are polled as a hijack begins | 157 | 26.8 | 16.6 | 14.2 | 7.5 | 0.5 | 24.3 | 25.8 |
 | With the changes to lanes and the way up of 11188dd0 | 142 | 26.7 | 16.3 | 14.2 | 7.2 | 0.5 | 24.3 | 22.2 |
 | A late watch ends only once it costs a datagram; [deadline-4](bugs/deadline-4-stale-as-a-hijack-begins.md) | 143 | 26.4 | 15.6 | 14.6 | 7.3 | 0.5 | 24.4 | 23.6 |
+
+At full size with the flood, in virtual time and with the same seed, one run of later code made 147: `have` 29, `carried` 26, `poll` 24, attestations 17, watches 16 and greetings 7.
+These changes were not timed apart in real time, so the gain from telling late is reasoned and not measured.
 
 **The target of 70 is missed, and is about the floor.** The promises need 26 `Have`s, 12 polls (each relay every 3 s) and about 9 for attestations (one a second). The blocks and forecasts themselves take over 20.
 What is left above that is mostly `carried`, and the first two seconds of the hijack, in which a client makes about 170 sends.
