@@ -75,10 +75,26 @@ Every pool's datagrams were traced, in virtual time.
 | Eight copies take over half a second at 200 Mbit/s, so such pools waited 1.13 to 1.26 s. | Six are awaited. | That excess. In 1,500 seeds of `--pools`, 2,750 blocks left from a hidden address where 2,738 had before this pass, and 581 addresses were taken where 577 had been. Other changes of timing lie in between. |
 | Half of the blind heads went straight to relays that were known to be cut that way. | Those go last. | With other changes, the longest way up of seed 5101 fell from 117 to 69 ms. |
 | Public transactions that a hijack had kept back counted as private, which made one head 375 KB in place of 35. A pool whose mempool lags named so many that the block had no head. | The split leaves out all that was public. A relay narrows one that is a tenth of the block over its own. | Not measured alone |
+| A body that came without its sketch was all news to its relay, so that could sign no head where others signed one. | Its mempool decides. | Not measured |
 | Most carriers were cut off themselves, and far away, since the first to answer was kept. A detour also made a pool change to a farther relay. | Each neighbour races the carrier once. Relays are ranked by their straight round trips. | Seed 5101 at an eighth: pool delay from 131 to 123 ms, and `carried` from 27.2 to 25.9 |
 | Deposits and blind pushes were two senders. | One sends both. | One queue lane and one class fewer |
 
 Six further seeds at an eighth, two of them aimed at pools' networks and begun 0.1 s before a block, had ways up of 3 to 120 ms. Their pool delays were 99, 112, 160 and 176 ms, and 218 and 250 in the two with a hidden block.
+
+In real time at full size, on 32 cores, 55513e8b and 12992464 ran by turns, once for each seed. The later commit has many other changes too. Each cell is before; after.
+
+| Seed | 5101 (both void) | 5102 | 5103 |
+|---|---|---|---|
+| From the hidden address to a relay | 3,217; 28 | 42; 2 | 12; no block left from there |
+| The wait before that | 1,034; 1,005 | 1,005; 1,012 | 1,611 |
+| The longest other way up | 306; 117 | 55; 53 | 151; 32 |
+| Pool delay | 1,219; 423 | 272; **341** | 438; 134 |
+| Time-to-all | 25,117; 16,521 | 31,035; 22,062 | 6,408; 2,354 |
+| Reach, with no mining power cut off | 10.24%; 89.53% | 99.93%; **99.68%** | 99.67%; 100% |
+| The lab's lag | 6,804; 3,334 | 803; 1,628 | 1,301; 657 |
+| Promises broken | P2, P7 and P8 in both | P2 and P7 in both | None |
+
+Seed 5102 got worse in pool delay and reach, and its last client is late in both commits. Neither is traced.
 
 Weighed and not built:
 
