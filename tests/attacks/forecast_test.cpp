@@ -373,6 +373,33 @@ TEST_F(Forecasts, OfALyingRelayOnlyDelayARival) {
   EXPECT_GT(lies, 0U);
 }
 
+// A front can seal, but not sign.
+TEST_F(Forecasts, ANoticeWithoutASignatureMakesNoBlockKnown) {
+  const Block& parent = *world.blocks.find(world.blocks.best().hash);
+  const Block& block = mine({.bytes = kBytes / 10});
+  const Block& unseen = mine_on(parent);
+  const wire::BlockInfo info = transfer::PreparedBlock(unseen.block).info();
+  const Bytes unsigned_word =
+      wire::sign(wire::Announcement{.holdings = {.tip = info}}, node.client().headers().params(),
+                 wire::SecretKey(wire::Seed{}));
+  Forger forger(world);
+  size_t lies = 0;
+  const auto forge = [&](Packet& packet) {
+    if (!sealed_message<wire::Notice>(packet)) return true;
+    if (++lies % 2 == 0) {
+      forger.reseal(packet, wire::Type::rival_notice, encoded(wire::RivalNotice{100, 0, info}));
+    } else {
+      forger.reseal(packet, wire::Type::recipe_notice,
+                    encoded(wire::RecipeNotice{100, {}, unsigned_word}));
+    }
+    return true;
+  };
+  const auto lie = apply({{only(0), only(node.host()), Harm::none, forge}});
+  publish(block);
+  ASSERT_GE(lies, 2U);
+  EXPECT_EQ(node.client().headers().find(unseen.hash), nullptr);
+}
+
 class ForecastsOnASmallPort : public Forecasts {
  protected:
   ForecastsOnASmallPort() : Forecasts({.block_bytes = kBytes, .relay_uplink_mbit = 20}) {}

@@ -322,13 +322,19 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         contact.on_notice({.announcement = notice.announcement}, now);
         const auto pushed = wire::peek<wire::Announcement>(notice.announcement);
         if (!pushed || !contact.announcement()) return;
-        if (contact.announcement()->holdings.tip == pushed->holdings.tip)
+        if (contact.announcement()->holdings.tip == pushed->holdings.tip) {
           on_announced(index, {source, 0, notice.recipe_bytes}, now);
+        } else if (!context_.assembler.verify_announcement(notice.announcement, *options_.roster)) {
+          return;
+        }
         // A poll may have shown a later tip meanwhile.
         tracker_.on_manifest(contact.id(), pushed->holdings.tip, source, now, notice.recipe_bytes);
       },
       [&](const wire::RivalNotice& notice) {
-        tracker_.on_manifest(contact.id(), notice.info, source, now, notice.recipe_bytes);
+        // It is only sealed, which a front can do without its relay.
+        const auto& said = contact.announcement();
+        if (said && std::ranges::count(said->holdings.sides, notice.info.header.hash()) > 0)
+          tracker_.on_manifest(contact.id(), notice.info, source, now, notice.recipe_bytes);
       },
       [&](const wire::PageList& list) {
         subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
