@@ -63,11 +63,32 @@ class Forecasts : public Story {
     return {world.now() - held, after.requests - before.requests,
             after.data_bytes - before.data_bytes};
   }
-  void expect_one_push(const Block& block, const ClientHost& to) {
+  void expect_one_push(const Block& block, const ClientHost& to, size_t most_bytes = kBytes / 10) {
     const Cost cost = deliver(block, to);
     EXPECT_EQ(cost.requests, 0U);
-    EXPECT_LT(cost.bytes, kBytes / 10);
+    EXPECT_LT(cost.bytes, most_bytes);
     EXPECT_LT(cost.time, world.network.link(to.host(), 0).delay + 30ms);
+  }
+  void expect_a_flow_to_cost_only_polls(const Block& block) {
+    const Transactions flow = most_of(block);
+    node.learn(flow);
+    const auto send_part = [&](ptrdiff_t part) {
+      world.run_for(1s);
+      make_public({flow.begin() + part * std::ssize(flow) / 5,
+                   flow.begin() + (part + 1) * std::ssize(flow) / 5});
+    };
+    send_part(0);
+    send_part(1);
+    const Recording sent = record(world, only(node.host()), relays());
+    for (ptrdiff_t part = 2; part < 5; ++part) send_part(part);
+    // The last page has come, and its report waits for a poll.
+    const uint64_t before = node.client().counters().forecast_bytes;
+    ASSERT_TRUE(
+        world.run_until([&] { return node.client().counters().forecast_bytes > before; }, 2s));
+    for (const Packet& packet : *sent) {
+      EXPECT_NE(wire::type_of(packet.bytes), wire::Type::request);
+      EXPECT_NE(wire::type_of(packet.bytes), wire::Type::forecast);
+    }
   }
   // Of these, how many show in what the node was sent. A few may lie across two datagrams.
   size_t shown(const Transactions& transactions) const {
@@ -107,26 +128,15 @@ class ForecastsNearARelay : public Forecasts {
 
 TEST_F(ForecastsNearARelay, ASteadyFlowCostsAFullMempoolNoDatagramButItsPolls) {
   const Block& block = mine({.bytes = kBytes});
-  const Transactions flow = most_of(block);
-  node.learn(flow);
-  const auto send_part = [&](ptrdiff_t part) {
-    world.run_for(1s);
-    make_public({flow.begin() + part * std::ssize(flow) / 5,
-                 flow.begin() + (part + 1) * std::ssize(flow) / 5});
-  };
-  send_part(0);
-  send_part(1);
-  const Recording sent = record(world, only(node.host()), relays());
-  for (ptrdiff_t part = 2; part < 5; ++part) send_part(part);
-  // The last page has come, and its report waits for a poll.
-  const uint64_t before = node.client().counters().forecast_bytes;
-  ASSERT_TRUE(
-      world.run_until([&] { return node.client().counters().forecast_bytes > before; }, 2s));
-  for (const Packet& packet : *sent) {
-    EXPECT_NE(wire::type_of(packet.bytes), wire::Type::request);
-    EXPECT_NE(wire::type_of(packet.bytes), wire::Type::forecast);
-  }
+  expect_a_flow_to_cost_only_polls(block);
   expect_one_push(block, node);
+}
+
+// The last page is a fifth of the block.
+TEST_F(Forecasts, ASteadyFlowCostsAFarOneOnlyItsLastPageBesides) {
+  const Block& block = mine({.bytes = kBytes});
+  expect_a_flow_to_cost_only_polls(block);
+  expect_one_push(block, node, kBytes / 4);
 }
 
 // The last fifth reached the node, and no pool but the miner.
@@ -157,7 +167,7 @@ TEST_F(Forecasts, LeaveAFarMempoolNothingToAskFor) {
   make_public(most_of(block, 2));
   pool.send_ahead(most_of(block, 5), Audience::everyone);
   world.run_for(3s);
-  EXPECT_EQ(deliver(block, node).requests, 0U);
+  expect_one_push(block, node, kBytes * 3 / 5);  // Half is on no page.
 }
 
 class ForecastsOfAHeavyFlow : public Forecasts {
