@@ -62,6 +62,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-40](relay-40-transactions-confirmed-too-soon.md) | A relay confirmed transactions that it never got |  |
 | [relay-42](relay-42-late-feed-keeps-clients.md) | A front with a late feed kept its clients stale |  |
 | [relay-43](relay-43-restart-meets-dying-child.md) | A relay that was started just after a kill found its port in use |  |
+| [relay-44](relay-44-pool-pushed-known-block.md) | A pool was pushed a whole block whose transactions everyone had |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -148,6 +149,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-56](client-56-defaulter-withdraws-its-verdict.md) | A holder that had just defaulted withdrew the verdict |  |
 | [client-57](client-57-ordered-keeps-replaced-blocks.md) | The ordered stream kept blocks that a shorter branch had replaced |  |
 | [client-58](client-58-side-parent-lost-in-restart.md) | A side block whose child had come before a restart was never fetched |  |
+| [client-59](client-59-an-unsigned-notice-made-a-block-wanted.md) | An unsigned notice made a block wanted |  |
+| [client-60](client-60-editions-ratchet-freshness.md) | Each edition of a lacking tip added a second of freshness |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |

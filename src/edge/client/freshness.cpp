@@ -103,7 +103,8 @@ void Freshness::on_dated(size_t relay, const wire::Announcement& announcement,
   const Instant born = signed_after - wire::tip_age(announcement);
   Until until = Until::of(born + kWordLife, announcement.hears_half());
   // Where a poll between has proved nothing, the relay may have been behind.
-  until.limit({before.proven.any + kPollPeriod, before.proven.well + kPollPeriod});
+  const Until polled = before.undated.emplace(before.undated.value_or(before.proven));
+  until.limit({polled.any + kPollPeriod, polled.well + kPollPeriod});
   before.proven.extend(until);
 }
 

@@ -91,11 +91,12 @@ class Freshness {
     ledger::Header header;
     ledger::Work work;  // as claimed
     Instant heard;
-    Instant born_after;           // as far as polls tell; kNever if they do not
-    Until proven{};               // by proofs that the relay had no more
-    Instant due = kNever;         // by rule 3
-    bool dated = false;           // by its announcement
-    Instant untold_due = kNever;  // of blocks between the relay's last tip and this one
+    Instant born_after;            // as far as polls tell; kNever if they do not
+    Until proven{};                // by proofs that the relay had no more
+    Instant due = kNever;          // by rule 3
+    bool dated = false;            // by its announcement
+    Instant untold_due = kNever;   // of blocks between the relay's last tip and this one
+    std::optional<Until> undated;  // `proven`, before the next tip's age added to it
 
     ledger::Work work_below() const;
     Instant due_with(const ledger::Work& held) const;

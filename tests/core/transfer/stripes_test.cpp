@@ -44,7 +44,7 @@ class Stripes : public testing::Test {
   Assembler assembler;
 };
 
-TEST_F(Stripes, OneIsEnoughUpTo64KbAndEightForAnySize) {
+TEST_F(Stripes, OneIsEnoughUpTo96KbAndEightForAnySize) {
   EXPECT_EQ(StripeLayout(1).needed, 1);
   EXPECT_EQ(StripeLayout(98'304).needed, 1);
   EXPECT_EQ(StripeLayout(98'305).needed, 2);
