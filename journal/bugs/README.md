@@ -275,6 +275,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-46](deadline-46-pushes-flood-a-slow-uplink.md) | A server learned nothing from the loss of its pushes |  |
 | [deadline-47](deadline-47-reordering-slows-the-link.md) | Reordered replies took a link down to its least rate |  |
 | [deadline-48](deadline-48-a-small-head-lowers-the-lanes-rate.md) | A small head lowers the lanes' rate for minutes |  |
+| [deadline-49](deadline-49-one-way-in-many.md) | The only one-way path takes over 5 s to find | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |

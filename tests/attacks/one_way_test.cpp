@@ -1,6 +1,7 @@
 // Clients whose datagrams reach only a neighbour, and which hear only the relays. The checker owes
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
+#include "support/known_bug.h"
 #include "wire/carried.h"
 #include "wire/report.h"
 
@@ -292,6 +293,53 @@ TEST_P(ManyCarriers, TheQuickestIsFound) {
   EXPECT_TRUE(arrives(block, 5s));
 }
 INSTANTIATE_TEST_SUITE_P(AtAnyPlace, ManyCarriers, testing::Values(0, 5, 10));
+
+// The node hears one of 8 relays and none of 24 servers, of which one leads to that relay.
+class OneWayInMany : public Story, public testing::WithParamInterface<size_t> {
+ protected:
+  OneWayInMany() : Story({.relays = 8, .block_bytes = kBlockBytes}) {
+    while (servers.size() < 24) servers.push_back(&world.add_client({.serves_mbit = 200}));
+  }
+
+  void SetUp() override {
+    Story::SetUp();
+    const auto known = [&](const ClientHost* server) { return node.knows(*server); };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::count_if(servers, known) >= 20; }, 1min));
+    std::erase_if(servers, std::not_fn(known));
+  }
+  ClientHost& gateway() const { return *servers[GetParam()]; }
+  testing::AssertionResult a_block_is_in_time() {
+    const Block& block = mine();
+    pool.submit(block);
+    return arrives(block, 5s);
+  }
+
+  const Hosts victim = only(node.host());
+  const Hosts heard = only(7);
+  std::vector<ClientHost*> servers;
+};
+
+TEST_P(OneWayInMany, IsFoundThoughItsCarrierWasCutOffAtFirst) {
+  const Hosts carrier = only(gateway().host());
+  const auto attack = apply({cut(victim, ~carrier), cut(~heard, victim)});
+  auto at_first = apply({cut(carrier, ~carrier)});
+  world.run_for(wire::kSubscriptionLife);
+  at_first.lift();
+  ASSERT_TRUE(becomes(gateway(), Status::fresh, 5s));
+  EXPECT_TRUE(a_block_is_in_time());
+}
+
+TEST_P(OneWayInMany, IsFoundBehindCarriersThatHaveOtherRelays) {
+  const Hosts last = only(gateway().host());
+  const auto attack = apply({cut(victim, relays() | last), cut(~heard, victim),
+                             cut(world.client_hosts() & ~last, heard)});
+  auto at_first = apply({cut(last, heard)});
+  world.run_for(wire::kSubscriptionLife);
+  at_first.lift();
+  world.run_for(3s);
+  known_bug("deadline-49", [&] { EXPECT_TRUE(a_block_is_in_time()); });
+}
+INSTANTIATE_TEST_SUITE_P(AtAnyPlace, OneWayInMany, testing::Values(0, 2, 4));
 
 class Rejections : public ChainStory {
  protected:

@@ -1,5 +1,6 @@
 #include "client/egress.h"
 
+#include "client/relays/one_way.h"
 #include "client/timers.h"
 #include "transfer/coding/packer.h"
 #include "wire/carried.h"
@@ -75,9 +76,10 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
   const double for_carriers = carried(kFirstCarriersTried) + carried(kCarriersTried + 1);
-  return {factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
-              carried(kCarriersTried + 1) / to_seconds(kPollPeriod),
-          factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers, for_carriers};
+  return {
+      factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
+          carried(OneWay::swept_in(kPollPeriod, duties.neighbours) + 1) / to_seconds(kPollPeriod),
+      factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers, for_carriers};
 }
 
 void Egress::set_duties(const Duties& duties) {

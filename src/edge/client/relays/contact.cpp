@@ -494,8 +494,11 @@ void Contact::poll_by_carriers(size_t path, Instant now) {
     return poll_with(context_.stamps.make(at, static_cast<uint8_t>(path)));
   };
   const Polling& polling = polling_[path];
-  polling.one_way->poll(sources_[path]->channel, polling.unanswered > 0 && !covered_, poll_made_at,
-                        now);
+  using enum OneWay::Need;
+  const OneWay::Need need = polling.unanswered == 0 || covered_ ? none
+                            : routeless_                        ? sweep
+                                                                : missed;
+  polling.one_way->poll(sources_[path]->channel, need, poll_made_at, now);
 }
 
 // The carriers were cut off at the same moment, and find their own ways one by one.
@@ -542,6 +545,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
+  routeless_ = company.routeless;
   asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&

@@ -113,6 +113,7 @@ class Contact {
     bool lacks_a_block = false;     // It has done so for a second.
     bool has_a_way = false;         // to some relay, and it works
     bool mesh_is_whole = false;     // as that says
+    bool routeless = false;         // It has not even a way that is slow.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
@@ -218,6 +219,7 @@ class Contact {
   bool serves_directly_ = false;
   bool submitting_ = false;
   bool last_chance_ = false;
+  bool routeless_ = false;
   bool asks_age_ = false;
 
   std::optional<wire::Announcement> announcement_;

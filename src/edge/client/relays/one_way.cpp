@@ -49,17 +49,25 @@ bool OneWay::set_candidates(std::vector<wire::Path> candidates, Trouble trouble,
   return begins;
 }
 
+size_t OneWay::swept_in(Duration gap, size_t neighbours) {
+  constexpr Duration kSweep = static_cast<int>(kPeriodsPerSweep) * kPollPeriod;
+  const Duration all = static_cast<int>(neighbours) * gap;
+  return std::max(kCarriersTried, static_cast<size_t>((all + kSweep / 2) / kSweep));
+}
+
 Instant OneWay::straight_stamp(Instant now) const {
-  constexpr int kMostLeads = kFirstCarriersTried + 2;
-  return favourite_ == Favourite::straight ? now : now - (kMostLeads + 1) * kStampStep;
+  const int most_leads =
+      static_cast<int>(std::max(kFirstCarriersTried, swept_in(kPollPeriod, candidates_.size()))) +
+      2;
+  return favourite_ == Favourite::straight ? now : now - (most_leads + 1) * kStampStep;
 }
 
 // Of those that are answered the first in this list wins.
-std::vector<OneWay::Lead> OneWay::next_leads(bool missed, bool races) {
+std::vector<OneWay::Lead> OneWay::next_leads(bool missed, size_t on_miss, bool races) {
   const bool begins = std::exchange(search_begins_, false);
   const size_t wanted = races                    ? std::min(races_left_, kFirstCarriersTried)
                         : begins                 ? kFirstCarriersTried
-                        : missed                 ? kCarriersTried
+                        : missed                 ? on_miss
                         : doubted_ || !carrier() ? 1
                                                  : 0;
   const std::optional<Lead> own =
@@ -80,13 +88,16 @@ std::vector<OneWay::Lead> OneWay::next_leads(bool missed, bool races) {
   return leads;
 }
 
-void OneWay::poll(wire::Channel& channel, bool missed,
+void OneWay::poll(wire::Channel& channel, Need need,
                   const std::function<wire::Poll(Instant)>& poll_made_at, Instant now) {
   std::erase_if(tries_, [&](const Try& each) { return each.sent < now - kTryLife; });
+  const bool missed = need != Need::none;
+  const Duration gap = now - std::max(polled_, now - kPollPeriod);
+  const size_t on_miss = need == Need::sweep ? swept_in(gap, candidates_.size()) : kCarriersTried;
   polled_ = now;
   if (voucher() == 0) return;
   const bool races = relied_on_ && carrier() && !missed && !doubted_;
-  const std::vector<Lead> leads = next_leads(missed, races);
+  const std::vector<Lead> leads = next_leads(missed, on_miss, races);
   if (stalled_) favourite_ = static_cast<Favourite>((static_cast<int>(favourite_) + 1) % 3);
   for (size_t i = leads.size(); i-- > 0;) {
     const wire::Poll message = poll_made_at(now - static_cast<int>(i + 1) * kStampStep);

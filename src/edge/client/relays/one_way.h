@@ -13,6 +13,8 @@
 //    unanswered or an upload stands still, one more goes with a sidestep (see wire/carried.h).
 // 6. Most neighbours are cut off too, and would pass everything on again. So on a path that the
 //    client relies on, each *races* the carrier once, and takes over if it is the quicker.
+// 7. A single pair of a relay and a neighbour may be all that works, and only from some moment on.
+//    So a client with no route *sweeps*: it tries every pair within kPeriodsPerSweep.
 #pragma once
 
 #include <functional>
@@ -44,6 +46,15 @@ class OneWay {
     stalled,  // A block is not getting out.
   };
 
+  enum class Need : uint8_t {
+    none,
+    missed,  // The last poll was not answered, and no other relay covers this one.
+    sweep,   // And the client has no route at all.
+  };
+
+  // How many of its neighbours a sweep tries with a poll, so long after the one before.
+  static size_t swept_in(Duration gap, size_t neighbours);
+
   // `draw` is random, so that a client tries other neighbours first for each relay.
   OneWay(wire::Outbox& outbox, wire::RelayId relay, uint64_t voucher, uint64_t draw);
 
@@ -61,8 +72,7 @@ class OneWay {
   // The neighbours that can be tried. True if that begins a search, which should not wait.
   bool set_candidates(std::vector<wire::Path> candidates, Trouble trouble, bool relied_on);
   // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
-  // `missed`: the last was not answered, and no other relay covers this one.
-  void poll(wire::Channel& channel, bool missed,
+  void poll(wire::Channel& channel, Need need,
             const std::function<wire::Poll(Instant)>& poll_made_at, Instant now);
   Instant polled() const { return polled_; }
   // When the poll that goes straight, just before those, is to seem made. The latest stamp wins.
@@ -87,7 +97,7 @@ class OneWay {
     bool decides = false;  // No later answer to that moment's polls changes the carrier.
   };
 
-  std::vector<Lead> next_leads(bool missed, bool races);
+  std::vector<Lead> next_leads(bool missed, size_t on_miss, bool races);
 
   Detour detour_;
   wire::Credential vouched_{};
