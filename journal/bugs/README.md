@@ -63,6 +63,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-42](relay-42-late-feed-keeps-clients.md) | A front with a late feed kept its clients stale |  |
 | [relay-43](relay-43-restart-meets-dying-child.md) | A relay that was started just after a kill found its port in use |  |
 | [relay-44](relay-44-pool-pushed-known-block.md) | A pool was pushed a whole block whose transactions everyone had |  |
+| [relay-45](relay-45-front-with-fewer-addresses.md) | A front that came back with fewer addresses could crash |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |

@@ -133,7 +133,8 @@ class FrontDaemon {
   net::Receiver receiver_;
   net::SendCrew clients_{resources_.client_sockets(feed::kQueues.front()), resources_.threads()};
   front::Front front_{{resources_.keyring(), resources_.cache(), shared_.fast, resources_.order(),
-                       shared_.port, clients_, shared_.limits, resources_.has_slow_path()}};
+                       shared_.port, clients_, shared_.limits, resources_.has_slow_path(),
+                       resources_.client_sockets(feed::kQueues.front()).size()}};
   std::unique_ptr<FeedLink> link_;
   Instant dial_at_ = kLongAgo;
   std::string trouble_ = "it is starting";

@@ -24,6 +24,8 @@ struct Context {
   // On the slow path's machine the supervisor loads the keyring, and the port is the slow path's
   // too, which reviews it and pays for what it sends itself.
   bool beside_slow_path = true;
+  // The slow path may still have paths of an earlier run, which had more.
+  size_t addresses = SIZE_MAX;
 };
 
 }  // namespace tessera::front

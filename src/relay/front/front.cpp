@@ -191,6 +191,7 @@ void Front::Impl::on_bulletin(const feed::Bulletin& bulletin, Instant now) {
 bool Front::Impl::from_feed(const feed::Frame& frame, Instant now) {
   return frame.dispatch(
       [&](const feed::Send& send) {
+        if (send.path.local >= context_.addresses) return;
         if (!context_.beside_slow_path) return send_paid(send.path, send.train, send.stride, now);
         context_.clients.send_train(send.path, send.train, send.stride);
       },

@@ -41,7 +41,7 @@ struct Machine : Rig {
 
   fastpath::Tray sent;
   std::vector<fastpath::Tray::Item> answers;
-  Front front{{*keyring, cache, state, order, port, sent, fastpath::Limits::of({}), false}};
+  Front front{{*keyring, cache, state, order, port, sent, fastpath::Limits::of({}), false, 1}};
   feed::LinePtr near;
   feed::LinePtr far;
   bool up = true;
@@ -112,6 +112,18 @@ TEST_F(Feed, ATicketOfOneFrontHasTheSlowPathsAgeAndCountsAtAnother) {
   newcomer.take_ticket(a->sent.items.at(0).bytes);
   EXPECT_EQ(newcomer.session.credential.admitted, state.admission_time(now));
   EXPECT_EQ(b->poll(newcomer).value().state, Reply::State::changed);
+}
+
+TEST_F(Feed, AFrontSendsNothingFromAnAddressThatItNoLongerHas) {
+  a->hear(node, wire::GetHeaders{});
+  run(30ms);
+  wire::Path kept = paths.at(0);
+  fronts.send(kept, Bytes(40));
+  ++kept.local;
+  fronts.send(kept, Bytes(50));
+  run(30ms);
+  ASSERT_EQ(a->sent.items.size(), 1U);
+  EXPECT_EQ(a->sent.items[0].bytes.size(), 40U);
 }
 
 TEST_F(Feed, AFrontOpensPoolsSessionsAndNoPeers) {
