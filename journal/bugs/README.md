@@ -287,3 +287,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-9](test-9-tampered-path-stayed-open.md) | A tampered path stayed open, and the lab called P8 broken |  |
 | [test-10](test-10-relays-not-ready-in-ci.md) | Three relays were not ready in 10 s, once, in CI |  |
 | [test-11](test-11-stale-gate.md) | A build embedded the gate of an earlier build |  |
+| [test-12](test-12-store-fuzzer-never-refetched.md) | The store's fuzzer gave no damaged block back out of turn |  |

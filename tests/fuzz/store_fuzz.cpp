@@ -47,6 +47,21 @@ void harm(MemoryDisk& disk, Reader& script) {
   disk.write(name, offset, script.take(size));
 }
 
+// A side block may need a later block that turns out to be damaged. The relay fetches that and
+// tries again. Any other refusal is a fault.
+void give(Chain& chain, const ledger::BlockPtr& block, std::span<const ledger::BlockPtr> all) {
+  for (Outcome outcome; (outcome = chain.accept(block)).kind != Outcome::Kind::accepted;) {
+    assert(outcome.kind == Outcome::Kind::unavailable);
+    const std::vector<ledger::Hash> damaged = chain.damaged();
+    const auto named = std::ranges::find_if(all, [&](const ledger::BlockPtr& each) {
+      return each != block && std::ranges::count(damaged, each->hash()) > 0 &&
+             outcome.reason.find(each->hash().hex()) != std::string::npos;
+    });
+    assert(named != all.end());
+    assert(chain.accept(*named).kind == Outcome::Kind::accepted);
+  }
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -59,7 +74,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const ledger::BlockPtr& block : stored.blocks) {
     const std::optional<ValidBlock> loaded = chain.load(block->hash());
     assert(!loaded || std::ranges::equal((*loaded)->bytes(), block->bytes()));
-    assert(chain.accept(block).kind == Outcome::Kind::accepted);
+    give(chain, block, stored.blocks);
   }
   assert(chain.write_snapshot(stored.blocks.back()->hash()).digest == stored.digest);
   return 0;
