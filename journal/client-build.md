@@ -14,6 +14,8 @@ Three minutes on four cores are 720 CPU-seconds. Each row is one build with an e
 | With the libraries' headers precompiled | 213 | 806 |
 | With our own common headers too, no warnings, and optimising at the link (chosen) | 214 | 633 |
 
+With lanes and the other new code it has 678 CPU-seconds, and takes 218 s on four cores, which misses the target.
+
 Seven sources that took 45 s at `-O2` took 39 s at `-O1`, 40 s without warnings, 44 s with a larger heap for the compiler, 29 s for `-flto`, and 21 s only to parse.
 So a lower level of optimisation buys little. A unity build was not tried, since many sources use the same private names.
 The package is not optimised at the link, which no cache could keep: with a warm cache it takes 20 s.
