@@ -152,6 +152,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-58](client-58-side-parent-lost-in-restart.md) | A side block whose child had come before a restart was never fetched |  |
 | [client-59](client-59-an-unsigned-notice-made-a-block-wanted.md) | An unsigned notice made a block wanted |  |
 | [client-60](client-60-editions-ratchet-freshness.md) | Each edition of a lacking tip added a second of freshness |  |
+| [client-61](client-61-replays-draw-uploads.md) | Replays make a pool upload a block many times | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |

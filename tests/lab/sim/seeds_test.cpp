@@ -143,6 +143,11 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
+TEST(Seed, ReplaysDrawNoStormOfUploadsFromAPool) {
+  const std::vector<Violation> violations = run_seed(880000800, {}, Family::pools).violations;
+  known_bug("client-61", [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
+}
+
 TEST(Seed, ThatOnceFailedDeliversABlockBesideFalseSizesUnderHeavyLoss) {
   EXPECT_THAT(run_seed(530012316, {}, Family::rogues).violations, testing::IsEmpty());
 }
