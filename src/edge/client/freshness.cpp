@@ -244,7 +244,7 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   behind_ = behind_at <= now || (lacking && now >= std::max(heard + kTimeToAgree, until.any));
   until.limit({behind_at, behind_at});
 
-  if (now < until.any) {
+  if ((status_ == Status::stale ? now + kPollPeriod : now) < until.any) {
     status_ = now < until.well ? Status::fresh : Status::isolated;
     return proven_until_ = now < until.well ? until.well : until.any;
   }

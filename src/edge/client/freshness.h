@@ -16,6 +16,7 @@
 //      after its last answer, if it has told of a later one or its polls are lost. Lost polls do
 //      not count once it has been silent for 12 s, or no relay answers directly any more.
 //   4. A client that has started or is stale stays so until it has every such header's block.
+//      A stale one also waits for a proof that outlasts the next poll, so its status cannot flap.
 //   5. A polled relay must also go on answering: see Proof.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up

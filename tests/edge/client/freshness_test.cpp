@@ -30,5 +30,26 @@ TEST(Freshness, FurtherEditionsOfALackingTipProveNoMoreOfTheOneBefore) {
   }
 }
 
+// The first answer after the silence confirms only the last one before it.
+TEST(Freshness, ReturnsOnceAfterASilenceOfAnyLength) {
+  const ledger::HeaderTree tree(ledger::ChainParams::tessera());
+  const ledger::Work& work = tree.root()->work;
+  const Instant start{1h};
+  for (Duration silence = kProofLife + 100ms; silence < 6s; silence += 100ms) {
+    Freshness freshness(tree, 1, start);
+    Proof proof(start);
+    std::vector<std::optional<Status>> seen;
+    for (Duration age{}; age < 10s; age += 50ms) {
+      if (age == 0s || (age >= silence && (age - silence) % kPollPeriod == 0s)) {
+        proof.on_answer(start + age, start + age, work);
+        freshness.on_polled(0, proof, true, start + age + kPollPeriod);
+      }
+      freshness.update(work, start + age);
+      if (seen.empty() || seen.back() != freshness.status()) seen.push_back(freshness.status());
+    }
+    EXPECT_EQ(seen, (decltype(seen){Status::fresh, Status::stale, Status::fresh})) << silence / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace tessera::client
