@@ -59,8 +59,9 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   if (twin_) twin_->on_announced(relay, tip, work, now);
   std::vector<Tip>& tips = relays_[relay].tips;
   if (const auto next = std::ranges::lower_bound(tips, work, {}, &Tip::work); next != tips.end()) {
-    // It was overtaken on its way, and may be the only one whose header connects.
-    if (held_ < work && work < next->work && tips.size() < kMostTips)
+    // It was overtaken on its way, or the other is a lie. It may be the only one whose header
+    // connects, or that the client holds.
+    if (held_ < next->work && work < next->work && tips.size() < kMostTips)
       tips.insert(next, {tip,
                          work,
                          next->heard,

@@ -51,5 +51,18 @@ TEST(Freshness, ReturnsOnceAfterASilenceOfAnyLength) {
   }
 }
 
+// Its server may ask no other relay, so the client would stay stale for good.
+TEST(Freshness, AnAttestationOfAHeldTipCountsThoughItsRelayClaimedMoreWorkForIt) {
+  const ledger::HeaderTree tree(ledger::ChainParams::tessera());
+  const ledger::Entry& held = *tree.root();
+  const Instant now{1h};
+  Freshness freshness(tree, 1, now);
+  freshness.on_announced(0, held.header, held.work + held.work, now);
+  freshness.update(held.work, now);
+  freshness.on_attested(0, {.mark = 1, .tip = held.header, .work = held.work}, now, now);
+  EXPECT_EQ(freshness.update(held.work, now), now + wire::kWordLife);
+  EXPECT_EQ(freshness.status(), Status::fresh);
+}
+
 }  // namespace
 }  // namespace tessera::client
