@@ -37,6 +37,5 @@ One had a block never delivered ([client-58](client-58-side-parent-lost-in-resta
 |---|---|
 | A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: `Have`s, headers, receipts, and what it carries. |
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
-| `--pools` 310017395 reports a storm of replays. | It counts the pool's blind pushes, which no replay caused: two blocks of 355 KB together, down each path twice a second. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.

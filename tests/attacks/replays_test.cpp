@@ -141,5 +141,64 @@ TEST_F(Replays, OfARelaysQuestionWithNoPassDrawNothingOnceItHasOne) {
   EXPECT_EQ(answers, 1U);
 }
 
+// A pool submits a block while it hears nothing new, and pushes it to each of a relay's addresses.
+struct DeafPool {
+  static constexpr size_t kBytes = 300'000;
+
+  explicit DeafPool(bool replays) {
+    world.start_all();
+    world.run_for(kResyncTime + 1s);
+    const auto note = [&](Packet& packet) {
+      if (wire::type_of(packet.bytes) == wire::Type::upload) uploads.push_back(packet);
+      return true;
+    };
+    const Interference attack(world.network,
+                              {{own, only(0), Harm::none, note},
+                               replays ? replay(world, own, relays, out, true) : cut(own, relays),
+                               replays ? replay(world, relays, own, in, true) : cut(relays, own)});
+    world.run_for(2s);
+    pool.submit(world.blocks.mine({.bytes = kBytes, .time = block_time(world.now())}));
+    world.run_for(5s);
+  }
+
+  World world{traced({.addresses_per_relay = 8, .block_bytes = kBytes})};
+  ClientHost& pool = world.add_client({.pool_key = 0});
+  Hosts own = only(pool.host());
+  Hosts relays = world.relay_hosts();
+  Recording out = record(world, own, relays);
+  Recording in = record(world, relays, own);
+  std::vector<Packet> uploads;  // to the first relay
+};
+
+// A head, and copies after 0, 0.5, 1.5 and 3.5 s.
+TEST(DeafPools, KeepTheirPaceAtEachAddressUnderReplaysAsInACut) {
+  for (const bool replays : {false, true}) {
+    DeafPool run(replays);
+    for (const wire::Endpoint& address : run.world.roster->relays[0].addresses) {
+      const size_t bytes =
+          std::ranges::count(run.uploads, address, &Packet::destination) * wire::kPieceBytes;
+      EXPECT_GT(bytes, DeafPool::kBytes) << replays;
+      EXPECT_LT(bytes, 5 * DeafPool::kBytes) << replays;
+    }
+    EXPECT_THAT(run.world.observer.violations(), testing::IsEmpty());
+  }
+}
+
+TEST(DeafPools, MakeAStormOnlyByWhatTheyPushToOneAddress) {
+  DeafPool run(false);
+  World& world = run.world;
+  const Packet push = run.uploads.at(0);
+  const Interference attack(world.network, {replay(world, run.own, run.relays, run.out, true)});
+  const auto send = [&](const wire::Endpoint& address) {
+    for (int copy = 0; copy < 1001; ++copy)
+      world.network.send(push.from, push.source, address, push.bytes);
+  };
+  std::ranges::for_each(world.roster->relays[0].addresses, send);
+  EXPECT_THAT(world.observer.violations(), testing::IsEmpty());
+  send(push.destination);
+  EXPECT_THAT(world.observer.violations(),
+              testing::Contains(testing::Field(&Violation::promise, "amplification")));
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -67,8 +67,9 @@ void judge_restarts(const Duties& duties, const History& history, Findings& find
     if (record.kind == Kind::silent) {
       const Span silence{record.at, duties.facts.first_statement(record.who, record.at)};
       for (const Span& wrong : duties.live[record.who] & silence & duties.conditions.run) {
-        findings.missed(4, "a live relay was silent", wrong.begin, kForever, "relay {} {}: {}",
-                        record.who, when(wrong.begin), record.reason);
+        findings.missed(4, "a live relay was silent", wrong.begin, kForever,
+                        "relay {} {}; its reason {}: {}", record.who, when(wrong.begin),
+                        when(record.at), record.reason);
       }
     }
     if (record.kind != Kind::sign) continue;

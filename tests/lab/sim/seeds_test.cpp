@@ -144,8 +144,7 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
 }
 
 TEST(Seed, ReplaysDrawNoStormOfUploadsFromAPool) {
-  const std::vector<Violation> violations = run_seed(880000800, {}, Family::pools).violations;
-  known_bug("client-61", [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
+  for (const uint64_t seed : {880000800, 310017395}) expect_promises_to_pools(seed);
 }
 
 TEST(Seed, ThatOnceFailedDeliversABlockBesideFalseSizesUnderHeavyLoss) {
@@ -171,16 +170,6 @@ TEST(Seed, ThatOnceHadAServerListAMadeUpHeaderGivesNoWrongAnswer) {
 
 TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
-}
-
-// The simulator takes so many for a storm that the replays have caused.
-TEST(Seed, ThatFailsHasADeafPoolSendARelayUnder2000DatagramsASecond) {
-  const std::vector<Violation> violations = run_seed(310017395, {}, Family::pools).violations;
-  for (const Violation& violation : violations)
-    EXPECT_TRUE(violation.severity != Severity::wrong_answer ||
-                violation.promise == "amplification")
-        << violation;
-  known_bug("deadline-9", [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
 TEST(Seed, ThatOnceFailedHasADeafPoolPushARunOfBlocksCalmly) {
