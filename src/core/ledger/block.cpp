@@ -87,6 +87,31 @@ ParsedBlock parse_block(Bytes bytes, const Guesses& likely, uint32_t witness_tim
   return {std::make_shared<const Block>(std::move(block))};
 }
 
+Bytes Block::index() const {
+  Bytes index(sizeof witness_bytes_ + 1 + transactions_.size() * sizeof(BlockTx));
+  Writer out(index);
+  out.put(witness_bytes_);
+  out.put(static_cast<uint8_t>(has_commitment_));
+  for (const BlockTx& transaction : transactions_) out.put(transaction);
+  return index;
+}
+
+BlockPtr Block::from_index(Bytes bytes, ByteView index) {
+  note_block_in_memory(bytes.size());
+  Block block(std::move(bytes));
+  block.header_ = Reader(block.bytes_).get<Header>();
+  block.hash_ = block.header_.hash();
+  Reader in(index);
+  block.witness_bytes_ = in.get<uint64_t>();
+  block.has_commitment_ = in.get<uint8_t>() != 0;
+  block.transactions_.resize(in.rest().size() / sizeof(BlockTx));
+  for (BlockTx& transaction : block.transactions_) transaction = in.get<BlockTx>();
+  assert(in.finished() && !block.transactions_.empty());
+  const BlockTx& last = block.transactions_.back();
+  assert(last.offset + last.size == block.bytes_.size());
+  return std::make_shared<const Block>(std::move(block));
+}
+
 // Most guesses follow the one before.
 void Block::take_hashes(const Guesses& likely) {
   auto place = transactions_.begin();

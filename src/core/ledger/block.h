@@ -86,6 +86,11 @@ class Block : public std::enable_shared_from_this<Block> {
     return has_commitment_ && header_.time < witness_time;
   }
 
+  // All that parsing has found, for another process that believes this one.
+  Bytes index() const;
+  // It checks nothing: the index must be that of these bytes.
+  static BlockPtr from_index(Bytes bytes, ByteView index);
+
  private:
   friend ParsedBlock parse_block(Bytes bytes, const Guesses& likely, uint32_t witness_time);
   explicit Block(Bytes bytes) : bytes_(std::move(bytes)) {}

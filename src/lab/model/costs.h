@@ -38,9 +38,9 @@ inline constexpr PerByte kHandOverByte{130};
 inline constexpr Duration kFastDatagram = 1us;  // *
 inline constexpr Duration kFastServe = 1us;     // *
 
-// The front's loop, likewise: a call of advance(); reading, parsing and describing a block.
+// The front's loop, likewise: a call of advance(); reading a block, and making it ready.
 inline constexpr Duration kFrontTurn = 1us;  // *
-inline constexpr PerByte kFedByte{2300};     // *
+inline constexpr PerByte kFedByte{1200};     // *
 
 // Either end of a feed between machines.
 inline constexpr PerByte kCipherByte{800};  // *

@@ -18,7 +18,7 @@
 
 namespace tessera::feed {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 
 // A front sends its Vitals this often, but only once the last have been answered.
 inline constexpr Duration kVitalsPeriod = 100ms;
@@ -172,8 +172,10 @@ struct Agreed {
 // It may still be in validation, and by itself lets the front serve nothing.
 struct Block {
   static constexpr Kind kKind = Kind::block;
+  wire::BlockInfo info;
   ByteView bytes;
-  TESSERA_FIELDS(bytes)
+  ByteView index;  // ledger::Block's. It adds a fifth, and spares the front all hashing.
+  TESSERA_FIELDS(info, bytes, index)
 };
 
 // The block is valid.
@@ -221,7 +223,8 @@ struct Page {
   static constexpr Kind kKind = Kind::page;
   uint32_t number = 0;
   ByteView bytes;
-  TESSERA_FIELDS(number, bytes)
+  ByteView index;
+  TESSERA_FIELDS(number, bytes, index)
 };
 
 // Which pages the forecast has.

@@ -1,18 +1,14 @@
 #include "front/blocks.h"
 
-#include "ledger/block_stream.h"
-
 namespace tessera::front {
 
-void Blocks::add(const feed::Block& block) {
-  ledger::BlockStream stream;
-  stream.append(block.bytes);
-  // Whether it may lack witnesses is for the slow path to judge.
-  const ledger::BlockPtr parsed = stream.finish(UINT32_MAX).block;
-  assert(parsed);
+const ledger::BlockPtr& Blocks::add(const feed::Block& block) {
   if (blocks_.size() == feed::kBlocksAtHand) blocks_.pop_back();
-  blocks_.push_front(std::make_shared<transfer::PreparedBlock>(parsed));
+  blocks_.push_front(std::make_shared<transfer::PreparedBlock>(
+      block.info,
+      ledger::Block::from_index({block.bytes.begin(), block.bytes.end()}, block.index)));
   blocks_.front()->bytes(wire::Part::body_repair);
+  return blocks_.front()->block();
 }
 
 const transfer::PreparedBlockPtr& Blocks::find(const wire::BlockInfo& info) const {

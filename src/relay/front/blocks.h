@@ -13,7 +13,7 @@ class Blocks {
  public:
   explicit Blocks(fastpath::Cache& cache) : cache_(cache) {}
 
-  void add(const feed::Block& block);
+  const ledger::BlockPtr& add(const feed::Block& block);
   void publish(const feed::Publish& publish);
   transfer::ParcelPtr parcel_of(const feed::Push& push) const;
   std::optional<Arrival> arrival_of(const feed::Tell& tell) const;

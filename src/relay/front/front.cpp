@@ -204,7 +204,7 @@ bool Front::Impl::from_feed(const feed::Frame& frame, Instant now) {
       [&](const feed::Agreed& agreed) { on_agreed(agreed, now); },
       [&](const feed::Usage& usage) { usage_.on_usage(usage.usage, now); },
       [&](const feed::Moved& moved) { subscribers_.remove(moved.client, moved.address); },
-      [&](const feed::Block& block) { blocks_.add(block); },
+      [&](const feed::Block& block) { pages_.locate(blocks_.add(block)); },
       [&](const feed::Publish& publish) {
         blocks_.publish(publish);
         usage_.on_block(now);
@@ -254,7 +254,7 @@ Instant Front::Impl::send_vitals(Instant now) {
 }
 
 Instant Front::Impl::advance(Instant now) {
-  // Pools are told of a block before the next one is parsed.
+  // Pools are told of a block before the next one is taken.
   bool told = false;
   while (!told) {
     const std::optional<feed::Frame> frame = line_->in.take_frame();

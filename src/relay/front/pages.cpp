@@ -8,7 +8,8 @@ namespace tessera::front {
 // An outlook that still waits may be of another forecast than this page. The next one follows.
 void Pages::on_page(const feed::Page& page) {
   next_outlook_.reset();
-  next_pages_[page.number].assign(page.bytes.begin(), page.bytes.end());
+  next_pages_[page.number] =
+      ledger::Block::from_index({page.bytes.begin(), page.bytes.end()}, page.index);
 }
 
 void Pages::on_outlook(const feed::Outlook& outlook) {
@@ -22,14 +23,13 @@ bool Pages::catch_up() {
   const bool another = next->current.forecast != outlook_.current.forecast;
   while (!pages_.empty() && (another || outlook_.oldest < next->oldest)) drop_oldest();
   const bool changed = std::exchange(outlook_, *next).current != next->current;
-  while (end() < outlook_.current.end) add(std::move(next_pages_.at(end())));
+  while (end() < outlook_.current.end) add(next_pages_.at(end()));
   next_pages_.clear();
   return changed;
 }
 
-void Pages::add(Bytes bytes) {
-  const ledger::BlockPtr block = ledger::parse_block(std::move(bytes)).block;
-  assert(block);
+void Pages::add(const ledger::BlockPtr& block) {
+  located_ = nullptr;
   const auto& transactions = block->transactions();
   for (uint32_t position = 1; position < transactions.size(); ++position) {
     Places& places = places_[transfer::brief_id(transactions[position].wtxid)];
@@ -39,6 +39,7 @@ void Pages::add(Bytes bytes) {
 }
 
 void Pages::drop_oldest() {
+  located_ = nullptr;
   const uint32_t oldest = outlook_.oldest;
   for (const ledger::BlockTx& transaction : std::span(page(oldest).transactions()).subspan(1)) {
     const auto places = places_.find(transfer::brief_id(transaction.wtxid));
@@ -71,6 +72,14 @@ wire::PageList Pages::list_from(uint32_t start) const {
 
 void Pages::keep_cached(const wire::PageList& list) {
   for (uint32_t i = 0; i < list.pages.size(); ++i) cache_.publish_page(at(list.start + i));
+}
+
+const std::vector<const Pages::Places*>& Pages::locate(const ledger::BlockPtr& block) const {
+  if (std::exchange(located_, block) == block) return locations_;
+  locations_.clear();
+  for (const ledger::BlockTx& transaction : block->transactions())
+    locations_.push_back(places_of(transaction.wtxid));
+  return locations_;
 }
 
 const Pages::Places* Pages::places_of(const ledger::Hash& wtxid) const {

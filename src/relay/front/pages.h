@@ -35,8 +35,9 @@ class Pages {
   // Puts a list's pages back in the cache, if blocks have pushed them out.
   void keep_cached(const wire::PageList& list);
 
-  // Null if it is on no page.
-  const Places* places_of(const ledger::Hash& wtxid) const;
+  // For each of its transactions, null if that is on no page. The last answer is kept until the
+  // pages change, so the work can be done while the block is validated.
+  const std::vector<const Places*>& locate(const ledger::BlockPtr& block) const;
   const ledger::Block& page(uint32_t number) const { return *at(number).block(); }
   ByteView sketch(uint32_t number) const { return at(number).bytes(wire::Part::sketch); }
 
@@ -45,7 +46,8 @@ class Pages {
   const transfer::PreparedBlock& at(uint32_t number) const {
     return pages_[number - outlook_.oldest];
   }
-  void add(Bytes bytes);
+  const Places* places_of(const ledger::Hash& wtxid) const;
+  void add(const ledger::BlockPtr& block);
   void drop_oldest();
 
   fastpath::Cache& cache_;
@@ -53,7 +55,9 @@ class Pages {
   std::deque<transfer::PreparedBlock> pages_;
   boost::unordered_flat_map<uint64_t, Places> places_;
   std::optional<feed::Outlook> next_outlook_;
-  std::map<uint32_t, Bytes> next_pages_;
+  std::map<uint32_t, ledger::BlockPtr> next_pages_;
+  mutable ledger::BlockPtr located_;
+  mutable std::vector<const Places*> locations_;
 };
 
 }  // namespace tessera::front

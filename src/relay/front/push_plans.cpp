@@ -38,8 +38,10 @@ PushPlans::PushPlans(Arrival tip, const ledger::Block* told, const Pages& foreca
   if (told != nullptr && transfer::are_rivals(told->header(), block.header())) {
     for (const ledger::BlockTx& tx : told->transactions()) shared.insert(tx.wtxid);
   }
+  const std::vector<const Pages::Places*>& located = forecast.locate(tip_.prepared->block());
+  origins_.reserve(located.size());
   for (const ledger::BlockTx& tx : std::span(block.transactions()).subspan(1)) {
-    const Pages::Places* places = forecast.places_of(tx.wtxid);
+    const Pages::Places* places = located[origins_.size() + 1];
     // What only one side of a race has came mostly too late for the other, and is in mempools.
     const bool is_public = !shared.empty() || places != nullptr || sent_as_public(origins_.size());
     origins_.push_back({places, is_public, shared.contains(tx.wtxid)});

@@ -35,6 +35,21 @@ TEST_F(Body, TransactionsTileTheBlockAndEncodeToTheSameBytes) {
   EXPECT_EQ(block->weight(), 3 * stripped + offset);
 }
 
+TEST_F(Body, ItsIndexGivesAllThatParsingDoes) {
+  const BlockPtr parsed = mine(10'000).block;
+  const BlockPtr block =
+      Block::from_index({parsed->bytes().begin(), parsed->bytes().end()}, parsed->index());
+  EXPECT_EQ(block->hash(), parsed->hash());
+  EXPECT_EQ(block->header(), parsed->header());
+  EXPECT_EQ(block->weight(), parsed->weight());
+  EXPECT_TRUE(block->witnesses_in_doubt(UINT32_MAX));
+  const auto fields = [](const BlockTx& tx) {
+    return std::tie(tx.offset, tx.size, tx.txid, tx.wtxid);
+  };
+  EXPECT_TRUE(
+      std::ranges::equal(block->transactions(), parsed->transactions(), {}, fields, fields));
+}
+
 TEST_F(Body, EveryWholeTransactionIsFoundInAPiece) {
   const BlockPtr block = mine(10'000).block;
   for (uint32_t start = 0; start < 7000; start += 97) {

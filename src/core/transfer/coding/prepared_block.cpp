@@ -18,6 +18,12 @@ PreparedBlock::PreparedBlock(ledger::BlockPtr block, Split split)
       sketch_(make_sketch(*block_)),
       info_(describe_bytes(block_->bytes(), sketch_.size())) {}
 
+PreparedBlock::PreparedBlock(const wire::BlockInfo& info, ledger::BlockPtr block)
+    : block_(std::move(block)), sketch_(make_sketch(*block_)), info_(info) {
+  assert(info.header == block_->header() && info.body_bytes == block_->bytes().size() &&
+         info.sketch_bytes == sketch_.size());
+}
+
 ByteView PreparedBlock::bytes(wire::Part part) const {
   if (part == wire::Part::body) return block_->bytes();
   if (part == wire::Part::body_repair) {

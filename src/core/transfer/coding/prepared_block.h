@@ -14,6 +14,8 @@ wire::BlockInfo describe_bytes(ByteView body, size_t sketch_bytes);
 class PreparedBlock {
  public:
   explicit PreparedBlock(ledger::BlockPtr block, Split split = {});
+  // `info` must be this block's, so that its bytes are not hashed again.
+  PreparedBlock(const wire::BlockInfo& info, ledger::BlockPtr block);
 
   const ledger::BlockPtr& block() const { return block_; }
   const ledger::Hash& hash() const { return block_->hash(); }

@@ -19,7 +19,7 @@ void Announcer::make_parcel(Arrival& arrival, const ledger::Entry& entry) {
       context_.roster().chain, context_.signing_key());
   // It may never be told as a tip. Small blocks are cheaper asked for, many at once.
   if (arrival.prepared->info().body_bytes > transfer::StripeLayout::kBytesPerStripe && current())
-    unpushed_.push_back(arrival.parcel);
+    unpushed_.push_back(arrival);
 }
 
 void Announcer::on_new_tip(Arrival arrival) {
@@ -82,9 +82,9 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
       bytes, next.edition, holdings.work, tip, now,
       lag_.behind() ? std::optional(wire::Behind{lag_.peers_height()}) : std::nullopt);
   mesh_.on_announced(bytes, next.edition);
-  std::erase_if(unpushed_, [&](const transfer::ParcelPtr& parcel) {
-    const bool announced = parcel->manifest.work <= holdings.work;
-    if (announced) context_.fronts.push(*parcel);
+  std::erase_if(unpushed_, [&](const Arrival& arrival) {
+    const bool announced = arrival.parcel->manifest.work <= holdings.work;
+    if (announced) context_.fronts.push(arrival);
     return announced;
   });
   // Side blocks come in runs, and each wave costs every client a wake-up, so they share one.

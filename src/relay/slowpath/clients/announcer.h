@@ -53,7 +53,7 @@ class Announcer {
   std::optional<wire::Silence> silence_;
   std::optional<Arrival> arrival_;
   std::optional<Arrival> rival_;
-  std::vector<transfer::ParcelPtr> unpushed_;  // parents first
+  std::vector<Arrival> unpushed_;  // parents first
   bool has_rival_ = false;
   Instant refresh_at_ = kLongAgo;
   Instant tip_since_ = kLongAgo;

@@ -79,7 +79,8 @@ void Fronts::begin_feed(Front& front, Instant now) {
   if (tip_) publish_at(front, *tip_, true);
   send_bulletin(front);
   for (const Published& block : blocks_) publish_at(front, block, false);
-  for (const auto& [number, page] : pages_) put(front, feed::Page{number, page->bytes()});
+  for (const auto& [number, page] : pages_)
+    put(front, feed::Page{number, page->bytes(), page->index()});
   if (outlook_.current.forecast != 0) put(front, outlook_);
 }
 
@@ -184,21 +185,22 @@ void Fronts::send_train(const wire::Path& path, ByteView train, size_t stride) {
   put(fronts_.at(path.local / kLocalsPerFront), message);
 }
 
-void Fronts::hand(Front& front, const wire::BlockInfo& info, ByteView bytes) {
+void Fronts::hand(Front& front, const wire::BlockInfo& info, const ledger::Block& block) {
   if (!front.takes() || std::ranges::count(front.at_hand, info) > 0) return;
   if (front.at_hand.size() == feed::kBlocksAtHand) front.at_hand.pop_back();
   front.at_hand.push_front(info);
-  put(front, feed::Block{bytes});
+  const Bytes index = block.index();
+  put(front, feed::Block{info, block.bytes(), index});
   // The feeds may share this machine's port, whose own clients must then leave them room.
-  if (!front.name.empty()) port_.charge(bytes.size(), received_at_);
+  if (!front.name.empty()) port_.charge(block.bytes().size() + index.size(), received_at_);
 }
 
 void Fronts::stage(const transfer::PreparedBlock& block) {
-  for (Front& front : fronts_) hand(front, block.info(), block.block()->bytes());
+  for (Front& front : fronts_) hand(front, block.info(), *block.block());
 }
 
 void Fronts::publish_at(Front& front, const Published& block, bool is_tip) {
-  hand(front, block.info, block.block->bytes());
+  hand(front, block.info, *block.block);
   put(front, feed::Publish{block.info, is_tip});
 }
 
@@ -245,13 +247,13 @@ void Fronts::tell(ByteView signed_announcement, const ledger::Work& work,
   for (Front& front : fronts_) front.vitals.pushing = true;
 }
 
-void Fronts::push(const transfer::Parcel& parcel) {
-  for (Front& front : fronts_) hand(front, parcel.manifest.info, parcel.objects.body->bytes());
-  put_all(push_of(parcel));
+void Fronts::push(const Arrival& arrival) {
+  stage(*arrival.prepared);
+  put_all(push_of(*arrival.parcel));
 }
 
 void Fronts::add_page(uint32_t number, ledger::BlockPtr page) {
-  put_all(feed::Page{number, page->bytes()});
+  put_all(feed::Page{number, page->bytes(), page->index()});
   pages_[number] = std::move(page);
 }
 

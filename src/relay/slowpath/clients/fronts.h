@@ -59,7 +59,7 @@ class Fronts final : public wire::Outbox {
   // These two are as front::Subscribers'.
   void tell(ByteView signed_announcement, const ledger::Work& work,
             const std::optional<Arrival>& tip);
-  void push(const transfer::Parcel& parcel);
+  void push(const Arrival& arrival);
   void add_page(uint32_t number, ledger::BlockPtr page);
   void set_outlook(const feed::Outlook& outlook);
   void set_peers_heard(uint32_t count) { peers_heard_ = count; }
@@ -102,7 +102,7 @@ class Fronts final : public wire::Outbox {
   static void put(Front& front, const Message& message);
   template <class Message>
   void put_all(const Message& message, const Front* but = nullptr);
-  void hand(Front& front, const wire::BlockInfo& info, ByteView bytes);
+  void hand(Front& front, const wire::BlockInfo& info, const ledger::Block& block);
   void publish_at(Front& front, const Published& block, bool is_tip);
   void send_bulletin(Front& front) const;
   void send_keys(Front& front) const;

@@ -460,9 +460,6 @@ void Quarantine::regain(std::span<const ledger::Header> headers, Instant now) {
 Instant Quarantine::advance(Instant now) {
   if (!validating_.empty()) {
     if (floor_.writing() && !floor_.covers(inventory_.tip().work)) side_validation_.request_stop();
-    // The cache will want the repair data. It is made in this later call, once the forwards are
-    // out.
-    validating_.front()->arrival.prepared->bytes(wire::Part::body_repair);
     return kNever;
   }
   while (!retries_.empty() && retries_.begin()->first <= now)
