@@ -26,9 +26,9 @@ struct Stream {
   Hash state = kStart;
   const uint8_t* next = nullptr;
 };
-using Streams = std::array<Stream, 2>;
+constexpr size_t kLanes = 16;
 
-void compress_in_turn(Streams& streams, size_t chunks) {
+void compress_in_turn(std::span<Stream> streams, size_t chunks) {
   for (auto& [state, next] : streams) {
     SHA256_CTX context;
     for (size_t i = 0; i < std::size(context.h); ++i)
@@ -79,7 +79,7 @@ struct Rounds {
   }
 };
 
-[[gnu::target("sha,ssse3")]] void compress_side_by_side(Streams& streams, size_t chunks) {
+[[gnu::target("sha,ssse3")]] void compress_two(std::span<Stream, 2> streams, size_t chunks) {
   const __m128i backwards = _mm_set_epi64x(0x0001020304050607, 0x08090a0b0c0d0e0f);
   Rounds rounds[2]{};
 #pragma GCC unroll 2
@@ -111,6 +111,87 @@ struct Rounds {
           &streams[i].state.bytes[16]);
   }
 }
+
+// One word of each stream.
+using Words [[gnu::vector_size(kLanes * sizeof(uint32_t))]] = uint32_t;
+
+// From sixteen words of each stream to one word of every stream, and back.
+[[gnu::target("avx512bw"), gnu::always_inline]] inline void transpose(Words (&rows)[kLanes]) {
+#pragma GCC unroll 4
+  for (size_t step = 0; step < 4; ++step) {
+    Words mixed[kLanes];
+#pragma GCC unroll 8
+    for (size_t i = 0; i < 8; ++i) {
+      mixed[2 * i] = __builtin_shufflevector(rows[i], rows[i + 8], 0, 16, 1, 17, 2, 18, 3, 19, 4,
+                                             20, 5, 21, 6, 22, 7, 23);
+      mixed[2 * i + 1] = __builtin_shufflevector(rows[i], rows[i + 8], 8, 24, 9, 25, 10, 26, 11, 27,
+                                                 12, 28, 13, 29, 14, 30, 15, 31);
+    }
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kLanes; ++i) rows[i] = mixed[i];
+  }
+}
+
+[[gnu::target("avx512bw"), gnu::always_inline]] inline Words byte_swapped(__m512i words) {
+  const __m512i order = _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203);
+  return reinterpret_cast<Words>(_mm512_shuffle_epi8(words, order));
+}
+
+// The exclusive or of these rotations to the right.
+template <int... kBits>
+[[gnu::target("avx512bw"), gnu::always_inline]] inline Words rotations(Words words) {
+  return ((words >> kBits | words << (32 - kBits)) ^ ...);
+}
+
+// Lanes beyond the last stream repeat it.
+[[gnu::target("avx512bw")]] void compress_sixteen(std::span<Stream> streams, size_t chunks) {
+  constexpr __mmask16 kStateWords = 0xff;
+  const uint8_t* starts[kLanes];
+  Words state[kLanes];
+  for (size_t i = 0; i < kLanes; ++i) {
+    const Stream& stream = streams[std::min(i, streams.size() - 1)];
+    starts[i] = stream.next;
+    state[i] = byte_swapped(_mm512_maskz_loadu_epi32(kStateWords, &stream.state));
+  }
+  transpose(state);
+  for (size_t at = 0; at < chunks * kChunkBytes; at += kChunkBytes) {
+    Words words[kLanes];
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kLanes; ++i) {
+      words[i] = byte_swapped(_mm512_loadu_si512(starts[i] + at));
+      __builtin_prefetch(starts[i] + std::min(at + 4 * kChunkBytes, chunks * kChunkBytes));
+    }
+    transpose(words);
+    Words working[8]{state[0], state[1], state[2], state[3],
+                     state[4], state[5], state[6], state[7]};
+    auto& [a, b, c, d, e, f, g, h] = working;
+#pragma GCC unroll 64
+    for (size_t round = 0; round < 64; ++round) {
+      Words& word = words[round % 16];
+      if (round >= 16) {
+        const Words old = words[(round + 1) % 16];
+        const Words recent = words[(round + 14) % 16];
+        word += (rotations<7, 18>(old) ^ old >> 3) + words[(round + 9) % 16] +
+                (rotations<17, 19>(recent) ^ recent >> 10);
+      }
+      const Words sum =
+          h + kRoundConstants[round] + word + (((f ^ g) & e) ^ g) + rotations<6, 11, 25>(e);
+      const Words next = sum + (rotations<2, 13, 22>(a) + ((a & b) | (c & (a | b))));
+#pragma GCC unroll 7
+      for (size_t i = 7; i > 0; --i) working[i] = working[i - 1];
+      e += sum;
+      a = next;
+    }
+#pragma GCC unroll 8
+    for (size_t i = 0; i < 8; ++i) state[i] += working[i];
+  }
+  transpose(state);
+  for (size_t i = 0; i < streams.size(); ++i) {
+    const Words bytes = byte_swapped(reinterpret_cast<__m512i>(state[i]));
+    std::memcpy(streams[i].state.bytes.data(), &bytes, sizeof(Hash));
+    streams[i].next += chunks * kChunkBytes;
+  }
+}
 // NOLINTEND(portability-simd-intrinsics,*-avoid-c-arrays)
 
 bool has_sha_instructions() {
@@ -121,11 +202,15 @@ bool has_sha_instructions() {
 }
 #endif
 
-// Takes so many chunks of each stream.
-void compress(Streams& streams, size_t chunks) {
+// Takes so many chunks of each stream. There are at most kLanes.
+void compress(std::span<Stream> streams, size_t chunks) {
 #ifdef __x86_64__
-  static const bool side_by_side = has_sha_instructions();
-  if (side_by_side) return compress_side_by_side(streams, chunks);
+  // Sixteen take as long as four pairs.
+  if (streams.size() > kLanes / 2 && __builtin_cpu_supports("avx512bw"))
+    return compress_sixteen(streams, chunks);
+  static const bool in_pairs = has_sha_instructions();
+  for (; in_pairs && streams.size() >= 2; streams = streams.subspan(2))
+    compress_two(streams.first<2>(), chunks);
 #endif
   compress_in_turn(streams, chunks);
 }
@@ -141,8 +226,8 @@ size_t pad(ByteSpan end, size_t size) {
 
 // A message's whole chunks are read where they are, and then a padded copy of its end.
 struct Reading {
-  Hash* hash = nullptr;  // Null if there is no message left.
-  size_t chunks = 0;     // that follow at the stream's place
+  Hash* hash = nullptr;
+  size_t chunks = 0;  // that follow at the stream's place
   size_t end_chunks = 0;
   std::array<uint8_t, 2 * kChunkBytes> end{};
 
@@ -155,59 +240,67 @@ struct Reading {
   }
 };
 
-void hash_again(std::span<Hash> hashes) {
-  std::array<Chunk, 2> chunks{};
-  for (Chunk& chunk : chunks) pad(chunk, sizeof(Hash));
-  for (size_t first = 0; first < hashes.size(); first += 2) {
-    const size_t second = std::min(first + 1, hashes.size() - 1);
-    copy_bytes(hashes[first].bytes, chunks[0]);
-    copy_bytes(hashes[second].bytes, chunks[1]);
-    Streams streams{{{.next = chunks[0].data()}, {.next = chunks[1].data()}}};
-    compress(streams, 1);
-    hashes[first] = streams[0].state;
-    hashes[second] = streams[1].state;
+// Replaces each state by its own hash.
+void hash_again(std::span<Stream> streams) {
+  std::array<Chunk, kLanes> chunks;
+  for (size_t i = 0; i < streams.size(); ++i) {
+    chunks[i] = {};
+    copy_bytes(streams[i].state.bytes, chunks[i]);
+    pad(chunks[i], sizeof(Hash));
+    streams[i] = {.next = chunks[i].data()};
   }
+  compress(streams, 1);
 }
 
 }  // namespace
 
 void sha256_each(std::span<const ByteView> messages, std::span<Hash> hashes) {
   assert(messages.size() == hashes.size());
-  Streams streams;
-  std::array<Reading, 2> readings;
-  for (size_t begun = 0;;) {
-    size_t chunks = SIZE_MAX;
-    for (size_t i = 0; i < 2; ++i) {
-      Reading& reading = readings[i];
-      if (reading.hash != nullptr && reading.chunks + reading.end_chunks == 0)
-        *std::exchange(reading.hash, nullptr) = streams[i].state;
-      if (reading.hash == nullptr) {
-        if (begun == messages.size()) continue;
-        streams[i] = {.next = messages[begun].data()};
-        reading.begin(messages[begun], hashes[begun]);
-        ++begun;
-      }
-      if (reading.chunks == 0) {
-        streams[i].next = reading.end.data();
-        reading.chunks = std::exchange(reading.end_chunks, 0);
-      }
-      chunks = std::min(chunks, reading.chunks);
-    }
-    if (chunks == SIZE_MAX) return;
-    for (size_t i = 0; i < 2; ++i) {
-      if (readings[i].hash != nullptr) {
-        readings[i].chunks -= chunks;
+  std::array<Stream, kLanes> streams;
+  std::array<Reading, kLanes> all;  // These stay in place, since the streams point into them.
+  std::array<Reading*, kLanes> readings{};
+  size_t begun = 0;
+  const auto begin_next = [&](size_t lane) {
+    streams[lane] = {.next = messages[begun].data()};
+    readings[lane]->begin(messages[begun], hashes[begun]);
+    ++begun;
+  };
+  size_t lanes = std::min(messages.size(), kLanes);
+  for (size_t lane = 0; lane < lanes; ++lane) {
+    readings[lane] = &all[lane];
+    begin_next(lane);
+  }
+  while (lanes > 0) {
+    const size_t chunks =
+        std::ranges::min(std::span(readings).first(lanes), {}, &Reading::chunks)->chunks;
+    if (chunks > 0) compress(std::span(streams).first(lanes), chunks);
+    for (size_t lane = lanes; lane-- > 0;) {
+      Reading& reading = *readings[lane];
+      reading.chunks -= chunks;
+      if (reading.chunks > 0) continue;
+      reading.chunks = std::exchange(reading.end_chunks, 0);
+      streams[lane].next = reading.end.data();
+      if (reading.chunks > 0) continue;
+      *reading.hash = streams[lane].state;
+      if (begun < messages.size()) {
+        begin_next(lane);
       } else {
-        streams[i].next = streams[1 - i].next;
+        streams[lane] = streams[--lanes];
+        readings[lane] = readings[lanes];
       }
     }
-    compress(streams, chunks);
   }
 }
 
 void sha256d_each(std::span<const ByteView> messages, std::span<Hash> hashes) {
   sha256_each(messages, hashes);
-  hash_again(hashes);
+  std::array<Stream, kLanes> lanes;
+  for (size_t first = 0; first < hashes.size(); first += kLanes) {
+    const std::span streams = std::span(lanes).first(std::min(kLanes, hashes.size() - first));
+    for (size_t i = 0; i < streams.size(); ++i) streams[i].state = hashes[first + i];
+    hash_again(streams);
+    std::ranges::transform(streams, &hashes[first], &Stream::state);
+  }
 }
 
 std::span<Hash> merkle_parents(std::span<Hash> level) {
@@ -220,16 +313,16 @@ std::span<Hash> merkle_parents(std::span<Hash> level) {
   Chunk padding{};
   pad(padding, sizeof twice);
   const std::span<Hash> parents = level.first((level.size() + 1) / 2);
-  for (size_t first = 0; first < parents.size(); first += 2) {
-    const size_t second = std::min(first + 1, parents.size() - 1);
-    Streams streams{{{.next = pair(first)}, {.next = pair(second)}}};
+  std::array<Stream, kLanes> lanes;
+  for (size_t first = 0; first < parents.size(); first += kLanes) {
+    const std::span streams = std::span(lanes).first(std::min(kLanes, parents.size() - first));
+    for (size_t i = 0; i < streams.size(); ++i) streams[i] = {.next = pair(first + i)};
     compress(streams, 1);
-    streams[0].next = streams[1].next = padding.data();
+    for (Stream& stream : streams) stream.next = padding.data();
     compress(streams, 1);
-    parents[first] = streams[0].state;
-    parents[second] = streams[1].state;
+    hash_again(streams);
+    std::ranges::transform(streams, &parents[first], &Stream::state);
   }
-  hash_again(parents);
   return parents;
 }
 

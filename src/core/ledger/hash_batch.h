@@ -1,7 +1,8 @@
 // SHA-256 of many messages at once, on the caller's thread.
 //
 // A processor's SHA instructions wait for their own results half of the time, so two messages side
-// by side take as long as one. OpenSSL offers no such call.
+// by side take as long as one. Sixteen in the registers of AVX-512 are nearly twice as fast again.
+// OpenSSL offers no such call.
 #pragma once
 
 #include "ledger/hash.h"

@@ -13,7 +13,7 @@ TEST(HashBatch, GivesOpenSslsHashesForEveryLengthBesideAnyOther) {
   Bytes bytes(700);
   std::ranges::generate(bytes, std::ref(random));
   for (size_t size = 0; size < 300; ++size) {
-    std::vector<ByteView> messages(size % 6);
+    std::vector<ByteView> messages(size % 37);
     for (ByteView& message : messages)
       message = ByteView(bytes).subspan(random() % 100).first(random() % 600);
     messages.push_back(ByteView(bytes).last(size));

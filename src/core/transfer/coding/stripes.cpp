@@ -1,6 +1,5 @@
 #include "transfer/coding/stripes.h"
 
-#include "base/meanwhile.h"
 #include "ledger/hash_batch.h"
 #include "transfer/coding/galois.h"
 #include "transfer/coding/repair.h"
@@ -17,15 +16,6 @@ constexpr uint32_t divide_up(uint32_t number, uint32_t by) { return (number + by
 
 uint64_t digest_of(const ledger::Hash& hash) { return Reader(hash.bytes).get<uint64_t>(); }
 uint64_t digest_of(ByteView data) { return digest_of(ledger::sha256(data)); }
-
-using TwoHashes = std::array<ledger::Hash, 2>;
-TwoHashes hash_two(const StripePtr& one, const StripePtr& other, const StripeLayout& layout) {
-  const size_t bytes = layout.data_bytes();
-  TwoHashes hashes;
-  ledger::sha256_each(std::array{ByteView(*one).first(bytes), ByteView(*other).first(bytes)},
-                      hashes);
-  return hashes;
-}
 
 // What a stripe takes of each of the first k.
 void append_row(Bytes& matrix, const StripeLayout& layout, size_t stripe) {
@@ -69,17 +59,14 @@ CodedObject::CodedObject(std::shared_ptr<const void> owner, ByteView bytes)
     stripes_.fill(with_repair(layout_, std::move(coded[0])));
     return;
   }
-  std::vector<Meanwhile<TwoHashes>> hashes;
+  std::array<ByteView, kCodedStripes> data;
   for (size_t i = 0; i < kCodedStripes; ++i) {
     stripes_[i] = with_repair(layout_, std::move(coded[i]));
-    if (i % 2 == 1)
-      hashes.emplace_back(std::bind_front(hash_two, stripes_[i - 1], stripes_[i], layout_));
+    data[i] = ByteView(*stripes_[i]).first(layout_.data_bytes());
   }
-  for (size_t i = hashes.size(); i-- > 0;) {
-    const TwoHashes two = hashes[i].get();
-    info_.digests[2 * i] = digest_of(two[0]);
-    info_.digests[2 * i + 1] = digest_of(two[1]);
-  }
+  std::array<ledger::Hash, kCodedStripes> hashes;
+  ledger::sha256_each(data, hashes);
+  for (size_t i = 0; i < kCodedStripes; ++i) info_.digests[i] = digest_of(hashes[i]);
 }
 
 CodedObject::CodedObject(std::shared_ptr<const void> owner, ByteView bytes,
