@@ -81,7 +81,10 @@ void RpcNodes::set_hurried(bool hurried) {
 }
 
 void RpcNodes::on_glimpse(Node& node, const ledger::Hash& tip) {
-  if ((watched_ || hurried_) && tip != node.tip_.hash && !node.failed_) ask_now(node);
+  if (!(watched_ || hurried_) || tip == node.tip_.hash || node.failed_) return;
+  // An answer may be outdated, so only a step up to the relays' tip is taken as it is.
+  const NodeTip awaited{chain_.tip().hash, chain_.tip().height};
+  tip == awaited.hash&& awaited.height > node.tip_.height ? set_tip(node, awaited) : ask_now(node);
 }
 
 void RpcNodes::on_judged(Node& node, const ledger::BlockPtr& block, const NodeVerdict& verdict) {

@@ -67,7 +67,7 @@ class RpcNodes {
 
   // Whether miners wait for the nodes to reach a tip.
   void set_hurried(bool hurried);
-  // The node has shown a tip in passing, and is asked if that is news.
+  // The node has shown a tip in passing, and is asked if that is unexpected.
   void on_glimpse(Node& node, const ledger::Hash& tip);
 
  private:

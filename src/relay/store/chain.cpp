@@ -332,12 +332,13 @@ class Chain::Impl {
     std::optional<Violation> violation;
     writer.both(
         [&] {
-          checked = check_spending(*block, parent, interrupt);
+          std::vector<size_t> unseen;
+          workers.both([&] { checked = check_spending(*block, parent, interrupt); },
+                       [&] { unseen = signatures.unseen(*block); });
           if (!checked) return;
-          violation =
-              checked->violation != Violation::none
-                  ? checked->violation
-                  : signatures.check(*block, *checked, signatures.unseen(*block), interrupt);
+          violation = checked->violation != Violation::none
+                          ? checked->violation
+                          : signatures.check(*block, *checked, unseen, interrupt);
           if (violation == Violation::none && on_valid) on_valid();
         },
         [&] {
