@@ -1,6 +1,7 @@
 // A pool with hidden addresses, whose public one is hijacked.
 #include "attacks/story.h"
 #include "support/known_bug.h"
+#include "wire/report.h"
 
 namespace tessera::sim {
 namespace {
@@ -60,6 +61,26 @@ TEST_F(Hidden, ItFetchesThePoolsOwnBlockLikeAnyNode) {
   EXPECT_GE(hidden.counters().data_bytes, block.bytes.size());
   EXPECT_NE(hidden.memory().relays[0].ticket->credential.id,
             hider.joined().hidden(1).memory().relays[0].ticket->credential.id);
+}
+
+TEST_F(Hidden, ItsReportsDoNotShowThatItStartedWithThePool) {
+  world.run_for(20s);
+  const auto uptime_of = [&](const Hosts& client) {
+    int64_t uptime_ds = 0;
+    const auto overhear = [&](Packet& packet) {
+      if (wire::type_of(packet.bytes) != wire::Type::poll) return true;
+      for (const wire::Rider& rider : wire::riders_of(packet.bytes)) {
+        if (rider.type == wire::Report::kType)
+          uptime_ds = wire::parse<wire::Report>(rider.message).value().uptime_ds;
+      }
+      return true;
+    };
+    const auto tap = apply({{client, relays(), Harm::none, overhear}});
+    EXPECT_TRUE(world.run_until([&] { return uptime_ds != 0; }, wire::kReportPeriod));
+    return uptime_ds * 100ms;
+  };
+  const Duration pools = uptime_of(only(hider.host()));
+  EXPECT_GT(std::chrono::abs(uptime_of(only(line().host())) - pools), 1h);
 }
 
 TEST_F(Hidden, ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce) {

@@ -220,7 +220,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, lanes_, contacts_due_},
                   now),
-      self_report_(context_, progress_, now) {
+      self_report_(context_, progress_, freshness_, now) {
   require_a_way(*options_.roster);
   relay_list_.follow_roster(now);
 }

@@ -3,14 +3,26 @@
 #include "client/timers.h"
 
 namespace tessera::client {
+namespace {
 
 using Said = wire::Report::Route;
 
-SelfReport::SelfReport(Context& context, const Progress& progress, Instant now)
+// 3.4 years, which leaves a client ten before its uptime wraps.
+constexpr uint32_t kLongestLeapDs = 1 << 30;
+
+uint64_t secret_for(std::string_view use, const Options& options) {
+  return Reader(ledger::sha256({options.randomness, bytes_of_text(use)}).bytes).get<uint64_t>();
+}
+
+}  // namespace
+
+SelfReport::SelfReport(Context& context, const Progress& progress, const Freshness& freshness,
+                       Instant now)
     : context_(context),
       progress_(progress),
-      tag_(Reader(ledger::sha256({context.options.randomness, bytes_of_text("tag")}).bytes)
-               .get<uint64_t>()),
+      freshness_(freshness),
+      tag_(secret_for("tag", context.options)),
+      leap_ds_(secret_for("leap", context.options) % kLongestLeapDs),
       started_(now) {
   context.before_poll = std::bind_front(&SelfReport::ride, this);
 }
@@ -33,8 +45,9 @@ wire::Report SelfReport::report(Said route, const wire::Session& session, Durati
                                 Instant now) const {
   const std::string_view site =
       std::string_view(context_.options.site).substr(0, wire::kMostSiteBytes);
+  const uint32_t leap_ds = now >= leaps_at_ ? leap_ds_ : 0;
   wire::Report report{.tag = wire::toggle_tag(tag_, session),
-                      .uptime_ds = static_cast<uint32_t>((now - started_) / 100ms + 1),
+                      .uptime_ds = static_cast<uint32_t>((now - started_) / 100ms + 1 + leap_ds),
                       .route = route,
                       .site = {site.begin(), site.end()},
                       .height = progress_.tip().height};
@@ -91,6 +104,7 @@ bool SelfReport::send_by_guide(Said route, const std::deque<Contact>& contacts,
 
 void SelfReport::review(std::optional<Route> route, const std::deque<Contact>& contacts,
                         const neighbours::Chain& chain, Instant now) {
+  if (freshness_.status() == Status::fresh) leaps_at_ = std::min(leaps_at_, now + kMemory);
   if (!context_.options.follow || now < reported_detour_ + period()) return;
   if ((route == Route::one_way && send_one_way(contacts, now)) ||
       (route == Route::neighbours && send_by_guide(Said::neighbours, contacts, chain, now)))

@@ -7,11 +7,15 @@
 //    guide to the relay that last answered through it.
 // 3. A block is in every report for kMemory, so one lost report loses nothing.
 // 4. A hidden address has a client of its own, and so reports as any node does.
+// 5. Anyone on the way can read a report, and equal uptimes would tie a hidden address to its pool.
+//    Relays need the uptime only to leave out the blocks from before the start. So once a client
+//    has been fresh, and has stopped reporting those, its uptime leaps ahead by a secret time.
 #pragma once
 
 #include <deque>
 
 #include "client/chain/progress.h"
+#include "client/freshness.h"
 #include "client/relays/contact.h"
 #include "neighbours/chain.h"
 #include "wire/report.h"
@@ -22,7 +26,7 @@ class SelfReport {
  public:
   static constexpr Duration kMemory = 2 * wire::kReportPeriod + 2s;
 
-  SelfReport(Context& context, const Progress& progress, Instant now);
+  SelfReport(Context& context, const Progress& progress, const Freshness& freshness, Instant now);
   SelfReport(const SelfReport&) = delete;
 
   // A pool's own block counts from when it is submitted.
@@ -46,8 +50,11 @@ class SelfReport {
 
   Context& context_;
   const Progress& progress_;
+  const Freshness& freshness_;
   uint64_t tag_;
+  uint32_t leap_ds_;
   Instant started_;
+  Instant leaps_at_ = kNever;
   std::vector<std::pair<uint32_t, Instant>> blocks_;  // the oldest first
   std::map<wire::RelayId, Instant> reported_;
   Instant reported_detour_ = kLongAgo;
