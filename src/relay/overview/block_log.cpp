@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "wire/report.h"
-
 namespace tessera::overview {
 namespace {
 
@@ -22,14 +20,17 @@ bool add_passage(Block& block, const Passage& passage) {
   return true;
 }
 
-// False if the client has reported that block before, or may have.
-bool note(Client& client, uint32_t number) {
+// False if the client has reported that block before. One that is too old to be remembered is new
+// only when the client's `tip` passes it.
+bool note(Client& client, const Block& block, uint32_t tip) {
+  const uint32_t number = block.number;
   if (number > client.last_block) {
     const uint32_t ahead = number - std::exchange(client.last_block, number);
     client.blocks = ahead < kBlocksRemembered ? client.blocks << ahead : 0;
   }
   const uint32_t behind = client.last_block - number;
-  if (behind >= kBlocksRemembered || (client.blocks >> behind & 1) != 0) return false;
+  if (behind >= kBlocksRemembered) return client.height < block.height && block.height <= tip;
+  if ((client.blocks >> behind & 1) != 0) return false;
   client.blocks |= uint32_t{1} << behind;
   return true;
 }
@@ -103,33 +104,54 @@ void BlockLog::on_passage(const Block& block) {
   waits_.push_back({wire::short_name(block.hash), passage.held});
 }
 
-void BlockLog::on_held(Client& client, std::string_view pool, uint32_t block, Instant started,
-                       Instant held) {
-  Block* known = find(block);
-  if (known == nullptr || started > known->given()) return;
-  // A pool that had it before any relay is its miner, also if only neighbours offered it.
-  if (!pool.empty() && held < known->given() && known->pool.empty()) known->pool = pool;
-  if (!pool.empty() && known->pool == pool) {
-    // On a detour a pool can only guess how long a report takes, so the least lead counts.
-    known->submitted = std::max(known->submitted, held);
-    known->began = std::min(known->submitted,
-                            std::ranges::min(known->passages, {}, &Passage::offered).offered);
-  } else if (note(client, known->number) && held > known->counted_to) {
-    waits_.push_back({block, held, client.prefix});
+void BlockLog::on_report(Client& client, std::string_view pool, const wire::Report& report,
+                         Instant at) {
+  if (report.blocks.size() == report.blocks.capacity()) count_unlisted(client, report, at);
+  const Instant started = at - report.uptime_ds * 100ms;
+  for (const auto& [block, ago_ms] : report.blocks) {
+    Block* known = find(block);
+    if (known == nullptr || started > known->given()) continue;
+    const Instant held = at - ago_ms * 1ms;
+    // A pool that had it before any relay is its miner, also if only neighbours offered it.
+    if (!pool.empty() && held < known->given() && known->pool.empty()) known->pool = pool;
+    if (!pool.empty() && known->pool == pool) {
+      // On a detour a pool can only guess how long a report takes, so the least lead counts.
+      known->submitted = std::max(known->submitted, held);
+      known->began = std::min(known->submitted,
+                              std::ranges::min(known->passages, {}, &Passage::offered).offered);
+    } else if (note(client, *known, report.height) && held > known->counted_to) {
+      waits_.push_back({block, held, client.prefix});
+    }
+  }
+  client.height = std::max(client.height, report.height);
+}
+
+// A report is also full after a burst of blocks that all came in time.
+void BlockLog::count_unlisted(Client& client, const wire::Report& report, Instant at) {
+  const Instant held = at - report.blocks.front().ago_ms * 1ms;
+  const auto is_late = [&](const Block& block) { return held - block.given() > kClientDeadline; };
+  const Block* first = find(report.blocks.front().block);
+  if (first == nullptr || !is_late(*first) || report.height <= client.height) return;
+  for (Block& block : history_.blocks) {
+    if (block.height <= client.height || block.height > report.height ||
+        block.given() < client.first || !is_late(block) || held <= block.counted_to)
+      continue;
+    const uint32_t name = wire::short_name(block.hash);
+    if (std::ranges::count(report.blocks, name, &wire::Report::Held::block) == 0 &&
+        note(client, block, report.height))
+      count(block, {name, held, client.prefix});
   }
 }
 
-void BlockLog::count(const Wait& wait) {
-  Block* block = find(wait.block);
-  if (block == nullptr) return;
-  const Duration waited = wait.until - block->given();
+void BlockLog::count(Block& block, const Wait& wait) {
+  const Duration waited = wait.until - block.given();
   (wait.client ? totals_.clients : totals_.relays).add(waited);
   if (!wait.client) return;
-  if (block->delays.bins.empty()) block->base = block->began;
-  block->delays.add(wait.until - block->base);
+  if (block.delays.bins.empty()) block.base = block.began;
+  block.delays.add(wait.until - block.base);
   if (waited <= kClientDeadline) return;
-  ++block->late_clients;
-  add_late(block->late, *wait.client, wait.until - block->base);
+  ++block.late_clients;
+  add_late(block.late, *wait.client, wait.until - block.base);
 }
 
 bool BlockLog::is_overdue(const Client& client) const {
@@ -167,7 +189,7 @@ void BlockLog::sum_oldest() {
 void BlockLog::advance(Instant now) {
   std::erase_if(waits_, [&](const Wait& wait) {
     if (now < wait.until + kNewsTime) return false;
-    count(wait);
+    if (Block* block = find(wait.block)) count(*block, wait);
     return true;
   });
   while (history_.blocks.size() > kRecent ||

@@ -1,7 +1,8 @@
 // How each block fared at the relays and the clients, and which pool it came from.
 //
 // Only a block that some relay has validated is entered. Each client counts once for each block,
-// and only for one that came while it was running.
+// and only for one that came while it was running. After a long cut it gets more blocks than a
+// report can list, so the others that its tip has passed count with the first in the list.
 //
 // The last kRecent blocks are kept whole. Older ones are summed by the hour for 30 days, and only
 // each hour's slowest stay whole. With eight relays that is 3 MB, or 12 MB if every block is late
@@ -12,6 +13,7 @@
 #include <map>
 
 #include "overview/record.h"
+#include "wire/report.h"
 #include "wire/roster.h"
 
 namespace tessera::overview {
@@ -43,10 +45,8 @@ class BlockLog {
 
   // `block` has one passage, and nothing of clients.
   void on_passage(const Block& block);
-  // That client, which has run since `started`, came to hold the block at `held`. `pool` is empty
-  // for a node.
-  void on_held(Client& client, std::string_view pool, uint32_t block, Instant started,
-               Instant held);
+  // Takes the report's blocks and its height. `pool` is empty for a node.
+  void on_report(Client& client, std::string_view pool, const wire::Report& report, Instant at);
   void advance(Instant now);
   void merge(const History& history, Instant made);
 
@@ -71,7 +71,8 @@ class BlockLog {
 
   Block* find(uint32_t short_name);
   void add(Block block);
-  void count(const Wait& wait);
+  void count(Block& block, const Wait& wait);
+  void count_unlisted(Client& client, const wire::Report& report, Instant at);
   void sum_oldest();
 
   History history_;

@@ -122,7 +122,6 @@ Client* Census::on_sighting(const Sighting& sighting, std::string_view pool, uin
   if (is_old(report)) return client;
 
   client->uptime_ds = report.uptime_ds;
-  client->height = report.height;
   client->route = static_cast<Route>(report.route);
   client->heard = std::max(client->heard, at);
   if (direct) {

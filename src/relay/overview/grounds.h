@@ -11,8 +11,9 @@
 //    without the AS that has most. Beside such pools, a few at the same time are enough.
 //    Those that fell silent before the first quarter did are churn.
 //
-// So whatever one AS does with clients of its own, it neither gives grounds for a silent client
-// elsewhere nor takes them away.
+// So whatever one AS does with clients of its own, it neither begins an incident elsewhere nor
+// takes away the grounds for one. It can only make a true loss look wide, so that the clients which
+// crashed at about that time are named too.
 #pragma once
 
 #include "overview/census.h"

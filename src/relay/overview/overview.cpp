@@ -61,9 +61,7 @@ bool Overview::take(const Sighting& sighting, wire::RelayId witness, Instant at)
     ++uncounted_;
     return false;
   }
-  const Instant started = at - sighting.report.uptime_ds * 100ms;
-  for (const wire::Report::Held& held : sighting.report.blocks)
-    blocks_.on_held(*client, pool, held.block, started, at - held.ago_ms * 1ms);
+  blocks_.on_report(*client, pool, sighting.report, at);
   return true;
 }
 

@@ -62,6 +62,30 @@ TEST_F(Blocks, AClientThatNeverGetsItIsLateToo) {
   EXPECT_EQ(summary_of(*relays[2], now)["overdue_clients"], 1);
 }
 
+TEST_F(Blocks, AfterALongCutEachMissedBlockIsLateOnce) {
+  set_route(0, 50, std::nullopt);
+  std::vector<ledger::Hash> missed;
+  for (uint32_t height = 1; height <= 50; ++height) {
+    missed.push_back(ledger::sha256(bytes_of(height)));
+    relays[0]->on_passage(
+        {.hash = missed.back(), .height = height, .passages = {{0, now, now, now, now}}});
+    for (Member& other : members | std::views::drop(2)) other.height = height;
+    run(10s);
+  }
+  const auto catch_up = [&](Member& member, uint32_t from, uint32_t to) {
+    for (uint32_t i = from; i < to; ++i) member.blocks.emplace_back(missed[i], now);
+    member.height = to;
+    member.route = Said::relay;
+    run(20s);
+  };
+  catch_up(members[0], 18, 50);  // It has room only for the last 32.
+  members[1].blocks.emplace_back(missed.back(), now);
+  catch_up(members[1], 0, 25);
+  catch_up(members[1], 25, 50);
+  for (const Block& block : record(2).history.blocks)
+    EXPECT_EQ(block.late_clients, 2) << "at height " << block.height;
+}
+
 TEST_F(Blocks, ALateRelayCountsAgainstP1) {
   const auto slow = std::move(relays[3]);
   const ledger::Hash hash = mine("");
