@@ -246,6 +246,23 @@ TEST_F(SignedRoster, AnUnsignedRemovalLastsUntilTheExportedRosterIsSigned) {
   EXPECT_TRUE(admits_only_the_new_pool(0) && admits_only_the_new_pool(1));
 }
 
+TEST_F(SignedRoster, APrintedRosterKeepsTheServersOfItsFile) {
+  ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
+  const std::string server = "\n[[server]]\naddress = \"tcp://[::1]:8405\"\n";
+  write_file(files_.roster_file(), bytes_of_text(read_text(files_.roster_file()) + server));
+  ASSERT_THAT(operate("reload", 0), Succeeds());
+  const Finished exported =
+      run({"tessera-relay", "roster", "export", "--config", files_.relay_file(0)});
+  EXPECT_THAT(exported.out, testing::HasSubstr(server));
+  EXPECT_THAT(edit_roster("unsigned", {}).out, testing::HasSubstr(server));
+
+  write_file(files_.roster_file(), bytes_of_text(exported.out));
+  edit("add-pool", {"--pool", "new", "--key", keygen("new-pool")});
+  sign("a");
+  EXPECT_THAT(operate("reload", 0), Exits(0, "Serial 2 is signed"));
+  EXPECT_THAT(read_text(files_.roster_file()), testing::HasSubstr(server));
+}
+
 TEST_F(SignedRoster, AfterANewStartTheStatusShowsWhoStillHasTheOldRoster) {
   ASSERT_NO_FATAL_FAILURE(bring_up_signed(2));
   const fs::path own = copy_of_roster("own.toml");

@@ -25,4 +25,11 @@ RosterFile load_roster_file(const std::filesystem::path& file) {
   return {std::move(roster), read_servers(Table::parse(text, file))};
 }
 
+std::string to_text(const wire::Roster& roster, const std::vector<wire::HostPort>& servers) {
+  std::string text = to_text(roster);
+  for (const wire::HostPort& server : servers)
+    text += fmt::format("\n[[server]]\naddress = \"{}\"\n", server.url());
+  return text;
+}
+
 }  // namespace tessera::config

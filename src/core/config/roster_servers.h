@@ -19,5 +19,6 @@ struct RosterFile {
 };
 // As load_roster(). The file is read once, since it may be a pipe.
 RosterFile load_roster_file(const std::filesystem::path& file);
+std::string to_text(const wire::Roster& roster, const std::vector<wire::HostPort>& servers);
 
 }  // namespace tessera::config

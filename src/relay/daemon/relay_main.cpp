@@ -7,6 +7,7 @@
 #include "config/roster_diff.h"
 #include "config/roster_editor.h"
 #include "config/roster_file.h"
+#include "config/roster_servers.h"
 #include "config/roster_signing.h"
 #include "daemon/commands.h"
 #include "daemon/overview_commands.h"
@@ -272,7 +273,8 @@ void add_signing_commands(CLI::App& roster, Arguments& args) {
   sign->add_option("--key-file", args.key_file, "A signer's secret key")->required();
   sign->add_flag("--dry-run", args.dry_run, "Only show it");
   command("unsigned", "Print the roster without signers and editions, to start again", [&] {
-    fmt::print("{}", config::to_text(config::without_signing(*config::load_roster(args.file))));
+    const auto [listed, servers] = config::load_roster_file(args.file);
+    fmt::print("{}", config::to_text(config::without_signing(*listed), servers));
   });
   add_relay_command(roster, args, "export", "Print the roster that a running relay has in force",
                     [&] { return export_roster(args.config); });

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "config/roster_file.h"
+#include "config/roster_servers.h"
 #include "daemon/change_log.h"
 #include "daemon/edition_search.h"
 #include "daemon/feed_server.h"
@@ -365,7 +366,9 @@ class SlowDaemon {
 
   void export_roster(const Reply& reply) const {
     if (config_.awaits_key()) return reply({400, config_.awaits_key_because});
-    reply({.body = config::to_text(*config_.roster)});
+    const auto own =
+        config::Table::parse(config_.sources.at(config_.roster_file), config_.roster_file);
+    reply({.body = config::to_text(*config_.roster, config::read_servers(own))});
   }
 
   // The supervisor decides.
