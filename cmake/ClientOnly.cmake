@@ -23,7 +23,12 @@ set(common algorithm chrono cmath deque filesystem functional list map memory mu
 tessera_share_headers(base config ledger net wire HEADERS ${common})
 # Only headers of other namespaces, so that no source finds a name twice.
 list(APPEND common ledger/block.h wire/channel.h wire/messages.h wire/statements.h)
-tessera_share_headers(transfer client neighbours notify runner tcp HEADERS ${common})
-tessera_share_headers(bridge HEADERS ${common} boost/asio/awaitable.hpp boost/asio/io_context.hpp
-  boost/asio/ip/tcp.hpp boost/asio/steady_timer.hpp nlohmann/json.hpp spdlog/spdlog.h)
-tessera_share_headers(client_cli HEADERS ${common} CLI/CLI.hpp nlohmann/json.hpp)
+tessera_share_headers(transfer tcp HEADERS ${common})
+tessera_share_headers(neighbours client notify runner HEADERS ${common} transfer/assembler.h
+  transfer/push/pieces.h transfer/tracking/tracker.h wire/carried.h wire/neighbour_messages.h)
+
+# A precompiled header still leaves each source to instantiate the templates of Asio, CLI11 and the
+# JSON library. So the sources of each of these folders are compiled as one, and must not give one
+# private name two meanings.
+set_target_properties(tessera_bridge tessera_client_cli tessera_monitor tessera_rpc
+  PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)

@@ -25,7 +25,7 @@ using Stream = boost::beast::basic_stream<asio::generic::stream_protocol>;
 
 constexpr unsigned kHttp11 = 11;
 // Also the most of what is not body: the parser throws at a field of 64 KiB.
-constexpr size_t kReadBytes = 60'000;
+constexpr size_t kBufferBytes = 60'000;
 
 // With this a host says that it has closed an idle connection.
 constexpr unsigned kRequestTimeout = 408;
@@ -57,8 +57,8 @@ asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host,
   const int on = 1;
   setsockopt(stream.socket().native_handle(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 
-  boost::beast::flat_buffer buffer(kReadBytes);
-  buffer.reserve(kReadBytes);  // Beast reads no more at a time than there is room for.
+  boost::beast::flat_buffer buffer(kBufferBytes);
+  buffer.reserve(kBufferBytes);  // Beast reads no more at a time than there is room for.
   http::response_parser<http::string_body> parser;
   parser.body_limit(most_bytes);
   co_await http::async_read(stream, buffer, parser, use_awaitable);

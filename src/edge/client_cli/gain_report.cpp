@@ -8,7 +8,7 @@ namespace {
 using bridge::Gain;
 using Json = nlohmann::ordered_json;
 
-double in_ms(Duration time) { return static_cast<double>(time / 1us) / 1000; }
+double ms_of(Duration time) { return static_cast<double>(time / 1us) / 1000; }
 
 // Miners work on an old tip for as long as they lack the new one, so a block's gain over the
 // chain's interval is the share of their work that it saves.
@@ -19,7 +19,7 @@ Json sum_times(const std::vector<Gain>& gains, std::optional<Duration> Gain::* f
   for (const Gain& gain : gains) {
     const std::optional<Duration>& time = gain.*field;
     if (!time) continue;
-    sum += times.emplace_back(in_ms(*time));
+    sum += times.emplace_back(ms_of(*time));
     if (gain.interval_s > 0) percent += 100 * to_seconds(*time) / gain.interval_s;
   }
   std::ranges::sort(times);
@@ -72,7 +72,7 @@ std::string describe_gains(const Json& sums) {
 
 std::string to_csv(const std::vector<Gain>& gains) {
   const auto ms = [](const std::optional<Duration>& time) {
-    return time ? fmt::format("{:.1f}", in_ms(*time)) : "";
+    return time ? fmt::format("{:.1f}", ms_of(*time)) : "";
   };
   std::string text = "time_ms,height,hash,first,peer_lead_ms,instant_lead_ms\n";
   for (const Gain& gain : gains) {
