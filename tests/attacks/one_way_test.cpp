@@ -1,7 +1,6 @@
 // Clients whose datagrams reach only a neighbour, and which hear only the relays. The checker owes
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
-#include "support/known_bug.h"
 #include "wire/carried.h"
 #include "wire/report.h"
 
@@ -46,7 +45,7 @@ TEST_F(OneWay, TwoSuchPathsMakeAPath) {
 }
 
 TEST_F(OneWay, TheRelaysShowWhoIsCutOffForAsLongAsItLasts) {
-  const auto most = [&](size_t slowpath::Report::* count) {
+  const auto most = [&](size_t slowpath::Report::*count) {
     size_t found = 0;
     for (const RelayHost& relay : world.relays) found = std::max(found, relay.report().*count);
     return found;
@@ -337,7 +336,37 @@ TEST_P(OneWayInMany, IsFoundBehindCarriersThatHaveOtherRelays) {
   world.run_for(wire::kSubscriptionLife);
   at_first.lift();
   world.run_for(3s);
-  known_bug("deadline-49", [&] { EXPECT_TRUE(a_block_is_in_time()); });
+  EXPECT_TRUE(a_block_is_in_time());
+}
+
+// Each of the first two servers on the way has a single neighbour that leads on.
+TEST_P(OneWayInMany, IsFoundThroughThreeCarriersAsItOpens) {
+  ASSERT_TRUE(world.run_until(
+      [&] { return servers[10]->knows(*servers[11]) && servers[11]->knows(gateway()); }, 1min));
+  const Hosts first = only(servers[10]->host());
+  const Hosts second = only(servers[11]->host());
+  const Hosts last = only(gateway().host());
+  const auto attack =
+      apply({cut(victim, ~first), cut(~heard, victim), cut(world.client_hosts() & ~last, heard),
+             cut(world.client_hosts() & ~second, last)});
+  auto at_first = apply({cut(last, heard)});
+  world.run_for(2min);
+  at_first.lift();
+  world.run_for(3s);
+  EXPECT_TRUE(a_block_is_in_time());
+}
+
+TEST_P(OneWayInMany, IsFoundAgainWhenItsLastCarrierDies) {
+  const Hosts last = only(gateway().host()) | only(servers[10]->host());
+  const auto few = apply({cut(world.client_hosts() & ~last, heard)});
+  auto at_first = apply({cut(only(servers[10]->host()), heard)});
+  world.run_for(5s);
+  const auto attack = apply({cut(victim, relays() | last), cut(~heard, victim)});
+  world.run_for(wire::kSubscriptionLife);
+  at_first.lift();
+  world.run_for(5s);
+  gateway().stop();
+  EXPECT_TRUE(a_block_is_in_time());
 }
 INSTANTIATE_TEST_SUITE_P(AtAnyPlace, OneWayInMany, testing::Values(0, 2, 4));
 

@@ -236,25 +236,10 @@ void NeighbourSide::ask_at_leisure(const neighbours::RelayPath& path, uint64_t n
   contact.send_upkeep(wire::AskNeighbours{nonce}, now);
 }
 
-// A relay that is not heard may still be reached, so with no better way it is sent to anyway.
-std::optional<neighbours::Hop> NeighbourSide::hop_toward(wire::RelayId relay, bool ipv4,
-                                                         Instant now) const {
-  if (index_of(relay) == parts_.contacts.size()) return std::nullopt;
-  const Contact& contact = parts_.contacts[index_of(relay)];
-  const auto cost = [&](const transfer::SourcePtr& source) {
-    return std::tuple(is_ipv4(source->channel.path.remote) != ipv4, !source->usable,
-                      source.get() != contact.best_source(now));
-  };
-  const auto best = std::ranges::min_element(contact.sources(), {}, cost);
-  const bool has_address = best != contact.sources().end() && !std::get<0>(cost(*best));
-  const Neighbour* guide = neighbours_.chain().guide();
-  if (has_address && (*best)->usable && (guide == nullptr || !(*best)->path.seems_dead())) {
-    const std::optional<wire::Path> carrier = contact.carrier_of(**best);
-    return neighbours::Hop{carrier.value_or((*best)->channel.path), !carrier};
-  }
-  if (guide != nullptr) return neighbours::Hop{guide->source->channel.path};
-  if (!has_address) return std::nullopt;
-  return neighbours::Hop{(*best)->channel.path, true};
+std::optional<neighbours::Hop> NeighbourSide::hop_toward(const wire::CarriedHead& head,
+                                                         const wire::Endpoint& sender,
+                                                         Instant now) {
+  return next_hops_.toward(head, sender, now);
 }
 
 std::vector<wire::Path> NeighbourSide::neighbour_paths() const {

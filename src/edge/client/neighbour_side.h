@@ -5,6 +5,7 @@
 #include "client/chain/progress.h"
 #include "client/freshness.h"
 #include "client/lane_side.h"
+#include "client/next_hops.h"
 #include "client/roster_watch.h"
 #include "client/submit/submitter.h"
 #include "neighbours/neighbours.h"
@@ -30,7 +31,7 @@ class NeighbourSide final : neighbours::Host {
     Submitter& submitter;
     RosterWatch& roster_watch;
     LaneSide& lanes;
-    Instant& review_at;  // of the client's status
+    Instant& review_at;  // of the client's polls and status
   };
 
   NeighbourSide(const Parts& parts, Instant now);
@@ -87,8 +88,9 @@ class NeighbourSide final : neighbours::Host {
 
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
   void ask_at_leisure(const neighbours::RelayPath& path, uint64_t nonce, Instant now) override;
-  std::optional<neighbours::Hop> hop_toward(wire::RelayId relay, bool ipv4,
-                                            Instant now) const override;
+  std::optional<neighbours::Hop> hop_toward(const wire::CarriedHead& head,
+                                            const wire::Endpoint& sender, Instant now) override;
+  wire::Ways ways() const override { return next_hops_.ways(); }
   std::vector<wire::Path> neighbour_paths() const override;
   Instant direct_until() const override;
   bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
@@ -111,6 +113,7 @@ class NeighbourSide final : neighbours::Host {
   Parts parts_;
   std::vector<wire::Endpoint> locals_;  // without the serving port
   neighbours::Neighbours neighbours_;
+  NextHops next_hops_{parts_.contacts, neighbours_, parts_.review_at};
   std::vector<std::shared_ptr<NeighbourTaker>> takers_;
   std::map<wire::RelayId, ledger::Work> forwarded_work_;
   Instant loser_sought_since_ = kNever;        // with no relay in reach, and no block coming

@@ -78,8 +78,7 @@ std::optional<Hop> Carrier::next_hop(const wire::Path& from, const wire::Carried
   const auto leads_back = [&](const wire::Path& path) {
     return std::ranges::equal(path.remote.address, from.remote.address);
   };
-  const std::optional<Hop> usual =
-      setup_.host.hop_toward(carried.head.way.relay, is_ipv4(carried.head.from), now);
+  const std::optional<Hop> usual = setup_.host.hop_toward(carried.head, from.remote, now);
   if (!usual) return std::nullopt;
   if (carried.sidestep == 0)
     return usual->is_relay || !leads_back(usual->path) ? usual : std::nullopt;

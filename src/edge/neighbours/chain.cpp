@@ -41,10 +41,11 @@ transfer::AttestationBatch& Chain::waiting() {
   return *waiting_;
 }
 
-void Chain::on_ask(const wire::Channel& asker, const wire::AskAttestation& ask,
-                   double port_bytes_per_s, Instant now) {
+void Chain::on_ask(wire::Channel asker, const wire::AskAttestation& ask, double port_bytes_per_s,
+                   Instant now) {
   const double answers = port_bytes_per_s / 2 * to_seconds(kLeastGap) / kAnswerBytes;
   places_ = static_cast<size_t>(std::clamp(answers, kLeastPlaces, kMostPlaces));
+  asker.pass = setup_.host.ways().bits;
   waiting().add(asker, ask.nonce, now);
 }
 

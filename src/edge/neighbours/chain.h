@@ -33,7 +33,7 @@ class Chain {
       : setup_(setup), neighbourhood_(neighbourhood) {}
 
   // It answers as many askers as half of the port's cap allows, so asking needs no other ration.
-  void on_ask(const wire::Channel& asker, const wire::AskAttestation& ask, double port_bytes_per_s,
+  void on_ask(wire::Channel asker, const wire::AskAttestation& ask, double port_bytes_per_s,
               Instant now);
   // `from` is null for a relay. Returns the attestation, if it is valid and news.
   std::optional<wire::Attestation> on_attested(Neighbour* from, const wire::Attested& attested,

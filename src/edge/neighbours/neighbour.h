@@ -67,6 +67,8 @@ class Neighbour {
   Instant attested = kLongAgo;            // when it last passed on an attestation
   std::optional<wire::RelayId> attester;  // of that
   ledger::Work told_work{};               // the most in the announcements that it has passed on
+  wire::Ways ways{};
+  Instant ways_told = kLongAgo;
   bool told_of_unnamed_sides = false;
   bool close = false;  // It is among the few that are watched in any case.
 

@@ -184,6 +184,7 @@ Instant Neighbourhood::advance(const std::function<wire::Watch()>& terms, Instan
   for (const auto& member : members_) {
     if (now >= member->poll_at()) {
       const bool answered = member->answers();
+      member->source->channel.pass = needs_.serves ? wire::kWantsWays : 0;
       member->poll(watch ? *watch : watch.emplace(terms()), now);
       if (answered && (!member->answers() || member->source->path.misses() > 1)) choose_watched();
     }

@@ -51,6 +51,11 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
 bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed, Instant now) {
   // It is back, or only the polls were lost. Nothing is asked of it until one is answered.
   if (neighbour.given_up()) neighbourhood_.poll_within(neighbour, kChasePeriod);
+  if (const wire::Type type = sealed.type();
+      type == wire::Type::watching || type == wire::Type::have || type == wire::Type::attested) {
+    neighbour.ways = {sealed.envelope.pass};
+    neighbour.ways_told = now;
+  }
   return wire::dispatch(
       sealed,
       [&](const wire::Have& have) {
@@ -225,7 +230,10 @@ void Neighbours::review_family(uint64_t turn, Instant now) {
 void Neighbours::review(uint64_t turn, Instant now) {
   if (setup_.pool && finds_ && !family_chosen_) review_family(turn, now);
   if (finds_) finder_.review(turn, now);
-  if (server_) server_->enlister.review(turn, now);
+  if (server_) {
+    server_->enlister.review(turn, now);
+    server_->watchers.review(turn, now);
+  }
   neighbourhood_.review(turn);
   // Attestations show that any other Have has been lost.
   if (Neighbour* guide = chain_.guide(); guide != nullptr && news_.awaits_any(now))

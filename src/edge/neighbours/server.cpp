@@ -80,7 +80,9 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         backorders.on_requested(request.block);
         requests.on_request(channel, request, now);
       },
-      [&](const wire::Watch& watch) { watchers.on_watch(channel, watch, now); },
+      [&](const wire::Watch& watch) {
+        watchers.on_watch(channel, watch, sealed.envelope.pass == wire::kWantsWays, now);
+      },
       [&](const wire::HoldLanes& hold) { pusher.on_hold(channel, hold, now); },
       [&](const wire::AskStripe& ask) {
         if (ask.lost > 0)

@@ -6,6 +6,7 @@
 #include "wire/checkpoint.h"
 #include "wire/entropy.h"
 #include "wire/neighbour_messages.h"
+#include "wire/ways.h"
 
 namespace tessera::neighbours {
 
@@ -48,7 +49,9 @@ class Host {
     path.source->channel.send(wire::AskNeighbours{nonce});
   }
   // Toward that relay's addresses of this family. Nothing if the roster has none.
-  virtual std::optional<Hop> hop_toward(wire::RelayId relay, bool ipv4, Instant now) const = 0;
+  virtual std::optional<Hop> hop_toward(const wire::CarriedHead& head, const wire::Endpoint& sender,
+                                        Instant now) = 0;
+  virtual wire::Ways ways() const = 0;
   // The neighbours that answer.
   virtual std::vector<wire::Path> neighbour_paths() const = 0;
   // From then on, unless it answers again, no relay that hears half of the roster is in reach.

@@ -17,6 +17,9 @@ constexpr Duration kLateness = 500ms;
 // A path that returns leaves the block 4 s of its 5. By the end the watcher has polled.
 constexpr Duration kRepeatGap = 1s;
 constexpr Duration kRepeatedFor = wire::kWatchLife / 3;
+// A lost way fades through every nearness, at all servers. To tell each step cost 35 sends for each
+// client in a hijack, and meanwhile a Have may do it for nothing.
+constexpr uint64_t kReviewsPerLesserChange = 5;
 
 }  // namespace
 
@@ -112,8 +115,11 @@ wire::Have Watchers::have_of(const Item& item, uint64_t lot) const {
           .announcement = item.words[lot % item.words.size()].announcement};
 }
 
-void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now) {
+void Watchers::on_watch(wire::Channel& channel, const wire::Watch& watch, bool wants_ways,
+                        Instant now) {
+  channel.pass = setup_.host.ways().bits;
   Watcher* watcher = subscribe(channel, watch, now);
+  if (watcher != nullptr) watcher->wants_ways = wants_ways;
   channel.send(wire::Watching{watch.nonce});
   // A new client owes all blocks from the first tip that it hears of. A relay that has stopped
   // leaves its last word here.
@@ -152,9 +158,20 @@ void Watchers::on_noted(const wire::Path& path, const wire::Noted& noted) {
   }
 }
 
-void Watchers::tell(Watcher& watcher, const wire::Have& have, Instant now) {
+void Watchers::tell(Watcher& watcher, const auto& message, Instant now) {
+  watcher.channel.pass = ways_.bits;
   if (now < watcher.expires)
-    port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(have); });
+    port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(message); });
+}
+
+void Watchers::review(uint64_t turn, Instant now) {
+  ways_ = setup_.host.ways();
+  port_.set_time(now);
+  for (Watcher& watcher : watchers_) {
+    if (watcher.wants_ways && watcher.channel.pass != ways_.bits &&
+        (turn % kReviewsPerLesserChange == 0 || ways_.corrects({watcher.channel.pass})))
+      tell(watcher, wire::Watching{}, now);
+  }
 }
 
 // The time is the port's and not an item's, which a run of blocks would replace before it came.
@@ -170,6 +187,7 @@ Instant Watchers::follow_up(Instant now) {
     return std::min(late_wave_at_, repeats ? followed_up_ + kRepeatGap : kNever);
   };
   if (now < due()) return due();
+  ways_ = setup_.host.ways();
   for (Item& item : items_) {
     const bool first = std::exchange(item.has_rest, false);
     const bool again = is_repeated(item);
@@ -210,6 +228,7 @@ Instant Watchers::advance(Instant now) {
     if (!item.first_told) item.first_told = signer->relay;
     item.seconded |= signer->relay != item.first_told;
     if (misdescribes(item)) continue;
+    ways_ = setup_.host.ways();
     const wire::Have have = have_of(item, signer - item.words.begin());
     if (due == Told::whole && !only_seconds) {
       item.has_rest = true;

@@ -8,6 +8,8 @@
 //    datagrams. A word that has come here late does not wait again.
 // 4. While most relays have a block, a watcher also learns of it from its own relays or guide.
 //    Otherwise word of it is repeated, until the watcher has noted it or its next poll is due.
+// 5. All that it sends bears its Ways. A change does not wait for that: at the next review,
+//    the watchers who carry get a Watching that answers no poll.
 //
 // Watchers have Places, and what they are told is rationed like any reply.
 #pragma once
@@ -32,9 +34,10 @@ class Watchers {
   // It is validly signed. One that this client can see to be a lie is not passed on.
   void on_announcement(const wire::Announcement& announcement, ByteView signed_announcement,
                        bool late);
-  void on_watch(wire::Channel& channel, const wire::Watch& watch, Instant now);
+  void on_watch(wire::Channel& channel, const wire::Watch& watch, bool wants_ways, Instant now);
   void on_noted(const wire::Path& path, const wire::Noted& noted);
   Instant advance(Instant now);
+  void review(uint64_t turn, Instant now);
 
   // Whether a watcher's last poll had this nonce. Nobody off its path can know that.
   bool has_polled(const wire::Path& path, uint64_t nonce) const;
@@ -52,7 +55,8 @@ class Watchers {
     wire::Channel channel;
     Interest interest = Interest::none;
     Instant expires;
-    uint64_t nonce = 0;               // of its last poll
+    uint64_t nonce = 0;  // of its last poll
+    bool wants_ways = false;
     std::vector<uint64_t> unnoted{};  // marks of what it has been told since
     Instant told = kLongAgo;          // of the latest of them
   };
@@ -91,7 +95,7 @@ class Watchers {
   // `lot` chooses among its signers.
   wire::Have have_of(const Item& item, uint64_t lot) const;
   void await_note(Watcher& watcher, const Item& item, Instant now) const;
-  void tell(Watcher& watcher, const wire::Have& have, Instant now);
+  void tell(Watcher& watcher, const auto& message, Instant now);
   Instant follow_up(Instant now);
   static bool wants_news(Interest interest) {
     return interest >= Interest::news && interest != Interest::late;
@@ -106,6 +110,7 @@ class Watchers {
   const Requests& requests_;
   Places<Watcher> watchers_{kMostWatchers};
   std::vector<Item> items_;
+  wire::Ways ways_;
   Instant late_wave_at_ = kNever;
   Instant followed_up_ = kLongAgo;
   std::map<wire::RelayId, std::pair<ledger::Work, uint64_t>> latest_;  // its work and seq

@@ -10,7 +10,9 @@ namespace {
 
 struct NoClient : Host, transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MOCK_METHOD(std::vector<RelayPath>, relay_paths, (Instant), (const, override));
-  MOCK_METHOD(std::optional<Hop>, hop_toward, (wire::RelayId, bool, Instant), (const, override));
+  MOCK_METHOD(std::optional<Hop>, hop_toward,
+              (const wire::CarriedHead&, const wire::Endpoint&, Instant), (override));
+  MOCK_METHOD(wire::Ways, ways, (), (const, override));
   MOCK_METHOD(std::vector<wire::Path>, neighbour_paths, (), (const, override));
   MOCK_METHOD(Instant, direct_until, (), (const, override));
   MOCK_METHOD(bool, upload_stalled, (Instant), (const, override));
