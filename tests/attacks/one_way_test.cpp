@@ -2,6 +2,7 @@
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
 #include "wire/carried.h"
+#include "wire/dispatch.h"
 #include "wire/report.h"
 
 namespace tessera::sim {
@@ -45,7 +46,7 @@ TEST_F(OneWay, TwoSuchPathsMakeAPath) {
 }
 
 TEST_F(OneWay, TheRelaysShowWhoIsCutOffForAsLongAsItLasts) {
-  const auto most = [&](size_t slowpath::Report::*count) {
+  const auto most = [&](size_t slowpath::Report::* count) {
     size_t found = 0;
     for (const RelayHost& relay : world.relays) found = std::max(found, relay.report().*count);
     return found;
@@ -125,6 +126,41 @@ TEST_F(OneWay, AChainThatAnswersIsPreferred) {
   world.run_for(10s);
   EXPECT_EQ(node.client().route(), client::Route::neighbours);
   EXPECT_EQ(pool.client().route(), client::Route::neighbours);
+}
+
+// The relay's answers by way of its carrier are the quicker, so it has no guide.
+TEST_F(OneWay, APoolThatHasAChainTooReportsItself) {
+  world.run_for(5s);
+  const auto attack = apply({cut(stranded(), relays())});
+  world.run_for(10s);
+  std::set<wire::Report::Route> said;
+  const auto read = [&](Packet& packet) {
+    const auto carried = wire::Carried::split(packet.bytes);
+    if (const auto sealed = carried ? wire::Sealed::split(carried->rest) : std::nullopt)
+      wire::dispatch(*sealed, [&](const wire::Report& report) { said.insert(report.route); });
+    return true;
+  };
+  const auto watch = apply({{only(pool.host()), carrier(), Harm::none, read}});
+  world.run_for(wire::kReportPeriod);
+  EXPECT_THAT(said, testing::ElementsAre(wire::Report::Route::neighbours));
+}
+
+TEST_F(OneWay, NoOtherRouteIsToldAsTheLastIsLost) {
+  for (const Duration phase : {0ms, 300ms, 600ms}) {
+    world.run_for(5s);
+    const auto attack = apply({cut(stranded(), relays()), cut(carrier(), only(node.host()))});
+    world.run_for(25s + phase);
+    const auto deaf = apply({cut(~stranded(), stranded())});
+    std::set<std::optional<client::Route>> pools;
+    std::set<std::optional<client::Route>> nodes;
+    for (int i = 0; i < 160; ++i) {
+      pools.insert(pool.client().route());
+      nodes.insert(node.client().route());
+      world.run_for(50ms);
+    }
+    EXPECT_THAT(pools, testing::ElementsAre(client::Route::neighbours, client::Route::none));
+    EXPECT_THAT(nodes, testing::ElementsAre(client::Route::one_way, client::Route::none));
+  }
 }
 
 TEST_F(OneWay, ANodeLeavesItsCarrierOnceAChainAnswers) {

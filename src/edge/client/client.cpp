@@ -621,7 +621,8 @@ void Client::Impl::review_route(Instant now) {
   const Ways ways{.relay = hops == 0,
                   .neighbours = hops > 0 && !one_way && !tcp,
                   .one_way = one_way,
-                  .tcp = tcp};
+                  .tcp = tcp,
+                  .shown = neighbours_.last_answered()};
   if (route_watch_.update(ways, freshness_.status(), now)) {
     context_.listener.on_route(*route_watch_.route());
   }

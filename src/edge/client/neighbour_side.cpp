@@ -266,6 +266,12 @@ bool NeighbourSide::has_chain(Instant now) const {
   });
 }
 
+Instant NeighbourSide::last_answered() const {
+  Instant last = neighbours_.chain().attested();
+  for (const Contact& contact : parts_.contacts) last = std::max(last, contact.last_answered());
+  return last;
+}
+
 // A way that brings attestations may still bring no block, or take none.
 bool NeighbourSide::way_fails(Instant now) const {
   const bool has_guide = neighbours_.chain().guide() != nullptr;

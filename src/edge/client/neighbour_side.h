@@ -71,6 +71,8 @@ class NeighbourSide final : neighbours::Host {
   bool one_way() const;
   // A neighbour has lately passed on an attestation.
   bool has_chain(Instant now) const;
+  // When the last question was sent that a relay has answered, by any way.
+  Instant last_answered() const;
   // No relay has lately said that it misses another.
   bool mesh_is_whole(Instant now) const;
   // An attestation or a block is overdue, on its way down or up.

@@ -41,7 +41,9 @@ bool RouteWatch::update(const Ways& ways, std::optional<Status> status, Instant 
   if (best == Route::none && status.value_or(Status::fresh) == Status::fresh) return false;
   // At the start, a neighbour may merely be quicker than the relays.
   const bool at_once = told_ ? told_ == Route::none : best == Route::relay;
-  if (!at_once && now < differs_since_ + kSettling) return false;
+  const bool settled =
+      now >= differs_since_ + kSettling && (best == Route::none || ways.shown >= differs_since_);
+  if (!at_once && !settled) return false;
   told_ = best;
   differs_since_ = kNever;
   return true;

@@ -2,8 +2,9 @@
 //
 // A way works while it leads to a relay that hears half of the roster. A change is told once the
 // told way has not been the best for kSettling, so a lost poll, or a lucky one during a hijack,
-// tells nothing. A client that is fresh is never told `none`, and one that was told `none` hears of
-// any way at once. Nothing that the client does depends on what is told.
+// tells nothing. Ways that are lost together are missed one by one, so something must also have
+// been answered in that time. A client that is fresh is never told `none`, and one that was told
+// `none` hears of any way at once. Nothing that the client does depends on what is told.
 #pragma once
 
 #include <optional>
@@ -29,6 +30,7 @@ struct Ways {
   bool one_way = false;
   bool hidden = false;
   bool tcp = false;
+  Instant shown = kNever;  // when the last question was sent that any of them has answered
 };
 
 class RouteWatch {

@@ -68,12 +68,12 @@ void SelfReport::ride(const Contact& contact, transfer::Source& path, wire::Wait
   if (!riders.add(rider)) path.channel.send(rider);
 }
 
-bool SelfReport::send_one_way(const std::deque<Contact>& contacts, Instant now) const {
+bool SelfReport::send_one_way(Said route, const std::deque<Contact>& contacts, Instant now) const {
   size_t sent = 0;
   for (const Contact& contact : contacts) {
     transfer::Source* path = contact.best_source(now);
     if (path == nullptr || !contact.subscribed() || !contact.carrier_of(*path)) continue;
-    path->channel.send(report(Said::one_way, path->channel.session, path->path.rtt(), now));
+    path->channel.send(report(route, path->channel.session, path->path.rtt(), now));
     ++sent;
   }
   return sent > 0;
@@ -106,8 +106,11 @@ void SelfReport::review(std::optional<Route> route, const std::deque<Contact>& c
                         const neighbours::Chain& chain, Instant now) {
   if (freshness_.status() == Status::fresh) leaps_at_ = std::min(leaps_at_, now + kMemory);
   if (!context_.options.follow || now < reported_detour_ + period()) return;
-  if ((route == Route::one_way && send_one_way(contacts, now)) ||
-      (route == Route::neighbours && send_by_guide(Said::neighbours, contacts, chain, now)))
+  if (route != Route::one_way && route != Route::neighbours) return;
+  // A client with both kinds of way has no guide while its carriers are the quicker.
+  const Said said = route == Route::one_way ? Said::one_way : Said::neighbours;
+  if ((said == Said::neighbours && send_by_guide(said, contacts, chain, now)) ||
+      send_one_way(said, contacts, now))
     reported_detour_ = now;
 }
 

@@ -44,7 +44,8 @@ class SelfReport {
   // `rtt` is that of the way to the relay.
   wire::Report report(wire::Report::Route route, const wire::Session& session, Duration rtt,
                       Instant now) const;
-  bool send_one_way(const std::deque<Contact>& contacts, Instant now) const;
+  bool send_one_way(wire::Report::Route route, const std::deque<Contact>& contacts,
+                    Instant now) const;
   bool send_by_guide(wire::Report::Route route, const std::deque<Contact>& contacts,
                      const neighbours::Chain& chain, Instant now) const;
 

@@ -48,6 +48,8 @@ class Chain {
   wire::RelayId guides_relay() const { return guides_relay_; }
   // The serving clients on the way to a relay, while an attestation holds.
   std::optional<uint32_t> hops(Instant now) const;
+  // When the last request was sent that a relay which hears half of the roster has answered.
+  Instant attested() const { return attested_; }
   // A relay has lately attested that it does not hear all others.
   bool tells_of_a_split(Instant now) const { return now < split_ + wire::kWordLife; }
   // A search has had its time, and found nothing.
