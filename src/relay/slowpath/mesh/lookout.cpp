@@ -61,13 +61,15 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
   const wire::Endpoint& from = delivery.path.remote;
   const uint64_t socket = wire::siphash({}, bytes_of(from));
   if (!is_report) {
-    if (renews_without_reports(socket, carried, now)) {
+    // A client with several addresses may renew from one, and report from another.
+    if (!reported_.contains(sealed.envelope.id) && renews_without_reports(socket, carried, now)) {
       overview_.on_report({.tag = socket, .route = carried ? Route::one_way : Route::relay},
                           wire::network_of(from), pool, now);
     }
     return false;
   }
   return wire::dispatch(sealed, [&](wire::Report report) {
+    if (reported_.size() < overview::Census::kMostClients) reported_[sealed.envelope.id] = now;
     if (const auto found = renewals_.find(socket); found != renewals_.end()) {
       if (found->second.regular >= kRenewalsWithoutReport)
         overview_.on_report({.tag = socket, .route = Route::leaving}, wire::network_of(from), pool,
@@ -235,6 +237,7 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
                                             ? overview::kOverdue
                                             : overview::kSilence);
     });
+    erase_if(reported_, [&](const auto& each) { return now >= each.second + overview::kSilence; });
     if (!busy || now - kLoadMemory >= keep_at_) keep(now);
   }
   return std::min(due(), advance_fetch(now));

@@ -60,6 +60,7 @@ class Lookout {
   Instant ticked_ = kLongAgo;
 
   boost::unordered_flat_map<uint64_t, Renewals> renewals_;
+  boost::unordered_flat_map<uint64_t, Instant> reported_;  // when last, by session
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
 
