@@ -53,4 +53,5 @@ expect_delivery("after the drain")
 
 site.revoke(1)
 expect("a refusal", lambda: "its key is not listed" in output("front-0") and not site.is_ready(1))
+expect("its reason", lambda: "[[front]]" in output("front-1"))
 verdict(not faults, "missing: " + (", ".join(faults) or "nothing"))

@@ -111,7 +111,10 @@ void FeedLink::on_failure() {
 void FeedLink::read(Instant now) {
   feed::Stream& raw = cipher_ ? sealed_.in : line->in;
   const ssize_t count = recv(socket_.get(), raw.room(kTurnBytes).data(), kTurnBytes, MSG_DONTWAIT);
-  if (count <= 0) return count == 0 ? close("the other end has closed it") : on_failure();
+  if (count < 0) return on_failure();
+  if (count == 0 && cipher_ && !proven_secret())
+    return close("the other end has closed it at once; check feed_key and the [[front]] key");
+  if (count == 0) return close("the other end has closed it");
   raw.add(count);
   heard_ = now;
   const Cipher::Fault fault = cipher_ ? cipher_->open(raw, line->in) : Cipher::Fault::none;

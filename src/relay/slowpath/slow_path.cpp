@@ -39,6 +39,11 @@ bool draws_many(Type type) {
   return std::ranges::count(kDrawMany, type) > 0;
 }
 
+// A block is sent by several ways at once, so some of its pieces always come when it is whole.
+std::string_view why_not_taken(Type type) {
+  return type == Type::upload ? "surplus" : "unexpected";
+}
+
 }  // namespace
 
 class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner, Quarantine::Owner {
@@ -343,7 +348,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
             receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
           },
           [&](const wire::Witness& witness) { resync_.on_witness(witness.announcement, now); });
-  return taken ? "" : "unexpected";
+  return taken ? "" : why_not_taken(sealed->type());
 }
 
 void SlowPath::Impl::from_fronts(Instant now) {
@@ -432,7 +437,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             if (detours_.is_new(detour)) count_drop(from_peer(detour.datagram, nullptr, now));
           },
           [&](const wire::LongDetour& detour) { detours_.pass_on(detour, peer, now); });
-  return taken ? "" : "unexpected";
+  return taken ? "" : why_not_taken(sealed->type());
 }
 
 Instant SlowPath::Impl::advance(Instant now, WallTime wall) {

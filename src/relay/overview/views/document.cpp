@@ -2,6 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include "fastpath/limits.h"
+#include "transfer/serve/pacer.h"
+
 namespace tessera::overview {
 namespace {
 
@@ -102,6 +105,13 @@ Section::Row row_of_front(const Json& front) {
           fmt::format("{:.1f}%", 100 * front["port_load"].get<double>())};
 }
 
+std::string load_of(const Json& relay) {
+  if (transfer::mbit_to_bytes_per_s(relay["port_mbit"]) >= fastpath::kUncappedBytesPerS)
+    return "uncapped";
+  return fmt::format("{:.1f}% of {} Mbit/s", 100 * relay["port_load"].get<double>(),
+                     relay["port_mbit"].dump());
+}
+
 Section::Row row_of(const Json& relay) {
   if (!relay["heard"]) return {relay["id"].dump(), "no news"};
   return {relay["id"].dump(),
@@ -112,8 +122,7 @@ Section::Row row_of(const Json& relay) {
           relay["peers_heard"].dump(),
           relay["nodes"].dump(),
           relay["pools"].dump(),
-          fmt::format("{:.1f}% of {} Mbit/s", 100 * relay["port_load"].get<double>(),
-                      relay["port_mbit"].dump()),
+          load_of(relay),
           time_of(1e3 * relay["uptime_s"].get<double>())};
 }
 
