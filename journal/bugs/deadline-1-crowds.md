@@ -30,5 +30,7 @@ about 100 on 32 cores, `crowd-first-large` held (4.7 s). `ambush-modest` missed 
 starves the youngest of an honest herd (`BusyPort.StarvesNobody`). Letting nodes with no choice go first was not built: a crowd would claim it against nodes that reach two relays.
 
 **At full size in virtual time** both ambushes hold: see [the runs](../many-clients.md#crowds-at-full-size).
+With seeds 7401 to 7403, `ambush-after-restart` took 3.9 s each time, and `ambush-modest` 3.5, 7.2 and 4.1 s. No node with only one relay was late.
+The one late node had [another cause](deadline-50-repeats-left-standing.md).
 
 **Tests.** `Crowds.NewcomersMakeNoAdmittedNodeLate` and `Serving.AJuniorWhoHasWaitedHalfASecondIsPassedByNoNewcomer`.

@@ -100,6 +100,19 @@ TEST_F(Downloading, ARequestLeavesALongQueueAndIsWithdrawn) {
   for (const Asked& each : asked) EXPECT_EQ(each.withdrawn, each.supplier == 0);
 }
 
+// Left standing, the repeats would put the client in debt, and so behind any crowd.
+TEST_F(Downloading, ARepeatThatHasCrossedAPromisedReplyIsWithdrawn) {
+  Supplier& relay = add_relay(Manner::honest, 20ms);
+  relay.rtt = 150ms;  // Its replies wait in the port.
+  run_for(20ms);
+  ASSERT_TRUE(download->on_status(
+      {asked.front().request.token, wire::RequestStatus::State::queued, 10}, now));
+  run_for(relay.rtt);
+  ASSERT_GT(counters.timeouts, 0U);
+  ASSERT_GE(download->bytes_received(), asked.front().bytes());
+  EXPECT_TRUE(asked.front().withdrawn);
+}
+
 // The budget then lets one datagram through now and then, which the next request needs.
 TEST_F(Downloading, ARequestThatWasNeverAcknowledgedIsWithdrawnOnlyWhileTheBudgetHasRoom) {
   struct Budget final : wire::Outbox {

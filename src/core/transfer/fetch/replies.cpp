@@ -216,8 +216,10 @@ void Download::end_flight(size_t index, Instant now) {
     feed.lost = 0;
     sole_.reset();
   }
-  // The last repeat crossed the reply, and would be served again.
-  if (flight.retry.times() > 1 && flight.train.first < flight.sent + source.path.rtt() / 2)
+  // The last repeat crossed the reply, and would be charged and served again. Behind a queue its
+  // own reply would have followed a promise.
+  if (flight.retry.times() > 1 && (flight.acknowledged < flight.sent ||
+                                   flight.train.first < flight.sent + source.path.rtt() / 2))
     feed.send({hash_, flight.token});
 }
 
