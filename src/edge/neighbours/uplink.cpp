@@ -19,9 +19,30 @@ constexpr double kLaterCut = 1.5;
 constexpr Duration kSearchGap = 1500ms;
 // A tenth of the usual stripe.
 constexpr uint32_t kMostInRepair = 16;
+// In datagrams: 100 ms of the 3 Mbit/s that a client needs.
+constexpr double kLeastQueue = 30;
+// What a poor line loses by itself.
+constexpr double kOpeningLoss = 0.05;
 constexpr wire::Network kAnyone = 0;
 
+// Returns how many datagrams of these the request asks for again.
+uint32_t take(transfer::RangeSet& sent, const wire::Request& request) {
+  const uint32_t before = sent.bytes();
+  for (const wire::Range& range : request.ranges) sent.remove(range);
+  return (before - sent.bytes() + wire::kPieceBytes / 2) / wire::kPieceBytes;
+}
+
 }  // namespace
+
+// Returns how many of them its queue surely had room for: none, if it may have been half full.
+uint32_t Uplink::fill_queue(wire::Network network, uint32_t datagrams, Instant now) {
+  const Instant began = now - cap_.time_for(size_t{datagrams} * transfer::kWireBytesPerDatagram);
+  const double room =
+      std::clamp<double>(kLeastQueue - 2 * queued_.of(network, began), 0, datagrams);
+  queued_.charge(network, std::clamp<double>(kLeastQueue - queued_.of(network, now), 0, datagrams),
+                 now);
+  return static_cast<uint32_t>(room);
+}
 
 Uplink::Repeats Uplink::take_repeats(const wire::Channel& asker, const wire::Request& request,
                                      Instant now) {
@@ -29,12 +50,12 @@ Uplink::Repeats Uplink::take_repeats(const wire::Channel& asker, const wire::Req
   Repeats repeats;
   for (Reply& reply : replies_) {
     if (!reply.precedes(asker, request)) continue;
-    const uint32_t before = reply.ranges.bytes();
-    for (const wire::Range& range : request.ranges) reply.ranges.remove(range);
-    const uint32_t datagrams =
-        (before - reply.ranges.bytes() + wire::kPieceBytes / 2) / wire::kPieceBytes;
+    const uint32_t datagrams = take(reply.ranges, request);
     repeats.all += datagrams;
     repeats.at_present_rate += reply.tests_rate ? datagrams : 0;
+    // A request that is only renewed may have crossed its reply.
+    if (request.token != reply.token)
+      openings_lost_.charge(kAnyone, take(reply.opening, request), now);
   }
   return repeats;
 }
@@ -58,12 +79,15 @@ void Uplink::on_request(const wire::Channel& asker,
   reply.tests_rate = rate_for(network, now).value_or(0) < 2 * cap_.rate();
   replies_.add(std::move(reply));
 
+  lost_since_cut_.charge(kAnyone, lost.at_present_rate, now);
+  if (openings_lost_.total(now) <= kOpeningLoss * openings_.total(now)) return;
   cap_.on_lost(lost.at_present_rate);
-  cut_if_heavy(kAnyone, lost.at_present_rate, now);
+  cut_if_heavy(now);
 }
 
 void Uplink::on_pushed(wire::Network network, uint32_t datagrams, Instant now) {
   sent_since_cut_.charge(network, datagrams, now);
+  fill_queue(network, datagrams, now);
 }
 
 void Uplink::on_push_lost(wire::Network network, uint32_t datagrams, Instant now) {
@@ -71,12 +95,12 @@ void Uplink::on_push_lost(wire::Network network, uint32_t datagrams, Instant now
   const double most = sent_since_cut_.of(network, now) - lost_since_cut_.of(network, now);
   // A first push overruns thin lines at the far end as well. Requests adapt to those, so only they
   // take the search further.
-  if (most > 0 && cap_.rate() > cap_.ceiling() / 2)
-    cut_if_heavy(network, std::min<double>(datagrams, most), now);
+  if (most <= 0 || cap_.rate() <= cap_.ceiling() / 2) return;
+  lost_since_cut_.charge(network, std::min<double>(datagrams, most), now);
+  cut_if_heavy(now);
 }
 
-void Uplink::cut_if_heavy(wire::Network network, double lost, Instant now) {
-  lost_since_cut_.charge(network, lost, now);
+void Uplink::cut_if_heavy(Instant now) {
   if (lost_since_cut_.total(now) <
       std::max(kLeastHeavyDatagrams, kHeavyLoss * sent_since_cut_.total(now))) {
     return;
@@ -104,7 +128,14 @@ void Uplink::on_sent(uint32_t datagrams, Instant now) {
   cap_.on_sent(datagrams);
   sent_since_cut_.charge(kAnyone, datagrams, now);
   for (Reply& reply : replies_) {
-    if (reply.ended == kNever && reply.standing.expired()) reply.ended = now;
+    if (reply.ended != kNever || !reply.standing.expired()) continue;
+    reply.ended = now;
+    const uint32_t opening = fill_queue(wire::network_of(reply.channel.path.remote),
+                                        transfer::count_datagrams(reply.ranges.ranges()), now);
+    transfer::RangeSet rest = reply.ranges;
+    for (const wire::Range& range : rest.take_front(opening * wire::kPieceBytes, SIZE_MAX))
+      reply.opening.add(range);
+    openings_.charge(kAnyone, opening, now);
   }
 }
 

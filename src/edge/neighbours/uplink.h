@@ -6,7 +6,9 @@
 //    is not asked for again, so its heavy loss is told as it is stopped.
 // 2. Light loss moves the rate by the rules of transfer::Port. Heavy loss cuts it deeply at
 //    once, and what left at a higher rate counts no further.
-// 3. The lower rate binds only networks that have themselves lost data in the last minutes. A slow
+// 3. An asker's own queue has room for the *opening* of a reply that follows a pause, and the
+//    port's full queue spares no part. So repeats move the rate only while openings are lost too.
+// 4. The lower rate binds only networks that have themselves lost data in the last minutes. A slow
 //    line soon makes that all of them. A stranger who feigns loss slows its own replies.
 //
 // journal/serving-port.md has the measurements.
@@ -48,6 +50,7 @@ class Uplink {
     transfer::RangeSet ranges;
     Instant ended = kNever;
     bool tests_rate = true;  // It leaves at the port's present rate.
+    transfer::RangeSet opening{};
 
     bool precedes(const wire::Channel& asker, const wire::Request& request) const {
       return ended != kNever && channel.path.remote == asker.path.remote &&
@@ -60,7 +63,8 @@ class Uplink {
     uint32_t at_present_rate = 0;
   };
 
-  void cut_if_heavy(wire::Network network, double lost, Instant now);
+  uint32_t fill_queue(wire::Network network, uint32_t datagrams, Instant now);
+  void cut_if_heavy(Instant now);
   Repeats take_repeats(const wire::Channel& asker, const wire::Request& request, Instant now);
 
   transfer::Port& cap_;
@@ -69,6 +73,9 @@ class Uplink {
   // All in datagrams.
   Usage asked_{10min};
   Usage lost_{10min};
+  Usage queued_{100ms};  // at the far end
+  Usage openings_{1s};
+  Usage openings_lost_{1s};
   Usage sent_since_cut_{1s};
   Usage lost_since_cut_{1s};
 };

@@ -196,7 +196,14 @@ void Download::end_flight(size_t index, Instant now) {
       source.wait > kAtOnce || overtaken ? flight.train.received : flight.datagrams;
   if (source.neighbour) {
     link.on_slowed_train(flight.train, expected, now);
-    if (const double rate = flight.train.rate(); rate > 0) source.path.on_rate(rate);
+    // A reply that came all at once has no spacing, but it was no slower than this.
+    const Duration took = std::max(now - flight.began - source.path.best_rtt(), kShortMargin);
+    const double least = flight.train.received * wire::kPieceBytes / to_seconds(took);
+    if (const double rate = flight.train.rate(); rate > 0) {
+      source.path.on_rate(rate);
+    } else if (!flight.pushed() && least > source.path.rate()) {
+      source.path.on_rate(least);
+    }
   } else {
     link.on_train_ended(flight.train, expected, now);
   }
