@@ -1,7 +1,5 @@
 #include "transfer/attestation_batch.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 namespace tessera::transfer {
 
 AttestationBatch::Share AttestationBatch::share_of(wire::Network network, size_t askers) const {
@@ -29,21 +27,29 @@ void AttestationBatch::add(const wire::Channel& asker, const wire::Nonce& nonce,
   if (most == 1) askers_.erase(fullest);
 }
 
-void AttestationBatch::adopt(const AttestationBatch& earlier, Instant now,
-                             const AttestationBatch* answered) {
+boost::unordered_flat_set<uint64_t> AttestationBatch::sessions() const {
   boost::unordered_flat_set<uint64_t> present;
-  const auto note = [&](const AttestationBatch& batch) {
-    for (const auto& [network, askers] : batch.askers_) {
-      for (const Asker& asker : askers) present.insert(asker.channel.session.secret.k0);
-    }
-  };
-  note(*this);
-  if (answered != nullptr) note(*answered);
+  for (const auto& [network, askers] : askers_) {
+    for (const Asker& asker : askers) present.insert(asker.channel.session.secret.k0);
+  }
+  return present;
+}
+
+void AttestationBatch::adopt(const AttestationBatch& earlier, Instant now) {
+  auto present = sessions();
   for (const auto& [network, askers] : earlier.askers_) {
-    for (const auto& [channel, nonce, asked] : askers) {
-      if (now < asked + wire::kWordLife && present.insert(channel.session.secret.k0).second)
+    for (const auto& [channel, nonce, asked, waits] : askers) {
+      if (waits && now < asked + wire::kWordLife &&
+          present.insert(channel.session.secret.k0).second)
         add(channel, nonce, asked);
     }
+  }
+}
+
+void AttestationBatch::leave_to(const AttestationBatch& later) {
+  const auto answered = later.sessions();
+  for (auto& [network, askers] : askers_) {
+    for (Asker& asker : askers) asker.waits &= !answered.contains(asker.channel.session.secret.k0);
   }
 }
 
@@ -65,6 +71,7 @@ void AttestationBatch::answer(ByteView signed_attestation, const wire::Branch& a
   for (size_t group = 0; auto& [network, askers] : askers_) {
     const std::optional<wire::Branch> shared = top_->branch(group, above);
     for (size_t i = 0; shared && i < askers.size(); ++i) {
+      if (!askers[i].waits) continue;
       if (const std::optional<wire::Branch> branch = trees_[group].branch(i, *shared))
         askers[i].channel.send(wire::Attested{askers[i].nonce, hops, *branch, signed_attestation});
     }

@@ -7,6 +7,7 @@
 //   - The branch. Each network has a tree of its own, so its askers lengthen only their own.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
@@ -24,10 +25,10 @@ class AttestationBatch {
   size_t size() const { return size_; }
   // Only before close().
   void add(const wire::Channel& asker, const wire::Nonce& nonce, Instant now);
-  // Adds those of `earlier` that are neither here nor in `answered`, while an answer is still of
-  // use to them.
-  void adopt(const AttestationBatch& earlier, Instant now,
-             const AttestationBatch* answered = nullptr);
+  // Adds those of `earlier` that are not here, while an answer is still of use to them.
+  void adopt(const AttestationBatch& earlier, Instant now);
+  // Those who are in `later` too have had a newer answer, and need none for this batch.
+  void leave_to(const AttestationBatch& later);
 
   // Returns the root.
   const wire::Nonce& close();
@@ -40,9 +41,11 @@ class AttestationBatch {
     wire::Channel channel;
     wire::Nonce nonce;
     Instant asked;
+    bool waits = true;
   };
   using Share = std::tuple<size_t, uint64_t, wire::Network>;  // its askers, and its lot
 
+  boost::unordered_flat_set<uint64_t> sessions() const;
   Share share_of(wire::Network network, size_t askers) const;
   void resize_share(wire::Network network, size_t from, size_t to);
 

@@ -96,7 +96,9 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
   settled_ = request->sent;
   const size_t before = waiting().size();
   for (auto earlier = std::make_reverse_iterator(request); earlier != requests_.rend(); ++earlier) {
-    if (earlier->sent >= unanswered_) waiting().adopt(earlier->batch, arrived, &request->batch);
+    if (earlier->sent < unanswered_) break;
+    earlier->batch.leave_to(request->batch);
+    waiting().adopt(earlier->batch, arrived);
   }
   if (waiting().size() > before) carried_ = arrived;
   unanswered_ = std::next(request) != requests_.end() ? std::next(request)->sent : kNever;
