@@ -545,7 +545,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{
       .alone = std::ranges::none_of(contacts_, &Contact::serves),
-      .submitting = !submitter_.idle(),
+      .submitting = submitter_.has_own(),
       .last_chance = last_chance,
       .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,
       .has_a_way = neighbours_.hops(now) && !neighbours_.way_fails(now),

@@ -50,6 +50,7 @@ class Submitter {
   bool is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const;
   Instant word_due(const ledger::Hash& block) const;
   bool idle() const { return submissions_.empty(); }
+  bool has_own() const { return !std::ranges::all_of(submissions_, &Submission::carried); }
   bool stalled(Instant now) const {
     return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stalled(now); });
   }
