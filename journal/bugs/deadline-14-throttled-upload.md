@@ -22,4 +22,5 @@ the lease was seen to move at each short pause. That is what a path that dies no
 **Open.** A path that is throttled only later is still kept at a third. The next relay would start from nothing, so a strict rule throughout would send
 the block to each relay in turn wherever all paths are slow. `LateThrottle.*` is expected to fail.
 
-Behind that shaper a model tester still saw 4 of 20 uploads late, by up to 3.3 s, where 10 of 20 had been. That is not traced. `Cases.shaped_upload_is_late` is expected to fail.
+Behind that shaper a model tester still saw 4 of 20 uploads late, by up to 3.3 s, where 10 of 20 had been. That is not traced. `Cases.shaped_upload_is_late` is expected to fail. It passed with all of 32 later uploads, in 3.0 to 4.1 s.
+The relay still takes the burst for the rate: in the simulator, at a round trip of 120 ms, it asks for eight times the block, and has it after 4.8 s where P1 allows 4.7.

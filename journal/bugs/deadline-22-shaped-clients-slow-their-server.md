@@ -1,6 +1,6 @@
 # deadline-22: clients on shaped lines talk their server's rate down
 
-**Found by** a model tester. Rank 2. **Open.**
+**Found by** a model tester. Rank 2. **Partly open.**
 
 **How it shows.** Eight cut-off clients, each on a line of 5 Mbit/s with a token bucket of 64 KB, share a server with a free uplink.
 In five runs the first block of 1 MB took 1.9 to 2.5 s and the second 5.6 to 6.2 s. The tester saw 9.7 s for the fourth. On even lines each takes 2 s at most.
@@ -14,4 +14,28 @@ A trace showed cuts from 200 to 67 and 22 Mbit/s in the first block and to 15 in
 sent 1.65 and 1.73 times what later blocks needed, where `HomeServer.SendsAboutWhatIsNeededAndKeepsItsLineBusy` allows 1.3. It was not kept.
 A rate for each losing network, lowered before the shared one, has not been tried.
 
-**Test.** `tests/cases/shaped_clients_slow_their_server.py`, which is expected to fail.
+**Fix.** The place of a loss tells whose line it was. After a pause an asker's queue has room for 30 datagrams, which is 100 ms at 3 Mbit/s. A port's own full queue spares no part
+of a reply. So repeats move the rate only while over 5% of those openings are lost too.
+
+A second cause showed then. A neighbour's rate was measured only by the spacing of a reply. Once it was low, requests were so small that a bucket passed each reply at once,
+so it never rose again, and a block took 12.9 s. Such a reply now gives a lower bound.
+
+| Seconds for each of six blocks of 1 MB; virtual time, 120 ms round trip | Before | After |
+|---|---|---|
+| 8 clients shaped to 5 Mbit/s | 2.7, 3.5, 3.7, 3.8, 4.7, 4.8 | 2.6, 2.2, 2.1, 2.4, 2.0, 2.1 |
+| 16 shaped to 3 Mbit/s | 10.6, 14.2, 16.7, 11.7, 10.8, 11.0 | 4.9, 3.3, 3.2, 3.3, 3.3, 3.6 |
+| 20 shaped to 5 Mbit/s | 8.8, 14.6, 15.8, and over 20 from then on | 4.9, 7.0, 5.5, 4.7, 3.8, 3.2 |
+| 4 on free lines, and the server on 10 Mbit/s | 4.5, then 3.8 | 4.6, then 3.7 to 3.9 |
+
+In `HomeServer.*` the blocks cost 2.52, 1.16 and 1.17 times their bytes, against 2.47, 1.12 and 1.12.
+In real time, on a busy machine, the eight clients took 4.0 to 6.3 s in one run before, and 2.3 to 4.2 s in four runs after.
+
+| Also tried | Why it lost |
+|---|---|
+| A loss counts only if the same asker has lost an opening. | An asker that is fed steadily has none. A server on 10 Mbit/s with four clients kept sending 1.5 to 2 times their bytes. |
+| Any room in the queue is an opening, and a renewed request is a loss. | Openings of two datagrams were lost, and renewals crossed their replies. Twenty clients again took up to 20 s. |
+| Losses before the first lost opening are forgotten. | The first block of `HomeServer.*` cost 2.78 times its bytes. |
+
+**Open.** A client still takes its bucket's burst for its line's rate, and asks for up to three times a block's bytes. With twenty such clients, a stray cut can make two blocks late.
+
+**Tests.** `ShapedClients.DoNotSlowTheirServer`, which failed before. `tests/cases/shaped_clients_slow_their_server.py` now mostly passes, and keeps its mark.

@@ -31,6 +31,13 @@ Waiting also for the blocks that a server fetches on order was wrong: eight are 
 A sweep of 55513e8b from seed 830000000 had these failures: 1 of 20,000 plain seeds, 15 with `--neighbours`, 14 with `--rogues`, 53 with `--pools`, and 3 of 2,000 with `--impostors`.
 One had a block never delivered ([client-58](client-58-side-parent-lost-in-restart.md)), and three reported a storm from a pool.
 
+Of 26 seeds that sent too much, 14 pass after two more changes (`Seed.ThatOnceFailedKeepsServersCalm…`):
+
+| Seed | Cause | Fix |
+|---|---|---|
+| `--neighbours` 830004635 | With no relay in reach, every server came to carry the block. Each then polled every relay four times a second, by way of three others. One port passed on 780 polls a second. | Only a client's own block hurries its polls. |
+| `--neighbours` 910100575 | In an outage servers ask each other for attestations in a ring. At its end each answer settled an older request of the next server: 966 datagrams from one port. | An asker that has had a newer answer gets no older one. |
+
 **Open.**
 
 | What shows | Cause |

@@ -176,6 +176,12 @@ TEST(Seed, ThatOnceFailedHasADeafPoolPushARunOfBlocksCalmly) {
   for (const uint64_t seed : {830006247, 830013843}) expect_promises_to_pools(seed);
 }
 
+// In turn: the polls of servers that carry a block through an outage; the attestations at its end.
+TEST(Seed, ThatOnceFailedKeepsServersCalmWhileNoRelayIsInReach) {
+  for (const uint64_t seed : {830004635, 910100575})
+    EXPECT_THAT(run_seed(seed, {}, Family::neighbours).violations, testing::IsEmpty()) << seed;
+}
+
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
   for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280})
     EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;
