@@ -1,0 +1,1 @@
+"""Runs real relays and clients under load and faults, and writes down what they say."""
