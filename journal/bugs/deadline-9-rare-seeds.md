@@ -44,5 +44,9 @@ Of 26 seeds that sent too much, 14 pass after two more changes (`Seed.ThatOnceFa
 |---|---|
 | A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: `Have`s, headers, receipts, and what it carries. |
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
+| A submitter sends up to 11,400 beyond its bound in such a fork (`--pools` 930201720). | It repeats the offer of each block to each relay, and refuses their requests while its queue is full. |
+| About one `--impostors` seed in 750 has a relay that replays 1,200 blocks in 3.2 s or more, where it has 3 (910402071). | Its only whole peer is far away on a lossy link. One lost datagram holds many small blocks, and takes `CatchUpWindow` back to 32. [A least window of 32 datagrams](deadline-9-window-of-datagrams.patch) mended two of six seeds and slowed another, since most questions then timed out. It was not kept. |
+| About one seed in 7,000 has a client that stays `stale` in a quiet spell (910201888). | A relay announced a block, and lost the only copy with its disk. To the client that is a withheld block, which no client can tell from a cut. The checker excuses that, but keeps no record of what a lying relay has told. |
+| A relay is silent for 3.6 s too long (`--neighbours` 920102854). | The only copy of its tip was damaged, so by the promise's terms it was not live. The checker counts a relay's own damaged copy. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.
