@@ -148,5 +148,19 @@ TEST_P(SpareAddresses, AClientIsBackWithinTwoSecondsOfLosingAllButOne) {
 }
 INSTANTIATE_TEST_SUITE_P(WhicheverIsLeft, SpareAddresses, testing::Range<size_t>(0, 8));
 
+class HalfJoined : public Story, public testing::WithParamInterface<size_t> {
+ protected:
+  HalfJoined() : Story({.relays = 1, .addresses_per_relay = 8}) {}
+};
+
+TEST_P(HalfJoined, ClientLeavesTheAddressOfItsCookieWhenThatIsTaken) {
+  node.stop(false);
+  node.start();
+  world.run_for(1ms);
+  const auto attack = apply({take_addresses_but(world, GetParam())});
+  EXPECT_TRUE(becomes(node, Status::fresh, 5s));
+}
+INSTANTIATE_TEST_SUITE_P(ButOne, HalfJoined, testing::Values(0, 3, 7));
+
 }  // namespace
 }  // namespace tessera::sim

@@ -82,10 +82,11 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
   if ((cookie.nonce & ~kPathMask) != hello_nonce_) return false;
   // Otherwise old cookies, replayed in turn, would each call for another join at once.
   hello_nonce_ = entropy_.word() & ~kPathMask;
-  if (joining_ && joining_->message.epoch == cookie.epoch &&
-      std::exchange(joining_->message.cookie, cookie.cookie) != cookie.cookie) {
-    joining_->path = cookie.nonce & kPathMask;
-    send_at_ = now;
+  if (joining_ && joining_->message.epoch == cookie.epoch) {
+    const size_t path = cookie.nonce & kPathMask;
+    const bool differs = std::exchange(joining_->message.cookie, cookie.cookie) != cookie.cookie;
+    // Another path's cookie may differ although the last one was good.
+    if (std::exchange(joining_->path, path) == path && differs) send_at_ = now;
   }
   if (joining_) return true;
   if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
@@ -123,8 +124,11 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
     const size_t path = joining_->path % paths.size();
     outbox.send(paths[path], wire::frame(buffer, joining_->message));
     // The cookie may be the trouble: it was altered, the port changed, or the relay restarted.
-    if (joining_->tries > 1)
-      outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
+    // Or its address has been taken since.
+    for (size_t i = 0; joining_->tries > 1 && i < paths.size(); ++i) {
+      const size_t each = (path + i) % paths.size();
+      outbox.send(paths[each], wire::frame(buffer, wire::Hello{hello_nonce_ | each}));
+    }
     return send_at_ = now + kHelloRetry + entropy_.below(kHelloRetry);
   }
   joining_.reset();
