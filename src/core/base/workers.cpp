@@ -47,6 +47,7 @@ Workers::Workers(unsigned threads, int niceness) {
       helpers_.emplace_back([this, niceness] {
         [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
         const auto even_when_empty = boost::asio::make_work_guard(*queue_);
+        Apart::Member member(apart_);
         queue_->run();
       });
     }
@@ -65,6 +66,7 @@ void Workers::for_each(size_t count, const std::function<void(size_t)>& body) {
 
 void Workers::run(size_t count, size_t helpers, const std::function<void(size_t)>& body) {
   const auto loop = std::make_shared<Loop>(count, body);
+  if (helpers > 0) apart_.keep_off_my_core();
   for (size_t helper = 0; helper < std::min(helpers_.size(), helpers); ++helper) {
     boost::asio::post(*queue_, [loop] { loop->work(loop->next++); });
   }
@@ -87,6 +89,7 @@ void Workers::in_parallel(size_t count, const std::function<void(size_t)>& body)
 }
 
 void Workers::offer(std::function<void()> job) {
+  apart_.keep_off_my_core();
   if (!helpers_.empty()) boost::asio::post(*queue_, std::move(job));
 }
 

@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/apart.h"
+
 namespace boost::asio {
 class io_context;
 }
@@ -32,6 +34,7 @@ class Workers {
   void run(size_t count, size_t helpers, const std::function<void(size_t)>& body);
 
   std::unique_ptr<boost::asio::io_context> queue_;
+  Apart apart_;
   std::vector<std::jthread> helpers_;
 };
 

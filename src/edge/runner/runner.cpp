@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/apart.h"
 #include "base/log.h"
 #include "base/warm_heap.h"
 #include "runner/hidden_addresses.h"
@@ -56,6 +57,7 @@ class Runner::Impl : public Reporter {
   }
 
   void run() {
+    Apart::Member member(apart_);
     try {
       if (options_.from && state_ && !state_->memory().record.has_begun()) on_first_debt();
       report_remembered_tip();
@@ -104,6 +106,7 @@ class Runner::Impl : public Reporter {
   }
 
   const ledger::Entry& root() const { return root_; }
+  Apart& apart() { return apart_; }
   // For posted tasks.
   client::JoinedClient& client() { return client_; }
   transfer::Mempool& mempool() { return mempool_; }
@@ -395,6 +398,7 @@ class Runner::Impl : public Reporter {
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> reread_roster_ = false;
   mutable std::mutex mutex_;
+  Apart apart_;
   std::vector<Worker::Task> posted_;
   Snapshot snapshot_;
 };
@@ -418,6 +422,7 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
                     uint64_t lane, bool takes_over) {
   SubmitQueue::Submission submission{std::move(block), std::move(options), std::move(done),
                                      takes_over};
+  impl_->apart().keep_off_my_core();  // The caller may go on to give the block to its node.
   impl_->post([impl = impl_.get(), lane, submission = std::move(submission)] {
     impl->submissions().push(lane, submission);
   });

@@ -43,7 +43,8 @@ void Mailbox::deliver() {
 
 Worker::Worker(const char* name, int niceness, Mailbox& mailbox)
     : mailbox_(mailbox), thread_(std::make_unique<boost::asio::thread_pool>(1)) {
-  boost::asio::post(*thread_, [name, niceness] {
+  boost::asio::post(*thread_, [this, name, niceness] {
+    thread_local Apart::Member member(apart_);
     pthread_setname_np(pthread_self(), name);
     [[maybe_unused]] const int now_at = nice(niceness);  // On Linux, of this thread alone.
   });
@@ -52,6 +53,7 @@ Worker::Worker(const char* name, int niceness, Mailbox& mailbox)
 Worker::~Worker() { stop(); }
 
 void Worker::run(std::function<void()> work, Callback done) {
+  apart_.keep_off_my_core();
   boost::asio::post(*thread_, [this, work = std::move(work), done = std::move(done)]() mutable {
     try {
       std::exchange(work, nullptr)();

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/apart.h"
 #include "base/files.h"
 #include "base/time.h"
 
@@ -52,6 +53,7 @@ class Worker {
 
  private:
   Mailbox& mailbox_;
+  Apart apart_;
   const std::unique_ptr<boost::asio::thread_pool> thread_;
 };
 
