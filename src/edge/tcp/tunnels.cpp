@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kFirstRest = 100ms;
 // To 3.2 s, so that a server that is back is used again before a block is overdue.
 constexpr size_t kMostDoublings = 5;
+// A proxy's third SYN leaves after 3 s, and its next may be 4 s later. With 30 s for each answer, a
+// tunnel has about eight attempts at once.
+constexpr Duration kFurtherAttempt = 4s;
 // At once, from one connection.
 constexpr size_t kMostReads = 32;
 
@@ -48,6 +51,16 @@ std::vector<TunnelView> Tunnels::views() const {
   return views;
 }
 
+std::optional<Dial::Outcome> Tunnels::Tunnel::take_outcome() {
+  for (Dial& dial : dials) {
+    std::optional<Dial::Outcome> outcome = dial.take_outcome();
+    if (!outcome) continue;
+    dials.clear();
+    return outcome;
+  }
+  return std::nullopt;
+}
+
 // The log has each cause once, also if a whole list fails by it.
 void Tunnels::Tunnel::fail(std::string cause, Instant now) {
   if (record.connected <= now - 2 * Stream::kPatience) {
@@ -65,7 +78,7 @@ void Tunnels::Tunnel::turn_to(const std::optional<wire::HostPort>& next) {
   record.failed = false;
   if (server == next) return;
   server = next;
-  dial.reset();
+  dials.clear();
   connection.reset();
   record = {};
   failure.clear();
@@ -73,7 +86,7 @@ void Tunnels::Tunnel::turn_to(const std::optional<wire::HostPort>& next) {
 
 void Tunnels::watch(Polled& polled) {
   for (Tunnel& tunnel : tunnels_) {
-    if (tunnel.dial) tunnel.dial->watch(polled);
+    for (const Dial& dial : tunnel.dials) dial.watch(polled);
     if (tunnel.connection) tunnel.connection->watch(polled);
   }
 }
@@ -81,8 +94,7 @@ void Tunnels::watch(Polled& polled) {
 std::vector<wire::Endpoint> Tunnels::receive(const Polled& polled, Instant now, const Take& take) {
   std::vector<wire::Endpoint> connected;
   for (Tunnel& tunnel : tunnels_) {
-    if (auto outcome = tunnel.dial ? tunnel.dial->take_outcome() : std::nullopt) {
-      tunnel.dial.reset();
+    if (auto outcome = tunnel.take_outcome()) {
       if (!outcome->failure.empty()) {
         tunnel.fail(outcome->failure, now);
         continue;
@@ -136,12 +148,12 @@ Instant Tunnels::advance(Fallback::Way way, bool fresh, Instant now) {
   for (size_t place = 0; place < records.size(); ++place)
     tunnels_[place].turn_to(fallback_.choice()[place]);
   for (Tunnel& tunnel : tunnels_) {
-    if (!tunnel.server || tunnel.dial || tunnel.connection) continue;
-    if (now >= tunnel.dial_at) {
-      tunnel.dial.emplace(*tunnel.server, proxy_, from_);
-    } else {
-      next = std::min(next, tunnel.dial_at);
+    if (!tunnel.server || tunnel.connection) continue;
+    if (now >= tunnel.next_dial()) {
+      tunnel.dials.emplace_back(*tunnel.server, proxy_, from_);
+      tunnel.further_dial_at = proxy_ ? now + kFurtherAttempt : kNever;
     }
+    next = std::min(next, tunnel.next_dial());
   }
   return next;
 }

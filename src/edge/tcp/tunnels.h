@@ -4,6 +4,9 @@
 // Fallback chooses. After a failure it waits, twice as long in each round of its servers, until a
 // connection has lasted. Each connection is a new neighbour to the client, in the place of that
 // tunnel's last.
+//
+// A proxy may need half a minute for one attempt, and asks a silent server ever more rarely. So
+// further attempts begin meanwhile, and the first to end decides.
 #pragma once
 
 #include <set>
@@ -35,7 +38,7 @@ class Tunnels {
   struct Tunnel {
     std::optional<wire::HostPort> server;
     wire::Endpoint stand_in{};
-    std::optional<Dial> dial;
+    std::vector<Dial> dials;
     std::optional<Connection> connection;
     Fallback::Record record;
     std::string failure;
@@ -44,7 +47,10 @@ class Tunnels {
     size_t failures = 0;
     std::set<std::string> logged;
     Instant dial_at = kLongAgo;
+    Instant further_dial_at = kNever;
 
+    Instant next_dial() const { return dials.empty() ? dial_at : further_dial_at; }
+    std::optional<Dial::Outcome> take_outcome();
     void fail(std::string cause, Instant now);
     void turn_to(const std::optional<wire::HostPort>& next);
   };
