@@ -2,6 +2,7 @@
 #include "chain_story.h"
 #include "transfer/coding/prepared_block.h"
 #include "wire/catalogue.h"
+#include "wire/dispatch.h"
 
 namespace tessera::sim {
 namespace {
@@ -61,6 +62,41 @@ TEST_F(Chains, AServerThatComesBackFetchesWhatThoseBehindItMissed) {
     return std::ranges::all_of(missed, [&](const Block* block) { return node.holds(*block); });
   };
   EXPECT_TRUE(world.run_until(has_all, kClientDeadline));
+}
+
+TEST_F(Chains, SmallOldBlocksThatNobodyTakesDoNotHoldUpTheNext) {
+  auto away = separate(only(node.host()), world.client_hosts());
+  const auto attack = separate(only(node.host()), relays() | stranded());
+  const auto missed = world.blocks.mine_branch(world.blocks.best(), 400, 1000);
+  for (const Block* block : missed) {
+    pool.submit(*block);
+    world.run_for(100ms);
+  }
+  world.run_for(10s);
+  away.lift();
+  std::set<ledger::Height> offered;
+  const auto watch = [&](Packet& packet) {
+    if (const auto sealed = wire::Sealed::split(packet.bytes)) {
+      wire::dispatch(*sealed, [&](const wire::Descriptions& answers) {
+        for (const auto& held : answers.held) {
+          if (held.height < missed[100]->height) offered.insert(held.height);
+        }
+      });
+    }
+    return true;
+  };
+  const auto never_takes_them = [&](Packet& packet) {
+    const auto sealed = wire::Sealed::split(packet.bytes);
+    if (!sealed || sealed->type() != wire::Type::request) return true;
+    const ledger::Hash asked = wire::parse<wire::Request>(sealed->payload).value().block;
+    return std::ranges::count(std::span(missed).first(100), asked, &Block::hash) == 0;
+  };
+  const auto taps =
+      apply({{only(servers.front()->host()), only(node.host()), Harm::none, watch},
+             {only(node.host()), world.client_hosts(), Harm::none, never_takes_them}});
+  ASSERT_TRUE(world.run_until([&] { return !offered.empty(); }, 30s));
+  world.run_for(3s);
+  EXPECT_GT(offered.size(), 16);
 }
 
 TEST_F(Chains, OutliveNewPortsAndRestartsOfTheirServers) {

@@ -39,6 +39,7 @@ void Backorders::on_requested(const ledger::Hash& hash) {
 std::vector<wire::Channel> Backorders::on_block(const ledger::Block& block, Instant now) {
   if (const auto turn = turns_.find(block.hash()); turn != turns_.end()) {
     turn->second.ends = now + kWaitForRequest;
+    turn->second.bytes = block.bytes().size();
     budget_.spend(DailyBudget::Use::data, turn->second.network, block.bytes().size());
   }
   rests_.erase(block.hash());
@@ -79,6 +80,13 @@ Instant Backorders::end_turns(Instant now) {
   return next;
 }
 
+bool Backorders::has_room() const {
+  size_t bytes = setup_.roster->chain.max_block_bytes;
+  for (const auto& [hash, turn] : turns_) bytes += turn.bytes;
+  return turns_.empty() ||
+         (turns_.size() < Stock::kMostOrderedBlocks / 2 && bytes <= Stock::kMostOrderedBytes);
+}
+
 bool Backorders::begin_turn(Instant now) {
   const ledger::Entry* chosen = nullptr;
   std::tuple<ptrdiff_t, ledger::Height, wire::Network> best;
@@ -99,7 +107,8 @@ bool Backorders::begin_turn(Instant now) {
     best = claim;
   }
   if (chosen == nullptr) return false;
-  turns_[chosen->hash] = {std::get<2>(best), now + kWaitForBlock};
+  turns_[chosen->hash] = {std::get<2>(best), now + kWaitForBlock,
+                          setup_.roster->chain.max_block_bytes};
   setup_.tracker.want(*chosen);
   setup_.tracker.poke();
   return true;
@@ -109,10 +118,7 @@ Instant Backorders::advance(Instant now, WallTime wall) {
   budget_.set_time(wall);
   Instant next = end_turns(now);
   if (!std::exchange(changed_, false)) return next;
-  const size_t most_turns =
-      std::clamp<size_t>(Stock::kMostOrderedBytes / setup_.roster->chain.max_block_bytes, 1,
-                         Stock::kMostOrderedBlocks / 2);
-  while (turns_.size() < most_turns && begin_turn(now)) next = now;
+  while (has_room() && begin_turn(now)) next = now;
   return next;
 }
 

@@ -44,6 +44,7 @@ class Backorders {
   struct Turn {
     wire::Network network = 0;
     Instant ends;
+    size_t bytes = 0;  // of the largest block, until its own has come
   };
   struct Rest {
     Duration length{};
@@ -52,6 +53,7 @@ class Backorders {
 
   Instant end_turns(Instant now);
   void rest(const ledger::Hash& hash, Instant now);
+  bool has_room() const;
   bool begin_turn(Instant now);
 
   const Setup& setup_;
