@@ -21,15 +21,19 @@ class MinersSplit : public ChainStory {
     world.run_for(2s);
     return block;
   }
-  void expect_relays_to_name_it(const Block& block) {
-    const Recording seen = record(world, ~Hosts{}, relays());
-    publish(block);
+  static transfer::NamedSplits splits_in(const Recording& seen) {
     transfer::NamedSplits named(64);
     for (const Packet& packet : *seen) {
       if (const auto sealed = wire::Sealed::split(packet.bytes);
           sealed && sealed->type() == wire::Type::upload)
         named.take(packet.from, sealed->payload);
     }
+    return named;
+  }
+  void expect_relays_to_name_it(const Block& block) {
+    const Recording seen = record(world, ~Hosts{}, relays());
+    publish(block);
+    const transfer::NamedSplits named = splits_in(seen);
     const ledger::BlockTx& last = block.block->transactions().back();
     size_t naming = 0;
     for (size_t relay = 0; relay < world.relays.size(); ++relay) {
@@ -47,6 +51,16 @@ class MinersSplit : public ChainStory {
 
 TEST_F(MinersSplit, IsWhatRelaysNameToEachOther) {
   expect_relays_to_name_it(mine_with_a_last_transaction_not_sent());
+}
+
+TEST_F(MinersSplit, GoesWithAnOfferThatHasNoData) {
+  const Block& block = mine_with_a_last_transaction_not_sent();
+  const auto one_entry = separate(world.client_hosts(), only(1) | only(2));
+  const auto dead_link = separate(only(0), only(2));
+  world.run_for(8s);
+  const Recording seen = record(world, only(1), only(2));
+  publish(block);
+  EXPECT_TRUE(splits_in(seen).of(*block.block));
 }
 
 TEST_F(MinersSplit, PassesThroughACarrier) {

@@ -29,11 +29,15 @@ class SplitsTest : public testing::Test {
   }
   // Index 0 stands for all.
   void name(uint64_t namer, size_t index, fastpath::SenderKind kind = pool) {
+    const auto has = [&](const ledger::BlockTx& each) {
+      return index == 0 || each.offset == range_of(index).begin;
+    };
+    name(namer, transfer::Split(block, has), kind);
+  }
+  void name(uint64_t namer, const transfer::Split& named, fastpath::SenderKind kind = pool) {
     transfer::Recorder recorder;
     wire::Channel channel{&recorder};
-    transfer::Split(block, [&](const ledger::BlockTx& each) {
-      return index == 0 || each.offset == range_of(index).begin;
-    }).send(channel, block.hash());
+    named.send(channel, block.hash());
     EXPECT_TRUE(splits.named_by(kind).take(
         namer, wire::Sealed::split(recorder.sent.back().second).value().payload));
   }
@@ -82,6 +86,19 @@ TEST_F(SplitsTest, APoolsThatIsFarTooLargeGivesWayToTheRelaysOwn) {
   send_ahead([](size_t /*index*/) { return true; });
   name(kOfferer, 0);
   EXPECT_THAT(split(), ElementsAre(range_of(5)));
+}
+
+TEST_F(SplitsTest, APoolsOfTwiceWhatTheRelayLackedStandsIfThatWasMuch) {
+  const auto sixth = static_cast<uint32_t>(block.bytes().size() / 6);
+  for (size_t index = 0; const ledger::TxPtr& each : miner::loose_transactions(block)) {
+    if (range_of(++index).begin < sixth) continue;
+    mempool.add(each, 0, {.is_public = true});
+    recent.add(each->wtxid(), {});
+  }
+  const transfer::Split named(block, [&](const auto& each) { return each.offset < 2 * sixth; });
+  name(kOfferer, named);
+  EXPECT_EQ(splits.of(block, RangeSet({0, sixth}), kOfferer).ranges(block).ranges(),
+            named.ranges(block).ranges());
 }
 
 TEST_F(SplitsTest, ABodyThatCameWithoutItsSketchIsJudgedByTheMempool) {

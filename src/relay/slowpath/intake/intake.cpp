@@ -370,10 +370,10 @@ transfer::RangeSet Intake::likely_lacking(const Arrival& arrival, Instant now) c
 // that they have it, so that a dead link costs one hop. Each does so once, so nothing loops.
 void Intake::forward(const Arrival& arrival, bool with_data, Instant now) {
   const transfer::PreparedBlock& prepared = *arrival.prepared;
-  std::shared_ptr<transfer::SendPlan> plan;
+  // An empty plan still has the split, which a peer may get from nobody else in time.
+  const auto plan = std::make_shared<transfer::SendPlan>(arrival.prepared);
   if (with_data) {
     const double loss = std::clamp(context_.port.loss(), kLeastLoss, kMostLoss);
-    plan = std::make_shared<transfer::SendPlan>(arrival.prepared);
     if (const uint32_t sketch_bytes = prepared.info().sketch_bytes) {
       plan->add_protected(wire::Part::sketch, {{0, sketch_bytes}}, loss);
     }

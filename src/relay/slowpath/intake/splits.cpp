@@ -27,8 +27,9 @@ Split Splits::of(const ledger::Block& block, const transfer::RangeSet& novel,
   std::optional<Split> named = by_pools_.of(block);
   if (named && recent_.never_any()) return *named;
   if (!named) named = by_nodes_.of(block, offerer);
-  // A miner may not have seen a few in a hundred of the public transactions.
-  const size_t most = judged.ranges(block).bytes() + block.bytes().size() / 10;
+  // A miner may not have seen a few in a hundred of the public transactions. And the larger a head
+  // is, the more it costs if relays differ on it: as much as three times its bytes would.
+  const size_t most = size_t{3} * judged.ranges(block).bytes() + block.bytes().size() / 10;
   return named && named->ranges(block).bytes() <= most ? with_private(*named, block, mempool_)
                                                        : judged;
 }
