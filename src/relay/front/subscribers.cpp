@@ -241,7 +241,11 @@ void Subscribers::tell_pools(bool herd, Instant now) {
     const auto& [pool, plan] = turn;
     return std::tuple(!plan, plan && plan->recipe_bytes() == 0, -pool->burst_datagrams);
   });
-  for (auto& [pool, plan] : turns) tell_one(*pool, std::move(plan), to_pools_, now);
+  for (auto& [pool, plan] : turns) {
+    // Another relay would have told it by then, and it would have asked for the same bytes.
+    if (herd && to_pools_.backlog() > kLongestWave / 2) plan = nullptr;
+    tell_one(*pool, std::move(plan), to_pools_, now);
+  }
 }
 
 void Subscribers::stop_telling() {

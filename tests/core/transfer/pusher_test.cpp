@@ -71,7 +71,7 @@ class Pushing : public testing::Test, public Pusher::Owner {
   const StripeLayout& body = objects.body->layout();
   wire::LaneTerms terms{.object = Object::body, .line_kbit = 400'000, .most_bytes = UINT32_MAX};
   bool welcome = true;
-  const wire::Endpoint elder = address(200);
+  wire::Endpoint elder = address(200);
   Instant now{1h};
   Recorder outbox;
   Pacer port{mbit_to_bytes_per_s(16)};
@@ -215,6 +215,53 @@ TEST_F(Pushing, ASlowLinesBodyPassesTheHeadsOfItsBlock) {
   pusher.add(cargo(), now += 1ms);
   EXPECT_EQ(std::ranges::count(run_for(100ms), address(1)), body.pieces());
   EXPECT_FALSE(pusher.idle());
+}
+
+class PushingARun : public Pushing {
+ protected:
+  CargoPtr next_block() const {
+    wire::Manifest manifest = cargo()->manifest;
+    ++manifest.info.header.time;
+    auto made = std::make_shared<Cargo>(manifest, Bytes(2), Object::body);
+    made->whole = objects.body;
+    return made;
+  }
+  // The block, 1 or 2, and the stripe of each push in the order in which they begin.
+  using Order = std::vector<std::pair<size_t, int>>;
+  Order order() {
+    while (!pusher.idle()) now = std::min(pusher.advance(1, now), now + 1s);
+    Order begun;
+    for (const auto& [path, datagram] : outbox.take()) {
+      if (wire::type_of(datagram) != wire::StripeFollows::kType) continue;
+      const auto follows = message_in<wire::StripeFollows>(datagram);
+      begun.emplace_back(follows.manifest.size(), follows.stripe);
+    }
+    return begun;
+  }
+};
+
+TEST_F(PushingARun, AServersOwnStripesGoFirst) {
+  terms.passed_on = wire::kLanes;
+  hold(address(1), {0, 1});
+  pusher.add(cargo(), now);
+  pusher.add(next_block(), now);
+  EXPECT_EQ(order(), (Order{{1, 0}, {2, 0}, {1, 1}, {2, 1}}));
+}
+
+TEST_F(PushingARun, WhatIsAskedOfOneBlockGoesBeforeTheLanesOfTheNext) {
+  hold(address(1), {0});
+  pusher.add(cargo(), now);
+  pusher.add(next_block(), now);
+  ask(address(1), 9, {{0, body.sent_bytes()}});
+  EXPECT_EQ(order(), (Order{{1, 0}, {1, 9}, {2, 0}}));
+}
+
+TEST_F(PushingARun, AHolderWhoseRankRisesStillGetsItsBlocksInOrder) {
+  hold(address(1), {0});
+  pusher.add(cargo(), now);
+  elder = address(1);
+  pusher.add(next_block(), now);
+  EXPECT_EQ(order(), (Order{{1, 0}, {2, 0}}));
 }
 
 class PushingToAnyone : public Pushing {

@@ -53,9 +53,22 @@ Pusher::Pushes::iterator Pusher::find(const wire::Endpoint& to, const Cargo& car
   return pushes_.end();
 }
 
-void Pusher::queue(const Turn& turn, Push push) {
+// The two objects of a block take their turns together, and blocks of one moment keep their order.
+Instant Pusher::since(const ledger::Hash& block, Instant now) const {
+  for (const Stored& each : stored_) {
+    if (each.cargo->block == block) return each.since;
+    now = std::max(now, each.since + Duration(1));
+  }
+  return now;
+}
+
+void Pusher::queue(Turn turn, Push push) {
   if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
   const uint64_t holder = hash_of(push.channel.path.remote);
+  // A holder's rank may rise between two blocks, and the later must not pass the earlier.
+  for (auto [next, last] = by_holder_.equal_range(holder); next != last && !push.asked; ++next) {
+    if (!next->second->second.asked) turn.rank = std::max(turn.rank, next->second->first.rank);
+  }
   by_holder_.emplace(holder, pushes_.emplace(turn, std::move(push)));
   poke();
 }
@@ -67,19 +80,14 @@ Pusher::Pushes::iterator Pusher::remove(Pushes::iterator push) {
 }
 
 void Pusher::add(const CargoPtr& cargo, Instant now) {
+  const Instant since = this->since(cargo->block, now);
   if (const CargoPtr other = find(cargo->block, cargo->object)) {
     if (other->whole || !cargo->whole) return;
     std::erase_if(stored_, [&](const Stored& each) { return each.cargo == other; });
   }
   if (stored_.size() == kMostCargoes) stored_.pop_front();
-  stored_.push_back({cargo});
-  last_added_ = std::max(now, last_added_ + Duration(1));  // Those of one moment keep their order.
+  stored_.push_back({cargo, since});
   poke();
-  // The two objects of a block take their turns together.
-  Instant since = last_added_;
-  for (const auto& [turn, push] : pushes_) {
-    if (turn.kind == Kind::lane && push.block == cargo->block) since = turn.since;
-  }
   const StripeLayout& layout = cargo->layout;
   const bool is_head = cargo->object == wire::Object::head;
   for (LaneTable::Holder& holder : table_.holders(now)) {
@@ -102,7 +110,10 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
         remove(asked);
       }
       ++holder.channel.counter;  // The copy uses this one.
-      queue({rank, layout.needed == 1 ? Kind::ahead : Kind::lane, since, !waited_for,
+      const Haste haste = layout.needed == 1                      ? Haste::brief
+                          : lane.rank == 0 && terms.passed_on > 0 ? Haste::owned
+                                                                  : Haste::in_turn;
+      queue({rank, haste, since, waited_for ? Kind::waited_for : Kind::lane,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
              RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, true,
@@ -151,11 +162,11 @@ void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, In
     if (pushes_.rbegin()->first.rank <= rank) return;
     remove(std::prev(pushes_.end()));
   }
-  const bool goes_ahead =
-      ranges.bytes() <= kMostMendedBytes || (holder != nullptr && holder->held.terms.passed_on > 0);
-  queue({rank, goes_ahead ? Kind::ahead : Kind::asked, now},
-        {channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit, now + kPushLife,
-         true, !ask.sure});
+  const bool serves = holder != nullptr && holder->held.terms.passed_on > 0;
+  const Turn turn{rank, ranges.bytes() <= kMostMendedBytes ? Haste::brief : Haste::in_turn,
+                  since(ask.block, now), serves ? Kind::waited_for : Kind::asked};
+  queue(turn, {channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
+               now + kPushLife, true, !ask.sure});
 }
 
 // Whether its bytes are at hand. An ask may come before its cargo, and is only then judged.

@@ -2,9 +2,9 @@
 //
 // 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
 // 2. Each lane keeps to its own rate, and all to the port's. Holders go by the owner's ranks,
-//    since all else is their own word. Within a rank, first go mends, small objects and what
-//    servers ask for, then lanes, and then what others ask for. Among lanes, the earlier block goes
-//    first, then those that others wait for, and those that take longest.
+//    since all else is their own word. Within a rank, first go mends and small objects, then the
+//    stripes that servers own, and then the rest of each block in turn. Of that, first goes what
+//    others wait for, then lanes, and then what is asked for. Among equals, the longest goes first.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, for two stripes' worth of mends beyond that, and with kMostAsked waiting. It may
 //    stop any push, or change its rate. Where too many wait, a later rank gives way.
@@ -77,12 +77,13 @@ class Pusher {
   void check() const;
 
  private:
-  enum class Kind : uint8_t { ahead, lane, asked };
+  enum class Haste : uint8_t { brief, owned, in_turn };
+  enum class Kind : uint8_t { waited_for, lane, asked };
   struct Turn {
     uint32_t rank = 0;
+    Haste haste = Haste::in_turn;
+    Instant since;  // of its block
     Kind kind = Kind::lane;
-    Instant since;
-    bool leaf = false;
     double speed = 0;
 
     auto operator<=>(const Turn&) const = default;
@@ -104,12 +105,14 @@ class Pusher {
   };
   struct Stored {
     CargoPtr cargo;
+    Instant since;
     std::map<uint64_t, uint32_t> asked_bytes{};  // by a hash of the holder's address
   };
   using Pushes = std::multimap<Turn, Push>;
 
   Pushes::iterator find(const wire::Endpoint& to, const Cargo& cargo, uint8_t stripe);
-  void queue(const Turn& turn, Push push);
+  Instant since(const ledger::Hash& block, Instant now) const;
+  void queue(Turn turn, Push push);
   Pushes::iterator remove(Pushes::iterator push);
   bool load(Push& push);
   size_t send_train(Push& push, Instant now);
@@ -121,7 +124,6 @@ class Pusher {
   std::multimap<uint64_t, Pushes::iterator> by_holder_;  // each of those, by a hash of its address
   size_t allowance_bytes_ = 0;
   Instant free_at_ = kLongAgo;  // of its part of the port
-  Instant last_added_ = kLongAgo;
   Instant due_ = kNever;
   bool backlogged_ = false;
 };
