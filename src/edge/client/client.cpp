@@ -507,8 +507,10 @@ void Client::Impl::doubt_relays(Instant now) {
       lost = &contact;
   }
   for (const Contact& contact : contacts_) {
-    for (const transfer::SourcePtr& source : contact.sources())
-      source->doubted = has_neighbours && lost != nullptr && !contact.outlived(*lost);
+    for (const transfer::SourcePtr& source : contact.sources()) {
+      source->doubted = has_neighbours && lost != nullptr && !contact.outlived(*lost) &&
+                        source->delivered <= lost->last_answered() + kPollPeriod;
+    }
   }
 }
 

@@ -81,8 +81,8 @@ std::optional<wire::Manifest> LaneSide::verify(ByteView signed_manifest) {
 bool LaneSide::is_new(const ledger::Hash& block) const {
   const ledger::Entry& best = parts_.tracker.best_tip();
   const ledger::Entry* entry = parts_.tree.find(block);
-  return entry == &best ||
-         (entry != nullptr && ledger::HeaderTree::ancestor(&best, entry->height) != entry);
+  return entry != nullptr && (entry->height + transfer::Receiver::kLongestRun > best.height ||
+                              ledger::HeaderTree::ancestor(&best, entry->height) != entry);
 }
 
 transfer::Pusher* LaneSide::pusher() const {

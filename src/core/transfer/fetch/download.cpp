@@ -123,6 +123,7 @@ void Download::take_chunks(const Feed& feed, wire::Part part, Reader chunks, Ins
 void Download::on_failure(const Assembly::Failure& failure, Instant now) {
   ++counters_.failed_checks;
   ++failed_checks_;
+  feeds_.in_herd = false;
   withdraw_all(now);
   sole_.reset();
   if (!wants_sketch()) suspect_ |= failure.bad;

@@ -48,6 +48,8 @@ class Download {
   // A relay should start a push by then, which would cross any request.
   void await_push(Instant until) { push_due_ = until; }
   void await_no_push_after(Instant last) { push_due_ = std::min(push_due_, last); }
+  // See Feeds::in_herd. A liar ends that.
+  void note_herd() { feeds_.in_herd = failed_checks_ == 0; }
   // These have matched a signed digest.
   void take_checked(wire::Part part, uint32_t offset, ByteView bytes, Instant now);
   // The only source is now at this address.

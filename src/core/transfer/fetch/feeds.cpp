@@ -77,8 +77,9 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
   Duration cost = std::min(source.path.expected_time(), kMemory / 2) +
                   std::max(source.expected_wait(now), guessed ? guess : 0s) +
                   source.time_for(source.bytes_due);
-  if (terms.futile == 0) cost += source.handicap;
-  if (source.doubted || (!source.neighbour && terms.futile > 0 && a_neighbour_holds()))
+  const bool spares_relays = in_herd || terms.futile > 0;
+  if (source.neighbour ? !spares_relays : terms.futile == 0) cost += source.handicap;
+  if (source.doubted || (!source.neighbour && spares_relays && a_neighbour_holds()))
     cost += kGrudge / 2;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);

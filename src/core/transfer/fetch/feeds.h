@@ -79,6 +79,11 @@ class Feeds {
   Duration cost_of(const Feed& feed, const Terms& terms) const;
   Choice choose(const Terms& terms);
 
+  // Everyone lacks much of the block. Servers then have ten to forty times the relays' ports, and
+  // pushes make a relay's queue far longer than it tells. So any neighbour that holds it goes
+  // first.
+  bool in_herd = false;
+
  private:
   ledger::Hash block_;
   Instant started_;

@@ -66,7 +66,7 @@ bool Download::move_if_better(size_t index, Instant now) {
   if (source.usable && other.cost + gain >= staying) return false;
 
   if (promised) {
-    ++moves_;
+    moves_ += source.neighbour || !other.feed->source->neighbour ? 1 : 0;
     feed.rested = now + source.path.margin();  // Or it might be chosen again.
   }
   if (flight.promise_broken()) source.note_wait(now - flight.began, now);

@@ -68,11 +68,16 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
   if (layout().needed > 1) expect_stripe_by(now);
 }
 
+uint64_t Inflow::token_of(const Flow& flow, const wire::Session& session) const {
+  return stripe_token(session, cargo_->manifest, cargo_->object, stripe_of(flow));
+}
+
 void Inflow::await(Flow& flow, const Flow& as) {
   flow = as;
   flow.state = State::awaited;
-  flow.token = stripe_token(flow.sender->parent->source->channel.session, cargo_->manifest,
-                            cargo_->object, stripe_of(flow));
+  const Parent& parent = *flow.sender->parent;
+  flow.token = token_of(flow, parent.source->channel.session);
+  flow.first_token = flow.asked ? flow.token : token_of(flow, parent.former_session());
 }
 
 // A single stripe is quicker asked for than waited for.
@@ -207,9 +212,15 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
 
 bool Inflow::on_data(const Pieces& pieces, bool known_address) {
   const wire::DataHeader& header = pieces.header;
-  const auto flow = std::ranges::find(flows_, header.token, &Flow::token);
+  const auto flow = std::ranges::find_if(flows_, [&](const Flow& each) {
+    return each.token == header.token || each.first_token == header.token;
+  });
   if (flow == flows_.end() || (flow->sender->parent->source->neighbour && !known_address))
     return false;
+  // Requests beside the lanes get what those leave of the line.
+  if (Link& link = *flow->sender->source->link;
+      layout().object_bytes > kLargeBytes && open() && link.in_flight() > 0)
+    link.on_overhead(pieces.count() * kPieceBytes, pieces.first);
   // So long a loss may be of a flood.
   if (pieces.offset / kPieceBytes >= flow->passed + kLeastFloodedPieces) due_ = kLongAgo;
   const Duration gap = (pieces.last - pieces.first) / std::max<int64_t>(pieces.count() - 1, 1);
@@ -255,6 +266,7 @@ Instant Inflow::repeat_at(const Flow& flow) const {
 
 wire::AskStripe Inflow::question(Flow& flow, Instant now) const {
   flow.told = now;
+  flow.token = token_of(flow, flow.sender->source->channel.session);
   wire::AskStripe ask{cargo_->block, cargo_->object, stripe_of(flow), flow.kbit};
   ask.sure = flow.sender->has == Sender::Has::all;
   for (const Range& range :
@@ -285,8 +297,10 @@ Inflow::Offer Inflow::best_offer(Instant now, const Sender* but) {
       ++owed;
     }
     begins += owed * sender.parent->said.lane_us * 1us;
-    // The first to hold a herd's block is asked by all who watch it.
-    const uint32_t most = !holds ? 1 : has_sent || load_ <= kLeastGain ? layout().needed : 2;
+    // The first to hold a herd's block is asked by all who watch it. And an object that no lane
+    // brings is asked for because some holder has lied.
+    const bool light = load_ > 0s && load_ <= kLeastGain;
+    const uint32_t most = !holds ? 1 : has_sent || light ? layout().needed : 2;
     if (asked < most && begins < best.begins) best = {&sender, begins};
   }
   return best;
@@ -336,7 +350,7 @@ Instant Inflow::ask_for_more(Instant now) {
     wire::List<wire::AskStripe, StripeLayout::kMostNeeded> questions;
     for (Flow* flow : called) {
       if (flow->sender != &sender) continue;
-      flow->kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / stripes);
+      flow->kbit = std::max(static_cast<uint32_t>(line_kbit() / stripes), lane_kbit_ * 3 / 4);
       questions.push_back(question(*flow, now));
     }
     sender.parent->source->channel.send_all(questions);
@@ -364,21 +378,54 @@ void Inflow::stop_surplus(Instant now) {
   for (Flow* flow : std::span(order).subspan(layout().needed + 1)) stop(*flow, now);
 }
 
+// Long enough for a new rate to take effect.
+bool Inflow::lasts(const Flow& flow) const {
+  return time_for(layout().pieces() - flow.passed, flow.kbit) >=
+         kLeastGain + (flow.begun == kNever ? 0s : flow.sender->source->path.rtt());
+}
+
+bool Inflow::is_running(const Flow& flow, Instant now) const {
+  return flow.state == State::awaited && flow.begun != kNever && lasts(flow) &&
+         now < std::max(flow.begun, flow.heard) + kPatience;
+}
+
+uint32_t Inflow::running_kbit(Instant now) const {
+  uint32_t kbit = 0;
+  if (!open() || layout().object_bytes <= kLargeBytes) return 0;
+  for (const Flow& flow : flows_) kbit += is_running(flow, now) ? flow.kbit : 0;
+  return kbit;
+}
+
+uint32_t Inflow::line_kbit() const {
+  return std::max(lanes_.terms().line_kbit, others_kbit_ + lane_kbit_) - others_kbit_;
+}
+
+void Inflow::set_rate(Flow& flow, uint32_t kbit, Instant now) {
+  flow.kbit = kbit;
+  // A parent that has nothing of the object yet keeps only a question.
+  wire::AskStripe ask = question(flow, now);
+  if (flow.begun != kNever) ask.ranges.clear();
+  flow.sender->parent->source->channel.send(ask);
+}
+
 // Lanes begin up to half a second apart, so the last ones would leave most of a slow line idle.
 void Inflow::hurry(Instant now) {
   const auto awaited = std::ranges::count(flows_, State::awaited, &Flow::state);
   for (Flow& flow : flows_) {
     if (flow.state != State::awaited) continue;
-    Source& source = *flow.sender->parent->source;
-    const auto kbit = static_cast<uint32_t>(lanes_.terms().line_kbit / awaited);
-    const Duration rest = time_for(layout().pieces() - flow.passed, flow.kbit) -
-                          (flow.begun == kNever ? 0s : source.path.rtt());
-    if (kbit / 2 < flow.kbit || rest < kLeastGain) continue;
-    flow.kbit = kbit;
-    // A parent that has nothing of the object yet keeps only a question.
-    wire::AskStripe ask = question(flow, now);
-    if (flow.begun != kNever) ask.ranges.clear();
-    source.channel.send(ask);
+    const auto kbit = static_cast<uint32_t>(line_kbit() / awaited);
+    if (kbit / 2 >= flow.kbit && lasts(flow)) set_rate(flow, kbit, now);
+  }
+}
+
+// A quarter too much fills a line's queue in 300 ms.
+void Inflow::share_line(uint32_t all_kbit, Instant now) {
+  const uint32_t own_kbit = running_kbit(now);
+  others_kbit_ = all_kbit - own_kbit;
+  const double part = static_cast<double>(lanes_.terms().line_kbit) / std::max(all_kbit, 1U);
+  if (own_kbit == 0 || part > 0.8) return;
+  for (Flow& flow : flows_) {
+    if (is_running(flow, now)) set_rate(flow, 1 + static_cast<uint32_t>(flow.kbit * part), now);
   }
 }
 

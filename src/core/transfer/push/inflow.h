@@ -10,7 +10,8 @@
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
 //    parent could have begun: twice at most.
 // 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
-// 5. The share of the line that a stripe leaves when it is done goes to the others.
+// 5. The share of the line that a stripe leaves when it is done goes to the others, unless another
+//    object's stripes take it. Where all that run would overflow the line, each is slowed.
 #pragma once
 
 #include "transfer/coding/object_decoder.h"
@@ -42,6 +43,10 @@ class Inflow {
   Instant advance(bool wanted, Instant now);
   // In place of advance(): its lanes have been busy with an earlier object for this long.
   void postpone(Duration time);
+  // Of the stripes that are coming now.
+  uint32_t running_kbit(Instant now) const;
+  // Call it before either of the above, with the sum of that over all Inflows.
+  void share_line(uint32_t all_kbit, Instant now);
   // It stops what is still to come.
   void close(Instant now);
 
@@ -70,6 +75,8 @@ class Inflow {
     bool asked = false;
     uint32_t kbit = 0;
     Instant expected{};  // its first piece
+    // A parent answers in the session of the hold or the question, and a lost poll renews that.
+    uint64_t first_token = 0;
     uint64_t token = 0;
     Instant begun = kNever;
     Instant heard = kLongAgo;  // its last new piece
@@ -104,6 +111,11 @@ class Inflow {
   Offer best_offer(Instant now, const Sender* but = nullptr);
   Instant ask_for_more(Instant now);
   void stop_surplus(Instant now);
+  uint64_t token_of(const Flow& flow, const wire::Session& session) const;
+  bool is_running(const Flow& flow, Instant now) const;
+  uint32_t line_kbit() const;
+  bool lasts(const Flow& flow) const;
+  void set_rate(Flow& flow, uint32_t kbit, Instant now);
   void hurry(Instant now);
   bool is_flooded() const;
 
@@ -113,8 +125,9 @@ class Inflow {
   std::unique_ptr<ObjectDecoder> decoder_;
   Instant began_;
   uint32_t lane_kbit_;
-  Duration lane_time_;  // of one stripe
-  Duration load_{};     // of the average parent
+  uint32_t others_kbit_ = 0;  // what other objects take of the line
+  Duration lane_time_;        // of one stripe
+  Duration load_{};           // of the average parent
   Instant stalls_at_ = kLongAgo;
   Instant due_ = kLongAgo;
   bool grown_ = false;

@@ -59,8 +59,10 @@ ParentPtr Lanes::parent_at(const Source& source) const {
 
 bool Lanes::bring(const StripeLayout& layout) const {
   size_t lanes = 0;
-  for (const ParentPtr& parent : parents_)
-    lanes += parent->said.granted > 0 ? lanes_in_use(parent->granted(), layout).size() : 0;
+  for (const ParentPtr& parent : parents_) {
+    if (parent->said.granted > 0 && parent->source->path.misses() == 0)
+      lanes += lanes_in_use(parent->granted(), layout).size();
+  }
   return takes(terms_, layout) && 2 * lanes >= layout.needed;
 }
 
@@ -229,15 +231,16 @@ void Lanes::tell(Parent& parent, Instant now) {
     known.least_bytes = terms_.least_bytes;
   const bool renews =
       !hold.lanes.empty() && (hold.terms != known || now >= parent.told_at + life / 3 ||
-                              channel.session.secret.k0 != parent.told_in);
+                              channel.session.secret.k0 != parent.told_in.secret.k0);
   const bool repeats =
       !hold.lanes.empty() && parent.unanswered > 0 && parent.unanswered < kMostUnanswered;
   if (!differs && !renews && !repeats) return;
   if (differs) ++hold.serial;
   parent.answered &= !differs && parent.unanswered == 0;
   parent.told = hold;
+  parent.told_in_before = parent.former_session();
   parent.told_at = now;
-  parent.told_in = channel.session.secret.k0;
+  parent.told_in = channel.session;
   if (!hold.lanes.empty()) ++parent.unanswered;
   if (hold.lanes.empty()) parent.said.granted = 0;
   channel.send(hold);

@@ -34,6 +34,12 @@ struct Parent {
     return {told.lanes.data(),
             answered ? std::min<size_t>(said.granted, told.lanes.size()) : told.lanes.size()};
   }
+  // The other one in which it may push, besides the present one.
+  const wire::Session& former_session() const {
+    const wire::Session& present = source->channel.session;
+    if (told_at == kLongAgo) return present;
+    return told_in.secret.k0 != present.secret.k0 ? told_in : told_in_before;
+  }
   bool forwards(uint8_t stripe) const { return !source->neighbour || stripe == owned; }
   void strike() { strikes += strikes < kMostStrikes ? 1 : 0; }
 
@@ -41,7 +47,8 @@ struct Parent {
   uint8_t owned = 0;
   wire::HoldLanes told{};  // last
   Instant told_at = kLongAgo;
-  uint64_t told_in = 0;  // a word of that session's secret
+  wire::Session told_in{};
+  wire::Session told_in_before{};
   bool answered = false;
   uint8_t unanswered = 0;  // in a row
   wire::LanesHeld said{};  // last, or a guess

@@ -19,6 +19,12 @@ Receiver::Receiver(Host& host, Lanes& lanes, Assembler& assembler, Fetcher& fetc
   };
 }
 
+Instant Receiver::busy_until() const {
+  Instant until = kLongAgo;
+  for (const Entry& entry : entries_) until = std::max(until, entry.inflow.stalls_at());
+  return until;
+}
+
 // Null if there is no room.
 Receiver::Entry* Receiver::open(const CargoPtr& cargo, Instant now) {
   const auto of_block = [&](const Entry& each) {
@@ -59,9 +65,10 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
   const auto has_most = [&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     const uint32_t bytes = claimed.of(follows.object).bytes;
-    return download.info() == claimed.info && (download.missing().bytes() < bytes / 2 ||
-                                               (download.missing().bytes() < bytes / 8 * 7 &&
-                                                now < download.last_progress() + kLaneBurst));
+    return download.info() == claimed.info &&
+           (download.missing().bytes() < bytes / 2 ||
+            (download.missing().bytes() < bytes / 8 * 7 &&
+             now < download.last_progress() + Inflow::kPatience));
   };
   if (host_.pusher() == nullptr && std::ranges::any_of(fetcher_.jobs(), has_most)) return nullptr;
   checks_.charge(1, now);
@@ -167,6 +174,7 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
   for (const SourcePtr& source : std::exchange(entry.claims, {}))
     download.add_claim(source, {}, now);
   const Cargo& cargo = *entry.inflow.cargo();
+  if (is_large(cargo) && !fetcher_.suppliers().first_in_line) download.note_herd();
   if (entry.inflow.open() && (cargo.object == Object::body || is_large(cargo))) {
     for (const Feed& feed : download.feeds()) {
       if (feed.state == Feed::State::holds) entry.inflow.on_claim(*feed.source, now);
@@ -182,12 +190,8 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
     download.take_checked(wire::Part::sketch, 0, head->sketch, now);
     for (const Head::Run& run : head->runs)
       download.take_checked(wire::Part::body, run.offset, run.bytes, now);
-    // Everyone now lacks some public transactions. Servers must have theirs from the relays first.
-    if (cargo.layout.needed < StripeLayout::kMostNeeded || lanes_.terms().passed_on > 0 ||
-        fetcher_.suppliers().first_in_line)
-      return;
-    for (const SourcePtr& relay : fetcher_.suppliers().relays)
-      relay->note_wait(std::max(relay->expected_wait(now), lanes_.load(cargo.layout)), now);
+    if (is_large(cargo) && lanes_.terms().passed_on == 0)
+      entry.holder_due = now + Inflow::kPatience + lanes_.load(cargo.layout);
   } else if (cargo.whole) {
     download.take_checked(wire::Part::body, 0, cargo.whole->bytes(), now);
   } else {
@@ -200,8 +204,9 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
   }
 }
 
-Instant Receiver::pushed_until(const Download& download, Instant now) {
-  const Instant limit = std::max(download.started(), last_whole_) + Inflow::kLimit;
+Instant Receiver::pushed_until(Download& download, Instant now) {
+  const Instant since = std::max(download.started(), last_whole_);
+  const Instant limit = since + Inflow::kLimit;
   if (now >= limit) return kLongAgo;
   const StripeLayout body(download.info().body_bytes);
   const uint32_t lacking = download.wants_sketch() ? 0 : download.missing().bytes();
@@ -219,6 +224,7 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
         : is_large(cargo)        ? download.wants_sketch() || lacks_much
                                  : lacks_much && (cargo.object == Object::body || !claimed);
     if (now < entry.inflow.stalls_at() && of_use) return std::min(limit, entry.inflow.stalls_at());
+    if (now < entry.holder_due && !claimed) return std::min(limit, entry.holder_due);
     if (begun == nullptr || cargo.object == Object::body) begun = &cargo;
   }
   // A download finds liars one at a time, and stripes find them all at once.
@@ -231,18 +237,22 @@ Instant Receiver::pushed_until(const Download& download, Instant now) {
                              download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
                                                                      lanes_.terms().least_bytes);
   if (begun != nullptr || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
-  const Instant patience = download.started() + Inflow::kPatience;
-  if (busy(now)) return patience + lanes_.load(body);
   if (!host_.is_new(download.hash())) return kLongAgo;
+  if (lanes_.terms().object == Object::body && lacking > kLargeBytes) download.note_herd();
+  if (busy(now)) return std::min(limit, busy_until());
+  const Instant patience = since + Inflow::kPatience;
   // A large head is on its way before any neighbour has the block. A body may only then be made.
   if (!claimed) return patience + 2 * lanes_.load(body);
-  return lanes_.terms().object == Object::body ? patience : kLongAgo;
+  return lanes_.terms().object == Object::body ? patience : last_whole_ + Inflow::kPatience;
 }
 
 Instant Receiver::advance(Instant now) {
   entries_.remove_if(
       [&](const Entry& each) { return now >= each.inflow.began() + 2 * Inflow::kLimit; });
   const Instant before = std::exchange(advanced_, now);
+  uint32_t kbit = 0;
+  for (const Entry& entry : entries_) kbit += entry.inflow.running_kbit(now);
+  for (Entry& entry : entries_) entry.inflow.share_line(kbit, now);
   Instant next = kNever;
   for (Entry& entry : entries_) {
     const auto is_ahead = [&](const Entry& other) {

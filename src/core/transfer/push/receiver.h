@@ -7,7 +7,8 @@
 // 2. A download asks for nothing while an Inflow is bringing what it lacks. One that lacks much of
 //    a new tip also waits for the first stripe to begin. It never waits past Inflow::kLimit.
 // 3. What a head leaves lacking is requested, even if it is most of the block: the nearest holders
-//    bring that sooner than all parents. After wrong bytes it is asked for as stripes.
+//    bring that sooner than all parents. After wrong bytes it is asked for as stripes. After a
+//    large head a leaf waits for such a holder, since servers need the relays for their own gaps.
 // 4. The blocks of a run follow each other on the lanes, so no stripe is late while a lower block's
 //    are still coming.
 #pragma once
@@ -25,6 +26,7 @@ class Receiver {
  public:
   static constexpr ptrdiff_t kMostPerBlock = 3;
   static constexpr size_t kMostInflows = 8;
+  static constexpr ledger::Height kLongestRun = Pusher::kMostCargoes / 2;
 
   class Host {
    public:
@@ -35,7 +37,7 @@ class Receiver {
     virtual std::optional<wire::Manifest> verify(ByteView signed_manifest) = 0;
     // It is verified, and its block lacked. Its announcement may come much later, or never.
     virtual void fetch(const wire::Manifest& manifest, const SourcePtr& parent, Instant now) = 0;
-    // Whether it is the best tip that has been signed for, or a side block.
+    // Whether it is a side block, or one of the last kLongestRun that have been signed for.
     virtual bool is_new(const ledger::Hash& block) const = 0;
     // Null unless it serves.
     virtual Pusher* pusher() const = 0;
@@ -62,10 +64,7 @@ class Receiver {
   // relay. So a head would probably not do for the next.
   bool needed_a_body() const { return needed_a_body_; }
   // Lanes that moved now would lose their stripes.
-  bool busy(Instant now) const {
-    return std::ranges::any_of(entries_,
-                               [&](const Entry& each) { return now < each.inflow.stalls_at(); });
-  }
+  bool busy(Instant now) const { return now < busy_until(); }
   const FetchCounters& counters() const { return counters_; }
 
  private:
@@ -73,15 +72,17 @@ class Receiver {
     Inflow inflow;
     std::vector<SourcePtr> claims{};  // that its download has not been told of
     bool handed_over = false;
+    Instant holder_due = kLongAgo;
     bool waits = false;  // for a lower block
   };
 
+  Instant busy_until() const;
   Entry* admit(Parent& parent, const wire::StripeFollows& follows, Instant now);
   Entry* open(const CargoPtr& cargo, Instant now);
   void pass_on(const CargoPtr& cargo, Instant now);
   void on_growth(const CargoPtr& cargo, Instant now);
   void hand_over(Entry& entry, Download& download, Instant now);
-  Instant pushed_until(const Download& download, Instant now);
+  Instant pushed_until(Download& download, Instant now);
 
   Host& host_;
   Lanes& lanes_;

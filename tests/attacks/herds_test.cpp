@@ -1,0 +1,68 @@
+// Blocks of which everyone lacks much.
+#include "chain_story.h"
+
+namespace tessera::sim {
+namespace {
+
+class Herd : public ChainStory {
+ protected:
+  static constexpr size_t kBytes = 1'300'000;
+
+  Herd() : ChainStory(10, {.block_bytes = kBytes}) {}
+
+  // These relays could serve everyone, so a leaf takes lanes only if they have lately failed it.
+  void SetUp() override {
+    ChainStory::SetUp();
+    world.run_for(5s);
+    const auto outage = separate(only(node.host()), relays());
+    world.run_for(4s);
+  }
+
+  // Two fifths of it are private, which makes a head of eight stripes. All lack a few more.
+  const Block& mine_with_a_large_head() {
+    const Block& block = mine({.bytes = kBytes});
+    std::vector<ledger::TxPtr> seen = miner::loose_transactions(*block.block);
+    seen.resize(seen.size() * 58 / 100);
+    pool.send_ahead(seen, client::Audience::everyone);
+    seen.resize(seen.size() - 20);
+    for (ClientHost& client : world.clients) client.learn(seen);
+    world.run_for(7s);
+    return block;
+  }
+  Interference counting_requests_to_relays(const Block& block) {
+    return apply({{only(node.host()), relays(), Harm::none, [&](Packet& packet) {
+                     if (wire::type_of(packet.bytes) != wire::Type::request) return true;
+                     const ByteView payload = wire::Sealed::split(packet.bytes).value().payload;
+                     const auto request = wire::parse<wire::Request>(payload).value();
+                     requests += request.block == block.hash && request.part == wire::Part::body;
+                     return true;
+                   }}});
+  }
+  Hosts server_hosts() const {
+    return world.client_hosts() & ~only(node.host()) & ~only(pool.host());
+  }
+
+  size_t requests = 0;
+};
+
+TEST_F(Herd, ALeafTakesWhatALargeHeadLeavesFromItsNeighbours) {
+  const Block& block = mine_with_a_large_head();
+  const auto far = apply({delay(world, server_hosts(), relays(), 100ms)});
+  const auto tap = counting_requests_to_relays(block);
+  publish(block);
+  EXPECT_EQ(requests, 0U);
+}
+
+TEST_F(Herd, ALeafWaitsForTheLanesOfABlockThatTheNextHasPassed) {
+  const auto far = apply({delay(world, relays(), server_hosts(), 150ms)});
+  world.run_for(7s);
+  const Block& block = mine({.bytes = kBytes / 2});
+  const auto tap = counting_requests_to_relays(block);
+  pool.submit(block);
+  publish(mine({.parent = block.hash, .bytes = 0}));
+  EXPECT_TRUE(arrives(block, 2s));
+  EXPECT_EQ(requests, 0U);
+}
+
+}  // namespace
+}  // namespace tessera::sim

@@ -1,0 +1,104 @@
+#include "transfer/push/inflow.h"
+
+#include <gmock/gmock.h>
+
+#include "transfer/fixtures.h"
+
+namespace tessera::transfer {
+namespace {
+
+using wire::kPieceBytes;
+
+// A home line with all of its lanes at one neighbour, and a body that takes it half a second.
+class Inflows : public testing::Test {
+ protected:
+  Inflows() {
+    source->usable = source->neighbour = true;
+    source->path.on_rate(mbit_to_bytes_per_s(200));
+    review();
+  }
+
+  void review() {
+    lanes.review(
+        {.object = wire::Object::body, .neighbours = {&source, 1}, .may_send = [] { return true; }},
+        false, now);
+    outbox.take();
+  }
+
+  // All of its lanes begin.
+  Inflow& open() {
+    wire::Manifest manifest{.body = body.info()};
+    manifest.info.sketch_bytes = inflows.size();
+    const auto cargo = std::make_shared<Cargo>(manifest, Bytes(1), wire::Object::body);
+    Inflow& inflow = inflows.emplace_back(cargo, lanes, assembler, counters, now);
+    const ParentPtr parent = lanes.parent_at(*source);
+    for (const wire::Lane& lane : parent->granted())
+      EXPECT_TRUE(inflow.on_follows(parent, {wire::Object::body, lane.stripe}, now));
+    return inflow;
+  }
+  uint8_t stripe() const { return lanes.parent_at(*source)->granted().front().stripe; }
+  // These pieces of the first lane's stripe, as the last that its parent sends.
+  bool send(Inflow& inflow, const wire::Session& session, uint32_t first, uint32_t end) {
+    const uint64_t token =
+        stripe_token(session, inflow.cargo()->manifest, wire::Object::body, stripe());
+    const ByteView bytes = ByteView(*body.stripe(stripe())).first(size_t{end} * kPieceBytes);
+    const uint32_t offset = first * kPieceBytes;
+    return inflow.on_data({{.token = token}, offset, bytes.subspan(offset), now, now}, true);
+  }
+  uint32_t share_line() {
+    uint32_t kbit = 0;
+    for (const Inflow& inflow : inflows) kbit += inflow.running_kbit(now);
+    for (Inflow& inflow : inflows) inflow.share_line(kbit, now);
+    return kbit;
+  }
+
+  const Bytes content = Bytes(3'000'000, 7);
+  const CodedObject body{nullptr, content};
+  const uint32_t pieces = body.layout().pieces();
+  Instant now{1h};
+  Recorder outbox;
+  SourcePtr source = std::make_shared<Source>(Source{{&outbox}, std::make_shared<Link>()});
+  Lanes lanes{source->link};
+  Assembler assembler;
+  FetchCounters counters;
+  std::deque<Inflow> inflows;
+};
+
+TEST_F(Inflows, ALaneAndItsMendComeInTheSessionsThatAskedForThem) {
+  wire::Session& session = source->channel.session;
+  const wire::Session of_the_hold = session;
+  ++session.secret.k0;
+  EXPECT_TRUE(send(open(), of_the_hold, 0, 1));
+  review();
+  Inflow& inflow = open();
+  EXPECT_TRUE(send(inflow, of_the_hold, 50, pieces));
+  ++session.secret.k0;
+  inflow.advance(true, now);
+  EXPECT_TRUE(send(inflow, session, 0, 50));
+  EXPECT_TRUE(inflow.cargo()->stripe(stripe()));
+}
+
+TEST_F(Inflows, OfTwoBlocksAreSlowedToTheLinesRateOnce) {
+  const uint32_t line = lanes.terms().line_kbit;
+  open();
+  EXPECT_NEAR(share_line(), line, 100);
+  EXPECT_THAT(outbox.take(), testing::IsEmpty());
+  open();
+  EXPECT_NEAR(share_line(), 2 * line, 100);
+  uint32_t told = 0;
+  for (const auto& [path, datagram] : outbox.take())
+    told += message_in<wire::AskStripe>(datagram).kbit;
+  EXPECT_NEAR(told, line, 100);
+  share_line();
+  EXPECT_THAT(outbox.take(), testing::IsEmpty());
+}
+
+TEST_F(Inflows, LeaveRequestsOnlyTheRestOfTheLine) {
+  source->link->on_request(kPieceBytes, now);
+  const Instant before = source->link->free_at();
+  send(open(), source->channel.session, 0, 100);
+  EXPECT_EQ(source->link->free_at(), before + source->link->time_for(size_t{100} * kPieceBytes));
+}
+
+}  // namespace
+}  // namespace tessera::transfer
