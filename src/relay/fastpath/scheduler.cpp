@@ -294,6 +294,8 @@ Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
       pace(now).time_for(table_.ahead_of(lane_of(job.place, job.session.credential)) - turn.more);
   turn.wait = std::max(turn.wait, least_told(job, now));
   setup_.port.charge(wire_bytes, now);
+  // Another thread must not send the end of a reply before its start, which would count as lost.
+  if (turn.more > 0) rest_from_ = now + std::min(setup_.port.time_for(wire_bytes), kLead) / 4;
   if (job.in_share) setup_.port.on_sent(datagrams);
   if (in_background(job.place)) {
     background_.set_rate(setup_.port.rate() * Order::kBackgroundPart);
@@ -310,6 +312,7 @@ Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
 }
 
 Scheduler::Turn Scheduler::take(Instant now) {
+  if (now < rest_from_) return {.next = rest_from_};
   Turn turn;
   Entry* first = table_.first();
   if (first != nullptr && next_start(*first, now) <= now + lead_of(first->job.place) &&

@@ -104,6 +104,7 @@ class Scheduler {
   transfer::Pacer juniors_passing_{setup_.port.rate()};
   std::array<std::atomic<uint16_t>, kLanes> waits_ms_{};
   Instant tidied_ = kLongAgo;
+  Instant rest_from_ = kLongAgo;  // of a reply that has begun
 
   // The oldest ticket that was lately a block over its share.
   uint32_t doubted_from_ = 0;

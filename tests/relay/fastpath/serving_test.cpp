@@ -526,6 +526,19 @@ TEST_F(Serving, FetchingAForecastCostsNoPlaceInTheGate) {
   EXPECT_EQ(state.events[Event::requests_over_share], 0);
 }
 
+TEST_F(Serving, NoThreadSendsTheEndOfAReplyWhileAnotherSendsItsStart) {
+  std::vector<Caller> callers = admit_many(1);
+  port.set_ceiling(2 * kPortBytesPerS);
+  run(10ms);
+  ask(callers[0]);
+  transfer::TrainBuffer buffer;
+  Tray tray;
+  for (const Duration later : {0us, 100us}) path->serve(now + later, tray, buffer);
+  EXPECT_EQ(tray.trains, 1U);
+  path->serve(now + 1ms, tray, buffer);
+  EXPECT_EQ(tray.trains, 2U);
+}
+
 TEST_F(Serving, ABlockPassesAPageThatHasBegun) {
   std::vector<Caller> callers = admit_many(2);
   const transfer::PreparedBlock page(
