@@ -188,7 +188,14 @@ Instant Watchers::follow_up(Instant now) {
   };
   if (now < due()) return due();
   ways_ = setup_.host.ways();
+  late_wave_at_ = kNever;
+  bool has_waved = false;
   for (Item& item : items_) {
+    // It was whole later than the one whose wave this is, and the next block may yet spare it.
+    if (item.has_rest && std::exchange(has_waved, true) && item.superseded) {
+      late_wave_at_ = now + kLateness / 2;
+      continue;
+    }
     const bool first = std::exchange(item.has_rest, false);
     const bool again = is_repeated(item);
     if (!first && !again) continue;
@@ -201,7 +208,6 @@ Instant Watchers::follow_up(Instant now) {
         tell(watcher, have, now);
     }
   }
-  late_wave_at_ = kNever;
   followed_up_ = now;
   return due();
 }
@@ -231,6 +237,8 @@ Instant Watchers::advance(Instant now) {
     ways_ = setup_.host.ways();
     const wire::Have have = have_of(item, signer - item.words.begin());
     if (due == Told::whole && !only_seconds) {
+      for (Item& other : items_)
+        other.has_rest &= !other.superseded || other.tip != item.info.header.parent;
       item.has_rest = true;
       item.superseded = late_wave_at_ != kNever &&
                         std::ranges::max_element(items_, {}, &Item::work)->work > item.work;
