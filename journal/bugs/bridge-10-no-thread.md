@@ -24,8 +24,8 @@
 
 - **Not chosen:** Each of these would narrow the window, and none closes it. They were judged by reasoning, and not built.
   - A static launcher makes the client two files, so a copy of the one that users know no longer runs.
-  - A static client needs archives of ISA-L, Kerberos and prometheus-cpp, which Debian does not ship.
   - An entry point that blocks the signal and then executes the loader gives the process the loader's name, and loses a file's capabilities.
+- **The static client** narrows the window. Sent at once, the signal still ended it in two tries of three; from 2 ms on, in none.
 - **The relay** blocked the signal only after its libraries' constructors and its command line, some 4 ms later than it could. It now holds it as the client does.
 - **Wrong guess:** That a test may wait until the program has blocked the signal, and send it then. That passes however late the program is.
 - **Test:** `early_reload_kills_bridge` plays systemd, and sends the signal from a library's constructor to the bridge, a follower and a relay.
