@@ -7,7 +7,7 @@ namespace {
 
 static_assert(Bodies::kMostWords > Stock::kMostBlocks + Stock::kMostOrderedBlocks);
 
-constexpr Duration kLeastGap = 100ms;
+constexpr Duration kUnansweredGap = 100ms;
 // It ends a loop.
 constexpr uint8_t kMostHops = 8;
 // Blocks that come within this share a datagram. The longest chain loses a quarter of a second.
@@ -148,14 +148,18 @@ Instant WordDesk::advance(Instant now) {
 Instant WordDesk::ask_upward(Instant now) {
   const auto asker = std::ranges::find(size_askers_, false, &SizeAsker::passed_up);
   if (needed_.empty() && asker == size_askers_.end()) return kNever;
-  if (now < free_at_) return free_at_;
+  const bool answered = asked_about_ && bodies_.word_on(*asked_about_, std::nullopt, true);
+  const Instant free_at = asked_at_ + (answered ? kTellingGap : kUnansweredGap);
+  if (now < free_at) return free_at;
   const wire::AskCatalogue ask = take_question();
+  asked_at_ = now;
+  asked_about_ = ask.blocks.empty() ? std::nullopt : std::optional(ask.blocks.front());
   for (transfer::Source* way : ways_up_(now)) {
     if (!ask.blocks.empty()) way->channel.send(ask);
     if (asker != size_askers_.end()) way->channel.send(asker->ask);
   }
   if (asker != size_askers_.end()) asker->passed_up = true;
-  return free_at_ = now + kLeastGap;
+  return now + kUnansweredGap;
 }
 
 }  // namespace tessera::neighbours

@@ -2,7 +2,8 @@
 //
 // 1. Most blocks come with a word. For one that has none when it comes, or when it is asked about,
 //    the desk asks upward. It keeps no timer for that: the asker repeats its question.
-// 2. It asks ten times a second at most, about the blocks in stock first.
+// 2. It asks about the blocks in stock first. Answers clock its questions; without any it asks ten
+//    times a second at most.
 // 3. A client that knows no words asks for a block's signed size. Those questions go up in turn,
 //    and each relay's answer comes down once.
 // 4. Either kind of question is passed up by eight servers at most.
@@ -60,7 +61,8 @@ class WordDesk {
   WaysUp ways_up_;
   boost::circular_buffer_space_optimized<Need> needed_{Bodies::kMostWords};
   Places<SizeAsker> size_askers_{32};
-  Instant free_at_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  std::optional<ledger::Hash> asked_about_;  // the first block of that question
   std::vector<std::pair<wire::Channel, wire::Describe>> untold_;
   Instant tell_at_ = kLongAgo;
 };

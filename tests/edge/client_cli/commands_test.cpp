@@ -106,7 +106,9 @@ TEST_F(Commands, ACutOffFollowerSaysSoAndRecovers) {
   EXPECT_EQ(last(follower, "announce", "hash"), kRegtest.genesis.hash().hex());
   stop_relays();
   ASSERT_TRUE(turns(follower, "stale"));
-  EXPECT_TRUE(eventually([&] { return follower.err().ends_with("it is stale\n"); }));
+  // The hook's line and the client's hint come in either order.
+  const auto told = testing::MatchesRegex("(hint: [^\n]*\n)?it is stale\n(hint: [^\n]*\n)?");
+  EXPECT_TRUE(eventually([&] { return testing::Value(follower.err(), told); }));
   start_relays();
   EXPECT_TRUE(turns(follower, "fresh"));
 }
