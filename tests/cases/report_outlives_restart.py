@@ -32,6 +32,7 @@ for number, block in enumerate(blocks[1:], 1):
     bridge = start_bridge("--state", DIR / "state", "--compare-peer", 8333)
     peer.greet(listener.accept()[0])
     assert until(lambda: output("bridge").count("8333, is connected") == number, 10)
+    assert until(lambda: peer.links, 10)
     if number == 3:
         peer.take(block.raw)
         time.sleep(0.3)
