@@ -9,6 +9,7 @@
 #include "runner/reporter.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
+#include "runner/told_tip.h"
 #include "transfer/assembler.h"
 
 namespace tessera::runner {
@@ -54,6 +55,7 @@ class Runner::Impl : public Reporter {
         client_(client_options(), open_hidden(), sockets_, assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {
     for (size_t i = 0; i < hidden_.size(); ++i) hidden_[i]->attach(client_.hidden(i));
+    if (state_ && at_once()) told_.emplace(state_->told());
   }
 
   void run() {
@@ -225,6 +227,7 @@ class Runner::Impl : public Reporter {
 
   void keep_house() {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
+    if (monotonic_now() >= held_until_) release_tip();
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front())
       mempool_.remove_mined(*recent_blocks_.front());
     if (state_) {
@@ -286,12 +289,34 @@ class Runner::Impl : public Reporter {
     Reporter::on_block(block, entry);
   }
 
+  // A power cut may have taken the last tips that were told. So a run's first tip waits for a
+  // better one whose header is known, but not for long, since that block may be withheld.
+  bool holds_back(const ledger::Entry& tip) {
+    if (!at_once() || resumed_work_ == ledger::Work{} || tip_work_ != ledger::Work{} ||
+        tip.work >= client_.headers().best()->work)
+      return false;
+    held_until_ = std::min(held_until_, monotonic_now() + kHousekeepingPeriod);
+    held_tip_ = tip.hash;
+    return monotonic_now() < held_until_;
+  }
+
+  void release_tip() {
+    if (!held_tip_) return;
+    const ledger::Entry* tip = client_.headers().find(*held_tip_);
+    held_tip_.reset();
+    held_until_ = kLongAgo;
+    if (tip != nullptr) on_tip(*tip);
+  }
+
   // These two filter, since a client that does not catch up has not been told its last tip.
   void on_tip(const ledger::Entry& entry) override {
     const bool is_last = last_tip_ != nullptr ? entry.hash == last_tip_->hash
                                               : unlogged_tip_.value_or(entry.hash) == entry.hash;
     if (entry.work <= tip_work_ || entry.work < resumed_work_) return;
     if (entry.work == resumed_work_ && !is_last) return;
+    if (holds_back(entry)) return;
+    if (told_) told_->note(entry);
+    held_tip_.reset();
     last_tip_ = nullptr;
     tip_ = entry;
     tip_work_ = entry.work;
@@ -308,6 +333,7 @@ class Runner::Impl : public Reporter {
   }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    if (diagnosis.status != client::Status::stale) release_tip();
     has_news_ = true;
     Reporter::on_diagnosis(diagnosis);
   }
@@ -388,6 +414,9 @@ class Runner::Impl : public Reporter {
   ledger::Entry tip_ =
       last_tip_ != nullptr ? *last_tip_ : ledger::Entry{options_.roster->chain.genesis.hash()};
   ledger::Work tip_work_;  // as told in this run
+  std::optional<ToldTip> told_;
+  std::optional<ledger::Hash> held_tip_;
+  Instant held_until_ = kNever;
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;

@@ -46,7 +46,8 @@ State::State(const fs::path& directory, const wire::Roster& roster)
       saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode_memory({})),
       log_(directory / "headers", roster.chain, first_root(roster)),
       memory_(decode_memory(saved_, memory_path_, log_.content())),
-      floor_(directory / "floor", roster.chain.genesis.hash()) {
+      floor_(directory / "floor", roster.chain.genesis.hash()),
+      told_(directory / "told", roster.chain.genesis.hash(), Syncs::skipped) {
   saved_neighbours_ = memory_.neighbours = read_neighbours(directory / "neighbours");
   // An earlier version's record needs these headers, which may soon be cut off or replaced. Unless
   // they are cut off now, a disk that is full need not stop the start.
@@ -65,9 +66,10 @@ State::State(const fs::path& directory, const wire::Roster& roster)
     memory_.tip = tip->hash;
     memory_.record.raise_floor(tip->work);
   }
-  memory_.record.raise_floor(floor_.work());
-  if (floor_.work() == memory_.record.values().floor && floor_.work() > tip->work)
-    unlogged_tip_ = floor_.block();
+  const WorkFloor& told = told_.work() > floor_.work() ? told_ : floor_;
+  memory_.record.raise_floor(told.work());
+  if (told.work() == memory_.record.values().floor && told.work() > tip->work)
+    unlogged_tip_ = told.block();
   last_record_ = memory_.record;
   floor_.reserve();
   std::erase_if(memory_.relays, [&](const auto& relay) { return !roster_->find(relay.id); });

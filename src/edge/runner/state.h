@@ -1,6 +1,6 @@
-// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor), `signed-roster`,
-// and `memory`, which holds the tickets and is therefore private. A power cut at any moment leaves
-// all usable. One process uses it at a time.
+// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor), `told` (see
+// ToldTip), `signed-roster`, and `memory`, which holds the tickets and is therefore private. A
+// power cut at any moment leaves all usable. One process uses it at a time.
 #pragma once
 
 #include "client/client.h"
@@ -23,11 +23,14 @@ class State {
   const std::shared_ptr<const ledger::HeaderTree>& headers() const { return headers_; }
   const client::Memory& memory() const { return memory_; }
 
-  // The block that has the work of the record's floor, if only the file `floor` knew of it.
+  // The block that has the work of the record's floor, if the log did not know of it.
   const std::optional<ledger::Hash>& unlogged_tip() const { return unlogged_tip_; }
 
   // The roster that it was opened with, or a later edition of it that was kept here.
   const wire::RosterPtr& roster() const { return roster_; }
+
+  // For a ToldTip.
+  const WorkFloor& told() const { return told_; }
 
   // These three take effect with the next flush() that succeeds.
   void keep(wire::RosterPtr roster) { unkept_ = std::move(roster); }
@@ -57,6 +60,7 @@ class State {
   client::Memory memory_;
   client::Deliveries last_record_;
   WorkFloor floor_;
+  WorkFloor told_;
   std::optional<ledger::Hash> unlogged_tip_;
   ledger::Work tip_work_;
   ledger::Hash tip_hash_;

@@ -4,8 +4,8 @@
 
 namespace tessera::runner {
 
-WorkFloor::WorkFloor(std::filesystem::path path, const ledger::Hash& genesis)
-    : path_(std::move(path)), genesis_(genesis) {
+WorkFloor::WorkFloor(std::filesystem::path path, const ledger::Hash& genesis, Syncs syncs)
+    : path_(std::move(path)), genesis_(genesis), syncs_(syncs) {
   if (!exists(path_)) return;
   const Bytes bytes = read_file(path_);
   if (!intact(bytes)) return;
@@ -30,7 +30,7 @@ bool WorkFloor::write(const ledger::Work& work, const ledger::Hash& block) const
   append_plain(bytes, block);
   append_plain(bytes, checksum(bytes));
   try {
-    Folder folder(absolute(path_).parent_path());
+    Folder folder(absolute(path_).parent_path(), syncs_);
     DurableFile file(folder, path_.filename());
     file.write(0, bytes);
     file.sync();

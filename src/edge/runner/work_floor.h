@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/durable.h"
 #include "ledger/header_tree.h"
 
 namespace tessera::runner {
@@ -11,7 +12,7 @@ namespace tessera::runner {
 class WorkFloor {
  public:
   // A file that is missing, torn or of another chain holds no work.
-  WorkFloor(std::filesystem::path path, const ledger::Hash& genesis);
+  WorkFloor(std::filesystem::path path, const ledger::Hash& genesis, Syncs syncs = Syncs::real);
 
   const ledger::Work& work() const { return work_; }
   const ledger::Hash& block() const { return block_; }
@@ -25,6 +26,7 @@ class WorkFloor {
 
   std::filesystem::path path_;
   ledger::Hash genesis_;
+  Syncs syncs_;
   ledger::Work work_;
   ledger::Hash block_;
   bool reserved_ = false;
