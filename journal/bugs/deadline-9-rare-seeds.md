@@ -48,5 +48,6 @@ Of 26 seeds that sent too much, 14 pass after two more changes (`Seed.ThatOnceFa
 | About one `--impostors` seed in 750 has a relay that replays 1,200 blocks in 3.2 s or more, where it has 3 (910402071). | Its only whole peer is far away on a lossy link. One lost datagram holds many small blocks, and takes `CatchUpWindow` back to 32. [A least window of 32 datagrams](deadline-9-window-of-datagrams.patch) mended two of six seeds and slowed another, since most questions then timed out. It was not kept. |
 | About one seed in 7,000 has a client that stays `stale` in a quiet spell (910201888). | A relay announced a block, and lost the only copy with its disk. To the client that is a withheld block, which no client can tell from a cut. The checker excuses that, but keeps no record of what a lying relay has told. |
 | A relay is silent for 3.6 s too long (`--neighbours` 920102854). | The only copy of its tip was damaged, so by the promise's terms it was not live. The checker counts a relay's own damaged copy. |
+| A block is 0.5 s late (`--neighbours` 950100935). | The relays' paths drop bodies, and two requests to the one holding neighbour are lost. Every path of every relay then has its turn before that neighbour. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.
