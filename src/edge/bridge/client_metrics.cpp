@@ -64,8 +64,9 @@ void write_client_metrics(const runner::Snapshot& client, ledger::Height tip,
                 client.roster_serial);
   for (const client::RelayView& relay : client.relays) {
     const monitor::Metrics::Labels labels{{"relay", std::to_string(relay.id)}};
-    metrics.gauge("tessera_bridge_relay_reachable", "1 if the relay answered lately",
-                  relay.reachable, labels);
+    metrics.gauge("tessera_bridge_relay_reachable",
+                  "1 if the relay answered lately, with no carrier",
+                  relay.reachable && !relay.one_way, labels);
     metrics.gauge("tessera_bridge_relay_round_trip_seconds", "Round trip to the relay",
                   to_seconds(relay.rtt), labels);
   }

@@ -208,15 +208,17 @@ struct PathView {
   wire::Endpoint local{};
   wire::Endpoint remote{};
   bool in_use = false;
-  std::optional<Duration> answered_ago;  // in full
-  Duration rtt{};                        // 0: not measured
-  uint32_t unanswered = 0;               // polls in a row
+  std::optional<Duration> answered_ago;   // in full
+  Duration rtt{};                         // 0: not measured
+  uint32_t unanswered = 0;                // polls in a row
+  std::optional<wire::Endpoint> carrier;  // The relay answers only what goes by this neighbour.
 };
 
 struct RelayView {
   wire::RelayId id = 0;
   bool admitted = false;     // it has answered a poll in full
   bool reachable = false;    // it did so lately
+  bool one_way = false;      // but only by way of a carrier
   bool advertising = false;  // and had a tip to announce
   Duration rtt{};
   Reason trouble = Reason::none;

@@ -33,12 +33,13 @@ Json to_json(const client::PathView& path) {
           {"in_use", path.in_use},
           {"answered_ms_ago", path.answered_ago ? Json(*path.answered_ago / 1ms) : Json()},
           {"rtt_ms", round_trip_ms(path.rtt)},
-          {"unanswered_polls", path.unanswered}};
+          {"unanswered_polls", path.unanswered},
+          {"carrier", path.carrier ? Json(wire::to_string(*path.carrier)) : Json()}};
 }
 
 Json to_json(const client::RelayView& relay) {
   Json json{{"id", relay.id},
-            {"reachable", relay.reachable},
+            {"reachable", relay.reachable && !relay.one_way},
             {"as_pool", relay.as_pool},
             {"height", or_null(relay.height)},
             {"paths", Json::array()}};
@@ -120,6 +121,7 @@ void add_path(Page& page, const Json& path) {
   page.field("path", fmt::format("{} from {}{}", Page::plain(path.at("remote")),
                                  Page::plain(path.at("local")),
                                  path.at("in_use") == true ? " (in use)" : ""));
+  page.field("reached only through", path.value("carrier", Json()), "", 2);
   const Json& ago = path.at("answered_ms_ago");
   page.field("latest answer",
              ago.is_null() ? "never" : fmt::format("{:.1f} s ago", ago.get<double>() / 1000), "",

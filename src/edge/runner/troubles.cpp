@@ -21,9 +21,9 @@ void add_addresses(std::span<const client::RelayView> relays, std::vector<Troubl
       // A host may well lack one of the two families.
       if (is_wildcard(path.local)) continue;
       Signs& signs = addresses[wire::to_string(path.local)];
-      signs.answered |= path.answered_ago && *path.answered_ago < kAnswerLife;
+      signs.answered |= !path.carrier && path.answered_ago && *path.answered_ago < kAnswerLife;
       // A node polls nobody until it is admitted.
-      signs.ignored |= path.unanswered > 1 || !path.answered_ago;
+      signs.ignored |= path.unanswered > 1 || !path.answered_ago || path.carrier;
     }
   }
   for (const auto& [address, signs] : addresses) {

@@ -644,11 +644,13 @@ RelayView Contact::view(Instant now) const {
   RelayView view{.id = id(),
                  .admitted = last_answered() != kLongAgo,
                  .reachable = best != nullptr,
+                 .one_way = best != nullptr && carrier_of(*best),
                  .advertising = advertises(now),
                  .rtt = best != nullptr ? best->path.rtt() : Duration{},
                  .trouble = trouble(now),
                  .as_pool = is_pool(),
                  .peers_height = symptoms_.peers_height()};
+  if (view.one_way && view.trouble == Reason::none) view.trouble = Reason::no_answer;
   view.held_tip = view.advertising ? announcement_->holdings.tip.header.hash() : held_tip_;
   if (announcement_) {
     const wire::Holdings& holdings = announcement_->holdings;
@@ -658,13 +660,15 @@ RelayView Contact::view(Instant now) const {
   for (size_t path = 0; path < sources_.size(); ++path) {
     const transfer::Source& source = *sources_[path];
     const Instant answered = polling_[path].answered;
+    const std::optional<wire::Path> carrier = source.usable ? carrier_of(source) : std::nullopt;
     view.paths.push_back(
         {.local = context_.options.locals[source.channel.path.local],
          .remote = source.channel.path.remote,
          .in_use = &source == best,
          .answered_ago = answered != kLongAgo ? std::optional(now - answered) : std::nullopt,
          .rtt = source.path.measured() ? source.path.rtt() : Duration{},
-         .unanswered = polling_[path].unanswered});
+         .unanswered = polling_[path].unanswered,
+         .carrier = carrier ? std::optional(carrier->remote) : std::nullopt});
   }
   return view;
 }
