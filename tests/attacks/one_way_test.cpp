@@ -1,6 +1,7 @@
 // Clients whose datagrams reach only a neighbour, and which hear only the relays. The checker owes
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
+#include "support/known_bug.h"
 #include "wire/carried.h"
 #include "wire/dispatch.h"
 #include "wire/report.h"
@@ -342,6 +343,9 @@ class OneWayInMany : public Story, public testing::WithParamInterface<size_t> {
     ASSERT_TRUE(world.run_until([&] { return std::ranges::count_if(servers, known) >= 20; }, 1min));
     std::erase_if(servers, std::not_fn(known));
   }
+  void TearDown() override {
+    open_bug.empty() ? Story::TearDown() : known_bug(open_bug, [this] { Story::TearDown(); });
+  }
   ClientHost& gateway() const { return *servers[GetParam()]; }
   testing::AssertionResult a_block_is_in_time() {
     const Block& block = mine();
@@ -351,6 +355,7 @@ class OneWayInMany : public Story, public testing::WithParamInterface<size_t> {
 
   const Hosts victim = only(node.host());
   const Hosts heard = only(7);
+  std::string_view open_bug;
   std::vector<ClientHost*> servers;
 };
 
@@ -404,7 +409,49 @@ TEST_P(OneWayInMany, IsFoundAgainWhenItsLastCarrierDies) {
   gateway().stop();
   EXPECT_TRUE(a_block_is_in_time());
 }
+
+TEST_P(OneWayInMany, IsUsedAsSoonAsItIsFound) {
+  world.run_for(5s + static_cast<int>(GetParam()) * 200ms);
+  const auto attack = apply({cut(victim, relays()), cut(~heard, victim)});
+  ASSERT_TRUE(world.run_until([&] { return node.client().hops(node.clock.now()) == 1; }, 5s));
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 300ms));
+}
+
+TEST_P(OneWayInMany, IsKeptBesideASingleNeighbour) {
+  const auto attack =
+      apply({cut(victim, relays()), cut(~(heard | only(gateway().host())), victim)});
+  auto at_first = apply({cut(only(gateway().host()), victim)});
+  world.run_for(5s);
+  at_first.lift();
+  world.run_for(30s);
+  EXPECT_EQ(node.client().route(), client::Route::neighbours);
+  EXPECT_TRUE(node.client().relays(node.clock.now()).back().one_way);
+}
 INSTANTIATE_TEST_SUITE_P(AtAnyPlace, OneWayInMany, testing::Values(0, 2, 4));
+
+// The first carrier has other relays, and does not hear the second.
+TEST_F(OneWayInMany, IsFoundBehindALinkThatAlsoWorksOnlyOutward) {
+  ASSERT_TRUE(world.run_until([&] { return servers[10]->knows(*servers[4]); }, 1min));
+  const Hosts first = only(servers[10]->host());
+  const Hosts last = only(servers[4]->host());
+  const auto attack =
+      apply({cut(victim, ~first), cut(~heard, victim), cut(world.client_hosts() & ~last, heard),
+             cut(last, world.client_hosts())});
+  world.run_for(wire::kSubscriptionLife);
+  pool.submit(mine());
+  world.run_for(6s);
+  open_bug = "deadline-52";
+}
+
+TEST_F(OneWayInMany, IsFoundBeforeTheClientGoesStale) {
+  const Hosts last = only(servers[4]->host());
+  const auto attack = apply({cut(victim, relays() | last), cut(~heard, victim),
+                             cut(world.client_hosts() & ~last, heard)});
+  world.run_for(15s);
+  open_bug = "deadline-53";
+}
 
 class Rejections : public ChainStory {
  protected:

@@ -118,7 +118,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     const ledger::Work& floor = progress_.record().values().floor;
     if (entry.work > std::max({announced_work_, progress_.tip().work, floor})) {
       announced_work_ = entry.work;
-      if (neighbours_.all().neighbourhood().answering() > 0 &&
+      if ((neighbours_.all().neighbourhood().answering() > 0 || neighbours_.one_way()) &&
           (subscriptions_.adrift(now) || neighbours_.hops(now) != 0)) {
         egress_.on_replies(kRequestsPerTip);
         // Its pages have stopped, and a neighbour's sketch would cost a round trip to show that.
@@ -515,9 +515,11 @@ void Client::Impl::doubt_relays(Instant now) {
 }
 
 void Client::Impl::update_budget(Instant now) {
-  Egress::Duties duties{.neighbours = neighbours_.all().neighbourhood().members().size(),
-                        .seeks_carriers = !carriers_.empty(),
-                        .submits = options_.pool_key || !submitter_.idle()};
+  Egress::Duties duties{
+      .neighbours = neighbours_.all().neighbourhood().members().size(),
+      .seeks_carriers = !carriers_.empty(),
+      .has_carrier = !carriers_.empty() && neighbours_.one_way() && submitter_.idle(),
+      .submits = options_.pool_key || !submitter_.idle()};
   for (const Contact& contact : contacts_) {
     duties.relay_paths += contact.sources().size();
     duties.addresses += contact.addresses();
@@ -537,7 +539,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
                           : neighbours_.way_fails(now) ? Trouble::overdue
                                                        : Trouble::none;
   for (Contact& contact : contacts_) contact.set_carriers(carriers_, trouble, now);
-  if (carriers_.empty() && neighbours_.one_way()) {
+  if (carriers_.empty() && neighbours_.one_way() && !neighbours_.is_islanded()) {
     for (Contact& contact : contacts_) contact.leave_carriers();
   }
   update_budget(now);
@@ -553,6 +555,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
       .has_a_way = neighbours_.hops(now) && !neighbours_.way_fails(now),
       .mesh_is_whole = neighbours_.mesh_is_whole(now),
       .routeless = !neighbours_.hops(now),
+      .one_way = neighbours_.one_way(),
       .near = subscriptions_.nearest(),
       .needs_all =
           options_.pool_key || !submitter_.idle() || freshness_.doubts_a_tip(progress_.tip().work)};
@@ -580,6 +583,8 @@ void Client::Impl::on_relay_found(Instant now) {
     turn_ = 0;
   }
   if (subscriptions_.nearest() != nullptr) subscriptions_.renew(contacts_, now);
+  // The search has spent the budget, and relays that are cut off have had the new tip's requests.
+  if (neighbours_.one_way() && fetches_blocks(now)) egress_.on_replies(kRequestsPerTip);
   // Those that were lost with it may be back too.
   for (Contact& contact : contacts_) contact.on_other_found(now);
 }

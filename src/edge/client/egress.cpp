@@ -79,7 +79,8 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   return {
       factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
           carried(OneWay::swept_in(kPollPeriod, duties.neighbours) + 1) / to_seconds(kPollPeriod),
-      factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers, for_carriers};
+      factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers,
+      duties.has_carrier ? 0 : for_carriers};
 }
 
 void Egress::set_duties(const Duties& duties) {

@@ -33,6 +33,7 @@ class Egress final : public wire::Outbox {
     size_t addresses = 0;    // on those paths
     size_t neighbours = 0;
     bool seeks_carriers = false;  // It has no way but one-way paths.
+    bool has_carrier = false;     // One of those works.
     bool admitted = false;        // by some relay
     bool served = false;          // A relay that hears half of the roster has answered lately.
     bool submits = false;         // It is a pool, or has a block on its way.

@@ -260,6 +260,14 @@ bool NeighbourSide::one_way() const {
          std::ranges::any_of(parts_.contacts, is_carried);
 }
 
+bool NeighbourSide::is_islanded() const {
+  const auto& members = neighbours_.neighbourhood().members();
+  const auto is_heard = [](const auto& member) {
+    return member->answers() && member->source->path.misses() == 0;
+  };
+  return 4 * std::ranges::count_if(members, is_heard) <= std::ssize(members);
+}
+
 bool NeighbourSide::has_chain(Instant now) const {
   return std::ranges::any_of(neighbours_.neighbourhood().members(), [&](const auto& member) {
     return now < member->attested + kChainLife;
@@ -285,11 +293,13 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
   if (!relays_fail) return carriers;
   // A relay's own push spares a hop, so the few pools always seek a one-way path. A server keeps
-  // one that it has, since its neighbours' chains may lead through it.
-  const bool prefers = parts_.context.options.pool_key
-                           ? one_way() || parts_.freshness.direct_until() != kLongAgo
-                           : one_way() && (neighbours_.server() != nullptr ||
-                                           !parts_.submitter.idle() || !has_chain(now));
+  // one that it has, since its neighbours' chains may lead through it. Any client keeps it while it
+  // seeks a race's loser, which its guide may be holding back.
+  const bool prefers =
+      parts_.context.options.pool_key
+          ? one_way() || parts_.freshness.direct_until() != kLongAgo
+          : one_way() && (neighbours_.server() != nullptr || !parts_.submitter.idle() ||
+                          !has_chain(now) || loser_sought_since_ != kNever);
   if (!prefers && !way_fails(now)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.

@@ -69,6 +69,8 @@ class NeighbourSide final : neighbours::Host {
   std::optional<uint32_t> hops(Instant now) const;
   // Some relay is reached by way of a neighbour that need not be heard, and none directly.
   bool one_way() const;
+  // It hears at most a quarter of its neighbours. Those few are then all that many others have.
+  bool is_islanded() const;
   // A neighbour has lately passed on an attestation.
   bool has_chain(Instant now) const;
   // When the last question was sent that a relay has answered, by any way.

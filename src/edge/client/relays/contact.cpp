@@ -445,9 +445,11 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, bool renews
   if (!anew) return send_upkeep(message, now);
   cancel_upkeep(message.kType);
   // Nothing confirms it, so a new one goes twice.
+  const uint64_t dropped = context_.outbox.dropped();
   source->channel.send(message);
+  // If the search for a carrier has spent the budget, the next review tries again.
+  subscribed_on_ = context_.outbox.dropped() > dropped && carrier_of(*source) ? nullptr : source;
   if (terms) source->channel.send(message);
-  subscribed_on_ = source;
 }
 
 Instant Contact::next_poll(size_t path) const {
@@ -581,7 +583,11 @@ Instant Contact::advance(const Company& company, Instant now) {
     if (now >= poll_at()) poll(path, now);
     due_ = std::min({due_, poll_at(), last_chance_ ? hurry_carriers(path, now) : kNever});
     if (!polling_[path].spare) unanswered = std::min(unanswered, polling_[path].unanswered);
-    if (!answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
+    // Beside a carrier that works, a few lost polls show a cut. The rest would take seconds.
+    const bool cut = company.one_way &&
+                     polling_[path - (polling_[path].spare ? 1 : 0)].unanswered >= kPollsOfACut &&
+                     !carrier_of(*sources_[path]);
+    if (cut || !answers(path, now) || silent_since_ != kNever) sources_[path]->usable = false;
     serves_ |= sources_[path]->usable;
     serves_directly_ |= sources_[path]->usable && polling_[path].unanswered <= 1 &&
                         !polling_[path].spare && !carrier_of(*sources_[path]);

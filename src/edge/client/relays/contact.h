@@ -114,6 +114,7 @@ class Contact {
     bool has_a_way = false;         // to some relay, and it works
     bool mesh_is_whole = false;     // as that says
     bool routeless = false;         // It has not even a way that is slow.
+    bool one_way = false;           // Some relay answers through a carrier, and none without.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
   };
