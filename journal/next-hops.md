@@ -37,9 +37,33 @@ The attack at an eighth, seed 5102, four blocks, in virtual time, one run each. 
 
 At full size, with eight blocks, sends rose from 145 to 149.
 
+## Using the way once it is found
+
+The last clients were then still those on one-way paths. Traces showed three causes.
+
+| Cause | Change |
+|---|---|
+| Relays that were cut off stayed in use for seven polls, which a search slows to one a second. They drew the requests. | Beside a carrier that works, three lost polls end a path's use. |
+| The search had spent the budget. Requests left 400 ms apart, and a dropped subscription was not sent again for 7 s. | A carrier that works ends the search's reserve, and brings a new tip's tokens. A dropped subscription goes at the next review. |
+| A node left its carrier once any neighbour had a chain. A dozen nodes with no mempool then queued at one server. | One that hears a quarter of its neighbours or fewer keeps the carriers that it has, and seeks no more. |
+
+The last client of the hijack's first two blocks, in ms, at an eighth, in virtual time. One run each, and the first block's figure moves by 0.5 s or more with any change.
+
+| Seed | 5102 | 6302 | 6303 | 6304 | Mean sends |
+|---|---|---|---|---|---|
+| Before | 1,012; 999 | 3,007; 1,770 | 1,443; 1,018 | 2,416; 2,232 | 212 |
+| The first two changes, without the tokens | 899; 743 | 2,080; 889 | 1,071; 716 | 2,619; 1,612 | 212 |
+| And the third | 909; 623 | 1,696; 881 | 1,049; 646 | 2,189; 889 | 219 |
+| Not chosen: cut relays are only doubted, and such a node goes on seeking carriers | 1,183; 659 | 1,501; 638 | 1,260; 644 | 2,295; 964 | 224 |
+
+At full size, with seed 5102, the hijack's first three blocks went from 2,056, 2,005 and 1,994 ms to **2,346**, 1,383 and 1,135. The block from a hidden address went from 1,931 to **2,545**, and sends from 149 to 151.
+The last client of the first block finds its way 1.3 s after the block was mined, and then needs three round trips of 340 ms. The hidden block had one late client, and the next came at 1,754. That client had kept a slow carrier, and answers to its repeated requests to the relay met the block on its line.
+
+`--pools --seed 910000252` turned late with these changes. A node left its carrier while its guide held back a race's loser, and waited 1.5 s to seek it again. It now keeps it.
+
 ## Not solved
 
-- A carrier may miss a seldom polled relay only when it is first asked to carry to it, and has its neighbours' word a second later. With one useful server in 24, and a hijack that takes
-  all at once, the client was `stale` for a moment in 5 of 12 placements, until 0.8 s past the checker's bound.
-- A server that has a relay or a chain seeks no one-way path of its own. So a way whose *later* links work only outward is still found by chance, or not at all.
+- [deadline-52](bugs/deadline-52-two-outward-links-in-a-row.md) and [deadline-53](bugs/deadline-53-stale-while-carriers-learn.md).
 - Relays whose ids differ by 16 share their two bits.
+- For a hijack's first block, a one-way client was seen to wait up to 0.7 s between the sketch and its first request, probably for lanes whose parents it no longer hears.
+- One with an empty mempool still fetches the sketch first, which costs a round trip.
