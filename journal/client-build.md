@@ -14,11 +14,27 @@ Three minutes on four cores are 720 CPU-seconds. Each row is one build with an e
 | With the libraries' headers precompiled | 213 | 806 |
 | With our own common headers too, no warnings, and optimising at the link (chosen) | 214 | 633 |
 
-With lanes and the other new code it has 678 CPU-seconds, and takes 218 s on four cores, which misses the target.
+With lanes and the other new code it had 678 CPU-seconds, and took 218 s on four cores, which missed the target. None of these sums has the link,
+which takes 134 more: mold forks, so `time` does not see it.
 
 Seven sources that took 45 s at `-O2` took 39 s at `-O1`, 40 s without warnings, 44 s with a larger heap for the compiler, 29 s for `-flto`, and 21 s only to parse.
-So a lower level of optimisation buys little. A unity build was not tried, since many sources use the same private names.
+So a lower level of optimisation buys little.
 The package is not optimised at the link, which no cache could keep: with a warm cache it takes 20 s.
+
+## Compiling each template once
+
+`-ftime-report` gave over half of each slow source to instantiating templates. A precompiled header does not save that: GCC instantiates the functions
+at the end of each source, so even the short `keygen_command.cpp` took 3.5 s. One build for each row, on a loaded machine, without the link:
+
+| | CPU-seconds |
+|---|---|
+| Before | 635 |
+| Each folder as one unit | Did not compile. Six folders gave some private name two meanings, and four of those are protocol logic. |
+| Only the four folders that use Asio, CLI11 or JSON as one unit each, and the tracker's headers precompiled for the rest (chosen) | 437 |
+
+The units gain about three quarters of that, and took two renamings. The full build still compiles each source alone, so only `scripts/build client` and `scripts/package` show a new clash.
+The flags are the same. A whole build on four cores that it shared with other work (a load of 70 to 108 on 32) took 207 s, with 475 CPU-seconds before the link.
+That suggests 150 to 170 s on idle ones, which is an estimate.
 
 ## The static program
 

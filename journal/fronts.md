@@ -36,6 +36,9 @@ on the same messages. It differs in three things: its stream is a pair of socket
 
 In `scenarios/faults/fronts.toml` the worst block takes 3.1 s of virtual time. Forty mixtures of faults with three fronts a relay kept every promise.
 
+A flood fills a port in the lab only with `relay_port_packets_per_s`. With 25,000, 160 nodes and blocks of 1 MB, floods began 0.4 s into a block, first at another machine's front and then at the relay's own.
+At 6 and 10 times the port's rate the worst block took 2.3 and 2.7 s of real time. At 1 to 40 times, on three seeds, it took at most 2.1 s of virtual time. No promise broke.
+
 One machine, before and after, by turns in real time. The host withheld much of its cores in the first run after, which is void, and some in the last two before and the last after.
 
 | | Before | After |

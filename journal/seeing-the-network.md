@@ -62,6 +62,17 @@ At an eighth, `calm`, `restarts` and `partition` raised nothing. The first row, 
 fourth step above. All four modes of `mining` and of `pool-networks` had missed alike before those steps; only the ones listed were run again. Why the full-size
 hijacks of `mining` name up to 100 nodes too many was not looked into.
 
+The other eight pairs of aim and mode were run later, at full size with seed 11. Each raised one incident and held every promise, and all four blocks agreed (p50 within 18%, p99 within 12%).
+
+| Case | Nodes: lab; relays | Mining, %: lab; relays | Named networks hit, % | Appeared after, s | Ended after, s |
+|---|---|---|---|---|---|
+| mining, tamper and replay | 8,907; 9,007 to 9,035 | 61.4; 60.4 | 97.2 or more | 16.0 to 16.2 | 8.0 to 8.2 |
+| nodes: drop, delay and tamper | 477; 477 to 478 | 0.65; 0.49 | 99.5 or more | 18.0 to 18.1 | 4.0 to 8.0 |
+| pool-networks: drop, delay and replay | 226; 226 | 15.9; 15.8 | 100 | 18.0 to 18.1 | 4.0 to 7.1 |
+
+The second row misses the target of a tenth. Those pools had 14 of 2,880 blocks where 19 were due, which is one standard deviation. A day's blocks give a share to within a tenth, two times in three,
+only above 3%. A longer count would follow changes of power more slowly, and was not built.
+
 With real processes (three relays, 29 clients, Prometheus 2.42), an upgrade of each relay and client from 0.4.0 and five crashes raised nothing. A hijack showed after 18.5 s, fired
 `TesseraIncident`, and ended 6.2 s after it was lifted. Every panel's query had data. Grafana itself was not run.
 
