@@ -10,6 +10,9 @@
 namespace tessera::swarm {
 namespace {
 
+// So many transactions are searched at a time for those of a page.
+constexpr size_t kChunk = 1024;
+
 LooseTx tagged(const ledger::TxPtr& transaction) {
   return {transaction, transfer::brief_id(transaction->wtxid())};
 }
@@ -113,14 +116,24 @@ const KnownBlock* KnownBlocks::find_page(const wire::BlockInfo& info, ByteView s
   boost::unordered_flat_map<uint64_t, size_t> slot_of;
   for (size_t i = 0; i < parsed->slots.size(); ++i) slot_of.emplace(parsed->slots[i].short_id, i);
   std::vector<ledger::TxPtr> transactions(parsed->slots.size());
-  {
-    const std::shared_lock lock(mutex_);
-    const std::vector<uint64_t> ids = transfer::short_ids(hash, spread_wtxids_);
+  // A page's transactions were mostly sent ahead just after the last page's.
+  std::shared_lock lock(mutex_);
+  const size_t chunks = (spread_.size() + kChunk - 1) / kChunk;
+  const size_t middle = chunks + last_page_at_ / kChunk;
+  for (size_t step = 0; step < chunks && !slot_of.empty(); ++step) {
+    const size_t first =
+        (step % 2 == 0 ? middle - step / 2 : middle + step / 2 + 1) % chunks * kChunk;
+    const std::vector<uint64_t> ids = transfer::short_ids(
+        hash, std::span(spread_wtxids_).subspan(first, std::min(kChunk, spread_.size() - first)));
     for (size_t i = 0; i < ids.size(); ++i) {
       const auto slot = slot_of.find(ids[i]);
-      if (slot != slot_of.end()) transactions[slot->second] = spread_[i].loose.transaction;
+      if (slot == slot_of.end()) continue;
+      transactions[slot->second] = spread_[first + i].loose.transaction;
+      if (slot->second == 0) last_page_at_ = first;
+      slot_of.erase(slot);
     }
   }
+  lock.unlock();
   if (std::ranges::count(transactions, nullptr) > 0) return nullptr;
   const ledger::BlockPtr page = transfer::make_page(transactions);
   return page && page->hash() == hash ? add_page(page) : nullptr;

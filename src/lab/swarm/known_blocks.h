@@ -10,6 +10,7 @@
 #include <unordered_map>
 
 #include "swarm/known_objects.h"
+#include "swarm/known_recipes.h"
 #include "swarm/packet.h"
 #include "transfer/coding/sketch.h"
 
@@ -90,6 +91,7 @@ class KnownBlocks {
   const KnownBlock* find_page(const wire::BlockInfo& info, ByteView sketch) const;
   const KnownBlock* find(const ledger::Hash& block) const;
   KnownObjects& objects() const { return objects_; }
+  KnownRecipes& recipes() const { return recipes_; }
   const std::vector<LooseTx>& others() const { return others_; }
   // All that a client holds: the others, and its share of each block.
   std::vector<ledger::TxPtr> mempool_of(const MempoolShare& mempool) const;
@@ -112,6 +114,8 @@ class KnownBlocks {
   std::vector<LooseTx> others_;
   std::vector<ledger::Hash> others_wtxids_;
   mutable KnownObjects objects_;
+  mutable KnownRecipes recipes_;
+  mutable std::atomic<size_t> last_page_at_ = 0;  // in spread_
   mutable std::shared_mutex mutex_;
   mutable std::unordered_map<ledger::Hash, KnownBlock> blocks_;
   mutable boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> numbers_;

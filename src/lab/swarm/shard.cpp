@@ -17,8 +17,11 @@ constexpr Duration kLongestCatchUp = 1s;
 // A client is woken for each train, as a host that coalesces them is, or this long after a part of
 // one has come. Waking for fewer datagrams costs more than reading them.
 constexpr Duration kLongestBatch = 12ms;
-// When a thread is behind, a client whose link was busy this lately runs first. If it ran late, its
-// link would stand idle, and that time is never made up.
+// When a thread is behind, servers and clients that pull data run as if they had waited this much
+// longer. If they ran late, their links would stand idle, and that time is never made up. With a
+// greater lead, the others would miss their polls, and take their relays for lost.
+constexpr Duration kLead = 250ms;
+// A client pulls while its link was this lately busy with anything but stripes.
 constexpr Duration kStreaming = 30ms;
 // What is in flight has come through the relays' ports within a delay and a link's queue, 100 ms
 // each. For eight 10 Gbit/s ports that is 2 GB, however many clients share it. Where they are few,
@@ -128,7 +131,7 @@ Port Shard::open_port(const Station& station, const wire::Endpoint& address, uin
 
 void Shard::add(ClientId id, bool is_process) {
   Station& station = stations_.emplace_back(*this, id, shared_.setup.clients[id], is_process);
-  alarms_.emplace_back();
+  alarms_.push_back({.urgent_until = station.spec.serves_mbit ? kNever : kLongAgo});
   std::vector<wire::Endpoint> addresses = station.spec.addresses;
   std::ranges::copy(station.spec.hidden_addresses, std::back_inserter(addresses));
   if (station.spec.serves_mbit) addresses.push_back(station.spec.addresses[0]);
@@ -203,14 +206,13 @@ Instant Shard::step() {
   bool drained = move_packets();
   const Instant first = now_;
   while (!drained && now_ - first < kLongestCatchUp) {
-    for (const uint32_t index : ready_) deliver(stations_[index]);
+    ready_.for_each([this](uint32_t index) { deliver(stations_[index]); });
     drained = move_packets();
   }
   const Instant end = now_ + kSlice;
   while (!ready_.empty() && now_ < end) {
-    const uint32_t index = ready_.front();
-    ready_.pop_front();
-    if (!ready_.empty()) prefetch(stations_[ready_.front()]);
+    const uint32_t index = ready_.pop();
+    if (!ready_.empty()) prefetch(stations_[ready_.first()]);
     run(stations_[index]);
     alarms_[index].ready = false;
   }
@@ -410,10 +412,12 @@ void Shard::enter_downlink(Station& station, Packet* packet) {
 void Shard::deliver(Station& station) {
   if (station.downlink.next_exit() > now_) return;
   note_lag(next_delivery(station.downlink));
+  bool pulls = false;
   in_client(station, [&] {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant exit) {
       venue_.charge(cost_of(datagram));
       station.hosted->receive(path, datagram, exit);
+      pulls |= wire::type_of(datagram) == wire::Type::data;
     };
     station.downlink.deliver(now_, take, [&](const wire::Path& path, const transfer::Pieces& run) {
       const bool taken = station.hosted->take(path, run);
@@ -421,8 +425,9 @@ void Shard::deliver(Station& station) {
       return taken;
     });
   });
-  if (station.downlink.next_exit() != kNever)
-    alarms_[station.index].streams_until = now_ + kStreaming;
+  Instant& urgent_until = alarms_[station.index].urgent_until;
+  if (pulls && station.downlink.next_exit() != kNever)
+    urgent_until = std::max(urgent_until, now_ + kStreaming);
   advance_soon(station);
 }
 
@@ -455,7 +460,7 @@ void Shard::set_alarm(uint32_t index, Instant at) {
 
 void Shard::make_ready(uint32_t index) {
   if (std::exchange(alarms_[index].ready, true)) return;
-  now_ < alarms_[index].streams_until ? ready_.push_front(index) : ready_.push_back(index);
+  ready_.push(now_ < alarms_[index].urgent_until ? now_ - kLead : now_, index);
 }
 
 void Shard::wake_at(Station& station, Instant at) {

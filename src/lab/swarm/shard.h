@@ -87,7 +87,7 @@ class Shard {
 
   struct Alarm {
     Instant wake = kNever;  // the station's entry in wakes_; any other is out of date
-    Instant streams_until = kLongAgo;
+    Instant urgent_until = kLongAgo;
     bool ready = false;  // it is in ready_
   };
 
@@ -135,7 +135,7 @@ class Shard {
   TimerHeap<Packet*> outbound_;
   TimerHeap<uint32_t> wakes_;
   std::vector<Alarm> alarms_;  // by station
-  std::deque<uint32_t> ready_;
+  TimerHeap<uint32_t> ready_;
   Instant now_;
   Instant sent_at_;  // of the train in hand
 };

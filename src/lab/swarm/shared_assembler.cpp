@@ -13,14 +13,16 @@ using wire::Range;
 
 // Eight relays sign about this many announcements in two minutes.
 constexpr size_t kCachedStatements = 4096;
-constexpr size_t kCachedRecipes = 256;
+// Eight relays make this many pages in two seconds at most.
+constexpr size_t kCachedOverlaps = 64;
 constexpr size_t kLatestBodies = 4;
 
 class ComparingBuffer final : public transfer::PartBuffer {
  public:
-  ComparingBuffer(const KnownBlocks& blocks, const wire::BlockInfo& info, wire::Part part,
-                  Counters& counters)
+  ComparingBuffer(const KnownBlocks& blocks, SharedChecks& checks, const wire::BlockInfo& info,
+                  wire::Part part, Counters& counters)
       : blocks_(blocks),
+        checks_(checks),
         block_(info.header.hash()),
         is_body_(part == wire::Part::body),
         size_(is_body_ ? info.body_bytes : info.sketch_bytes),
@@ -32,7 +34,8 @@ class ComparingBuffer final : public transfer::PartBuffer {
     look_up();
     if (!own_) {
       counters_.compared_bytes += bytes.size();
-      if (std::memcmp(&truth_[offset], bytes.data(), bytes.size()) == 0) {
+      const uint8_t* truth = &truth_[offset];
+      if (truth == bytes.data() || std::memcmp(truth, bytes.data(), bytes.size()) == 0) {
         return mark_true({offset, offset + static_cast<uint32_t>(bytes.size())});
       }
       make_private();
@@ -82,7 +85,7 @@ class ComparingBuffer final : public transfer::PartBuffer {
   // unless the true part has its size.
   void look_up() {
     if (std::exchange(looked_up_, true)) return;
-    known_ = blocks_.find(block_);
+    known_ = checks_.find(block_, blocks_);
     if (known_ != nullptr) truth_ = is_body_ ? known_->block->bytes() : ByteView(known_->sketch);
     if (truth_.size() != size_) make_private();
   }
@@ -111,6 +114,7 @@ class ComparingBuffer final : public transfer::PartBuffer {
   }
 
   const KnownBlocks& blocks_;
+  SharedChecks& checks_;
   ledger::Hash block_;
   bool is_body_;
   bool looked_up_ = false;
@@ -153,24 +157,16 @@ RangeSet fill_known(const SketchMatch& match, const Indices& indices, MempoolSha
   return missing;
 }
 
-std::optional<std::vector<uint32_t>> check_recipe(const KnownBlock& known,
-                                                  const transfer::Recipe& recipe) {
-  for (const auto& [offset, bytes] : recipe.pieces) {
-    if (!std::ranges::equal(bytes, known.block->bytes().subspan(offset, bytes.size())))
-      return std::nullopt;
+// Of `known`, a bit each; empty if there are none.
+std::vector<uint64_t> common_slots(const KnownBlock& known, const KnownBlock& other) {
+  std::vector<uint64_t> bits;
+  for (size_t i = 0; i < known.numbers.size(); ++i) {
+    if (known.numbers[i] >= other.has_number.size() || !other.has_number[known.numbers[i]])
+      continue;
+    bits.resize(known.numbers.size() / 64 + 1);
+    bits[i / 64] |= uint64_t{1} << i % 64;
   }
-  const auto transactions = std::span(known.block->transactions()).subspan(1);
-  std::vector<uint32_t> slots;
-  for (const auto& [id, range] : recipe.slots) {
-    const auto tx =
-        std::ranges::lower_bound(transactions, range.begin, {}, &ledger::BlockTx::offset);
-    if (tx == transactions.end() || tx->offset != range.begin || tx->size != range.size() ||
-        id != transfer::short_id(known.block->hash(), tx->wtxid)) {
-      return std::nullopt;
-    }
-    slots.push_back(tx - transactions.begin());
-  }
-  return slots;
+  return bits;
 }
 
 template <class Statement, class Verify>
@@ -223,57 +219,44 @@ transfer::PreparedBlockPtr SharedChecks::prepare(const ledger::BlockPtr& block) 
   return prepared;
 }
 
-const std::vector<uint64_t>& SharedChecks::slots_in(const KnownBlock& known,
-                                                    const ledger::Block& source,
-                                                    const KnownBlocks& blocks) {
-  static const std::vector<uint64_t> none;
-  if (const auto found = slots_in_.find({&known, &source}); found != slots_in_.end())
-    return found->second;
-  // The address of any other block may be used again.
-  const KnownBlock* other = blocks.find(source.hash());
-  if (other == nullptr || other->block.get() != &source) return none;
-  std::vector<uint64_t>& bits = slots_in_[{&known, &source}];
-  for (size_t i = 0; i < known.numbers.size(); ++i) {
-    if (known.numbers[i] >= other->has_number.size() || !other->has_number[known.numbers[i]])
-      continue;
-    bits.resize(known.numbers.size() / 64 + 1);
-    bits[i / 64] |= uint64_t{1} << i % 64;
+std::vector<uint64_t> SharedChecks::slots_in(const KnownBlock& known,
+                                             std::span<const ledger::Block* const> sources,
+                                             const KnownBlocks& blocks) {
+  auto overlaps = std::ranges::find(overlaps_, &known, &Overlaps::known);
+  if (overlaps == overlaps_.end()) {
+    if (overlaps_.size() == kCachedOverlaps) overlaps_.pop_back();
+    overlaps = overlaps_.insert(overlaps_.begin(), {&known});
   }
-  return bits;
-}
-
-const std::vector<uint32_t>* SharedChecks::slots_left_by(
-    const KnownBlock& known, const wire::BlockInfo& info, ByteView recipe,
-    const std::vector<const ledger::Block*>& pages) {
-  auto found = std::ranges::find_if(followed_, [&](const Followed& followed) {
-    return followed.known == &known && followed.pages == pages &&
-           std::ranges::equal(followed.recipe, recipe);
-  });
-  if (found == followed_.end()) {
-    const auto parsed = transfer::parse_recipe(info, recipe, pages);
-    if (followed_.size() == kCachedRecipes) followed_.pop_back();
-    followed_.push_front({&known,
-                          {recipe.begin(), recipe.end()},
-                          pages,
-                          parsed ? check_recipe(known, *parsed) : std::nullopt});
-    found = followed_.begin();
-  }
-  return found->slots_left ? &*found->slots_left : nullptr;
-}
-
-std::unique_ptr<transfer::PartBuffer> SharedAssembler::make_buffer(const wire::BlockInfo& info,
-                                                                   wire::Part part) {
-  return std::make_unique<ComparingBuffer>(blocks_, info, part, counters_);
-}
-
-std::vector<uint64_t> SharedAssembler::slots_in_stock(const KnownBlock& known) {
   std::vector<uint64_t> all;
-  for (const ledger::Block* source : stock().sources_for(known.block->header())) {
-    const std::vector<uint64_t>& bits = checks_.slots_in(known, *source, blocks_);
+  for (const ledger::Block* source : sources) {
+    auto its = overlaps->by_source.find(source);
+    if (its == overlaps->by_source.end()) {
+      // The address of any other block may be used again.
+      const KnownBlock* other = find(source->hash(), blocks);
+      if (other == nullptr || other->block.get() != source) continue;
+      its = overlaps->by_source.emplace(source, common_slots(known, *other)).first;
+    }
+    const std::vector<uint64_t>& bits = its->second;
     all.resize(std::max(all.size(), bits.size()));
     for (size_t i = 0; i < bits.size(); ++i) all[i] |= bits[i];
   }
   return all;
+}
+
+const KnownBlock* SharedChecks::find(const ledger::Hash& block, const KnownBlocks& blocks) {
+  if (const auto found = found_.find(block); found != found_.end()) return found->second;
+  const KnownBlock* known = blocks.find(block);
+  if (known != nullptr) found_.emplace(block, known);
+  return known;
+}
+
+std::unique_ptr<transfer::PartBuffer> SharedAssembler::make_buffer(const wire::BlockInfo& info,
+                                                                   wire::Part part) {
+  return std::make_unique<ComparingBuffer>(blocks_, checks_, info, part, counters_);
+}
+
+std::vector<uint64_t> SharedAssembler::slots_in_stock(const KnownBlock& known) {
+  return checks_.slots_in(known, stock().sources_for(known.block->header()), blocks_);
 }
 
 RangeSet SharedAssembler::fill(const wire::BlockInfo& info, transfer::PartBuffer& sketch,
@@ -301,7 +284,9 @@ std::optional<RangeSet> SharedAssembler::follow(const wire::BlockInfo& info, Byt
   const KnownBlock* known = buffer.known();
   const auto pages = transfer::pages_of_recipe(recipe, stock());
   const bool comparable = pages && buffer.shared() && known->match;
-  const auto* left = comparable ? checks_.slots_left_by(*known, info, recipe, *pages) : nullptr;
+  const auto* left = comparable ? checks_.recipes().slots_left_by(blocks_.recipes(), *known->block,
+                                                                  info, recipe, *pages)
+                                : nullptr;
   if (left == nullptr) return Assembler::follow(info, recipe, body);
   counters_.compared_bytes += recipe.size();
   buffer.write(0, known->match->prefix);
@@ -320,14 +305,14 @@ bool SharedAssembler::segment_matches(const wire::BlockInfo& info, transfer::Par
 }
 
 transfer::PreparedBlockPtr SharedAssembler::prepare(const ledger::BlockPtr& block) {
-  const KnownBlock* known = blocks_.find(block->hash());
+  const KnownBlock* known = checks_.find(block->hash(), blocks_);
   return known != nullptr && known->block == block ? checks_.prepare(block)
                                                    : Assembler::prepare(block);
 }
 
 transfer::CodedObjectPtr SharedAssembler::find_object(const ledger::Hash& block,
                                                       const wire::ObjectInfo& info) {
-  const KnownBlock* known = blocks_.find(block);
+  const KnownBlock* known = checks_.find(block, blocks_);
   return checks_.objects().find(blocks_.objects(), info, known != nullptr ? known->block : nullptr);
 }
 
@@ -350,7 +335,7 @@ transfer::CodedObjectPtr SharedAssembler::restore(const wire::ObjectInfo& info,
 
 transfer::CodedObjectPtr SharedAssembler::code_body(const ledger::BlockPtr& block,
                                                     const wire::ObjectInfo& info) {
-  const KnownBlock* known = blocks_.find(block->hash());
+  const KnownBlock* known = checks_.find(block->hash(), blocks_);
   auto shared =
       known != nullptr && known->block == block ? find_object(block->hash(), info) : nullptr;
   return shared ? shared : Assembler::code_body(block, info);
@@ -362,7 +347,7 @@ ledger::ParsedBlock SharedAssembler::finish(const wire::BlockInfo& info,
   if (buffer.is_true({0, info.body_bytes})) return {buffer.known()->block};
   if (!transfer::is_page(info.header)) return Assembler::finish(info, body);
   // Every page in a stock is the known one, so that its address stands for its bytes.
-  const KnownBlock* page = blocks_.find(info.header.hash());
+  const KnownBlock* page = checks_.find(info.header.hash(), blocks_);
   if (page != nullptr && std::ranges::equal(body.bytes(), page->block->bytes()))
     return {page->block};
   ledger::ParsedBlock parsed = Assembler::finish(info, body);

@@ -41,21 +41,19 @@ class SharedChecks {
   // The last few that were prepared, which are those that servers are likely to be sending.
   const std::deque<ByteView>& latest_bodies() const { return latest_bodies_; }
 
-  // The slots of `known` whose transactions `source` has too, a bit each; empty if there are none.
-  const std::vector<uint64_t>& slots_in(const KnownBlock& known, const ledger::Block& source,
-                                        const KnownBlocks& blocks);
-  // If this recipe and these very pages give only true bytes of the block, and name its other
-  // transactions rightly: the slots of those. Otherwise null.
-  const std::vector<uint32_t>* slots_left_by(const KnownBlock& known, const wire::BlockInfo& info,
-                                             ByteView recipe,
-                                             const std::vector<const ledger::Block*>& pages);
+  SharedRecipes& recipes() { return recipes_; }
+
+  // As KnownBlocks::find(), but without its lock from the second time on.
+  const KnownBlock* find(const ledger::Hash& block, const KnownBlocks& blocks);
+  // The slots of `known` whose transactions a source has too, a bit each; empty if there are none.
+  std::vector<uint64_t> slots_in(const KnownBlock& known,
+                                 std::span<const ledger::Block* const> sources,
+                                 const KnownBlocks& blocks);
 
  private:
-  struct Followed {
+  struct Overlaps {
     const KnownBlock* known = nullptr;
-    Bytes recipe;
-    std::vector<const ledger::Block*> pages;
-    std::optional<std::vector<uint32_t>> slots_left;
+    boost::unordered_flat_map<const ledger::Block*, std::vector<uint64_t>> by_source{};
   };
 
   std::function<void(const wire::Announcement&)> on_new_;
@@ -64,12 +62,11 @@ class SharedChecks {
   Verified<wire::Attestation> attestations_;
   Verified<wire::Manifest> manifests_;
   SharedObjects objects_;
+  SharedRecipes recipes_;
   boost::unordered_flat_map<const ledger::Block*, transfer::PreparedBlockPtr> prepared_;
-  boost::unordered_flat_map<std::pair<const KnownBlock*, const ledger::Block*>,
-                            std::vector<uint64_t>>
-      slots_in_;
+  boost::unordered_flat_map<ledger::Hash, const KnownBlock*, std::hash<ledger::Hash>> found_;
+  std::deque<Overlaps> overlaps_;  // the latest first
   std::deque<ByteView> latest_bodies_;
-  std::deque<Followed> followed_;  // the latest first
 };
 
 class SharedAssembler : public transfer::Assembler {

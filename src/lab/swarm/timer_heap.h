@@ -1,8 +1,9 @@
 // Items that are due at some time.
 #pragma once
 
-#include <queue>
+#include <algorithm>
 #include <tuple>
+#include <vector>
 
 #include "base/time.h"
 
@@ -12,12 +13,23 @@ namespace tessera::swarm {
 template <class Item>
 class TimerHeap {
  public:
-  void push(Instant due, Item item) { heap_.push({due, pushed_++, item}); }
-  Instant next() const { return heap_.empty() ? kNever : heap_.top().due; }
+  void push(Instant due, Item item) {
+    heap_.push_back({due, pushed_++, item});
+    std::push_heap(heap_.begin(), heap_.end());
+  }
+  bool empty() const { return heap_.empty(); }
+  Instant next() const { return heap_.empty() ? kNever : heap_.front().due; }
+  Item first() const { return heap_.front().item; }
   Item pop() {
-    const Item item = heap_.top().item;
-    heap_.pop();
+    const Item item = first();
+    std::pop_heap(heap_.begin(), heap_.end());
+    heap_.pop_back();
     return item;
+  }
+  // In no order.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const Entry& entry : heap_) visit(entry.item);
   }
 
  private:
@@ -29,7 +41,7 @@ class TimerHeap {
       return std::tie(due, order) > std::tie(other.due, other.order);
     }
   };
-  std::priority_queue<Entry> heap_;
+  std::vector<Entry> heap_;
   uint64_t pushed_ = 0;
 };
 
