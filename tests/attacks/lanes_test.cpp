@@ -125,6 +125,27 @@ TEST_F(Lanes, ThatKeepASlowLinesPaceAreNotReplaced) {
   EXPECT_EQ(asked, 0U);
 }
 
+TEST_F(Lanes, AreNotReplacedForTheTimeInWhichTheirClientDidNotRun) {
+  strand(node);
+  const auto silent = separate(every_other_server(), only(node.host()));
+  size_t begun = 0;
+  const auto follows =
+      apply({counting(~Hosts{}, only(node.host()), wire::StripeFollows::kType, begun)});
+  size_t asked = 0;
+  const auto tap = counting_the_nodes<wire::AskStripe>(
+      asked, [](const auto& ask) { return !ask.ranges.empty(); });
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return begun > 0; }, 2s));
+  world.run_for(10ms);
+  node.pause();
+  world.run_for(1s);
+  node.resume();
+  world.run_for(1ms);
+  EXPECT_EQ(asked, 0U);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 3s));
+}
+
 TEST_F(Lanes, AreMadeUpForByAnyOneNeighbourThatIsStillHeard) {
   thin.stop();
   strand(node);

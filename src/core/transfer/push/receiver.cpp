@@ -1,6 +1,7 @@
 #include "transfer/push/receiver.h"
 
 #include "transfer/coding/head.h"
+#include "transfer/serve/transmission.h"
 
 namespace tessera::transfer {
 namespace {
@@ -253,8 +254,13 @@ Instant Receiver::advance(Instant now) {
   uint32_t kbit = 0;
   for (const Entry& entry : entries_) kbit += entry.inflow.running_kbit(now);
   for (Entry& entry : entries_) entry.inflow.share_line(kbit, now);
+  // Time in which this host did not run counts against no parent. More questions would slow it
+  // further.
+  const Duration late = now - std::min(now, due_);
   Instant next = kNever;
   for (Entry& entry : entries_) {
+    if (late > Transmission::kBurst && entry.inflow.began() <= before && !entry.waits)
+      entry.inflow.postpone(late);
     const auto is_ahead = [&](const Entry& other) {
       const Cargo& its = *other.inflow.cargo();
       return now < other.inflow.stalls_at() && its.layout.needed > 1 &&
@@ -277,6 +283,7 @@ Instant Receiver::advance(Instant now) {
     if (!entry.waits) next = std::min(next, entry.inflow.advance(wanted, now));
     if (now < entry.inflow.stalls_at()) next = std::min(next, entry.inflow.stalls_at());
   }
+  due_ = std::max(next, now);
   return next;
 }
 

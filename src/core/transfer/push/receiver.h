@@ -92,6 +92,7 @@ class Receiver {
   bool needed_a_body_ = false;
   bool news_ = false;
   Instant last_whole_ = kLongAgo;  // when a block with a large object was
+  Instant due_ = kNever;
   Instant advanced_ = kLongAgo;
   std::list<Entry> entries_;                                     // the oldest first
   boost::circular_buffer<uint64_t> declined_{2 * wire::kLanes};  // tokens
