@@ -4,9 +4,9 @@
 
 namespace tessera::net {
 
-SendCrew::Sender::Sender(const std::vector<int>& sockets) : outbox_(sockets) {
+SendCrew::Sender::Sender(const std::vector<int>& sockets, Apart& apart) : outbox_(sockets) {
   for (Batch& batch : batches_) batch.sends.reserve(kBatchSends);
-  thread_ = std::thread(&Sender::run, this);
+  thread_ = std::thread(&Sender::run, this, std::ref(apart));
 }
 
 SendCrew::Sender::~Sender() {
@@ -45,7 +45,8 @@ void SendCrew::Sender::hand_over() {
   }
 }
 
-void SendCrew::Sender::run() {
+void SendCrew::Sender::run(Apart& apart) {
+  Apart::Member member(apart);
   pthread_setname_np(pthread_self(), "send");
   for (;;) {
     std::unique_lock lock(mutex_);
@@ -66,7 +67,7 @@ void SendCrew::Sender::run() {
 
 SendCrew::SendCrew(const std::vector<int>& sockets, unsigned threads) : own_(sockets) {
   assert(threads > 0);
-  while (senders_.size() < threads) senders_.emplace_back(sockets);
+  while (senders_.size() < threads) senders_.emplace_back(sockets, apart_);
 }
 
 size_t SendCrew::thread_for(const wire::Endpoint& remote, size_t threads) {
@@ -81,6 +82,7 @@ SendCrew::Sender* SendCrew::sender_for(const wire::Path& path) {
     return nullptr;
   }
   own_left_ = 0;
+  apart_.keep_off_my_core();
   own_.flush();
   return &senders_[thread_for(path.remote, senders_.size())];
 }

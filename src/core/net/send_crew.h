@@ -12,6 +12,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/apart.h"
 #include "net/udp.h"
 #include "wire/crew.h"
 
@@ -40,7 +41,7 @@ class SendCrew final : public wire::Crew {
  private:
   class Sender {
    public:
-    explicit Sender(const std::vector<int>& sockets);
+    Sender(const std::vector<int>& sockets, Apart& apart);
     // It first sends all that was handed over.
     ~Sender();
 
@@ -61,7 +62,7 @@ class SendCrew final : public wire::Crew {
       size_t size = 0;
       std::vector<Send> sends;
     };
-    void run();
+    void run(Apart& apart);
 
     UdpOutbox outbox_;
     std::array<Batch, kBatches> batches_;  // Number `handed_` is the caller's.
@@ -80,6 +81,7 @@ class SendCrew final : public wire::Crew {
 
   UdpOutbox own_;
   size_t own_left_ = kOwnSends;
+  Apart apart_;
   std::deque<Sender> senders_;
 };
 
