@@ -7,9 +7,9 @@ def kb: (. // 0) / 1000 | round;
   "\(.bytes_per_client | kb) KB + \(.neighbour_bytes_per_client | kb) from neighbours",
   "\(.no_relay_path_clients) without a relay",
   "cut off \(.cut_off_clients) clients and \(.cut_off_mining_percent)% of mining",
-  if .blocks_of_hidden_pools + .blocks_from_hidden_addresses == 0 then empty
+  if 0 + .blocks_of_hidden_pools + .blocks_from_hidden_addresses == 0 then empty
   else "hidden pools mined \(.blocks_of_hidden_pools), \(.blocks_from_hidden_addresses) left from hidden addresses" end,
-  "lag \(.lag_ms.swarm | round) ms",
+  (.lag_ms.swarm | numbers | "lag \(round) ms"),
   if .void != [] then "VOID" else empty end,
   if .violations == [] then "held"
   else "BROKE " + ([.violations[] | "\(.promise) x\(.count)"] | join(" ")) end
