@@ -1,0 +1,70 @@
+# When the lab is short of cores
+
+## The problem
+
+On a machine that other tenants starved, `world-herd` took 3.5 to 12 s where 6f7cb8e took 2.2 to 3.9, and `world-steady` took 2 to 19 s.
+On a calm one, by turns and with seed 6201, the worst block took this many ms of real time:
+
+| | 6f7cb8e | ad76650c | With the changes below, later and not by turns |
+|---|---|---|---|
+| `world-steady` | 662 | 772 | 761 (15 core-seconds stolen) |
+| The same on 16 cores | 1,148 | 1,663 | 1,225 |
+| `world-herd` | 2,008 | 1,941 | 1,892 (53 stolen) |
+| Its KB from relays; its questions for stripes | 126 | 354; 7.5 | 219; 3.7 |
+| The herd on 16 cores | | | 3,996, with every promise held |
+
+## A model that repeats
+
+Virtual time gives each client a processor, so it shows none of this. [A patch](short-of-cores-model.patch) lets 500 clients share one, at 10 µs a turn and a few for each
+datagram, times a factor. At 1.5, a herd at an eighth of the size has the calm machine's symptoms. At 3 it has the starved one's. Seed 6201, three blocks, one run each:
+
+| Who runs first on a thread that is behind | Worst at 1.5, ms | KB from relays | Worst at 3, ms | KB from relays | Questions for stripes |
+|---|---|---|---|---|---|
+| Nobody waits | 1,117 | 151 | | | 2 |
+| The latest with a busy downlink (before) | 1,838 | 290 | 3,872 | 848 | 22 |
+| The earliest | 1,616 | 277 | 3,474 | 821 | 21 |
+| Those with a busy uplink, by 100 ms | 1,345 | 181 | 2,616 | 478 | 15 |
+| Servers, by 150 ms | 1,325 | 176 | 2,551 | 468 | 13 |
+| Servers, by 300 ms | | | 2,679 | 376 | 8 |
+| The same, and a client's own lateness counts against no parent | | | 2,337 | 335 | 5 |
+
+The last row was kept, with 250 ms. So most of the herd's collapse was the lab's. Its order suited pulling, and starved the servers whose timers drive lanes.
+Their clients then asked the relays, whose bytes pass through the kernel. The rest was the client's: one that woke late took its parents for late.
+The order made no clear difference to the attack in real time: 4.8, 4.9 and 4.9 s for the latest, the earliest and servers first.
+
+## What a client costs
+
+The profile is flat, and its top is functions that first touch a client's memory. Only the lab's own caches stood out. These changes were not timed apart.
+
+| Cause | Change |
+|---|---|
+| Each thread searched all transactions for each new page, under a shared lock. | It begins near the last page's. Private copies fell from 36,661 to 4,703. |
+| Each page was matched against a hundred others through one ever growing table: 5% of a virtual run. | A small table for each recent page |
+| Each thread checked each recipe. | Once for all threads |
+| Each client compared the shared body with itself. | It compares the pieces as they come, as before, and no more. |
+| A front's senders woke on its own core. | They keep off it. This one was timed: 551 and 531 ms, one run each, which is within the noise. |
+
+## Not kept
+
+| Tried | Gain | Why not |
+|---|---|---|
+| [A third of the pages](short-of-cores-pages.patch) in a heavy flow, as in 6f7cb8e | Up to a fifth less processor time. An earlier form took 531 ms with seed 6201, against 761. | Seed 3 took 1,491 ms against 1,147, and 799 against 642 in virtual time. On 16 cores: 1,252 against 1,225. Real clients share no cores. |
+| [A turn for pages alone](short-of-cores-turn.patch) | None was measured. | With it `ShapedClients.DoNotSlowTheirServer` failed. That test has no slack: with delays of 57 to 62 ms, two of six runs took up to 5.5 s of its 5. The cause was not found. |
+| The swarm at a lower priority than the relays | The herd took 1,666 ms, with no run to compare. | `world-steady` took 672 ms against 531, and the attack 3,769 against 3,612. |
+
+## What still feeds itself
+
+A request for a page that is told to wait 1 s marks its port as strained, and the relay then makes no pages for a minute. Nodes with no mempool now ask for all of each block.
+On a port or a processor that is too slow, that queue is over 1 s, which starts the minute again. It ends only when blocks come a minute apart.
+
+`world-steady` at an eighth, with 28% of its ports' rate, in virtual time:
+
+| | Worst block, ms | Cost elsewhere |
+|---|---|---|
+| As it is | 2,242 | |
+| Pages never strain a port | 857 | `whole-network` at a twentieth takes 917 KB from relays for 331, and is no quicker. |
+| Also, only real waits count, and not promised ones | 857 | |
+| [Pages strain it at 2.5 s](short-of-cores-strain.patch) | 858 | 577 KB there. On a port that counts packets, at 70% load, reach falls from 97 to 90%. |
+| Pages go on for nodes with no mempool | 1,302 | 849 KB there |
+
+None was kept, since the loop costs time and the cure cost reach. A relay would have to tell a port that drops from one that only queues, before its first block.
