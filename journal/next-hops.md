@@ -61,6 +61,21 @@ The last client of the first block finds its way 1.3 s after the block was mined
 
 `--pools --seed 910000252` turned late with these changes. A node left its carrier while its guide held back a race's loser, and waited 1.5 s to seek it again. It now keeps it.
 
+## Fresh seeds
+
+Every promise held in each of these runs, which are in virtual time and at an eighth but for the last.
+
+| Case | Seed | The worst block, ms |
+|---|---|---|
+| The hijack comes three times, once 0.1 s before a block | 6305 | 2,994 |
+| It begins in mid-block | 6306 | 1,908 |
+| Aimed at nodes (the reach is 93.5%) | 6307 | 1,018 |
+| `replay`; `tamper`; `delay` | 6308; 6309; 6310 | 842; 1,093; 938 |
+| Full size, three servers in ten `corrupt` | 6311 | 1,765, and 2,403 from a hidden address |
+
+Of 1,000 seeds each of `--pools`, `--neighbours` and `--rogues`, three failed before the changes of the last section, and three after. None gave a wrong answer.
+The new one is `--neighbours --seed 910000062`, in which a block of a long branch is 0.06 s late as a cut ends. Its cause was not found.
+
 ## Not solved
 
 - [deadline-52](bugs/deadline-52-two-outward-links-in-a-row.md) and [deadline-53](bugs/deadline-53-stale-while-carriers-learn.md).
