@@ -13,4 +13,4 @@ The bridge waits for that 20 ms at most. And after a restart, its first tip wait
 **Open.** A lower tip can still follow a power cut, or a kill while the disk takes no write at all, if the relay that is heard first lags.
 Only a sync before each tip would rule that out, and a slow disk would then hold up the miners. `follow` makes that sync.
 
-**Test.** `Cases.killed_bridge_tells_lower_tip`, which failed before. The wait was checked by hand, with `told` deleted: 3, 4 and 5 were told before, and only 5 after. No test has the open half.
+**Test.** `Cases.killed_bridge_tells_lower_tip`, which failed before. The wait was checked by hand, with `told` deleted: 3, 4 and 5 were told before, and only 5 after. Its `--power-cut` has the open half, and is expected to fail.

@@ -2,14 +2,17 @@
 """A bridge with --state tells no lower tip after a restart (P6).
 
 It is killed while its syncs are slow, and then hears only a relay that lags. --control leaves the
-disk quick.
+disk quick. --power-cut also takes the file that is never synced.
 """
+# Variant: --power-cut
+import sys
 import time
 
 from kit import chain
 from kit.bridges import cut, ports, relay_height, save, start_bridge, stop
 from kit.disks import SLOW, slow_syncs
-from kit.harness import CONTROL, DIR, ROSTER, init, output, ready, relay, start, until, verdict
+from kit.harness import CONTROL, DIR, ROSTER, init, known_bug, output, ready, relay, start, until
+from kit.harness import verdict
 from kit.operators import cut_link
 
 
@@ -17,6 +20,8 @@ def tips():
     return list(map(int, output("tips").split()))
 
 
+if power_cut := "--power-cut" in sys.argv:
+    known_bug("bridge-43")
 init(3)
 for i in range(3):
     relay(i)
@@ -40,6 +45,8 @@ for block in blocks[1:]:
 time.sleep(0.3)
 stop(bridge)
 SLOW.unlink(missing_ok=True)
+if power_cut:
+    (DIR / "state" / "told").unlink()
 cut(*ports("addresses")[:2])
 start_bridge(*flags, fresh=False)
 time.sleep(2)
