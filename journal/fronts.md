@@ -16,7 +16,7 @@ on the same messages. It differs in three things: its stream is a pair of socket
 |---|---|---|
 | Who agrees a join's key? | The slow path, on worker threads. The front checks the cookie and seals the welcome. | A delegated key needs new clients. The X25519 form of the relay's key is its Ed25519 scalar, so whoever can agree can sign. |
 | What carries the feed? | TCP, with ChaCha20-Poly1305 under one-time keys. Order alone ensures that no announcement comes before its block. | The mesh's datagrams would need a tracker and a fetcher at each front, for a link that loses nothing. |
-| When does a front get a block? | When validation begins. It parses and describes it meanwhile, and serves it only on a later message. | After validation, that work would lie on every block's way. |
+| When does a front get a block? | When validation begins. It makes it ready meanwhile, from the slow path's index, and serves it only on a later message. | After validation, that work would lie on every block's way. |
 | Who codes the stripes? | Each front, as they are first needed, against the signed digests. | Sending them trebles the feed's bytes. |
 | How does a front know the age of an announcement? | The slow path dates it from the front's own last stamp, as if that had taken no time. Any delay makes it look older. | Wall clocks. |
 | How do clients leave a front? | It answers no polls. Clients of every release repeat a lost poll to all of a relay's addresses. | Saying "silent" keeps them, since it is an answer. A redirect needs new clients. |
@@ -52,7 +52,25 @@ One machine, before and after, by turns in real time. The host withheld much of 
 So these runs do not show that one machine is no slower: most of their medians are worse, by about as much as one side's runs differ. Two steps were timed alone, on a busy machine. From a signature to the first push
 took 1.1 ms and not 0.5, but that now includes the copy into the cache, which came before the signature. Receiving an upload of 1.5 MB took no longer.
 [Later runs on a calm host](pool-to-pool-overlap.md), which were not by turns, gave 29 to 32 ms from pool to pool with fronts and 32 without, and with slow syncs 50 and 48.
-The front hashes each block again, beside its validation. If that proves to be the cost, the feed should carry the transactions' hashes.
+In all of these the front hashed each block again. The feed now carries the hashes, and [runs by turns](pool-to-pool-cores.md) show a relay that is faster from pool to pool.
+The one pair of runs with 14,000 nodes was slower.
+
+## Joins while the slow path is down
+
+At 6f7cb8e the fast path admitted clients alone. Now nobody joins at a relay whose slow path is down or paused, and that stays so.
+A client agrees its key with the relay's signing key, so a front could admit only if it could also sign. The supervisor could agree joins, but strangers would
+then give work to the process that restarts the others, and fronts on other machines would gain nothing.
+
+Little is lost, since such a relay announces nothing. In real time, with two relays and a new client, twice each:
+
+| | 6f7cb8e | With fronts |
+|---|---|---|
+| One slow path is paused: until `fresh` | 0.1 s | 0.1 s |
+| Both for 2.6 s: from their return until `fresh` | 0.1 and 0.4 s | 0.1 s |
+| Both for 12.6 s | 2.2 and 2.7 s | 2.1 and 2.2 s |
+| The client's reason for `stale` meanwhile | `relay_not_ready` | `no_answer` |
+
+A newcomer also cannot fetch from that relay's cache meanwhile.
 
 ## What went wrong on the way
 
