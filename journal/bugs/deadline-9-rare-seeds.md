@@ -38,6 +38,15 @@ Of 26 seeds that sent too much, 14 pass after two more changes (`Seed.ThatOnceFa
 | `--neighbours` 830004635 | With no relay in reach, every server came to carry the block. Each then polled every relay four times a second, by way of three others. One port passed on 780 polls a second. | Only a client's own block hurries its polls. |
 | `--neighbours` 910100575 | In an outage servers ask each other for attestations in a ring. At its end each answer settled an older request of the next server: 966 datagrams from one port. | An asker that has had a newer answer gets no older one. |
 
+Seeds that failed in two sweeps, each of fresh seeds. None gave a wrong answer. One of the later ones ended before a block was delivered.
+
+| Commit | First seed | Seeds in each family | Plain | `--neighbours` | `--rogues` | `--pools` | `--impostors` |
+|---|---|---|---|---|---|---|---|
+| ad76650c | 910000000 | 3,000 | 1 | 3 | 2 | 3 | 10 |
+| 0085b0c0 | 960000000 | 2,000 | 2 | 2 | 0 | 1 | 5 |
+
+The families began 100,000 apart, in the order pools, neighbours, plain, rogues, impostors. The second sweep had rogues before plain.
+
 **Open.**
 
 | What shows | Cause |
@@ -49,5 +58,7 @@ Of 26 seeds that sent too much, 14 pass after two more changes (`Seed.ThatOnceFa
 | About one seed in 7,000 has a client that stays `stale` in a quiet spell (910201888). | A relay announced a block, and lost the only copy with its disk. To the client that is a withheld block, which no client can tell from a cut. The checker excuses that, but keeps no record of what a lying relay has told. |
 | A relay is silent for 3.6 s too long (`--neighbours` 920102854). | The only copy of its tip was damaged, so by the promise's terms it was not live. The checker counts a relay's own damaged copy. |
 | A block is 0.5 s late (`--neighbours` 950100935). | The relays' paths drop bodies, and two requests to the one holding neighbour are lost. Every path of every relay then has its turn before that neighbour. |
+| A new client has no tip after 6 s, when the run ends (`--impostors` 960401682). | One of two relays is an impostor, so there is no checkpoint. The client reads a chain of 1,200 headers at two to four requests a second, and has just asked for the tip. |
+| A new client sends up to 229 datagrams beyond its rate (960300348). | While eight relays admit nobody, its urgent hellos come to 133 a second. |
 
 **Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.
