@@ -22,5 +22,6 @@ The last was the first guess: told without a word, an asker waits 0.7 s for its 
 
 ## What remains
 
-The benchmark's stream takes 57 s by TCP, which is thirty times as long as by UDP. A server asks for 160 words a second at most, and it serves the highest block first, so the lowest
-fill the asker's window. Neither was changed: at 1.5 MB a volunteer's 200 Mbit/s carry only 16 blocks a second.
+With that, the benchmark's stream took 57 s by TCP. On later code, in which answers clock a server's questions for words, it took 21 s, which is twelve times as long as by UDP.
+The empty blocks then came no faster (1,584 and 1,719 in 30 s), and the first only after 4 to 6 s. Why was not found. A server takes the highest block first, so the lowest may
+fill the asker's window. At 1.5 MB, a volunteer's 200 Mbit/s carry only 16 blocks a second anyway.
