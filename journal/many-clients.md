@@ -83,4 +83,35 @@ The real-time figures above are of that form. Its blocks took 168 to 457 ms with
 In virtual time `ambush-modest` took 3.3 s before any of this (seed 4) and 3.8 s after (5231). `ambush-after-restart` took 3.6 and 3.7 s (5201, 5232). Every admitted node was in time, and the ports' floor is 2.3 s.
 The 12 to 17 s of real runs did not show, so they probably came from a host whose cores the crowd, the clients and the relays had filled.
 
-`tessera-plan capacity` expects 3.3 s for those herds, and 1.8 s for `ten-times` without forecasts, which took 1.6 to 2.2 s. It does not model forecasts.
+The other scenarios of `scenarios/flood/` ran once each at full size, in virtual time, with seed 7411 on fc71197d.
+
+| Scenario | Longest wait that P2 counts, ms | Promises |
+|---|---|---|
+| `ambush` | 4,020 | Held |
+| `calm` | 3,535 | Held |
+| `crowd-first-large` | 3,730 | Held |
+| `crowd-first` | 3,377 | Held |
+| `crowd-modest` | 4,403 | Held |
+| `crowd-on-one` | 3,710 | Held |
+| `crowd-renewing` | 4,026 | Held |
+| `crowd-trickling` | 3,298 | Held |
+| `crowd` | 3,906 | Held |
+| `every-kind-spoofed` | 3,552 | Held |
+| `every-kind` | 3,545 | Held |
+| `everywhere` | 3,696 | Held |
+| `greedy-early` | 3,549 | Held |
+| `greedy` | 3,696 | Held |
+| `lanes-modest` | 4,337 | Held |
+| `lanes` | 4,556 | Held |
+| `late-calm` | 3,324 | Held |
+| `newcomers` | 3,549 | Held |
+| `peak` | 3,555 | Held |
+| `restart-calm` | 5,169 | **P2 broken** |
+| `restart` | 5,174 | **P2 broken** |
+| `single-packets-pair` | 2,964 | Held |
+| `single-packets` | 3,548 | Held |
+| `sketches-calm` | 379 | Held |
+
+The two misses are under [deadline-5](bugs/deadline-5-backlog.md).
+
+`tessera-plan capacity` expects 3.3 s for the ambushes' herds, and 1.8 s for `ten-times` without forecasts, which took 1.6 to 2.2 s. It does not model forecasts.

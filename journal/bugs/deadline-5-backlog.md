@@ -27,3 +27,6 @@ headers and the mesh share the ports, the return takes 0.25 s, and the ports end
 Neither ends it, and each made three seeds of the longer backlog slower, by up to 0.2 s.
 
 **Test.** `Crowds.ABacklogThatThePortsCanCarryArrivesInTime`, expected to fail.
+
+**After a restart.** With seed 7411, at full size in virtual time, `scenarios/flood/restart-calm.toml` and `restart.toml` had 35 and 23 nodes up to 0.2 s late. All had only the relay
+whose fast path was killed in the middle of that block. It was not traced. Their block came at the very end of the next herd, which fits the rule that an overdue block stands one place behind the tip.
