@@ -1,5 +1,6 @@
 // Blocks of which everyone lacks much.
 #include "chain_story.h"
+#include "wire/lanes.h"
 
 namespace tessera::sim {
 namespace {
@@ -51,6 +52,34 @@ TEST_F(Herd, ALeafTakesWhatALargeHeadLeavesFromItsNeighbours) {
   const auto tap = counting_requests_to_relays(block);
   publish(block);
   EXPECT_EQ(requests, 0U);
+}
+
+TEST_F(Herd, ALeafTakesItsLanesThoughAnEarlyHolderHasBegunToServeIt) {
+  world.network.set_line(node.host(), {.down_mbit = 12});
+  for (int count = 0; count < 2; ++count) publish(mine({.bytes = kBytes}));
+  const Hosts later = server_hosts() & ~only(servers[0]->host());
+  const auto hijack = separate(only(node.host()), relays());
+  const auto far =
+      apply({delay(world, later, only(node.host()), 500ms),
+             {only(servers[0]->host()), only(node.host()), Harm::none, [](Packet& packet) {
+                return wire::type_of(packet.bytes) != wire::LanesHeld::kType;
+              }}});
+  const Block& block = mine({.bytes = kBytes});
+  pool.send_ahead({miner::loose_transactions(*block.block).front()}, client::Audience::everyone);
+  world.run_for(wire::kWatchLife / 2);
+  size_t stopped = 0;
+  const auto tap =
+      apply({{only(node.host()), later, Harm::none,
+              [&](Packet& packet) {
+                if (wire::type_of(packet.bytes) != wire::AskStripe::kType) return true;
+                const ByteView payload = wire::Sealed::split(packet.bytes).value().payload;
+                stopped += wire::parse<wire::AskStripe>(payload).value().kbit == 0;
+                return true;
+              }},
+             counting(only(node.host()), server_hosts(), wire::Type::request, requests)});
+  publish(block);
+  EXPECT_GT(requests, 0U);
+  EXPECT_LT(stopped, wire::kLanes / 2);
 }
 
 TEST_F(Herd, ALeafWaitsForTheLanesOfABlockThatTheNextHasPassed) {

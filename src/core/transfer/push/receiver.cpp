@@ -63,13 +63,14 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
       claimed.of(follows.object).bytes > lanes_.terms().most_bytes ||
       checks_.free_at() > now + Inflow::kPatience)
     return nullptr;
+  // Requests with a small lead are the quicker, unless a herd asks the same few holders.
+  const bool herd = claimed.of(claimed.object_for(Object::head)).bytes > kLargeBytes;
   const auto has_most = [&](const Fetcher::Job& job) {
     const Download& download = *job.download;
     const uint32_t bytes = claimed.of(follows.object).bytes;
+    const bool gets_on = !herd && now < download.last_progress() + kLaneBurst;
     return download.info() == claimed.info &&
-           (download.missing().bytes() < bytes / 2 ||
-            (download.missing().bytes() < bytes / 8 * 7 &&
-             now < download.last_progress() + Inflow::kPatience));
+           download.missing().bytes() < (gets_on ? bytes / 8 * 7 : bytes / 2);
   };
   if (host_.pusher() == nullptr && std::ranges::any_of(fetcher_.jobs(), has_most)) return nullptr;
   checks_.charge(1, now);
