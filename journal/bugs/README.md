@@ -75,7 +75,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
 | [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge |  |
 | [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled |  |
-| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung |  |
+| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
 | [bridge-20](bridge-20-refill-of-a-deep-fork.md) | A refill of a fork over 512 blocks deep took two minutes |  |
@@ -101,6 +101,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-40](bridge-40-notice-gets-old-template.md) | A notice of a new tip got pool software the old template |  |
 | [bridge-41](bridge-41-shared-threads-at-the-task-limit.md) | The threads that share a block's hashes end a bridge at its limit of tasks |  |
 | [bridge-42](bridge-42-front-could-start-a-template.md) | A stolen front could make a pool mine on a block that no relay had validated |  |
+| [bridge-43](bridge-43-lower-tip-after-a-kill.md) | A bridge told a lower tip after a restart | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -152,7 +153,10 @@ among the [known issues](../../docs/known-issues.md).
 | [client-58](client-58-side-parent-lost-in-restart.md) | A side block whose child had come before a restart was never fetched |  |
 | [client-59](client-59-an-unsigned-notice-made-a-block-wanted.md) | An unsigned notice made a block wanted |  |
 | [client-60](client-60-editions-ratchet-freshness.md) | Each edition of a lacking tip added a second of freshness |  |
-| [client-61](client-61-replays-draw-uploads.md) | Replays make a pool upload a block many times | yes |
+| [client-61](client-61-replays-draw-uploads.md) | Replays make a pool upload a block many times |  |
+| [client-62](client-62-status-flaps-after-a-silence.md) | The status flapped after a silence of about four seconds |  |
+| [client-63](client-63-false-work-voids-attestations.md) | One false announcement kept a cut-off client `stale` |  |
+| [client-64](client-64-false-route-as-the-last-is-lost.md) | `route: relay` was told as the last way was lost |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -172,6 +176,7 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-18](hidden-18-narrow-hidden-path-keeps-a-pool-stale.md) | A pool with a gap stays `stale` while one address gets no large datagram |  |
 | [hidden-19](hidden-19-blind-copies-overrun-the-uplink.md) | A pool's blind copies overran its uplink, and held up the hidden address |  |
 | [hidden-20](hidden-20-saved-and-not-told.md) | A pool that heard two relays at a hidden address was not told `saved` |  |
+| [hidden-21](hidden-21-uptime-ties-address-to-pool.md) | Equal uptimes tied a hidden address to its pool |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -236,8 +241,13 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-27](operator-27-ready-and-deaf.md) | A relay behind a NAT was `ready` and deaf, or capped by an idle tunnel |  |
 | [operator-28](operator-28-hijack-alerts-miss-and-lapse.md) | A hijack raised no alert, or one that ended before it did |  |
 | [operator-30](operator-30-local-route-stops-the-start.md) | A relay whose address lay in a local route did not start |  |
-| [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
-| [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
+| [operator-31](operator-31-late-blocks-missing-after-long-cut.md) | After a long cut, `report` and `block` left out many late deliveries |  |
+| [operator-32](operator-32-printed-roster-drops-servers.md) | `roster export` and `roster unsigned` dropped the `[[server]]` tables |  |
+| [operator-33](operator-33-two-families-counted-twice.md) | A client with IPv4 and IPv6 was counted twice |  |
+| [operator-34](operator-34-pool-with-two-ways-is-not-heard.md) | A pool with two ways was shown as having none |  |
+| [operator-35](operator-35-one-way-path-hides-the-hijack.md) | A one-way path hid the hijack from `status` |  |
+| [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late |  |
+| [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late |  |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
 | [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins |  |
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
@@ -277,7 +287,13 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-46](deadline-46-pushes-flood-a-slow-uplink.md) | A server learned nothing from the loss of its pushes |  |
 | [deadline-47](deadline-47-reordering-slows-the-link.md) | Reordered replies took a link down to its least rate |  |
 | [deadline-48](deadline-48-a-small-head-lowers-the-lanes-rate.md) | A small head lowers the lanes' rate for minutes |  |
-| [deadline-49](deadline-49-one-way-in-many.md) | The only one-way path takes over 5 s to find | yes |
+| [deadline-49](deadline-49-one-way-in-many.md) | The only one-way path takes over 5 s to find |  |
+| [deadline-50](deadline-50-repeats-left-standing.md) | Repeats that were left standing put an honest node behind a crowd |  |
+| [deadline-51](deadline-51-join-kept-to-a-dead-address.md) | A join kept to an address that had been taken |  |
+| [deadline-52](deadline-52-two-outward-links-in-a-row.md) | A way with two outward links in a row is not found | yes |
+| [deadline-53](deadline-53-stale-while-carriers-learn.md) | A one-way client is `stale` while its carriers learn their ways | yes |
+| [deadline-54](deadline-54-proxy-slow-after-silent-cut.md) | A client behind a proxy came back late after a silent cut |  |
+| [deadline-56](deadline-56-words-by-the-clock.md) | Old blocks came through a server at a third of the earlier pace |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
@@ -289,3 +305,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-10](test-10-relays-not-ready-in-ci.md) | Three relays were not ready in 10 s, once, in CI |  |
 | [test-11](test-11-stale-gate.md) | A build embedded the gate of an earlier build |  |
 | [test-12](test-12-store-fuzzer-never-refetched.md) | The store's fuzzer gave no damaged block back out of turn |  |
+| [test-13](test-13-hint-after-the-hook.md) | A test took a hook's line for the last |  |

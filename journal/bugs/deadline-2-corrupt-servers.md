@@ -24,3 +24,6 @@ It costs nothing. These figures are the simulator's.
 **Wrong guess.** That requests which stand at owners fill a client's window. They do, but they stood only because the owners got nothing.
 
 **Test.** `Crowds.CorruptServersMakeNobodyLate`.
+
+**At full size,** in virtual time with lanes, `world-attack` with `real-graph+hidden+no-renting+rogue-corrupt` held every promise with seeds 7421 to 7423.
+The worst blocks took 1.92, 2.20 and 2.43 s, so the target of 2 s is missed. It was not repeated in real time.
