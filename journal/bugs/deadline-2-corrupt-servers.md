@@ -27,3 +27,6 @@ It costs nothing. These figures are the simulator's.
 
 **At full size,** in virtual time with lanes, `world-attack` with `real-graph+hidden+no-renting+rogue-corrupt` held every promise with seeds 7421 to 7423.
 The worst blocks took 1.92, 2.20 and 2.43 s, so the target of 2 s is missed. It was not repeated in real time.
+
+**With lanes, at full size,** every promise held in one run in virtual time: the attack with three servers in ten corrupt, seed 5101, four blocks.
+The three under the hijack took 2,070, 2,954 and 1,983 ms, the second with 1 s of waiting at a hidden address. Reach was 99.97%. Each liar in a row still costs a round trip for the sketch.

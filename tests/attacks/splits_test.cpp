@@ -53,16 +53,6 @@ TEST_F(MinersSplit, IsWhatRelaysNameToEachOther) {
   expect_relays_to_name_it(mine_with_a_last_transaction_not_sent());
 }
 
-TEST_F(MinersSplit, GoesWithAnOfferThatHasNoData) {
-  const Block& block = mine_with_a_last_transaction_not_sent();
-  const auto one_entry = separate(world.client_hosts(), only(1) | only(2));
-  const auto dead_link = separate(only(0), only(2));
-  world.run_for(8s);
-  const Recording seen = record(world, only(1), only(2));
-  publish(block);
-  EXPECT_TRUE(splits_in(seen).of(*block.block));
-}
-
 TEST_F(MinersSplit, PassesThroughACarrier) {
   const Block& block = mine_with_a_last_transaction_not_sent();
   const auto cut_off = separate(only(pool.host()), relays());

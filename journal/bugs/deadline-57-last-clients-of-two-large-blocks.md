@@ -1,0 +1,14 @@
+# deadline-57: the last clients of two large blocks are late
+
+**Found by** a model tester, in `whole-network` at full size.
+
+**How it showed.** Two blocks of 4 MB came 175 ms apart. One blocks-only client of 68,874 had the first 1 ms late.
+
+**Cause.** It had begun to ask an early holder, and declined its lanes because an eighth had come. It took a later lane, and then waited for those that it had stopped.
+
+**Fix.** In a herd, lanes are declined only once half has come. The full-size run was not repeated.
+
+**What is left.** P2 still has no margin in this scenario. With the fix, one blocks-only client at a twentieth was 0.3 s late, and was not traced.
+No small test shows that. [whole-network.md](../whole-network.md) has the other causes of the last clients.
+
+**Test.** `Herd.ALeafTakesItsLanesThoughAnEarlyHolderHasBegunToServeIt`.
