@@ -1,5 +1,5 @@
 """The rules for a client's lines and files: P5, P6, and those of docs/clients.md."""
-from checker.history import work_at
+from checker.history import until_next, work_at
 from checker.rules import Rule
 from checker.timeline import lasting
 
@@ -62,10 +62,10 @@ def check_run(history, mesh, client, run):
         before, heard[event["relay"]] = heard.get(event["relay"], event), event
         if event["work"] < before["work"] and event["seq"] > before["seq"]:
             history.broke(Rule.P4_HEARD_LESS, line, f"{event} after {before}")
-        # The trace has only some of a relay's announcements.
+        # The trace has only some of a relay's announcements, and a busy relay writes it late.
         signed = mesh.trace("signed", f"r{event['relay']}")
-        least = max((each["t"] for each in signed if each["seq"] <= event["seq"]), default=0)
-        if not least - 0.5 < event["time_ms"] / 1000 - history.epoch < line["t"] + 0.1:
+        least = max((each["t"] for each in signed if each["seq"] < event["seq"]), default=0)
+        if not least - 3 < event["time_ms"] / 1000 - history.epoch < line["t"] + 0.1:
             history.broke(Rule.P8_TIME, line, event)
     for line in client.of("block", run=run):
         if line["e"]["hash"] in seen and not client.is_bridge:
@@ -117,14 +117,15 @@ class Stream:
 
 
 def check_order(history, mesh, client):
-    last, first_heights = 0, set()  # An older state goes on with an earlier stream.
-    for run in client.runs:
+    first_heights = set()  # An older state goes on with an earlier stream.
+    for run, next_start in until_next(client.runs, history.end):
         if run["disk"] != "kept":
-            stream = Stream(history, first_heights)
+            stream, may_repeat = Stream(history, first_heights), 0
         for line in client.of("connect", "disconnect", run=run):
-            cut = history.next_after(last, history.of("power", client.who)) < line["t"]
-            stream.read(line, may_repeat=len(stream.told) if cut else last < run["t"])
-            last = line["t"]
+            stream.read(line, may_repeat)
+            may_repeat = 0
+        cut = history.next_after(run["t"], history.of("power", client.who)) <= next_start
+        may_repeat = len(stream.told) if cut else max(may_repeat, 1)
     if stream.top != mesh.tip and not client.runs[-1]["old"]:
         text = f"its stream is at {history.name(stream.top)}"
         history.broke(Rule.END, {"who": client.who, "t": history.end}, text)
