@@ -1,10 +1,12 @@
 """The deadlines for a client: P2, P8, and its route."""
+import collections
+from itertools import takewhile
+
 from checker.rules import Rule
 from checker.timeline import first, lasting, length, overdue, stretches, union, widened
 
 
 def check_block(history, reach, mesh, client, block):
-    """Returns when the client lacked it, as P8 means that."""
     new, height, name = mesh.new[block], history.height(block), history.name(block)
     owed, held = client.is_owed(new), {relay: mesh.held[relay][block] for relay in history.relays}
     no_tip, no_block = (
@@ -24,10 +26,24 @@ def check_block(history, reach, mesh, client, block):
         elif mesh.is_carried(block, first(late)):
             text += ", NEVER" * (not client.has[block] & history.since(first(late)))
             history.broke_during(Rule.P2_BLOCK, client.who, next(stretches(late)), text)
-    lacks = no_tip | no_block * (block in mesh.main)
-    if "ordered" in client.role and not client.runs[0]["old"]:
-        lacks |= ~client.connected[height]
-    return lacks & history.since(new)
+
+
+def lacks_of(history, mesh, client):
+    """When it lacked each block: it had no tip with as much work and every block below that."""
+    rivals = collections.Counter()  # When it had a tip with another block at that height.
+    for line in client.of("tip"):
+        for block in takewhile(lambda b: b not in mesh.main, history.lineage(line["e"]["hash"])):
+            rivals[history.height(block)] |= client.remembers(line)
+    incomplete = 0
+    for block in sorted(mesh.new, key=history.height):
+        height, new = history.height(block), mesh.new[block]
+        lacks = ~client.at_height[height]
+        if block in mesh.main and not client.is_bridge:
+            incomplete |= client.is_owed(new) & ~client.has[block]
+            lacks |= incomplete & ~rivals[height]
+        if "ordered" in client.role and not client.runs[0]["old"]:
+            lacks |= ~client.connected[height]
+        yield block, lacks & history.since(new)
 
 
 def check_lack(history, reach, mesh, client, block, lacks):
@@ -90,8 +106,8 @@ def check_cuts(history, reach, mesh, clients):
 
 def check_delivery(history, reach, mesh, client):
     lacks_any = 0
-    for block in mesh.new:
-        lacks = check_block(history, reach, mesh, client, block)
+    for block, lacks in lacks_of(history, mesh, client):
+        check_block(history, reach, mesh, client, block)
         check_lack(history, reach, mesh, client, block, lacks)
         lacks_any |= lacks
     check_fresh(history, mesh, client, lacks_any)
