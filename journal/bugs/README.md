@@ -294,6 +294,12 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-53](deadline-53-stale-while-carriers-learn.md) | A one-way client is `stale` while its carriers learn their ways | yes |
 | [deadline-54](deadline-54-proxy-slow-after-silent-cut.md) | A client behind a proxy came back late after a silent cut |  |
 | [deadline-56](deadline-56-words-by-the-clock.md) | Old blocks came through a server at a third of the earlier pace |  |
+| [deadline-57](deadline-57-last-clients-of-two-large-blocks.md) | The last clients of two large blocks are late | yes |
+| [deadline-58](deadline-58-relays-sign-different-heads.md) | Relays signed different heads |  |
+| [deadline-59](deadline-59-renewed-session-loses-stripes.md) | A client dropped its stripes after a new greeting |  |
+| [deadline-60](deadline-60-end-of-a-reply-comes-first.md) | A small port sent the end of a reply first |  |
+| [deadline-61](deadline-61-requests-stand-at-a-relay.md) | Requests stood at a relay beside a neighbour that had the block |  |
+| [deadline-62](deadline-62-two-blocks-overflow-a-line.md) | Two blocks overflowed a home line |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |

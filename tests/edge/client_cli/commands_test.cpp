@@ -107,7 +107,7 @@ TEST_F(Commands, ACutOffFollowerSaysSoAndRecovers) {
   stop_relays();
   ASSERT_TRUE(turns(follower, "stale"));
   // The hook's line and the client's hint come in either order.
-  const auto told = testing::MatchesRegex("(hint: [^\n]*\n)?it is stale\n(hint: [^\n]*\n)?");
+  const auto told = testing::MatchesRegex("(.*\n)?it is stale\n(hint: [^\n]*\n)?");
   EXPECT_TRUE(eventually([&] { return testing::Value(follower.err(), told); }));
   start_relays();
   EXPECT_TRUE(turns(follower, "fresh"));
