@@ -61,6 +61,32 @@ TEST_F(Checkpoints, FollowTheChain) {
             wire::checkpoint_height(world.blocks.best().height));
 }
 
+TEST_F(Checkpoints, AServerThatTakesANewTreeStillGivesTheBlocksThatItHeldBefore) {
+  ClientHost& server = *servers.front();
+  const auto cut_off = separate(only(node.host()), relays());
+  auto choked = apply({block_bodies(only(server.host()), only(node.host()))});
+  const Block& old = mine();
+  pool.submit(old);
+  ASSERT_TRUE(world.run_until([&] { return server.holds(old); }, 5s));
+  world.run_for(3s);
+  {
+    const auto away = separate(only(server.host()), relays());
+    for (const Block* block : world.blocks.mine_branch(old, 1000)) {
+      pool.submit(*block);
+      ASSERT_TRUE(world.run_until([&] { return saved(*block); }, 5s));
+    }
+    // So the node asks again before the older headers are back.
+    for (const HostId relay : {0, 1, 2}) world.network.link(server.host(), relay).delay = 400ms;
+    world.run_for(5s);
+  }
+  const auto has_its_header = [&] { return server.client().headers().find(old.hash) != nullptr; };
+  ASSERT_TRUE(world.run_until(std::not_fn(has_its_header), 10s));
+  choked.lift();
+  const auto excused =
+      apply({{only(server.host()), relays(), Harm::impairs, [](Packet&) { return true; }}});
+  EXPECT_TRUE(world.run_until([&] { return node.holds(old); }, 60s));
+}
+
 class CheckpointsOfFive : public Checkpoints {
  protected:
   CheckpointsOfFive() : Checkpoints(5) {}

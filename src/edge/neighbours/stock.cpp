@@ -64,9 +64,8 @@ void Stock::on_asked(const ledger::Hash& hash) {
 }
 
 transfer::PreparedBlockPtr Stock::find(const ledger::Hash& hash) const {
-  const auto found = held_.find(hash);
-  if (found == held_.end()) return nullptr;
-  const Held& held = found->second;
+  if (!holds(hash)) return nullptr;
+  const Held& held = held_.at(hash);
   if (!held.prepared) held.prepared = setup_.assembler.prepare(held.block);
   return held.prepared;
 }

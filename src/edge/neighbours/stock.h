@@ -20,7 +20,10 @@ class Stock {
 
   // `ordered`: it was fetched only because a neighbour had asked for it.
   void add(const ledger::BlockPtr& block, const ledger::Entry& entry, bool ordered);
-  bool holds(const ledger::Hash& hash) const { return held_.contains(hash); }
+  // A new tree may lack the header of a block in stock. It counts again once that has been read.
+  bool holds(const ledger::Hash& hash) const {
+    return held_.contains(hash) && setup_.tree.find(hash) != nullptr;
+  }
   // That block, or one that descends from it.
   bool holds_at_or_above(const ledger::Entry& entry) const;
   // Whether to fetch it although the client itself has no need of it.
