@@ -1,4 +1,5 @@
 // The program `tessera-client`: its command line.
+#include <nss.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -24,6 +25,11 @@ void raise_descriptor_limit() {
 [[gnu::used, gnu::section(".preinit_array")]] void (*const kAtStart)() = [] { hold_hangup(true); };
 
 int run(int argc, char** argv) {
+#ifdef TESSERA_STATIC
+  // These two are in the C library. Any other source that nsswitch.conf names is a module of the
+  // host's, which would bring a second C library with it.
+  checked(__nss_configure_lookup("hosts", "files dns"), "cannot set up the look-up of names");
+#endif
   CLI::App app("A client of the Tessera block relays", "tessera-client");
   app.set_version_flag("--version", TESSERA_VERSION);
   app.require_subcommand(1);
