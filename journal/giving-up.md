@@ -81,7 +81,8 @@ A mute liar now costs 12 to 34 s where it cost 10.
 That was not enough: `heavy_loss_gives_false_gap` (real time, 16 followers at 48%) still failed in 2 of 6 runs. In the one that was traced, the holder's polls had been
 lost for over 10 s, so it counted as out of reach. So while any relay's answers take many repeats, a holder may be out of reach for 60 s.
 
-A holder that has described a block and sends nothing still has 10 s, or six times that if three of its answers take more than one repeat.
+A holder that has described a block and sends nothing still has 10 s, or six times that if its answers take repeats.
+And a relay defaults on no block while it supplies others that were denied, as with neighbours.
 
 ## Withdrawing a verdict
 

@@ -37,12 +37,9 @@ class Gaps : public ChainStory {
     EXPECT_FALSE(has_gap(node));
     EXPECT_EQ(lacking(node), 0U);
   }
-  // No block gets through, however small.
   Interference narrow_path(Hosts from, Hosts to) {
-    return apply({{from, to, Harm::impairs, [](Packet& each) {
-                     return each.bytes.size() < 1000 &&
-                            wire::type_of(each.bytes) != wire::Type::block_slice;
-                   }}});
+    return apply(
+        {{from, to, Harm::impairs, [](Packet& each) { return each.bytes.size() < 1000; }}});
   }
   Hosts keepers() const { return only(0) | only(1); }
   Hosts server() const { return only(servers.front()->host()); }

@@ -209,6 +209,28 @@ TEST_F(GivingUp, OnALossyLineARelayMayBeOutOfReachForLonger) {
   EXPECT_THAT(unavailable, SizeIs(kOld));
 }
 
+// The others' downloads starve meanwhile.
+TEST_F(GivingUp, ARelayThatSuppliesOneBlockAfterAnotherDefaultsOnNone) {
+  add_pruned(0);
+  add_relay(1, 1);
+  bodies_come = false;
+  for (ledger::Height height = 1; height <= kOld; ++height) {
+    seek(3s);
+    held.insert(at(height)->hash);
+  }
+  EXPECT_THAT(unavailable, IsEmpty());
+}
+
+TEST_F(GivingUp, ARelayThatRunsMayBeOutOfReachForAMinute) {
+  add_pruned(0);
+  add_hijacked(1);
+  running.set();
+  seek(55s);
+  EXPECT_THAT(unavailable, IsEmpty());
+  seek(8s);
+  EXPECT_THAT(unavailable, SizeIs(kOld));
+}
+
 class GivingUpUnderLoss : public GivingUp, public testing::WithParamInterface<uint32_t> {};
 
 TEST_P(GivingUpUnderLoss, APathThatLosesHalfEachWayDeniesNothing) {
@@ -220,6 +242,21 @@ TEST_P(GivingUpUnderLoss, APathThatLosesHalfEachWayDeniesNothing) {
   seek(60s);
   EXPECT_THAT(unavailable, IsEmpty());
   EXPECT_EQ(lacking(), 0U);
+}
+
+// Its few answers say little of the path.
+TEST_P(GivingUpUnderLoss, TheOnlyBlockThatIsLackingMayStandStillForLong) {
+  for (ledger::Height height = 1; height < kOld; ++height) held.insert(at(height)->hash);
+  add_pruned(0);
+  FakeHolder& lossy = add_relay(1, 1);
+  bodies_come = false;
+  seek(500ms);
+  ASSERT_TRUE(fetching(at(kOld)));
+  lossy.lost_per_mille = 500;
+  lossy.loses_questions = true;
+  lossy.dice.seed(GetParam());
+  seek(40s);
+  EXPECT_THAT(unavailable, IsEmpty());
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, GivingUpUnderLoss, testing::Range(1U, 9U));
 

@@ -72,15 +72,13 @@ class TableModel final : BlockTable::Owner {
       }
       return false;
     }
-    bool from_neighbour() const {
-      return std::count(said.begin() + kRelays, said.end(), Said::yes) > 0;
-    }
   };
   struct Conduct {
     std::optional<Duration> away_since;
     std::vector<Duration> unanswered;  // when each datagram left
     size_t answers = 0;
     size_t repeats = 0;
+    std::optional<Duration> supplied;
   };
   struct Block {
     ledger::Entry entry;
@@ -173,19 +171,27 @@ class TableModel final : BlockTable::Owner {
     if (first || (holder >= kRelays && memory.said[holder] == Said::no)) memory.futile[holder] = {};
     if (holder >= kRelays && !held) memory.futile[holder] = memory.waited;
     conduct_[holder].repeats += std::max<size_t>(memory.ignored[holder], 1) - 1;
+    conduct_[holder].answers += std::min<size_t>(memory.ignored[holder], 1);
     memory.ignored[holder] = 0;
-    ++conduct_[holder].answers;
     memory.said[holder] = held ? Said::yes : Said::no;
     memory.awaited.erase(holder);
     if (first && !held && !memory.fetching && memory.awaited.empty()) memory.rounds.clear();
     return true;
   }
 
+  void note_supply(const Memory& memory) {
+    for (size_t holder = 0; holder < kIds.size() && memory.denied(); ++holder) {
+      if (memory.said[holder] != Said::yes) continue;
+      if (holder >= kRelays) supplied_ = listened_;
+      if (holder < kRelays && standing_of(kIds[holder], now_) == Standing::in_reach)
+        conduct_[holder].supplied = listened_;
+    }
+  }
+
   void time_holders(Block& block) {
     Memory& memory = *block.wanted;
     const bool lacking = block.state == State::lacking;
-    if (!lacking && block.motion == Motion::some && memory.from_neighbour() && memory.failures <= 3)
-      supplied_ = listened_;
+    if (!lacking && block.motion == Motion::some && memory.failures <= 3) note_supply(memory);
     const Duration before = memory.timed.value_or(listened_);
     const Duration step = std::min(listened_ - before, Hearing::kLongestStep);
     memory.timed = listened_;
@@ -200,9 +206,10 @@ class TableModel final : BlockTable::Owner {
         if (awaited && usable(holder)) futile += step;
       } else if (block.motion == Motion::some) {
         futile = {};
-      } else if (!(lacking && awaited)) {
-        futile +=
-            block.motion == Motion::promised || lossy(holder) ? step / Hearing::kPatience : step;
+      } else if (!(lacking && awaited) && (holder >= kRelays || usable(holder))) {
+        futile += block.motion == Motion::promised || lossy(holder) || memory.ignored[holder] > 1
+                      ? step / Hearing::kPatience
+                      : step;
       }
     }
   }
@@ -210,15 +217,22 @@ class TableModel final : BlockTable::Owner {
   bool may_have(const Block& block, size_t holder) const {
     const Memory& memory = *block.wanted;
     const bool neighbour = holder >= kRelays;
-    const int patience = lossy(0) || lossy(1) || lossy(2) ? Hearing::kPatience : 1;
+    const bool runs = !neighbour && (running_ >> holder & 1) != 0;
+    const int patience = runs || lossy(0) || lossy(1) || lossy(2) ? Hearing::kPatience : 1;
     const bool only_stock = neighbour && memory.all_deny();
     const bool lapsed = memory.futile[holder] >= kSilenceLimit;
     if (!usable(holder) &&
         (only_stock || listened_ >= *conduct_[holder].away_since + patience * kSilenceLimit))
       return false;
+    const uint32_t its_patience = lossy(holder) ? Hearing::kPatience : 1;
+    const std::optional<Duration> supplied = conduct_[holder].supplied;
+    if (memory.said[holder] != Said::no && supplied &&
+        listened_ < *supplied + its_patience * kSilenceLimit)
+      return true;
+    const uint32_t most = its_patience * Hearing::kMostIgnored;
     if (memory.said[holder] == Said::yes || memory.said[holder] == Said::no) {
-      if (memory.ignored[holder] >= Hearing::kMostIgnored) return false;
-      if (memory.awaited.contains(holder) && mute(holder, Hearing::kMostIgnored)) return false;
+      if (memory.ignored[holder] >= most) return false;
+      if (memory.awaited.contains(holder) && mute(holder, most)) return false;
     }
     if (memory.said[holder] == Said::yes) {
       return !lapsed && standing_of(kIds[holder], now_) != Standing::discredited &&
@@ -228,7 +242,7 @@ class TableModel final : BlockTable::Owner {
       return neighbour ? !only_stock && !lapsed
                        : !memory.no_more(holder) && has_passed(kIds[holder], block.entry);
     }
-    const size_t enough = only_stock ? Hearing::kMostIgnoredOfStock : Hearing::kMostIgnored;
+    const size_t enough = only_stock ? Hearing::kMostIgnoredOfStock : most;
     return !(lapsed && memory.ignored[holder] >= enough) &&
            !(memory.futile[holder] >= Hearing::kLongestStep && mute(holder, enough));
   }
@@ -328,7 +342,7 @@ class TableModel final : BlockTable::Owner {
         block.wanted.reset();
         ++given_up;
       } else if (block.state == State::unwanted) {
-        if (memory.denied() && memory.from_neighbour()) supplied_ = listened_;
+        note_supply(memory);
         block.wanted.reset();
       } else if (state == State::waiting) {
         expected.next = std::min(expected.next, now_ + kRetryLimit);

@@ -54,8 +54,8 @@ struct Source {
     brought = brought * kMemory + (bytes - lacking);
     replied = now;
   }
-  // It answers, but with no more than half, which the promises call no path.
-  bool stints() const { return asked > 0 && 2 * brought <= asked; }
+  // It answers, but with a quarter at most. A path may lose half, and by chance more for a while.
+  bool stints() const { return asked > 0 && 4 * brought <= asked; }
   void note_wait(Duration told, Instant now) { std::tie(wait, reported) = std::pair(told, now); }
   // How long a request would queue there, if nobody has added to the queue since it last said.
   Duration expected_wait(Instant now) const {

@@ -50,11 +50,11 @@ void Hearing::on_heard(HolderId id) {
 bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
   on_heard(id);
   Record& holder = holders_.at(id);
-  if (++holder.answered == kRemembered) {
+  Testimony::Cell& cell = block.cells[id];
+  if (cell.ignored > 0 && ++holder.answered == kRemembered) {
     holder.answered /= 2;
     holder.repeated /= 2;
   }
-  Testimony::Cell& cell = block.cells[id];
   if (cell.ignored > 1) holder.repeated += cell.ignored - 1;
   const bool news = cell.word < Word::denied;
   // A relay wins no time by describing a block again, nor by denying it in between.
@@ -65,11 +65,13 @@ bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
 }
 
 void Hearing::on_supplied(const Testimony& block) {
-  const auto by_neighbour = [](const auto& cell) {
-    return !is_relay(cell.first) && cell.second.word == Word::described;
-  };
-  if (block.denied_by_a_relay() && std::ranges::any_of(block.cells, by_neighbour))
-    supplied_ = listened_;
+  if (!block.denied_by_a_relay()) return;
+  for (const auto& [id, cell] : block.cells) {
+    if (cell.word != Word::described) continue;
+    Record& holder = holders_.at(id);
+    if (!is_relay(id)) supplied_ = listened_;
+    if (is_relay(id) && holder.standing == Standing::in_reach) holder.supplied = listened_;
+  }
 }
 
 void Hearing::advance(const std::function<Standing(HolderId)>& standing_of, Instant now) {
@@ -83,9 +85,8 @@ void Hearing::advance(const std::function<Standing(HolderId)>& standing_of, Inst
     if (holder.standing == Standing::out_of_reach && !holder.away_since)
       holder.away_since = listened_;
   }
-  const bool lossy =
+  line_is_lossy_ =
       std::ranges::any_of(relays(), [&](HolderId id) { return holders_.at(id).is_lossy(); });
-  longest_away_ = (lossy ? kPatience : 1) * kSilenceLimit;
 }
 
 void Hearing::time(Testimony& block, const Facts& facts) const {
@@ -101,8 +102,9 @@ void Hearing::time(Testimony& block, const Facts& facts) const {
       if (cell.awaited && holder.standing != Standing::out_of_reach) cell.futile += step;
     } else if (facts.motion == Motion::some) {
       cell.futile = {};
-    } else if (!facts.lacking || !cell.awaited) {
-      const bool patient = facts.motion == Motion::promised || holder.is_lossy();
+    } else if ((!facts.lacking || !cell.awaited) && !(is_relay(id) && holder.away_since)) {
+      const bool patient =
+          facts.motion == Motion::promised || holder.is_lossy() || cell.ignored > 1;
       cell.futile += patient ? step / kPatience : step;
     }
   }
@@ -115,6 +117,12 @@ bool Hearing::is_mute(const Record& holder, uint32_t most_ignored) const {
 bool Hearing::all_relays_deny(const Testimony& block) const {
   return std::ranges::all_of(relays(),
                              [&](HolderId id) { return block.word_of(id) == Word::denied; });
+}
+
+bool Hearing::stays_away(HolderId id, const Facts& facts) const {
+  const std::optional<Duration>& since = holders_.at(id).away_since;
+  const bool patient = line_is_lossy_ || (is_relay(id) && facts.running[id]);
+  return since && listened_ - *since >= (patient ? kPatience : 1) * kSilenceLimit;
 }
 
 bool Hearing::awaits_neighbours(const Testimony& block, const Facts& facts) const {
@@ -131,15 +139,17 @@ bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
   const auto found = block.cells.find(id);
   const Testimony::Cell cell = found != block.cells.end() ? found->second : Testimony::Cell{};
   const bool by_chance = !is_relay(id) && relays_deny;
-  if (holder.away_since && (by_chance || listened_ - *holder.away_since >= longest_away_))
-    return true;
-  const uint32_t most_ignored = by_chance ? kMostIgnoredOfStock : kMostIgnored;
+  if ((holder.away_since && by_chance) || stays_away(id, facts)) return true;
+  const uint32_t most_ignored = holder.patience() * kMostIgnored;
+  if (cell.word != Word::denied && holder.supplied > listened_ - holder.patience() * kSilenceLimit)
+    return false;
   const bool lapsed = cell.futile >= kSilenceLimit;
   if (cell.word < Word::denied) {
-    return (lapsed && cell.ignored >= most_ignored) ||
-           (cell.futile >= kLongestStep && is_mute(holder, most_ignored));
+    const uint32_t enough = by_chance ? kMostIgnoredOfStock : most_ignored;
+    return (lapsed && cell.ignored >= enough) ||
+           (cell.futile >= kLongestStep && is_mute(holder, enough));
   }
-  if (cell.ignored >= kMostIgnored || (cell.awaited && is_mute(holder, kMostIgnored))) return true;
+  if (cell.ignored >= most_ignored || (cell.awaited && is_mute(holder, most_ignored))) return true;
   if (cell.word == Word::denied)
     return is_relay(id) ? cell.passed || !facts.has_passed(id) : by_chance || lapsed;
   return lapsed || holder.standing == Standing::discredited ||

@@ -10,12 +10,14 @@
 //    are known to be down: a neighbour that needs longer for one block cannot follow the chain.
 // 4. Silence is no denial. But one dead relay or one liar must not keep everyone stale for good, so
 //    a holder *defaults* if for kSilenceLimit it has
-//    - been out of reach (kPatience times as long if the path to any relay loses questions, since
-//      this side's line may then lose its polls too);
-//    - described the block and sent next to nothing (kPatience times as long if it has promised
-//      the bytes, or its path loses questions); or
+//    - been out of reach;
+//    - described the block and sent next to nothing; or
 //    - left kMostIgnored questions unanswered, of this block or of any in a row. Only questions
 //      that really left count.
+//    It has kPatience times as much wherever loss may be the cause: its answers take repeats, it
+//    has promised the bytes, or it is out of reach although it runs or this side's line is lossy.
+//    And a relay that has supplied any such block in that time defaults on none, since on a poor
+//    line some starve while others come. So a liar can buy time only with true blocks.
 // 5. Only time in which some relay answers counts, so never this side's own outage or pause.
 //
 // So liars that send no bytes delay a window of blocks by a few minutes at most, and cannot have
@@ -33,6 +35,7 @@ namespace tessera::transfer {
 enum class Standing : uint8_t {
   in_reach,
   out_of_reach,
+  trickling,    // That is no path, so what it supplies by it buys no time.
   discredited,  // Its descriptions have brought nothing, and count as denials.
 };
 
@@ -118,17 +121,20 @@ class Hearing {
     // Of its recent answers about a block: how many, and the repeats that they took.
     uint32_t answered = 0;
     uint32_t repeated = 0;
+    std::optional<Duration> supplied;  // a block that a relay had denied
 
     bool is_lossy() const { return 3 * repeated > answered; }
+    uint32_t patience() const { return is_lossy() ? kPatience : 1; }
   };
 
   bool is_mute(const Record& holder, uint32_t most_ignored) const;
+  bool stays_away(HolderId id, const Facts& facts) const;
   bool awaits_neighbours(const Testimony& block, const Facts& facts) const;
   bool rules_out(HolderId id, const Testimony& block, const Facts& facts, bool relays_deny) const;
 
   boost::container::flat_map<HolderId, Record> holders_;
   Duration listened_{};  // The clock of rule 5.
-  Duration longest_away_ = kSilenceLimit;
+  bool line_is_lossy_ = false;
   Instant last_heard_ = kLongAgo;
   bool heard_ = false;                // since the last pass
   std::optional<Duration> supplied_;  // by a neighbour, a block that a relay had denied

@@ -340,7 +340,8 @@ Standing Tracker::standing_of(HolderId id, Instant now) const {
     return Standing::out_of_reach;
   const bool discredited = now < holder.discredited + kSilenceLimit &&
                            holder.last_delivery() + kSilenceLimit < holder.discredited;
-  return discredited ? Standing::discredited : Standing::in_reach;
+  if (discredited) return Standing::discredited;
+  return holder.trickles(now) ? Standing::trickling : Standing::in_reach;
 }
 
 Motion Tracker::motion_of(const Entry& entry) const {
@@ -448,7 +449,6 @@ Instant Tracker::survey_downloads(Instant now) {
   std::bitset<wire::kMaxRelays> trickling;
   for (const auto& [id, holder] : holders_) {
     if (!is_relay(id)) break;
-    if (now < holder.last_delivery() + Hearing::kLongestStep) supplying.set(id);
     trickling[id] = holder.trickles(now);
   }
   for (const Fetcher::Job& job : fetcher_.jobs()) {

@@ -16,7 +16,7 @@
 //
 // A holder that has described an old block, and then sent next to nothing for kSilenceLimit, is not
 // believed about old blocks for as long again, or until it sends something. So it is with one whose
-// replies lack half of what was asked, however many they are.
+// replies lack most of what was asked, however many they are.
 #pragma once
 
 #include "transfer/fetch/fetcher.h"
