@@ -115,6 +115,14 @@ bool is_own_address(const wire::Endpoint& address) {
          (route_of(any, address).type == RTN_LOCAL && can_be_bound(address));
 }
 
+bool shares_interface(const wire::Endpoint& from, const wire::Endpoint& to,
+                      std::span<const wire::Endpoint> addresses,
+                      std::span<const wire::Endpoint> remotes) {
+  const Route route = route_of(from, to);
+  const std::set<uint32_t> used = interfaces_used(addresses, remotes);
+  return route.type == RTN_UNICAST && (used.empty() || used.contains(route.interface));
+}
+
 std::optional<InterfaceSpeed> speed_behind(std::span<const wire::Endpoint> addresses,
                                            std::span<const wire::Endpoint> remotes) {
   if (std::ranges::all_of(addresses, wire::is_loopback)) return std::nullopt;

@@ -10,6 +10,12 @@ namespace tessera::net {
 // whole IPv6 prefix allows none.
 bool is_own_address(const wire::Endpoint& address);
 
+// Whether what goes from `from` to `to` leaves by an interface of these addresses: one by which
+// they reach `remotes` or the default route. While they reach neither, any may be.
+bool shares_interface(const wire::Endpoint& from, const wire::Endpoint& to,
+                      std::span<const wire::Endpoint> addresses,
+                      std::span<const wire::Endpoint> remotes);
+
 struct InterfaceSpeed {
   std::string name;
   double mbit = 0;

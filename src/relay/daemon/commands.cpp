@@ -21,17 +21,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A wildcard collides with each address of its port.
+bool collide(const wire::Endpoint& a, const wire::Endpoint& b) {
+  return a == b || (a.port == b.port && (is_wildcard(a) || is_wildcard(b)));
+}
+
 // A relay that is starting, or busy, or of an earlier release, does not say which it holds.
 MayHold addresses_held(const fs::path& socket) try {
   const Status status =
       Status::parse(monitor::ask(socket, {.target = "/status"}, 2s).body, {}, false);
   if (!status.contains("addresses")) return [](const wire::Endpoint&) { return true; };
   return [held = status["addresses"].get<std::set<std::string>>()](const wire::Endpoint& address) {
-    // A wildcard collides with each address of its port.
     return std::ranges::any_of(held, [&](const std::string& text) {
-      const wire::Endpoint own = wire::parse_endpoint(text).value_or(wire::Endpoint{});
-      return own == address ||
-             (own.port == address.port && (is_wildcard(own) || is_wildcard(address)));
+      return collide(wire::parse_endpoint(text).value_or(wire::Endpoint{}), address);
     });
   };
 } catch (const std::system_error& error) {
@@ -54,6 +56,22 @@ bool is_ready(const fs::path& socket) try {
 std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed) {
   if (key == listed.current) return "current";
   return key == listed.next ? "next" : "not on the roster";
+}
+
+void judge(const settings::RelayConfig& config, const settings::RelayConfig* running) {
+  // At a reload, the supervisor goes on to bind whichever are new.
+  check_host(config, [running](const wire::Endpoint&) { return running != nullptr; });
+  if (running == nullptr || running->feed.listen == config.feed.listen) return;
+  check_feed_port(config,
+                  std::bind_front(collide, running->feed.listen.value_or(wire::Endpoint{})));
+}
+
+int cancel_drain(const fs::path& config_file) {
+  return ask_relay(config_file, {"POST", "/drain", "false"}, 10s, [](const std::string& body) {
+    if (!Status::parse(body).at("draining")) return print("It takes clients again.\n");
+    log_line("Its whole relay is draining. Cancel that on the relay's own machine.");
+    return kExitSilent;
+  });
 }
 
 int check_front(const fs::path& config_file) {
@@ -90,10 +108,7 @@ int ask_relay(const fs::path& config_file, const monitor::Request& request, Dura
 
 int run_relay(const fs::path& config_file) {
   monitor::start_logging("supervisor");
-  // At a reload, the supervisor goes on to bind whichever are new.
-  return supervisor::supervise(config_file, [](const settings::RelayConfig& config, bool running) {
-    check_host(config, [running](const wire::Endpoint&) { return running; });
-  });
+  return supervisor::supervise(config_file, judge);
 }
 
 int run_front(const fs::path& config_file) {
@@ -106,7 +121,9 @@ int run_front(const fs::path& config_file) {
 int check(const fs::path& config_file) {
   if (settings::is_front_file(config_file)) return check_front(config_file);
   const settings::RelayConfig config = settings::load_relay_config(config_file);
-  auto [ports, prefixes, remarks] = check_host(config, addresses_held(config.control_socket));
+  const MayHold held = addresses_held(config.control_socket);
+  auto [ports, prefixes, remarks] = check_host(config, held);
+  check_feed_port(config, held);
   if (const auto remark = check_stored_data(config)) remarks.push_back(*remark);
   refuse_twin(config, ports.mesh);
 
@@ -163,19 +180,27 @@ int show_status(const fs::path& config_file, bool as_json, bool all, Duration wa
 
 int drain(const fs::path& config_file, bool cancel) {
   constexpr Duration kPatience = 1min;
-  const monitor::Request order{"POST", "/drain", cancel ? "false" : "true"};
+  if (cancel) return cancel_drain(config_file);
+  // It orders once, and then only watches.
+  monitor::Request request{"POST", "/drain", "true"};
   for (const Instant end = monotonic_now() + kPatience; monotonic_now() < end;) {
-    const int code = ask_relay(config_file, order, 10s, [&](const std::string& body) {
-      if (cancel) return print("It takes clients again.\n");
-      return Status::parse(body).at("drained") ? print("Drained. It can be stopped.\n")
-                                               : kExitSilent;
+    Status status;
+    const int code = ask_relay(config_file, request, 10s, [&](const std::string& body) {
+      status = Status::parse(body);
+      return EXIT_SUCCESS;
     });
-    if (code != kExitSilent) return code;
+    if (code != EXIT_SUCCESS) return code;
+    if (status.at("drained")) return print("Drained. It can be stopped.\n");
+    if (!status.at("draining")) {
+      log_line("It is not drained: a cancel or a restart has made it take clients again.");
+      return kExitSilent;
+    }
+    request = {.target = "/status"};
     std::this_thread::sleep_for(100ms);
   }
   log_line(
-      "Clients still come here: no other front serves, or the router has not taken this one out of "
-      "the shared address. It goes on draining until `drain --cancel`.");
+      "Clients still come here: they reach no other front, or the router has not taken this one "
+      "out of the shared address. It goes on draining until `drain --cancel`.");
   return kExitSilent;
 }
 

@@ -81,6 +81,7 @@ std::unique_ptr<FeedLink> FeedLink::accept(int listener, const std::vector<wire:
   if (socket.get() < 0) return nullptr;
   auto link =
       std::make_unique<FeedLink>(std::move(socket), Cipher(Cipher::End::slow_path, secrets), now);
+  link->local = net::local_address(link->socket_.get());
   link->remote = from.endpoint();
   return link;
 }

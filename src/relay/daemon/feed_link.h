@@ -40,8 +40,10 @@ class FeedLink {
   }
 
   const feed::LinePtr line = std::make_shared<feed::Line>();
-  wire::Endpoint remote{};  // of an accepted one
-  std::string trouble;      // Empty if the logic has closed the line.
+  // Of an accepted one.
+  wire::Endpoint local{};
+  wire::Endpoint remote{};
+  std::string trouble;  // Empty if the logic has closed the line.
 
  private:
   void on_failure();

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "net/interfaces.h"
+#include "settings/ports.h"
 
 namespace tessera::daemon {
 namespace {
@@ -12,6 +14,7 @@ using Listed = settings::FeedSettings::Front;
 // Connections that have proven no key. The oldest makes room, and a front needs only a round trip.
 constexpr ptrdiff_t kMostStrangers = 2 * settings::kMostFronts;
 constexpr Duration kRefusalLogGap = 10s;
+constexpr Duration kRest = 500ms;
 // A flood of joins must not take the cores from validation.
 constexpr int kJoinNiceness = 5;
 
@@ -25,9 +28,9 @@ FeedServer::FeedServer(const settings::RelayConfig& config, const slowpath::Iden
              [this](size_t /*joins*/, std::function<void()> work, Callback done) {
                joiners_[jobs_++ % joiners_.size()].run(std::move(work), std::move(done));
              }),
-      settings_(config.feed),
+      client_addresses_(resources.client_addresses()),
       door_(resources.door()) {
-  listen(config.feed.listen);
+  adopt(config);
   fronts.reload(identity, others_of(config));
   while (joiners_.size() < resources.threads())
     joiners_.emplace_back("joins", kJoinNiceness, mailbox_);
@@ -42,24 +45,35 @@ slowpath::Fronts::Others FeedServer::others_of(const settings::RelayConfig& conf
   return others;
 }
 
-void FeedServer::listen(const std::optional<wire::Endpoint>& address) {
-  if (address == listens_at_) return;
-  listens_at_.reset();
-  listener_ = Descriptor();
-  if (address) listener_ = FeedLink::listen(*address);
-  listens_at_ = address;
+void FeedServer::adopt(const settings::RelayConfig& config) {
+  settings_ = config.feed;
+  far_addresses_ = settings::public_addresses_of_peers(config);
+}
+
+// The old listener stays until the new one is open, unless it is in its way.
+void FeedServer::listen(Instant now) {
+  const std::optional<wire::Endpoint>& address = settings_.listen;
+  if (address == listens_at_ || now < retries_at_) return;
+  if (address && listens_at_ && address->port == listens_at_->port) {
+    listener_ = Descriptor();
+    listens_at_.reset();
+  }
+  try {
+    listener_ = address ? FeedLink::listen(*address) : Descriptor();
+    listens_at_ = address;
+    if (!std::exchange(listen_trouble_, {}).empty()) spdlog::info("fronts can connect again");
+  } catch (const InputError& error) {
+    retries_at_ = now + kRest;
+    if (std::exchange(listen_trouble_, error.what()) != error.what())
+      spdlog::error("{}; no front can connect there, and the relay keeps trying", error.what());
+  }
 }
 
 void FeedServer::reload(const settings::RelayConfig& config, const slowpath::Identity& identity,
                         slowpath::Fronts::Others others) {
-  settings_ = config.feed;
+  adopt(config);
   for (Connection& connection : connections_) identify(connection);
   fronts.reload(identity, std::move(others));
-  try {
-    listen(config.feed.listen);
-  } catch (const InputError& error) {
-    spdlog::error("{}; no front can connect until a reload mends that", error.what());
-  }
 }
 
 void FeedServer::identify(Connection& connection) {
@@ -71,14 +85,19 @@ void FeedServer::identify(Connection& connection) {
     return link->close("the settings no longer list it");
   if (!std::exchange(name, listed->name).empty()) return;
   spdlog::info("feeding front {} at {}", name, to_string(link->remote));
+  link->line->shares_port =
+      net::shares_interface(link->local, link->remote, client_addresses_, far_addresses_);
   fronts.attach(name, link->line);
 }
 
 void FeedServer::accept(Instant now) {
   std::vector<wire::Seed> secrets(settings_.fronts.size());
   std::ranges::transform(settings_.fronts, secrets.begin(), &Listed::secret);
-  if (auto link = FeedLink::accept(listener_.get(), secrets, now))
+  if (auto link = FeedLink::accept(listener_.get(), secrets, now)) {
     connections_.push_back({std::move(link)});
+  } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    accepts_at_ = now + kRest;
+  }
   if (std::ranges::count_if(connections_, &Connection::is_stranger) > kMostStrangers)
     std::ranges::find_if(connections_, &Connection::is_stranger)->link->close("too many wait");
 }
@@ -117,8 +136,10 @@ void FeedServer::flush(std::vector<pollfd>& watched, Instant now) {
     if (connection.link->line->closed) log_end(connection, now);
     return connection.link->line->closed;
   });
+  listen(now);
   first_watch_ = watched.size();
-  for (const int descriptor : {door_, listener_.get(), mailbox_.descriptor()})
+  for (const int descriptor :
+       {door_, now < accepts_at_ ? -1 : listener_.get(), mailbox_.descriptor()})
     watched.push_back({descriptor, POLLIN});
   for (const Connection& connection : connections_) watched.push_back(connection.link->watch());
 }

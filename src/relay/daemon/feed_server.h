@@ -11,7 +11,7 @@ namespace tessera::daemon {
 
 class FeedServer {
  public:
-  // Throws InputError if it cannot listen.
+  // If it cannot listen, the relay runs without its further fronts until it can.
   FeedServer(const settings::RelayConfig& config, const slowpath::Identity& identity,
              const supervisor::ChildResources& resources);
 
@@ -36,15 +36,21 @@ class FeedServer {
 
     bool is_stranger() const { return !link->is_local() && name.empty(); }
   };
-  void listen(const std::optional<wire::Endpoint>& address);
+  void adopt(const settings::RelayConfig& config);
+  void listen(Instant now);
   void accept(Instant now);
   void identify(Connection& connection);
   void log_end(const Connection& connection, Instant now);
 
   settings::FeedSettings settings_;
+  std::vector<wire::Endpoint> client_addresses_;
+  std::vector<wire::Endpoint> far_addresses_;
   int door_;
   Descriptor listener_;
   std::optional<wire::Endpoint> listens_at_;
+  Instant retries_at_ = kLongAgo;
+  Instant accepts_at_ = kLongAgo;
+  std::string listen_trouble_;
   std::vector<Connection> connections_;  // the oldest first
   size_t first_watch_ = 0;
   Instant refusal_logged_ = kLongAgo;

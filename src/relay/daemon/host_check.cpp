@@ -9,7 +9,6 @@
 #include "base/error.h"
 #include "directory/as_map.h"
 #include "fastpath/keyring.h"
-#include "feed/messages.h"
 #include "net/interfaces.h"
 #include "net/udp.h"
 #include "rpc/credentials.h"
@@ -41,6 +40,11 @@ int try_to_bind(const wire::Endpoint& address, int type) {
 fs::path nearest_existing(fs::path folder) {
   while (access(folder.c_str(), F_OK) != 0 && errno == ENOENT) folder = folder.parent_path();
   return folder;
+}
+
+bool has_several_of_each_family(const std::vector<wire::Endpoint>& addresses) {
+  const auto ipv4 = std::ranges::count_if(addresses, wire::is_ipv4);
+  return ipv4 != 1 && std::ssize(addresses) - ipv4 != 1;
 }
 
 class HostCheck {
@@ -155,9 +159,8 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
   check.data_dir();
   check.floor_dir(config);
   check.machine(ports);
-  if (config.feed.listen) check.address("feed_listen", *config.feed.listen, SOCK_STREAM);
   if (!config.feed.fronts.empty() &&
-      !feed::has_several_of_each_family(config.roster->find(config.id)->addresses)) {
+      !has_several_of_each_family(config.roster->find(config.id)->addresses)) {
     check.remarks.emplace_back(
         "clients know only one address of this relay, so only a router can take them off a failed "
         "front. List several ports of that address in the roster, and they leave it by themselves");
@@ -170,6 +173,11 @@ Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hol
   HostCheck check(config, {}, may_hold);
   check.machine(ports);
   return {.ports = ports, .remarks = std::move(check.remarks)};
+}
+
+void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hold) {
+  if (config.feed.listen)
+    HostCheck(config, {}, may_hold).address("feed_listen", *config.feed.listen, SOCK_STREAM);
 }
 
 std::optional<std::string> check_stored_data(const settings::RelayConfig& config) {

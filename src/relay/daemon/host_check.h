@@ -22,6 +22,9 @@ struct Judgement {
 using MayHold = std::function<bool(const wire::Endpoint&)>;
 Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold);
 Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hold);
+// The same for feed_listen. That is not asked at a start, nor at a reload that leaves it as it is,
+// since a relay runs on without its further fronts.
+void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hold);
 
 // What the slow path would refuse as it opens the store: data of another version, chain or kind of
 // validator. No reload can change any of these. A disk error that the slow path would outlast is

@@ -244,8 +244,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
   Status pools = Status::array();
   for (const slowpath::Report::Pool& pool : report.pools) pools.push_back(pool_of(pool));
   const bool draining = shared.fast.drains;
+  // A further front answers nobody without its feed, but this machine's may.
   const auto is_drained = [](const slowpath::Report::Front& front) {
-    return !front.heard || front.vitals.drained;
+    return front.heard ? front.vitals.drained : !front.name.empty();
   };
   return {{"relay", config.id},
           {"version", TESSERA_VERSION},

@@ -5,6 +5,7 @@
 #include "fastpath/misses.h"
 #include "fastpath/scheduler.h"
 #include "fastpath/seniority.h"
+#include "fastpath/stayers.h"
 #include "wire/recent_seals.h"
 
 namespace tessera::fastpath {
@@ -123,6 +124,7 @@ class FastPath::Impl {
     if (delivery.voucher && type == Type::hello) return Verdict::misdirected;
     if ((type == Type::hello || type == Type::poll) && visit.now >= state_.answers_until.load())
       return Verdict::misdirected;
+    if (type == Type::hello && state_.sends_away) return Verdict::misdirected;
     if (type == Type::hello) return on_hello(wire::unsealed_payload(datagram), visit);
     if (type != Type::poll && type != Type::request) return Verdict::misdirected;
 
@@ -137,6 +139,9 @@ class FastPath::Impl {
     if (delivery.voucher && type == Type::poll &&
         recent_.repeats(*sealed, visit.path, Order::socket_name(visit.path.remote)))
       return Verdict::repeated;
+    if (type == Type::poll && state_.sends_away &&
+        !stayers_.stays(Order::socket_name(visit.path.remote), visit.now))
+      return Verdict::misdirected;
     if (sender->kind == Sender::Kind::node)
       seniority_.witness(sender->session.credential, visit.now);
     return type == Type::poll ? on_poll(*sealed, *sender, delivery.voucher.has_value(), visit)
@@ -291,6 +296,7 @@ class FastPath::Impl {
   wire::RecentSeals recent_{1 << 20, keyring_.pass_key()};
   Seniority seniority_;
   Misses misses_;
+  Stayers stayers_;
   std::mutex upkeep_mutex_;
   // Guards the scheduler. Nothing is sent while it is held.
   std::mutex mutex_;

@@ -18,7 +18,7 @@
 
 namespace tessera::feed {
 
-inline constexpr uint32_t kVersion = 2;
+inline constexpr uint32_t kVersion = 3;
 
 // A front sends its Vitals this often, but only once the last have been answered.
 inline constexpr Duration kVitalsPeriod = 100ms;
@@ -37,8 +37,12 @@ inline constexpr std::array<uint32_t, kQueues.size()> kWindows{4096, 256, 128, 8
 // A front keeps the last so many Blocks. The messages below name one by its description.
 inline constexpr size_t kBlocksAtHand = 8;
 
+// A front says what it has received whenever so much more has come.
+inline constexpr size_t kPieceBytes = 16 << 10;
+
 enum class Kind : uint8_t {
   vitals,
+  received,
   datagram,
   ask_join,
   usage,
@@ -53,8 +57,10 @@ enum class Kind : uint8_t {
   bulletin,
   push,
   tell,
-  page,
   outlook,
+  piece,
+  old_block,
+  page,
 };
 
 // From a front.
@@ -80,6 +86,13 @@ struct Vitals {
   bool drained = false;
   TESSERA_FIELDS(stamp, nodes, pools, carried_nodes, carried_pools, followers, seniors, port_mbit,
                  sent_bytes, polls, joins, recipes, pushing, strained, crowded, draining, drained)
+};
+
+// So many more bytes of the feed have come, be they only a part of a message.
+struct Received {
+  static constexpr Kind kKind = Kind::received;
+  uint32_t bytes = 0;
+  TESSERA_FIELDS(bytes)
 };
 
 // A client's genuine datagram. Of a poll, only the riders count.
@@ -125,17 +138,10 @@ struct Lease {
   static constexpr Kind kKind = Kind::lease;
   Instant until = kLongAgo;
   uint32_t peers_heard = 0;
-  bool other_fronts = false;     // Another one serves.
-  bool other_addresses = false;  // Each client knows of several for this relay.
+  bool other_fronts = false;  // Another one serves.
   bool relay_drains = false;
-  TESSERA_FIELDS(until, peers_heard, other_fronts, other_addresses, relay_drains)
+  TESSERA_FIELDS(until, peers_heard, other_fronts, relay_drains)
 };
-
-// For Lease::other_addresses.
-inline bool has_several_of_each_family(const std::vector<wire::Endpoint>& addresses) {
-  const auto ipv4 = std::ranges::count_if(addresses, wire::is_ipv4);
-  return ipv4 != 1 && std::ssize(addresses) - ipv4 != 1;
-}
 
 // For a front on another machine: fastpath::Keyring::client_keys().
 struct Keys {
@@ -218,15 +224,6 @@ struct Tell {
   TESSERA_FIELDS(announcement, work, block, rival_at, novel, is_public, parcel)
 };
 
-// It counts from the next Outlook on.
-struct Page {
-  static constexpr Kind kKind = Kind::page;
-  uint32_t number = 0;
-  ByteView bytes;
-  ByteView index;
-  TESSERA_FIELDS(number, bytes, index)
-};
-
 // Which pages the forecast has.
 struct Outlook {
   static constexpr Kind kKind = Kind::outlook;
@@ -236,6 +233,29 @@ struct Outlook {
   TESSERA_FIELDS(current, oldest, waiting_bytes)
 
   bool operator==(const Outlook&) const = default;
+};
+
+// The next bytes of a second stream, of the messages below, which can wait.
+struct Piece {
+  static constexpr Kind kKind = Kind::piece;
+  ByteView bytes;
+  TESSERA_FIELDS(bytes)
+};
+
+// A valid block other than the tip, for the cache alone.
+struct OldBlock {
+  static constexpr Kind kKind = Kind::old_block;
+  Block block;
+  TESSERA_FIELDS(block)
+};
+
+// It counts from the next Outlook on.
+struct Page {
+  static constexpr Kind kKind = Kind::page;
+  uint32_t number = 0;
+  ByteView bytes;
+  ByteView index;
+  TESSERA_FIELDS(number, bytes, index)
 };
 
 }  // namespace tessera::feed

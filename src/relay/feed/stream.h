@@ -102,7 +102,8 @@ class Stream {
 struct Line {
   Stream in;
   Stream out;
-  bool closed = false;  // by the logic or by its host, for good
+  bool closed = false;       // by the logic or by its host, for good
+  bool shares_port = false;  // It leaves this machine by the port of its clients.
 };
 using LinePtr = std::shared_ptr<Line>;
 

@@ -1,12 +1,18 @@
 #include "front/blocks.h"
 
 namespace tessera::front {
+namespace {
+
+transfer::PreparedBlockPtr prepare(const feed::Block& block) {
+  return std::make_shared<transfer::PreparedBlock>(
+      block.info, ledger::Block::from_index({block.bytes.begin(), block.bytes.end()}, block.index));
+}
+
+}  // namespace
 
 const ledger::BlockPtr& Blocks::add(const feed::Block& block) {
   if (blocks_.size() == feed::kBlocksAtHand) blocks_.pop_back();
-  blocks_.push_front(std::make_shared<transfer::PreparedBlock>(
-      block.info,
-      ledger::Block::from_index({block.bytes.begin(), block.bytes.end()}, block.index)));
+  blocks_.push_front(prepare(block));
   blocks_.front()->bytes(wire::Part::body_repair);
   return blocks_.front()->block();
 }
@@ -17,11 +23,13 @@ const transfer::PreparedBlockPtr& Blocks::find(const wire::BlockInfo& info) cons
   return *found;
 }
 
-void Blocks::publish(const feed::Publish& publish) {
-  const transfer::PreparedBlock& block = *find(publish.block);
-  cache_.publish(*block.block(), block.bytes(wire::Part::sketch), publish.is_tip,
+void Blocks::cache(const transfer::PreparedBlock& block, bool is_tip) {
+  cache_.publish(*block.block(), block.bytes(wire::Part::sketch), is_tip,
                  block.bytes(wire::Part::body_repair));
 }
+
+void Blocks::publish(const feed::Publish& publish) { cache(*find(publish.block), publish.is_tip); }
+void Blocks::publish(const feed::OldBlock& old) { cache(*prepare(old.block), false); }
 
 transfer::ParcelPtr Blocks::parcel_of(const feed::Push& push) const {
   using transfer::CodedObject;

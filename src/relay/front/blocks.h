@@ -15,10 +15,12 @@ class Blocks {
 
   const ledger::BlockPtr& add(const feed::Block& block);
   void publish(const feed::Publish& publish);
+  void publish(const feed::OldBlock& old);
   transfer::ParcelPtr parcel_of(const feed::Push& push) const;
   std::optional<Arrival> arrival_of(const feed::Tell& tell) const;
 
  private:
+  void cache(const transfer::PreparedBlock& block, bool is_tip);
   const transfer::PreparedBlockPtr& find(const wire::BlockInfo& info) const;
 
   fastpath::Cache& cache_;

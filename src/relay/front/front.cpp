@@ -30,6 +30,8 @@ class Front::Impl {
     line_->closed = true;
     line_ = std::move(line);
     passed_ = {};
+    pieces_ = {};
+    counted_ = untold_ = 0;
     awaits_lease_ = false;
     told_.stamp = kLongAgo;
     send_vitals(now);
@@ -58,6 +60,8 @@ class Front::Impl {
   bool settles(const wire::Sealed& sealed, const fastpath::Sender& sender,
                const wire::Delivery& delivery, Instant now);
   Instant take_upkeep(Instant now);
+  void tell_received();
+  void take(const feed::Frame& frame, Instant now);
   bool from_feed(const feed::Frame& frame, Instant now);
   void on_bulletin(const feed::Bulletin& bulletin, Instant now);
   void on_agreed(const feed::Agreed& agreed, Instant now);
@@ -74,6 +78,9 @@ class Front::Impl {
   UsageExchange usage_{context_};
   fastpath::Load load_{context_.limits, context_.fast, context_.port, context_.limits.servers};
   std::array<uint32_t, feed::kQueues.size()> passed_{};  // and not yet taken
+  feed::Stream pieces_;
+  size_t counted_ = 0;  // of the bytes that wait in the line
+  size_t untold_ = 0;   // of all that were counted
   feed::Vitals told_;
   bool awaits_lease_ = false;
 };
@@ -188,6 +195,16 @@ void Front::Impl::on_bulletin(const feed::Bulletin& bulletin, Instant now) {
       bulletin.behind.empty() ? std::nullopt : std::optional(bulletin.behind.front()));
 }
 
+void Front::Impl::take(const feed::Frame& frame, Instant now) {
+  if (!from_feed(frame, now)) throw std::logic_error("the slow path sent an unknown message");
+}
+
+void Front::Impl::tell_received() {
+  untold_ += line_->in.size() - counted_;
+  if (untold_ >= feed::kPieceBytes)
+    line_->out.put(feed::Received{static_cast<uint32_t>(std::exchange(untold_, 0))});
+}
+
 bool Front::Impl::from_feed(const feed::Frame& frame, Instant now) {
   return frame.dispatch(
       [&](const feed::Send& send) {
@@ -216,6 +233,8 @@ bool Front::Impl::from_feed(const feed::Frame& frame, Instant now) {
                           blocks_.arrival_of(tell), now);
         told_.pushing = true;  // as the slow path assumes
       },
+      [&](const feed::Piece& piece) { pieces_.append(piece.bytes); },
+      [&](const feed::OldBlock& old) { blocks_.publish(old); },
       [&](const feed::Page& page) { pages_.on_page(page); },
       [&](const feed::Outlook& outlook) { pages_.on_outlook(outlook); });
 }
@@ -254,14 +273,17 @@ Instant Front::Impl::send_vitals(Instant now) {
 }
 
 Instant Front::Impl::advance(Instant now) {
+  tell_received();
   // Pools are told of a block before the next one is taken.
   bool told = false;
   while (!told) {
     const std::optional<feed::Frame> frame = line_->in.take_frame();
     if (!frame) break;
-    if (!from_feed(*frame, now)) throw std::logic_error("the slow path sent an unknown message");
+    take(*frame, now);
+    if (const std::optional<feed::Frame> whole = pieces_.take_frame()) take(*whole, now);
     told = frame->kind == feed::Kind::tell;
   }
+  counted_ = line_->in.size();
   Instant next = context_.beside_slow_path ? kNever : context_.port.review(now);
   next = std::min(next, subscribers_.advance(now));
   if (told || (!subscribers_.pushing() && pages_.catch_up())) next = now;

@@ -13,10 +13,12 @@ void Standing::advance(bool busy, Instant now) {
 
   // After a restart of this process, what the last one decided stands until there is a lease.
   if (lease_.until == kLongAgo) return;
-  const bool sends_away = draining() && now >= drains_since_ + kRoutersTime &&
-                          (lease_.relay_drains || (lease_.other_addresses && lease_.other_fronts));
+  const bool sends_away = draining() && now >= drains_since_ + kRoutersTime;
   const bool only_front = context_.beside_slow_path && !lease_.other_fronts;
-  fast.answers_until = sends_away ? kLongAgo : only_front ? kNever : lease_.until;
+  fast.sends_away = sends_away && lease_.other_fronts;
+  fast.answers_until = sends_away && lease_.relay_drains ? kLongAgo
+                       : only_front                      ? kNever
+                                                         : lease_.until;
   fast.up_to_date_at = only_front ? kNever : lease_.until - feed::kLeaseLife;
   fast.peers_heard = lease_.peers_heard;
 }

@@ -4,8 +4,9 @@
 // relay's at once. So a front sends clients away by having its fast path answer no polls:
 //
 // 1. Without a lease. But a relay's only front goes on, to say that the relay is silent.
-// 2. From kRoutersTime into a drain. But where the fronts share the relay's only address, a client
-//    can go nowhere by itself. That front answers until the router has taken its clients away.
+// 2. From kRoutersTime into a drain of the whole relay.
+// 3. Likewise in its own drain, if another front serves. But it keeps those who find no way there:
+//    see fastpath/stayers.h.
 //
 // It serves requests and pushes all the while.
 #pragma once

@@ -33,15 +33,6 @@ Addresses to_bind(const Addresses& listed, const Addresses& on_roster) {
   return chosen;
 }
 
-// They lie in far networks, as clients do. The mesh's may be on a private link.
-Addresses public_addresses_of_peers(const RelayConfig& config) {
-  Addresses all;
-  for (const wire::RosterRelay& peer : config.roster->relays) {
-    if (peer.id != config.id) all.insert(all.end(), peer.addresses.begin(), peer.addresses.end());
-  }
-  return all;
-}
-
 void choose_uplink(const MachineConfig& config, const Addresses& far, Ports& ports) {
   if (config.uplink_mbit) {
     ports.uplink_mbit = *config.uplink_mbit;
@@ -84,6 +75,14 @@ void refuse_unworkable(const RelayConfig& config, const Ports& ports) {
 }
 
 }  // namespace
+
+Addresses public_addresses_of_peers(const RelayConfig& config) {
+  Addresses all;
+  for (const wire::RosterRelay& peer : config.roster->relays) {
+    if (peer.id != config.id) all.insert(all.end(), peer.addresses.begin(), peer.addresses.end());
+  }
+  return all;
+}
 
 bool overlap(const Endpoint& a, const Endpoint& b) {
   return a.port == b.port && is_ipv4(a) == is_ipv4(b) &&

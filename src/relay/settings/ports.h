@@ -26,6 +26,9 @@ bool overlap(const wire::Endpoint& a, const wire::Endpoint& b);
 Ports choose_ports(const RelayConfig& config);
 Ports choose_ports(const FrontConfig& config);
 
+// They lie in far networks, as clients do. The mesh's may be on a private link.
+std::vector<wire::Endpoint> public_addresses_of_peers(const RelayConfig& config);
+
 // For each bound mesh address, the one to send from. A peer's firewall may admit only the roster's.
 std::vector<wire::Endpoint> mesh_sources(const RelayConfig& config,
                                          std::vector<wire::Endpoint> bound);

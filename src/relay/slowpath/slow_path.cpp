@@ -169,6 +169,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   HeaderService headers_{inventory_,
                          older_,
                          context_.port,
+                         context_.fronts,
                          context_.limits.header_datagrams_per_s,
                          std::bind_front(&Archive::charge_answers, &archive_),
                          [this] { return announcer_.advertising(); }};
@@ -483,6 +484,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   if (!fronts.strained && !fronts.pushing && !quarantine_.validating())
     next = std::min(next, forecast_.advance(fronts.followers, now));
   context_.fronts.set_outlook(forecast_.outlook());
+  next = std::min(next, context_.fronts.advance(now));
   certifier_.advance(now);
   if (resync_.done()) next = std::min(next, older_.advance(now));
   roster_watch_.advance(now);

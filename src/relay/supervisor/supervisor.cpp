@@ -112,7 +112,7 @@ bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Reso
         from_files
             ? settings::reload_relay_config(running)
             : settings::with_editions(running, settings::read_shared(resources.editions_file()));
-    if (from_files) judge(next, true);
+    if (from_files) judge(next, &running);
     if (adopt(next, from_files && !next.listens_as(running), resources)) {
       spdlog::info("moving to {}; its processes start again", to_string(next.listen.front()));
       // The slow path ends by itself, once it has answered the operator.
@@ -137,7 +137,7 @@ bool reload(int signal, settings::RelayConfig& running, const Judge& judge, Reso
 int supervise(const std::filesystem::path& config_path, const Judge& judge) {
   const sigset_t signals = block_signals();
   settings::RelayConfig config = settings::load_relay_config(config_path);
-  judge(config, false);
+  judge(config, nullptr);
   Resources resources(config);
   FrontChildren front(resources.shared());
   Child slow("tessera-slow", {"--config", config.file}, resources.shared().slow_restarts);
@@ -150,7 +150,8 @@ int supervise(const std::filesystem::path& config_path, const Judge& judge) {
     resources.exchange_with_gate();
   };
   // A large AS map takes seconds to read, for which neither a dead child nor the gate may wait.
-  const Judge judge_aside = [&](const settings::RelayConfig& next, bool running) {
+  const Judge judge_aside = [&](const settings::RelayConfig& next,
+                                const settings::RelayConfig* running) {
     std::future<void> verdict = std::async(std::launch::async, judge, std::cref(next), running);
     while (verdict.wait_for(Duration(kTick.tv_nsec)) != std::future_status::ready) tend();
     verdict.get();

@@ -18,8 +18,10 @@
 
 namespace tessera::supervisor {
 
-// Throws if the server cannot run these settings. It is asked at the start and at each SIGHUP.
-using Judge = std::function<void(const settings::RelayConfig& config, bool running)>;
+// Throws if the server cannot run these settings. It is asked at the start and at each SIGHUP,
+// then with those that are `running`.
+using Judge =
+    std::function<void(const settings::RelayConfig& config, const settings::RelayConfig* running)>;
 
 // Returns the exit code: 0 when asked to end, 2 when a child refused its input. Throws InputError
 // if the relay cannot start. Call it before any thread is started.

@@ -6,7 +6,9 @@
 #include "fastpath/rig.h"
 #include "front/front.h"
 #include "front/standing.h"
+#include "miner/assembly.h"
 #include "slowpath/clients/fronts.h"
+#include "transfer/coding/page.h"
 
 namespace tessera::front {
 namespace {
@@ -16,7 +18,9 @@ using fastpath::Rig;
 using feed::Rank;
 using Reply = wire::PollReply;
 
-void carry(feed::Line& from, feed::Line& to) { to.in.append(from.out.take(from.out.size())); }
+void carry(feed::Line& from, feed::Line& to, size_t most = SIZE_MAX) {
+  to.in.append(from.out.take(std::min(from.out.size(), most)));
+}
 
 struct Machine : Rig {
   explicit Machine(Duration uptime) {
@@ -46,6 +50,7 @@ struct Machine : Rig {
   feed::LinePtr far;
   bool up = true;
   bool down = true;
+  size_t bytes_per_turn = SIZE_MAX;  // down its feed
 };
 
 class Feed : public testing::Test, protected Rig {
@@ -69,14 +74,41 @@ class Feed : public testing::Test, protected Rig {
         fronts.announce(Bytes(300, 1), 42, work, {}, now, std::nullopt);
       fronts.receive([&](const feed::Datagram& each) { paths.push_back(each.path); },
                      [](const wire::Usage&) {}, now);
+      fronts.advance(now);
       for (Machine* machine : {a.get(), b.get()}) {
         machine->now += 10ms;
-        if (machine->down) carry(*machine->far, *machine->near);
+        if (machine->down) carry(*machine->far, *machine->near, machine->bytes_per_turn);
         while (machine->front.advance(machine->now) <= machine->now) {
         }
         if (machine->up) carry(*machine->near, *machine->far);
       }
     }
+  }
+
+  // Of 100 KB each. Those before the last `count` are few, and come again and again.
+  std::vector<ledger::Hash> publish_tips(size_t count, size_t before = 0) {
+    fastpath::Mint mint;
+    const auto publish = [&](const store::ValidBlock& tip) {
+      fronts.publish(tip, transfer::PreparedBlock(tip.block()), true);
+      return tip->hash();
+    };
+    std::vector<store::ValidBlock> few;
+    for (size_t i = 0; i < before; ++i) {
+      if (i <= feed::kBlocksAtHand) few.push_back(mint.next(100'000));
+      publish(few[i % few.size()]);
+    }
+    std::vector<ledger::Hash> hashes(count);
+    std::ranges::generate(hashes, [&] { return publish(mint.next(100'000)); });
+    return hashes;
+  }
+
+  // As a client does that no other front answers.
+  bool answers_a_poll_or_its_repeats(Machine& machine) {
+    for (int polls = 0; polls < 5; ++polls) {
+      if (machine.poll(node)) return true;
+      run(100ms);
+    }
+    return false;
   }
 
   slowpath::Fronts make_fronts() {
@@ -260,7 +292,10 @@ TEST_F(Feed, TheLastFrontThatServesIsNeverDrainedOfItsClients) {
     return all;
   };
   a->state.drains = true;
-  EXPECT_FALSE(answers_throughout(*a));
+  run(Standing::kRoutersTime + 10ms);
+  for (int polls = 0; polls < 2; ++polls, run(100ms))
+    EXPECT_FALSE(a->poll(node)) << "The repeat goes to the other front too.";
+  run(Standing::kLeavingTime);
   EXPECT_TRUE(a->front.vitals(a->now).drained);
   b->state.drains = true;
   EXPECT_TRUE(answers_throughout(*b));
@@ -268,6 +303,77 @@ TEST_F(Feed, TheLastFrontThatServesIsNeverDrainedOfItsClients) {
   state.drains = true;
   EXPECT_FALSE(answers_throughout(*b));
   EXPECT_TRUE(fronts.total(now).drained);
+}
+
+TEST_F(Feed, ADrainingFrontKeepsAClientThatNoOtherFrontAnswers) {
+  a->state.drains = true;
+  for (int second = 0; second < 30; ++second) {
+    run(1s);
+    EXPECT_TRUE(answers_a_poll_or_its_repeats(*a)) << second;
+    EXPECT_FALSE(a->front.vitals(a->now).drained) << second;
+  }
+}
+
+TEST_F(Feed, OverASlowLinkANewFrontServesAsSoonAsItHasTheTip) {
+  const std::vector<ledger::Hash> blocks = publish_tips(feed::kBlocksAtHand);
+  const ledger::BlockPtr page =
+      transfer::make_page(miner::loose_transactions(*fastpath::Mint().next(100'000).block()));
+  for (uint32_t number = 0; number < 4; ++number) fronts.add_page(number, page);
+  fronts.set_outlook({.current = {1, 0, 4}});
+  a->bytes_per_turn = 12'500;  // 10 Mbit/s
+  connect(*a, "a");
+  run(500ms);
+  for (int turn = 0; turn < 20; ++turn) {
+    ASSERT_FALSE(a->poll(node).value_or(Reply{.overdue = true}).overdue) << turn;
+    run(100ms);
+  }
+  for (const ledger::Hash& block : blocks) EXPECT_TRUE(a->cache.find(block));
+  EXPECT_TRUE(a->cache.find(page->hash()));
+}
+
+TEST_F(Feed, TheTipOfABurstDoesNotWaitForAllOfIt) {
+  a->bytes_per_turn = 125'000;  // 100 Mbit/s, at which all would take over 2 s
+  const std::vector<ledger::Hash> blocks = publish_tips(1, 240);
+  run(1s);
+  EXPECT_TRUE(a->cache.find(blocks.back()));
+  EXPECT_FALSE(a->poll(node).value_or(Reply{.overdue = true}).overdue);
+}
+
+TEST_F(Feed, AJammedFrontIsToldOfNoTipBeforeItHasTheBlock) {
+  a->bytes_per_turn = 125'000;
+  const ledger::Hash tip = publish_tips(1, 80).back();
+  work = {{6}};
+  for (int turn = 0; turn < 200 && a->cache.bulletin().silence.floor != work; ++turn) run(10ms);
+  EXPECT_EQ(a->cache.bulletin().silence.floor, work);
+  EXPECT_TRUE(a->cache.find(tip));
+}
+
+TEST_F(Feed, ThePortIsChargedOnlyForFeedsThatShareIt) {
+  const uint64_t before = port.charged();
+  publish_tips(2);
+  connect(*a, "a");
+  run(300ms);
+  EXPECT_EQ(port.charged(), before);
+  connect(*b, "b");
+  b->far->shares_port = true;
+  run(300ms);
+  EXPECT_NEAR(port.charged() - before, 240'000, 40'000);
+}
+
+TEST_F(Feed, AFeedMayBeginBetweenAPageAndItsOutlook) {
+  fastpath::Mint mint;
+  const auto next_page = [&] {
+    return transfer::make_page(miner::loose_transactions(*mint.next(10'000).block()));
+  };
+  fronts.add_page(0, next_page());
+  fronts.set_outlook({.current = {1, 0, 1}});
+  const ledger::BlockPtr second = next_page();
+  fronts.add_page(1, second);
+  connect(*a, "a");
+  run(100ms);
+  fronts.set_outlook({.current = {1, 0, 2}});
+  run(100ms);
+  EXPECT_TRUE(a->cache.find(second->hash()));
 }
 
 TEST_F(Feed, AFrontThatSendsRubbishHarmsNoOther) {
@@ -299,7 +405,7 @@ TEST_F(Feed, AFrontThatReadsNothingLosesItsLine) {
   a->hear(node, wire::GetHeaders{});
   run(30ms);
   const Bytes train(wire::kMaxTrainBytes);
-  for (size_t sent = 0; sent <= slowpath::Fronts::kMostBacklog; sent += train.size())
+  for (size_t sent = 0; sent <= feed::Outflow::kMostBacklog; sent += train.size())
     fronts.send_train(paths.at(0), train, wire::kDataBytes);
   EXPECT_TRUE(a->far->closed && a->far->out.empty());
   EXPECT_FALSE(b->far->closed);

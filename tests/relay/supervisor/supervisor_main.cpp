@@ -8,7 +8,8 @@
 namespace {
 
 // It accepts anything, but not while there is a file named "hold" in the data directory.
-void judge(const tessera::settings::RelayConfig& config, bool /*running*/) {
+void judge(const tessera::settings::RelayConfig& config,
+           const tessera::settings::RelayConfig* /*running*/) {
   while (exists(config.data_dir / "hold")) {
     tessera::log_line("judging");
     std::this_thread::sleep_for(std::chrono::milliseconds(50));

@@ -37,13 +37,16 @@ uint64_t datagrams_in(const wire::Request& request) {
 
 }  // namespace
 
+Archive::Way::Way(transfer::Pacer* own_port)
+    : queue(own_port != nullptr ? *own_port : fronts_port,
+            {.lanes = Order::kPlaces, .capacity = kMostRequests}) {}
+
 Archive::Archive(Context& context, Inventory& inventory, const Quarantine& quarantine,
                  transfer::SendQueue& to_peers, std::function<void()> on_damage)
     : context_(context),
       inventory_(inventory),
       quarantine_(quarantine),
       to_peers_(to_peers),
-      to_clients_(context.port, {.lanes = Order::kPlaces, .capacity = kMostRequests}),
       on_damage_(std::move(on_damage)) {}
 
 void Archive::load(const std::vector<ledger::Hash>& hashes, Loaded loaded,
@@ -137,6 +140,13 @@ fastpath::Place Archive::charge(const wire::Channel& client, uint64_t datagrams,
   return context_.order.place(asker, 0, now);
 }
 
+transfer::SendQueue& Archive::queue_for(const wire::Channel& channel) {
+  if (!channel.to_client) return to_peers_;
+  const Fronts::Outlet outlet = context_.fronts.outlet(channel.path);
+  transfer::Pacer* own_port = outlet.by_own_port ? &context_.port : nullptr;
+  return ways_.try_emplace({outlet.front, outlet.by_own_port}, own_port).first->second.queue;
+}
+
 void Archive::serve(Waiting& asked, const transfer::PreparedBlockPtr& prepared, Instant now) {
   auto& [channel, request, place] = asked;
   if (!prepared ||
@@ -183,10 +193,29 @@ void Archive::on_request(wire::Channel& channel, const wire::Request& request, I
 }
 
 Instant Archive::advance(Instant now) {
-  const bool busy = context_.port.free_at() > now + kPortBusy;
-  to_clients_.set_part(
-      std::min(busy ? kPartOfBusyPort : Order::kBackgroundPart, kMostRate / context_.port.rate()));
-  return to_clients_.advance(now);
+  const auto sends = [&](const auto& each) {
+    return !each.second.queue.idle() && context_.fronts.outlet(each.first.first).feed.has_room();
+  };
+  // They share this thread, and may share the port.
+  const auto sharers = static_cast<double>(std::max(std::ranges::count_if(ways_, sends), 1L));
+  Instant next = kNever;
+  for (auto& [key, way] : ways_) {
+    const auto [front, by_own_port] = key;
+    const Fronts::Outlet outlet = context_.fronts.outlet(front);
+    way.fronts_port.set_rate(transfer::mbit_to_bytes_per_s(std::max(outlet.vitals.port_mbit, 1U)));
+    const bool busy = (by_own_port && context_.port.free_at() > now + kPortBusy) ||
+                      (!by_own_port && (outlet.vitals.pushing || outlet.vitals.strained));
+    const double part = busy ? kPartOfBusyPort : Order::kBackgroundPart;
+    // One burst fills the feed's window at most.
+    const double most_rate =
+        std::min(kMostRate / sharers, static_cast<double>(outlet.feed.window()) /
+                                          to_seconds(transfer::Transmission::kBurst));
+    way.queue.set_part(by_own_port ? std::min(part / sharers, most_rate / context_.port.rate())
+                                   : std::min(part, most_rate / way.fronts_port.rate()));
+    if (outlet.feed.closed()) way.queue.clear();
+    if (outlet.feed.has_room()) next = std::min(next, way.queue.advance(now));
+  }
+  return next;
 }
 
 }  // namespace tessera::slowpath

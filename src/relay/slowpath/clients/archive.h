@@ -1,8 +1,8 @@
 // Serves what the fast path's cache does not have: blocks from the store.
 //
-// Old blocks pass through a few places of their own and leave at a part of the port's rate, so no
-// one who catches up can push the tip out of the cache or make another client late. Clients are
-// served by their places in the Order, so that a client that has
+// Old blocks pass through a few places of their own, and leave at a part of the port's rate and as
+// their front's feed has room. So no one who catches up can push the tip out of the cache or make
+// another client late. Clients are served by their places in the Order, so that a client that has
 // missed a block or two does not wait behind one that asks without end.
 #pragma once
 
@@ -43,6 +43,13 @@ class Archive {
     Duration time{};
     std::vector<Waiting> requests;
   };
+  // To the clients of one front.
+  struct Way {
+    explicit Way(transfer::Pacer* own_port);
+
+    transfer::Pacer fronts_port{1};  // stands for it, if the way is not by this machine's
+    transfer::SendQueue queue;
+  };
   using Loaded = std::function<void(const store::ValidBlock&, const transfer::PreparedBlockPtr&)>;
 
   // In one job. `then` follows it.
@@ -53,15 +60,13 @@ class Archive {
   transfer::PreparedBlockPtr at_hand(const ledger::Hash& hash);
   fastpath::Place charge(const wire::Channel& client, uint64_t datagrams, Instant now) const;
   void serve(Waiting& asked, const transfer::PreparedBlockPtr& prepared, Instant now);
-  transfer::SendQueue& queue_for(const wire::Channel& channel) {
-    return channel.to_client ? to_clients_ : to_peers_;
-  }
+  transfer::SendQueue& queue_for(const wire::Channel& channel);
 
   Context& context_;
   Inventory& inventory_;
   const Quarantine& quarantine_;
   transfer::SendQueue& to_peers_;
-  transfer::SendQueue to_clients_;
+  std::map<std::pair<size_t, bool>, Way> ways_;  // by the Outlet's `front` and `by_own_port`
   std::function<void()> on_damage_;
   std::list<transfer::PreparedBlockPtr> prepared_;  // the latest used first
   transfer::PreparedBlockPtr tip_;

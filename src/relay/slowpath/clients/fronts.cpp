@@ -19,9 +19,17 @@ constexpr Duration kTimelyRoundTrip = wire::kRefreshDue - wire::kRefreshPeriod;
 static_assert(feed::kVitalsPeriod < kTimelyRoundTrip);
 // No machine has run for so long, and no sum of a few such times overflows.
 constexpr Instant kLatestStamp{24h * 365 * 50};
+// What can wait runs no further ahead of a port that it shares, so all clients go first.
+constexpr Duration kIdlePortLead = 1ms;
 
 feed::Push push_of(const transfer::Parcel& parcel) {
   return {parcel.signed_manifest, parcel.objects.head ? parcel.objects.head->bytes() : ByteView()};
+}
+
+template <class Block>
+void keep_last(std::deque<Block>& blocks, const Block& block) {
+  if (blocks.size() == feed::kBlocksAtHand) blocks.pop_front();
+  blocks.push_back(block);
 }
 
 }  // namespace
@@ -38,11 +46,7 @@ Fronts::Fronts(const Identity& identity, const fastpath::Keyring& keyring,
 
 template <class Message>
 void Fronts::put(Front& front, const Message& message) {
-  if (!front.takes()) return;
-  front.line->out.put(message);
-  if (front.line->out.size() <= kMostBacklog) return;
-  front.line->closed = true;
-  front.line->out = {};
+  if (front.takes()) front.out.put(message);
 }
 
 template <class Message>
@@ -52,11 +56,16 @@ void Fronts::put_all(const Message& message, const Front* but) {
   }
 }
 
+template <class Message>
+void Fronts::put_in_step(const Message& message) {
+  for (Front& front : fronts_) {
+    if (front.in_step) put(front, message);
+  }
+}
+
 void Fronts::reload(const Identity& identity, Others others) {
   others_ = std::move(others);
   keys_ = std::make_shared<std::vector<wire::SecretKey>>(identity.keys);
-  several_addresses_ =
-      feed::has_several_of_each_family(identity.roster->find(identity.id)->addresses);
   for (Front& front : fronts_) send_keys(front);
 }
 
@@ -66,22 +75,64 @@ void Fronts::send_keys(Front& front) const {
 
 void Fronts::attach(const std::string& name, feed::LinePtr line) {
   const auto known = std::ranges::find(fronts_, name, &Front::name);
-  if (known == fronts_.end()) return fronts_.push_back({name, std::move(line)});
+  feed::Outflow out(line, name.empty() ? feed::Outflow::kLocalWindow : feed::Outflow::kWindow);
+  if (known == fronts_.end()) return fronts_.push_back({name, std::move(line), std::move(out)});
   known->line->closed = true;
-  *known = {name, std::move(line), known->was_fed};
+  *known = {name, std::move(line), std::move(out), known->was_fed};
 }
 
-// The tip is first for its place in the cache, and the bulletin waits for no other block.
+void Fronts::bring_in_step(Front& front) {
+  front.in_step = true;
+  if (tip_) publish_at(front, *tip_, true);
+  send_bulletin(front);
+}
+
 void Fronts::begin_feed(Front& front, Instant now) {
   front.fed = true;
   if (!std::exchange(front.was_fed, true)) complete_since_ = now;
   send_keys(front);
-  if (tip_) publish_at(front, *tip_, true);
-  send_bulletin(front);
-  for (const Published& block : blocks_) publish_at(front, block, false);
-  for (const auto& [number, page] : pages_)
-    put(front, feed::Page{number, page->bytes(), page->index()});
-  if (outlook_.current.forecast != 0) put(front, outlook_);
+  front.owed = blocks_;
+  bring_in_step(front);
+}
+
+void Fronts::on_received(Front& front, const feed::Received& received) {
+  front.out.on_received(received);
+  if (front.in_step || !front.out.has_room()) return;
+  bring_in_step(front);
+  if (bulletin_.size > 0) put(front, feed::Tell{bulletin_.announcement(), bulletin_.silence.floor});
+}
+
+// Returns whether there was more that can wait.
+bool Fronts::queue_next(Front& front) const {
+  if (!front.owed.empty()) {
+    const auto& [info, block] = front.owed.back();
+    front.out.put_later(feed::OldBlock{{info, block->bytes(), block->index()}});
+    front.owed.pop_back();
+  } else if (const auto next = pages_.lower_bound(front.next_page);
+             next != pages_.end() && next->first < outlook_.current.end) {
+    const auto& [number, page] = *next;
+    front.out.put_later(feed::Page{number, page->bytes(), page->index()});
+    front.next_page = number + 1;
+  } else if (std::exchange(front.outlook, outlook_) != outlook_) {
+    put(front, outlook_);
+  }
+  return front.out.has_pieces();
+}
+
+Instant Fronts::advance(Instant now) {
+  Instant next = kNever;
+  for (Front& front : fronts_) {
+    while (front.takes() && front.out.has_room() && (front.out.has_pieces() || queue_next(front))) {
+      const Instant ready = port_.free_at() - kIdlePortLead;
+      if (front.line->shares_port && ready > now) {
+        next = ready;
+        break;
+      }
+      const size_t bytes = front.out.put_piece();
+      if (front.line->shares_port) port_.charge(bytes, now);
+    }
+  }
+  return next;
 }
 
 void Fronts::on_vitals(Front& front, const feed::Vitals& vitals, Instant now) {
@@ -104,7 +155,7 @@ void Fronts::on_vitals(Front& front, const feed::Vitals& vitals, Instant now) {
   const Duration life =
       late && std::ranges::any_of(fronts_, serves_timely) ? kTimelyRoundTrip : feed::kLeaseLife;
   put(front, feed::Lease{front.vitals.stamp + life, peers_heard_,
-                         std::ranges::any_of(fronts_, serves), several_addresses_, fast_.drains});
+                         std::ranges::any_of(fronts_, serves), fast_.drains});
 }
 
 void Fronts::agree(Front& front, std::vector<feed::Agreed> joins) {
@@ -153,6 +204,7 @@ void Fronts::receive(const std::function<void(const feed::Datagram&)>& on_datagr
           (front.fed || frame->kind == feed::Kind::vitals) &&
           frame->dispatch(
               pass_on, [&](const feed::Vitals& vitals) { on_vitals(front, vitals, now); },
+              [&](const feed::Received& received) { on_received(front, received); },
               [&](const feed::AskJoin& ask) { joins.push_back({ask}); },
               [&](const feed::Moved& moved) { put_all(moved, &front); },
               [&](const feed::Usage& usage) {
@@ -185,14 +237,25 @@ void Fronts::send_train(const wire::Path& path, ByteView train, size_t stride) {
   put(fronts_.at(path.local / kLocalsPerFront), message);
 }
 
+Fronts::Outlet Fronts::outlet(size_t front) const {
+  const Front& its = fronts_.at(front);
+  return {front, its.out, its.vitals, its.name.empty() || its.line->shares_port};
+}
+
+Fronts::Outlet Fronts::outlet(const wire::Path& path) const {
+  return outlet(path.local / kLocalsPerFront);
+}
+
 void Fronts::hand(Front& front, const wire::BlockInfo& info, const ledger::Block& block) {
   if (!front.takes() || std::ranges::count(front.at_hand, info) > 0) return;
+  front.in_step &= !front.out.jammed();
+  if (!front.in_step) return;
   if (front.at_hand.size() == feed::kBlocksAtHand) front.at_hand.pop_back();
   front.at_hand.push_front(info);
   const Bytes index = block.index();
   put(front, feed::Block{info, block.bytes(), index});
-  // The feeds may share this machine's port, whose own clients must then leave them room.
-  if (!front.name.empty()) port_.charge(block.bytes().size() + index.size(), received_at_);
+  // This machine's own clients must leave it room.
+  if (front.line->shares_port) port_.charge(block.bytes().size() + index.size(), received_at_);
 }
 
 void Fronts::stage(const transfer::PreparedBlock& block) {
@@ -201,19 +264,20 @@ void Fronts::stage(const transfer::PreparedBlock& block) {
 
 void Fronts::publish_at(Front& front, const Published& block, bool is_tip) {
   hand(front, block.info, *block.block);
-  put(front, feed::Publish{block.info, is_tip});
+  std::erase_if(front.owed, [&](const Published& owed) { return owed.info == block.info; });
+  front.in_step ? put(front, feed::Publish{block.info, is_tip}) : keep_last(front.owed, block);
 }
 
 void Fronts::publish(const store::ValidBlock& valid, const transfer::PreparedBlock& block,
                      bool is_tip) {
   assert(valid->hash() == block.hash());
-  if (blocks_.size() == feed::kBlocksAtHand) blocks_.pop_front();
-  blocks_.push_back({block.info(), block.block()});
+  keep_last(blocks_, {block.info(), block.block()});
   if (is_tip) tip_ = blocks_.back();
   for (Front& front : fronts_) publish_at(front, blocks_.back(), is_tip);
 }
 
 void Fronts::send_bulletin(Front& front) const {
+  if (!front.in_step && bulletin_.size > 0) return;
   feed::Bulletin message{front.its_time(bulletin_.refreshed), bulletin_.edition, bulletin_.silence};
   if (bulletin_.behind) message.behind = {*bulletin_.behind};
   message.announcement = bulletin_.announcement();
@@ -243,24 +307,20 @@ void Fronts::tell(ByteView signed_announcement, const ledger::Work& work,
     message.is_public = tip->is_public;
     if (tip->parcel) message.parcel = push_of(*tip->parcel);
   }
-  put_all(message);
+  put_in_step(message);
   for (Front& front : fronts_) front.vitals.pushing = true;
 }
 
 void Fronts::push(const Arrival& arrival) {
   stage(*arrival.prepared);
-  put_all(push_of(*arrival.parcel));
+  put_in_step(push_of(*arrival.parcel));
 }
 
-void Fronts::add_page(uint32_t number, ledger::BlockPtr page) {
-  put_all(feed::Page{number, page->bytes(), page->index()});
-  pages_[number] = std::move(page);
-}
+void Fronts::add_page(uint32_t number, ledger::BlockPtr page) { pages_[number] = std::move(page); }
 
 void Fronts::set_outlook(const feed::Outlook& outlook) {
-  if (std::exchange(outlook_, outlook) == outlook) return;
+  outlook_ = outlook;
   pages_.erase(pages_.begin(), pages_.lower_bound(outlook.oldest));
-  put_all(outlook);
 }
 
 void Fronts::on_peer_usage(const wire::Usage& usage) { put_all(feed::Usage{usage}); }

@@ -3,8 +3,11 @@
 //
 // 1. It keeps all that a front needs, which is the bulletin, the last blocks and the forecast's
 //    pages. So a front may come at any time, and the rest of the slow path never knows of it.
-// 2. It waits for no front. One that falls kMostBacklog behind, or breaks a rule, loses its line.
-// 3. It works from the start of the process, so clients can join while the store opens.
+// 2. Of that, only the tip and the bulletin go ahead of the first lease. The rest takes what the
+//    feed has to spare, and so do all pages: see feed/outflow.h.
+// 3. It waits for no front. One whose feed is jammed is left out of new blocks and of all word of
+//    them, and starts again as a new one does. One that breaks a rule loses its line.
+// 4. It works from the start of the process, so clients can join while the store opens.
 //
 // As an Outbox it takes the paths that receive() gives, whose `local` also names the front.
 #pragma once
@@ -13,7 +16,7 @@
 #include <functional>
 
 #include "feed/arrival.h"
-#include "feed/stream.h"
+#include "feed/outflow.h"
 #include "slowpath/slow_path.h"
 
 namespace tessera::slowpath {
@@ -22,9 +25,6 @@ using feed::Arrival;
 
 class Fronts final : public wire::Outbox {
  public:
-  // Twice what a new front is sent at most.
-  static constexpr size_t kMostBacklog = size_t{128} << 20;
-
   // Runs the `work` of so many joins on any thread, and later `done` on the slow path's.
   using Run = std::function<void(size_t joins, std::function<void()> work,
                                  std::function<void(Instant)> done)>;
@@ -49,6 +49,18 @@ class Fronts final : public wire::Outbox {
   std::optional<fastpath::Sender> open(const wire::Sealed& sealed, const wire::Delivery& delivery,
                                        const feed::Datagram& passed) const;
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  // Sends what can wait, as far as there is room.
+  Instant advance(Instant now);
+
+  // How answers get to the front of a path.
+  struct Outlet {
+    size_t front = 0;
+    const feed::Outflow& feed;
+    const feed::Vitals& vitals;
+    bool by_own_port = false;  // They leave by this machine's port, in the feed or after it.
+  };
+  Outlet outlet(size_t front) const;
+  Outlet outlet(const wire::Path& path) const;
 
   // Its validation has begun.
   void stage(const transfer::PreparedBlock& block);
@@ -77,14 +89,23 @@ class Fronts final : public wire::Outbox {
   std::vector<Report::Front> report(Instant now) const;
 
  private:
+  struct Published {
+    wire::BlockInfo info;
+    ledger::BlockPtr block;
+  };
   struct Front {
     std::string name;
     feed::LinePtr line;
+    feed::Outflow out;
     bool was_fed = false;
-    bool fed = false;  // It has sent Vitals on this line.
+    bool fed = false;      // It has sent Vitals on this line.
+    bool in_step = false;  // It has been sent the tip.
     feed::Vitals vitals;
     Instant heard = kLongAgo;
     std::deque<wire::BlockInfo> at_hand;  // the newest first
+    std::deque<Published> owed;           // the oldest first
+    uint32_t next_page = 0;
+    feed::Outlook outlook;
     std::array<uint32_t, feed::kQueues.size()> taken{};
     uint32_t joining = 0;
 
@@ -93,19 +114,20 @@ class Fronts final : public wire::Outbox {
     Instant its_time(Instant ours) const { return vitals.stamp + (ours - heard); }
     Instant our_time(Instant its) const;
   };
-  struct Published {
-    wire::BlockInfo info;
-    ledger::BlockPtr block;
-  };
 
   template <class Message>
   static void put(Front& front, const Message& message);
   template <class Message>
   void put_all(const Message& message, const Front* but = nullptr);
+  template <class Message>
+  void put_in_step(const Message& message);
   void hand(Front& front, const wire::BlockInfo& info, const ledger::Block& block);
   void publish_at(Front& front, const Published& block, bool is_tip);
   void send_bulletin(Front& front) const;
   void send_keys(Front& front) const;
+  void bring_in_step(Front& front);
+  void on_received(Front& front, const feed::Received& received);
+  bool queue_next(Front& front) const;
   void begin_feed(Front& front, Instant now);
   void on_vitals(Front& front, const feed::Vitals& vitals, Instant now);
   void agree(Front& front, std::vector<feed::Agreed> joins);
@@ -116,7 +138,6 @@ class Fronts final : public wire::Outbox {
   Run run_;
   std::shared_ptr<const std::vector<wire::SecretKey>> keys_;
   Others others_;
-  bool several_addresses_ = false;
   std::deque<Front> fronts_;  // None leaves, so paths and references stay true.
   Instant received_at_ = kLongAgo;
   Instant complete_since_ = kLongAgo;

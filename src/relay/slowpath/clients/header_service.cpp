@@ -16,17 +16,20 @@ constexpr Duration kPortBusy = 5ms;
 }  // namespace
 
 HeaderService::HeaderService(const Inventory& inventory, OlderChain& older,
-                             const transfer::Pacer& port, double datagrams_per_s, Charge charge,
+                             const transfer::Pacer& port, const Fronts& fronts,
+                             double datagrams_per_s, Charge charge,
                              std::function<bool()> advertising)
     : inventory_(inventory),
       older_(older),
       port_(port),
+      fronts_(fronts),
       charge_(std::move(charge)),
       advertising_(std::move(advertising)),
       budget_(datagrams_per_s) {}
 
 bool HeaderService::admits(const wire::Channel& channel, ledger::Height from, Instant now) const {
   if (!channel.to_client) return true;
+  if (!fronts_.outlet(channel.path).feed.takes_answers()) return false;
   if (uint64_t{from} + kOld < inventory_.tip().height) {
     return budget_.free_at() <= now + kOldBurst && port_.free_at() <= now + kPortBusy;
   }
