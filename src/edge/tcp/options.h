@@ -15,7 +15,7 @@ struct Proxy {
   std::string user;  // Empty: it asks for none.
   std::string password;
 
-  // Reads "socks5://HOST:PORT" or "socks5://USER:PASSWORD@HOST:PORT".
+  // Reads "socks5://HOST:PORT" or "socks5://USER:PASSWORD@HOST:PORT", with percent-encoding.
   static std::optional<Proxy> parse(std::string_view url);
 };
 

@@ -1,6 +1,7 @@
 #include "tcp/socks5.h"
 
 #include <algorithm>
+#include <charconv>
 #include <stdexcept>
 
 namespace tessera::tcp {
@@ -66,6 +67,20 @@ std::string explain(uint8_t refusal) {
   return refusal < kRefusals.size() ? kRefusals[refusal] : "code " + std::to_string(refusal);
 }
 
+// A "%" that no two hexadecimal digits follow stands for itself, as it does to curl.
+std::string percent_decoded(std::string_view text) {
+  std::string decoded;
+  while (!text.empty()) {
+    uint8_t byte = 0;
+    const char* at = text.data();
+    const bool coded =
+        text.size() >= 3 && *at == '%' && std::from_chars(at + 1, at + 3, byte, 16).ptr == at + 3;
+    decoded += coded ? static_cast<char>(byte) : *at;
+    text.remove_prefix(coded ? 3 : 1);
+  }
+  return decoded;
+}
+
 }  // namespace
 
 std::optional<Proxy> Proxy::parse(std::string_view url) {
@@ -75,10 +90,10 @@ std::optional<Proxy> Proxy::parse(std::string_view url) {
   Proxy proxy;
   if (const size_t at = url.rfind('@'); at != std::string_view::npos) {
     const size_t colon = url.find(':');
-    if (colon == 0 || colon > at || std::max(colon, at - colon - 1) > UINT8_MAX)
-      return std::nullopt;
-    proxy.user = url.substr(0, colon);
-    proxy.password = url.substr(colon + 1, at - colon - 1);
+    if (colon == 0 || colon > at) return std::nullopt;
+    proxy.user = percent_decoded(url.substr(0, colon));
+    proxy.password = percent_decoded(url.substr(colon + 1, at - colon - 1));
+    if (std::max(proxy.user.size(), proxy.password.size()) > UINT8_MAX) return std::nullopt;
     url.remove_prefix(at + 1);
   }
   const auto address = wire::HostPort::parse(std::string(url));

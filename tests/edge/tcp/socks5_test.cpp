@@ -43,6 +43,12 @@ TEST(Socks5, ARefusalIsExplained) {
   EXPECT_THAT(talk("socks5://p:1", server, "050005f00001"), testing::EndsWith("code 240"));
 }
 
+TEST(Socks5, AUserAndAPasswordArePercentDecoded) {
+  const Proxy proxy = Proxy::parse("socks5://a%3Ab:p%40ss%25%zz%-1%4@p:1").value();
+  EXPECT_EQ(proxy.user, "a:b");
+  EXPECT_EQ(proxy.password, "p@ss%%zz%-1%4");
+}
+
 TEST(Socks5, OtherUrlsAreNoProxies) {
   for (const char* url :
        {"", "p:1", "http://p:1", "socks5://p", "socks5://p:0", "socks5://u@p:1", "socks5://:v@p:1"})
