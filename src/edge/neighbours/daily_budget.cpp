@@ -1,5 +1,7 @@
 #include "neighbours/daily_budget.h"
 
+#include <bit>
+
 namespace tessera::neighbours {
 namespace {
 
@@ -7,14 +9,16 @@ constexpr double kMostOfWhatIsLeft = 2;
 // One question fades to this in 69 s. A client with no relay asks each neighbour twice in that
 // time.
 constexpr double kLeastQuestions = 0.1;
-constexpr uint64_t kSavedSteps = 1000;
+constexpr uint64_t kSavedSteps = 128;  // as the total doubles
+constexpr uint64_t kLeastStep = 1024;
 
 }  // namespace
 
-// A clock that was wrong may also go back.
+// A clock that steps back over midnight begins no day. One that was days ahead must not stop the
+// port for as long.
 void DailyBudget::set_time(WallTime wall) {
   const auto today = std::chrono::floor<std::chrono::days>(wall);
-  if (today == spent_.day) return;
+  if (today == spent_.day || today + std::chrono::days(1) == spent_.day) return;
   spent_ = {today};
   data_.clear();
   other_.clear();
@@ -37,7 +41,7 @@ bool DailyBudget::spend(Use use, wire::Network network, size_t bytes) {
 }
 
 Spending DailyBudget::to_save() const {
-  const uint64_t step = limit_ / kSavedSteps + 1;
+  const uint64_t step = std::max(std::bit_floor(spent_.bytes) / kSavedSteps, kLeastStep);
   return {spent_.day, (spent_.bytes + step - 1) / step * step};
 }
 

@@ -42,7 +42,7 @@ class DailyBudget {
   uint64_t limit() const { return limit_; }
   uint64_t spent() const { return spent_.bytes; }
   uint64_t left() const { return limit_ - std::min(limit_, spent_.bytes); }
-  // Rounded up to a thousandth of the limit, so that it seldom needs saving.
+  // Rounded up by under a hundredth, or to a kilobyte, so that it seldom needs saving.
   Spending to_save() const;
 
  private:
