@@ -260,7 +260,7 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
   if (type == Type::data) return receive_data(path, wire::unsealed_payload(datagram), arrived);
   if (type == Type::greeting)
     return neighbours_.may_arrive_by(path) &&
-           neighbours_.on_greeting(wire::unsealed_payload(datagram), arrived);
+           neighbours_.on_greeting(path, wire::unsealed_payload(datagram), arrived);
   if (type == Type::cookie) {
     const auto cookie = wire::parse<wire::Cookie>(wire::unsealed_payload(datagram));
     contacts_due_ = kLongAgo;
@@ -761,10 +761,17 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
   return std::move(choice.warnings);
 }
 
-void Client::add_neighbour(const wire::Endpoint& address, Instant now) {
-  change().neighbours_.add(address, now);
+void Client::add_neighbour(const wire::Endpoint& address, Instant now, bool by_ipv4) {
+  change().neighbours_.add(address, by_ipv4, now);
   impl_->update_budget(now);
 }
+
+void Client::end_stand_in(const wire::Endpoint& address) {
+  change().neighbours_.all().neighbourhood().end(address);
+}
+
+bool Client::may_show(uint16_t local) const { return impl_->neighbours_.all().may_show(local); }
+bool Client::is_in_want(Instant now) const { return impl_->neighbours_.is_in_want(now); }
 
 std::optional<wire::Endpoint> Client::guide() const {
   const neighbours::Neighbour* guide = impl_->neighbours_.all().chain().guide();

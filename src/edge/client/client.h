@@ -195,6 +195,8 @@ struct SubmitOptions {
   Duration timeout = 60s;
   // Of the block and those that will follow it, for relays that defer it as a deep fork.
   BranchPtr branch;
+  // The pool has not mined it, so it is worth no hidden address unless the pool builds on it.
+  bool foreign = false;
 };
 
 // Who may be shown a transaction before it is mined.
@@ -296,9 +298,12 @@ class Client {
   // the client could not start with it, or it has another chain.
   std::vector<std::string> set_roster(const wire::RosterPtr& roster, Instant now);
 
-  // Uses this serving port too, if fewer than 16 are named. A stand-in (wire/by_stream.h) takes the
-  // place of its tunnel's last.
-  void add_neighbour(const wire::Endpoint& address, Instant now);
+  // Uses this serving port too, if fewer than 16 are named. A stand-in (wire/by_stream.h) is not
+  // counted, and takes the place of its tunnel's last. `by_ipv4` is the family of its connection.
+  void add_neighbour(const wire::Endpoint& address, Instant now, bool by_ipv4 = true);
+  void end_stand_in(const wire::Endpoint& address);
+  // Whether a pool may speak to clients that it has not named from this one of Options::locals.
+  bool may_show(uint16_t local) const;
 
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.
@@ -346,6 +351,8 @@ class Client {
   // The serving clients between it and a relay: 0 if it reaches one, 1 on a one-way path, and
   // nothing if it has no way.
   std::optional<uint32_t> hops(Instant now) const;
+  // An attestation or a block is overdue, or a submitted block is not getting to any relay.
+  bool is_in_want(Instant now) const;
   // Transactions given to send_ahead() that no relay has confirmed yet.
   size_t unsent_transactions() const;
   Counters counters() const;

@@ -86,9 +86,9 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
                      neighbours::kMostNamed);
   }
   if (!options.neighbours.empty()) {
-    neighbours_.choose_family(options.neighbours.front());
+    neighbours_.choose_family(is_ipv4(options.neighbours.front()));
   } else if (!options.memory.neighbours.empty()) {
-    neighbours_.choose_family(options.memory.neighbours.front().address);
+    neighbours_.choose_family(is_ipv4(options.memory.neighbours.front().address));
   }
   neighbours::Neighbourhood& neighbourhood = neighbours_.neighbourhood();
   for (const wire::Endpoint& address : options.neighbours) {
@@ -115,7 +115,13 @@ bool NeighbourSide::may_arrive_by(const wire::Path& path) const {
   const auto is_addressed = [&](const wire::Endpoint& local) {
     return !is_wildcard(local) && host_of(local) == path.source;
   };
-  return neighbours_.local_for(path.remote) == path.local &&
+  const auto has_heard_from_there = [&](const auto& member) {
+    return member->address() == path.remote &&
+           (member->line() == path.local || member->tried_line() == path.local);
+  };
+  return (neighbours_.local_for(path.remote) == path.local ||
+          (!parts_.context.options.pool_key &&
+           std::ranges::any_of(neighbours_.neighbourhood().members(), has_heard_from_there))) &&
          !(is_wildcard(locals_[path.local]) && std::ranges::any_of(locals_, is_addressed));
 }
 
@@ -133,9 +139,9 @@ bool NeighbourSide::at_serving_port(const wire::Path& path, ByteView datagram, I
   return false;
 }
 
-bool NeighbourSide::on_greeting(ByteView payload, Instant arrived) {
+bool NeighbourSide::on_greeting(const wire::Path& path, ByteView payload, Instant arrived) {
   const auto greeting = wire::parse<wire::Greeting>(payload);
-  return greeting && neighbours_.neighbourhood().on_greeting(*greeting, arrived);
+  return greeting && neighbours_.neighbourhood().on_greeting(*greeting, path.local, arrived);
 }
 
 bool NeighbourSide::from_relay(wire::RelayId relay, const transfer::Source& source,
@@ -265,7 +271,8 @@ bool NeighbourSide::is_islanded() const {
   const auto is_heard = [](const auto& member) {
     return member->answers() && member->source->path.misses() == 0;
   };
-  return 4 * std::ranges::count_if(members, is_heard) <= std::ssize(members);
+  return 4 * std::ranges::count_if(members, is_heard) <=
+         std::ranges::count(members, false, &Neighbour::ended);
 }
 
 bool NeighbourSide::has_chain(Instant now) const {
@@ -281,11 +288,15 @@ Instant NeighbourSide::last_answered() const {
 }
 
 // A way that brings attestations may still bring no block, or take none.
-bool NeighbourSide::way_fails(Instant now) const {
+bool NeighbourSide::is_in_want(Instant now) const {
   const bool has_guide = neighbours_.chain().guide() != nullptr;
   return neighbours_.chain().fails(now - (has_guide ? kNextGuide : 0s)) ||
          parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
-         loser_sought_since_ <= now - kChainsTime || parts_.submitter.stalled(now - kChainsTime);
+         loser_sought_since_ <= now - kChainsTime || parts_.submitter.stuck(now - kChainsTime);
+}
+
+bool NeighbourSide::way_fails(Instant now) const {
+  return is_in_want(now) || parts_.submitter.stalled(now - kChainsTime);
 }
 
 std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {

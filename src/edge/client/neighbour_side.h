@@ -42,13 +42,13 @@ class NeighbourSide final : neighbours::Host {
 
   // These return false for what they drop.
   bool at_serving_port(const wire::Path& path, ByteView datagram, Instant arrived);
-  bool on_greeting(ByteView payload, Instant arrived);
+  bool on_greeting(const wire::Path& path, ByteView payload, Instant arrived);
   bool from_neighbour(const wire::Sealed& sealed, Instant arrived);
   bool from_relay(wire::RelayId relay, const transfer::Source& source, const wire::Sealed& sealed,
                   Instant arrived);
 
-  void add(const wire::Endpoint& address, Instant now) {
-    neighbours_.neighbourhood().add(address, {}, now);
+  void add(const wire::Endpoint& address, bool by_ipv4, Instant now) {
+    neighbours_.neighbourhood().add(address, {.by_ipv4 = by_ipv4}, now);
   }
   void on_announcement(const Contact& contact);
   void on_receipt(ByteView signed_receipt, Instant arrived);
@@ -77,7 +77,8 @@ class NeighbourSide final : neighbours::Host {
   Instant last_answered() const;
   // No relay has lately said that it misses another.
   bool mesh_is_whole(Instant now) const;
-  // An attestation or a block is overdue, on its way down or up.
+  bool is_in_want(Instant now) const override;
+  // That, or the receipts of a submitted block are overdue.
   bool way_fails(Instant now) const;
   // The neighbours that are to be tried as carriers. None while a relay or a chain serves.
   std::vector<wire::Path> carriers(Instant now) const;
@@ -110,7 +111,9 @@ class NeighbourSide final : neighbours::Host {
   bool has_handed_on(const ledger::Hash& block) const override {
     return parts_.submitter.has_handed_on(block);
   }
-  void reach_back() override { parts_.anchoring.reach_back_for_others(); }
+  void reach_back(std::optional<ledger::Height> height) override {
+    parts_.anchoring.reach_back_for_others(height.value_or(UINT32_MAX));
+  }
 
   size_t index_of(wire::RelayId relay) const;
 

@@ -26,7 +26,7 @@ void Backorders::on_asked(const wire::Channel& asker, const ledger::Hash& hash, 
   orders_.add({asker, hash, now + kOrderLife, first_asked});
   const ledger::Entry* entry = setup_.tree.find(hash);
   if (now >= first_asked + kWaitForHeader && (entry == nullptr || entry->parent == nullptr)) {
-    setup_.host.reach_back();
+    setup_.host.reach_back(std::nullopt);
   }
   budget_.on_cut_off(wire::network_of(asker.path.remote), now);
   changed_ = true;

@@ -157,6 +157,7 @@ Instant Chain::send_at(bool direct, Instant now) const {
 std::vector<Neighbour*> Chain::by_turns(bool only_close) {
   std::vector<Neighbour*> order;
   for (const auto& member : neighbourhood_.members()) {
+    if (member->ended()) continue;
     asked_.try_emplace(member.get(), kLongAgo);
     if (member.get() != guide_ && (!only_close || member->close)) order.push_back(member.get());
   }

@@ -12,13 +12,13 @@ static_assert(3 * kReviewsPerRenewal * 1s < wire::kListingLife);
 // Anyone on the path may repeat a challenge.
 constexpr Duration kLeastAnswerGap = 20ms;
 
-bool Enlister::asks_by(const wire::Path& path) const {
+bool Enlister::asks_by(const wire::Path& path, Instant now) const {
   // A port on [::] takes both families.
   if (is_ipv4(port_) != is_ipv4(path.remote) && (is_ipv4(port_) || !is_wildcard(port_)))
     return false;
   const auto own = std::ranges::find(setup_.locals, host_of(port_), wire::host_of);
   return own == setup_.locals.end() || is_wildcard(port_)
-             ? setup_.local_for(path.remote) == path.local
+             ? setup_.is_shown(path, setup_.host.relay_paths(now))
              : own - setup_.locals.begin() == path.local;
 }
 
@@ -30,7 +30,7 @@ void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
   owned_stripe_ = challenge.answer % wire::kCodedStripes;
   for (const auto& [id, source] : setup_.host.relay_paths(now)) {
     const wire::Path& path = source->channel.path;
-    if (id == relay && is_ipv4(path.remote) == is_ipv4(from) && asks_by(path))
+    if (id == relay && is_ipv4(path.remote) == is_ipv4(from) && asks_by(path, now))
       source->channel.send_twice(request(challenge.answer));
   }
 }
@@ -38,7 +38,7 @@ void Enlister::on_challenge(wire::RelayId relay, const wire::Endpoint& from,
 void Enlister::review(uint64_t turn, Instant now) {
   for (auto& [key, standing] : standings_) standing.owed |= turn % kReviewsPerRenewal == 0;
   for (const auto& [relay, source] : setup_.host.relay_paths(now)) {
-    if (!asks_by(source->channel.path)) continue;
+    if (!asks_by(source->channel.path, now)) continue;
     Standing& standing = standings_[{relay, is_ipv4(source->channel.path.remote)}];
     if (standing.owed && transfer::takes_turn(standing.unanswered++, kReviewsPerRenewal))
       source->channel.send(request(0));

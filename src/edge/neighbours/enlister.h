@@ -35,7 +35,7 @@ class Enlister {
   };
   using Key = std::pair<wire::RelayId, bool>;  // and whether it is over IPv4
 
-  bool asks_by(const wire::Path& path) const;
+  bool asks_by(const wire::Path& path, Instant now) const;
   wire::Enlist request(uint64_t answer) const { return {{.port = port_.port}, mbit_, answer}; }
 
   const Setup& setup_;

@@ -37,8 +37,8 @@ void Finder::review(uint64_t turn, Instant now) {
   if (turn % (turn <= 4 ? 2 : kReviewsPerRound) != 0) return;
   // What is near depends on the address that asks, which must be the one that neighbours see.
   std::vector<RelayPath> paths = setup_.host.relay_paths(now);
-  std::erase_if(paths, [&](const RelayPath& path) {
-    return setup_.local_for(path.source->channel.path.remote) != path.source->channel.path.local;
+  std::erase_if(paths, [&, working = paths](const RelayPath& path) {
+    return !setup_.is_shown(path.source->channel.path, working);
   });
   if (paths.empty()) return;
 

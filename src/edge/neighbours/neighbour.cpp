@@ -48,7 +48,16 @@ bool Neighbour::on_answer(uint64_t nonce, Instant arrived) {
   return true;
 }
 
-bool Neighbour::on_greeting(const wire::Greeting& greeting, Instant arrived) {
+bool Neighbour::on_greeting(const wire::Greeting& greeting, uint16_t local, Instant arrived) {
+  // Its secret holds only for the address that it came to.
+  if (local != line()) {
+    if (local != tried_line_ || !stamps_.made_within(greeting.nonce, kReplyLife, arrived))
+      return false;
+    source->channel.path.local = local;
+    source->backoff = {};
+    moved_ = arrived;
+    answered_ = watched_ = kLongAgo;
+  }
   if (!on_answer(greeting.nonce, arrived)) return false;
   // The doubt was needless, and a new secret would cost a watch and the lanes' pushes meanwhile.
   if (watched_ == answered_ && arrived < greeted_ + kGreetPeriod) return true;
@@ -99,6 +108,18 @@ void Neighbour::set_interest(Interest interest) {
   if (interest == stated_) return;
   if (interest == Interest::none && stated_ == Interest::late) return;
   if (!given_up()) poll_at_ = kLongAgo;
+}
+
+void Neighbour::try_line(uint16_t local, Instant now) {
+  tried_line_ = local;
+  wire::DatagramBuffer buffer;
+  source->channel.outbox->send({address(), local},
+                               wire::frame(buffer, wire::Greet{stamps_.make(now)}));
+}
+
+void Neighbour::end() {
+  ended_ = true;
+  source->usable = false;
 }
 
 void Neighbour::poll(wire::Watch watch, Instant now) {

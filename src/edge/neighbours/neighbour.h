@@ -16,6 +16,7 @@ struct Origin {
   enum class Kind : uint8_t { named, near, far };
   Kind kind = Kind::named;
   wire::RelayId relay = 0;  // that listed it
+  bool by_ipv4 = true;      // Of a stand-in: its connection is.
 };
 
 class Neighbour {
@@ -30,6 +31,9 @@ class Neighbour {
   transfer::HolderId holder() const {
     return wire::kMaxRelays + static_cast<uint8_t>(source->channel.session.credential.id);
   }
+  uint16_t line() const { return source->channel.path.local; }
+  uint16_t tried_line() const { return tried_line_; }
+  Instant moved() const { return moved_; }  // to its line
   bool answers() const { return source->usable; }
   bool has_session(Instant now) const { return now < greeted_ + wire::kGreetingLife; }
   // It has had its chance to answer. In a hijack, whole lists never do.
@@ -43,7 +47,7 @@ class Neighbour {
 
   bool authenticates(const wire::Sealed& sealed) const;
   // False if it answers no greeting of this session.
-  bool on_greeting(const wire::Greeting& greeting, Instant arrived);
+  bool on_greeting(const wire::Greeting& greeting, uint16_t local, Instant arrived);
   void on_watching(const wire::Watching& watching, Instant arrived);
   // It shows that the watch stands.
   void on_have(Instant arrived);
@@ -55,8 +59,13 @@ class Neighbour {
   void poll_within(Duration gap) { poll_at_ = std::min(poll_at_, polled_ + gap); }
   // The next poll greets it too.
   void doubt_session() { doubted_ = true; }
+  // Greets it by another line. It moves there if it answers.
+  void try_line(uint16_t local, Instant now);
+  // It is a stand-in whose connection has ended, so nothing is sent to it any more.
+  void end();
+  bool ended() const { return ended_; }
   Instant polled() const { return polled_; }
-  Instant poll_at() const { return poll_at_; }
+  Instant poll_at() const { return ended_ ? kNever : poll_at_; }
   // `watch` has its work and marks set.
   void poll(wire::Watch watch, Instant now);
 
@@ -69,6 +78,7 @@ class Neighbour {
   ledger::Work told_work{};               // the most in the announcements that it has passed on
   wire::Ways ways{};
   Instant ways_told = kLongAgo;
+  Instant shown_a_height = kLongAgo;  // of an old block that it had denied
   bool told_of_unnamed_sides = false;
   bool close = false;  // It is among the few that are watched in any case.
 
@@ -86,6 +96,9 @@ class Neighbour {
   Interest stated_ = Interest::none;  // in the last poll
   bool watch_owed_ = false;           // It may not know that.
   bool doubted_ = false;
+  bool ended_ = false;
+  uint16_t tried_line_ = line();
+  Instant moved_ = kLongAgo;
   Instant greeted_ = kLongAgo;
   Instant renewed_ = kLongAgo;
   Instant polled_ = kLongAgo;

@@ -22,8 +22,9 @@ constexpr Duration kHandicapBesideRelays = 150ms;
 
 std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Origin origin) const {
   // A tunnel's new connection takes the place of its last.
-  for (size_t place = 0; place < members_.size() && is_stand_in(address); ++place) {
-    if (host_of(members_[place]->address()) == host_of(address)) return place;
+  if (is_stand_in(address)) {
+    const auto its_host = [](const auto& member) { return host_of(member->address()); };
+    return std::ranges::find(members_, host_of(address), its_host) - members_.begin();
   }
   std::array<size_t, wire::kMaxRelays> listed_by{};
   std::array<size_t, wire::kCodedStripes> owners{};
@@ -32,7 +33,7 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
     return each.given_up() || each.discredited();
   };
   for (const auto& member : members_) {
-    if (member->origin.kind == origin.kind) {
+    if (member->origin.kind == origin.kind && !is_stand_in(member->address())) {
       ++of_kind;
       ++listed_by[member->origin.relay];
     }
@@ -97,16 +98,23 @@ void Neighbourhood::add(const wire::Endpoint& address, Origin origin, Instant no
   due_ = kLongAgo;
 }
 
+void Neighbourhood::end(const wire::Endpoint& stand_in) {
+  const auto member = std::ranges::find(members_, stand_in, &Neighbour::address);
+  if (member == members_.end() || !is_stand_in(stand_in)) return;
+  (*member)->end();
+  choose_watched();
+}
+
 Neighbour* Neighbourhood::sender_of(const wire::Sealed& sealed) const {
   const size_t place = Neighbour::place_in(sealed);
   const bool known = place < members_.size() && members_[place]->authenticates(sealed);
   return known ? members_[place].get() : nullptr;
 }
 
-bool Neighbourhood::on_greeting(const wire::Greeting& greeting, Instant arrived) {
+bool Neighbourhood::on_greeting(const wire::Greeting& greeting, uint16_t local, Instant arrived) {
   for (const auto& member : members_) {
     const bool answered = member->answers();
-    if (!member->on_greeting(greeting, arrived)) continue;
+    if (!member->on_greeting(greeting, local, arrived)) continue;
     // Beside relays there is time to judge the answers to one list together.
     newcomers_ |= !answered;
     if (newcomers_ && !needs_.direct) choose_watched();

@@ -1,7 +1,7 @@
 // The neighbours that a client knows, and which of them it watches.
 //
-// 1. It knows those that it was given by name, up to 8 in its own AS and 24 elsewhere. All have
-//    their sessions ready, and each owns a stripe.
+// 1. It knows those that it was given by name, its tunnels' stand-ins, up to 8 in its own AS and 24
+//    elsewhere. All have their sessions ready, and each owns a stripe.
 // 2. A listed one keeps its place by being of use. It yields to a newcomer once it has failed, or
 //    has brought nothing for four tips. So places rotate, and to be listed first gains nothing.
 // 3. One that has not been of use yet also yields to even out the stripes. A parent does neither.
@@ -41,6 +41,8 @@ class Neighbourhood {
 
   // Does nothing if it is known, cannot be reached from this client's addresses, or finds no place.
   void add(const wire::Endpoint& address, Origin origin, Instant now);
+  // The connection of this stand-in has ended.
+  void end(const wire::Endpoint& stand_in);
 
   const Members& members() const { return members_; }
   size_t answering() const { return answering_; }
@@ -49,7 +51,7 @@ class Neighbourhood {
   // The one that sealed this, if any.
   Neighbour* sender_of(const wire::Sealed& sealed) const;
 
-  bool on_greeting(const wire::Greeting& greeting, Instant arrived);
+  bool on_greeting(const wire::Greeting& greeting, uint16_t local, Instant arrived);
   void on_watching(Neighbour& neighbour, const wire::Watching& watching, Instant arrived);
   void set_needs(const Needs& needs, Instant now);
   void poll_within(Neighbour& neighbour, Duration gap);

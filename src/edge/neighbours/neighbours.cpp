@@ -20,6 +20,10 @@ constexpr uint64_t kReviewsForAFamily = 4;
 // three round trips with the furthest relay, one of them lost.
 constexpr Duration kLateReply = 300ms;
 constexpr Duration kAdmission = 2s;
+// For a hash that it does not know, a server reads a week of headers. This is half of that.
+constexpr ledger::Height kFoundByHash = 10'000;
+// Each may be answered with a reply of headers.
+constexpr Duration kHeightGap = 10s;
 
 }  // namespace
 
@@ -72,13 +76,24 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
       [&](const wire::Descriptions& said) {
         for (const ledger::Hash& block : bodies_.on_word(neighbour.holder(), said.word, now))
           unnamed_sides_.on_signed(neighbour, block);
-        for (const ledger::Hash& block : said.denied)
-          setup_.tracker.on_description(neighbour.holder(), {block}, now);
+        for (const ledger::Hash& block : said.denied) on_denied(neighbour, block, now);
         for (const wire::Description& each : said.held)
           setup_.tracker.on_description(neighbour.holder(), each, now);
       },
       [&](const wire::Watching& watching) { neighbourhood_.on_watching(neighbour, watching, now); },
       [&](const wire::Attested& attested) { on_attested(&neighbour, attested, now); });
+}
+
+// A question for the oldest headers has the server read back as far as this client has.
+void Neighbours::on_denied(Neighbour& neighbour, const ledger::Hash& block, Instant now) {
+  setup_.tracker.on_description(neighbour.holder(), {block}, now);
+  const ledger::Entry* entry = setup_.tree.find(block);
+  if (entry == nullptr || entry->height + kFoundByHash > setup_.tracker.best_tip().height ||
+      now < neighbour.shown_a_height + kHeightGap) {
+    return;
+  }
+  neighbour.shown_a_height = now;
+  neighbour.source->channel.send(wire::GetChain{setup_.tree.root()->height + 1, true});
 }
 
 void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, Instant now) {
@@ -210,21 +225,26 @@ Instant Neighbours::mind_missed_relays(bool in_reach, Instant now) {
   return kNever;
 }
 
-void Neighbours::choose_family(const wire::Endpoint& remote) {
-  const auto local = std::ranges::find(setup_.locals, is_ipv4(remote), wire::is_ipv4);
-  if (!family_chosen_ && local != setup_.locals.end() &&
-      std::ranges::all_of(setup_.locals, wire::is_wildcard))
-    setup_.pools_local = static_cast<uint16_t>(local - setup_.locals.begin());
+void Neighbours::choose_family(bool ipv4) {
+  const auto found = std::ranges::find(setup_.locals, ipv4, wire::is_ipv4);
+  const auto local = static_cast<uint16_t>(found - setup_.locals.begin());
+  if (found != setup_.locals.end() && may_show(local)) setup_.pools_local = local;
 }
 
 // It stays with a family by which anyone has answered, or a hijack of that would reveal the other.
+// A TCP server counts once it has led to a relay.
 void Neighbours::review_family(uint64_t turn, Instant now) {
   const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
-  family_chosen_ = neighbourhood_.answering() > 0 || std::ranges::any_of(paths, [&](auto& path) {
-                     return path.source->channel.path.local == setup_.pools_local;
-                   });
+  for (const auto& member : neighbourhood_.members()) {
+    const bool tunnelled = is_stand_in(member->address());
+    if (tunnelled ? member->attested == kLongAgo : !member->answers()) continue;
+    if (tunnelled) choose_family(member->origin.by_ipv4);
+    family_chosen_ = true;
+  }
+  family_chosen_ |= std::ranges::any_of(
+      paths, [&](auto& path) { return path.source->channel.path.local == setup_.pools_local; });
   if (!paths.empty() && turn >= kReviewsForAFamily)
-    choose_family(paths.front().source->channel.path.remote);
+    choose_family(is_ipv4(paths.front().source->channel.path.remote));
 }
 
 void Neighbours::review(uint64_t turn, Instant now) {
@@ -235,6 +255,7 @@ void Neighbours::review(uint64_t turn, Instant now) {
     server_->watchers.review(turn, now);
   }
   neighbourhood_.review(turn);
+  lines_.review(now);
   // Attestations show that any other Have has been lost.
   if (Neighbour* guide = chain_.guide(); guide != nullptr && news_.awaits_any(now))
     neighbourhood_.poll_within(*guide, 2 * kPollingRest);

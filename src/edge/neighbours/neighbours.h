@@ -6,6 +6,7 @@
 #pragma once
 
 #include "neighbours/finder.h"
+#include "neighbours/lines.h"
 #include "neighbours/news.h"
 #include "neighbours/server.h"
 #include "neighbours/unnamed_sides.h"
@@ -21,8 +22,13 @@ class Neighbours {
 
   void serve(const wire::Endpoint& address, double mbit, DailyBudget budget);
   // A pool that is bound to wildcards has named no address for its neighbours. This makes that the
-  // one of the family of `remote`, unless the choice has been made.
-  void choose_family(const wire::Endpoint& remote);
+  // one of this family, unless the choice has been made.
+  void choose_family(bool ipv4);
+  // Whether a pool's neighbours see this address, or may yet come to.
+  bool may_show(uint16_t local) const {
+    return local == setup_.pools_local ||
+           (!family_chosen_ && std::ranges::all_of(setup_.locals, wire::is_wildcard));
+  }
   // Null unless it serves.
   Server* server() const { return server_.get(); }
   Neighbourhood& neighbourhood() { return neighbourhood_; }
@@ -57,6 +63,7 @@ class Neighbours {
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
+  void on_denied(Neighbour& neighbour, const ledger::Hash& block, Instant now);
   void on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
   void pass_up(wire::Offer offer, Instant now);
@@ -76,6 +83,7 @@ class Neighbours {
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   Finder finder_{setup_, neighbourhood_};
+  Lines lines_{setup_, neighbourhood_};
   Bodies bodies_{setup_};
   News news_{setup_, bodies_};
   UnnamedSides unnamed_sides_{setup_, neighbourhood_, bodies_};

@@ -118,7 +118,7 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
   const ledger::Entry& tip = setup_.host.tip();
   const ledger::Entry* root = setup_.tree.root();
   if (request.with_anchor && request.from <= root->height) {
-    setup_.host.reach_back();
+    setup_.host.reach_back(std::max(request.from, 1U) - 1);
     return channel.send(
         wire::ChainAnchor{request.from, setup_.tree.anchor_at(root), root->height, tip.height});
   }

@@ -58,6 +58,8 @@ class Host {
   virtual Instant direct_until() const = 0;
   // Whether or not the relays answer, a block is not getting saved by way of them.
   virtual bool upload_stalled(Instant now) const = 0;
+  // An attestation or a block is overdue, or a submitted block is not getting to any relay.
+  virtual bool is_in_want(Instant now) const = 0;
   virtual const ledger::Entry& tip() const = 0;
   virtual const wire::Certificate& certificate() const = 0;
   virtual bool lacks(const ledger::Entry& entry) const = 0;
@@ -78,15 +80,15 @@ class Host {
   virtual void stop_carrying(const ledger::Hash& block) = 0;
   // A relay or the next neighbour has said that it has it, or its carrying has ended.
   virtual bool has_handed_on(const ledger::Hash& block) const = 0;
-  // A neighbour needs headers below the tree's root.
-  virtual void reach_back() = 0;
+  // A neighbour needs headers below the tree's root: those above this height, if that is known.
+  virtual void reach_back(std::optional<ledger::Height> height) = 0;
 };
 
 // Everything referred to must outlive what is set up with it.
 struct Setup {
   const wire::RosterPtr& roster;
-  // The bound addresses. Neighbours hear only from the first of their family, and from a pool only
-  // from one, so that they cannot learn an unlisted one.
+  // The bound addresses. Neighbours hear from the first of their family while that serves (see
+  // Lines), and from a pool only from one, so that they cannot learn an unlisted one.
   const std::vector<wire::Endpoint>& locals;
   bool pool = false;
   wire::Outbox& outbox;
@@ -106,6 +108,15 @@ struct Setup {
       if (is_ipv4(locals[local]) == is_ipv4(remote)) return static_cast<uint16_t>(local);
     }
     return std::nullopt;
+  }
+  // Whether a relay sees on this path the address that neighbours do. That is the first line which
+  // is among the `working` paths.
+  bool is_shown(const wire::Path& path, std::span<const RelayPath> working) const {
+    if (pool) return local_for(path.remote) == path.local;
+    return std::ranges::none_of(working, [&](const RelayPath& each) {
+      const wire::Path& other = each.source->channel.path;
+      return is_ipv4(other.remote) == is_ipv4(path.remote) && other.local < path.local;
+    });
   }
 };
 

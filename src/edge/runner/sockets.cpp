@@ -124,8 +124,7 @@ void Sockets::drain_into(client::JoinedClient& client) {
     traffic_.received_bytes += datagram.size() + header_bytes(path);
     client.receive(path, datagram, arrived);
   };
-  for (const wire::Endpoint& stand_in : tcp_.receive(polled_, pass_on))
-    client.own().add_neighbour(stand_in, monotonic_now());
+  tcp_.receive(polled_, pass_on, client);
   for (size_t local = 0; local < sockets_.size(); ++local) {
     const int socket = sockets_[local].get();
     if (serves_ && local + 1 == sockets_.size()) {

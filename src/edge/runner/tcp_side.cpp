@@ -8,13 +8,11 @@ namespace {
 
 using Way = tcp::Fallback::Way;
 
-// As by UDP, a pool shows the servers that it has not named only its very first address.
+// As by UDP, a pool that is bound to addresses shows other clients only the first.
 std::vector<wire::Endpoint> sources_of(const Options& options,
                                        std::span<const wire::Endpoint> locals) {
-  locals = locals.first(locals.size() - options.hidden_bind.size());
-  const bool any_family = !options.tcp.named.empty() && options.neighbours.empty() &&
-                          std::ranges::all_of(locals, wire::is_wildcard);
-  if (options.pool_key && !any_family) locals = locals.first(std::min<size_t>(locals.size(), 1));
+  locals = locals.first(locals.size() - options.hidden_bind.size() - (options.serve ? 1 : 0));
+  if (options.pool_key && !std::ranges::all_of(locals, wire::is_wildcard)) locals = locals.first(1);
   return {locals.begin(), locals.end()};
 }
 
@@ -47,7 +45,10 @@ TcpSide::TcpSide(const Options& options, std::span<const wire::Endpoint> locals)
     : follows_(options.follow),
       uses_listed_(!options.relays_only && (!options.pool_key || options.neighbours.empty())),
       has_named_(!options.tcp.named.empty()),
-      tunnels_(options.tcp, sources_of(options, locals), monotonic_now()) {
+      sources_(sources_of(options, locals)),
+      shows_one_(options.pool_key && uses_listed_),
+      tunnels_(options.tcp, monotonic_now()) {
+  tunnels_.set_sources(sources_);
   set_listed(options.tcp.listed);
   if (options.tcp.proxy) proxy_ = options.tcp.proxy->address;
   if (options.tcp.serve) port_.emplace(*options.tcp.serve, locals.size() - 1);
@@ -91,10 +92,14 @@ void TcpSide::watch(tcp::Polled& polled) {
   if (port_) port_->watch(polled, monotonic_now());
 }
 
-std::vector<wire::Endpoint> TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take) {
+void TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take,
+                      client::JoinedClient& client) {
   const Instant now = monotonic_now();
   if (port_) port_->receive(polled, now, take);
-  return tunnels_.receive(polled, now, take);
+  for (const tcp::Tunnels::Change& change : tunnels_.receive(polled, now, take)) {
+    change.ended ? client.own().end_stand_in(change.stand_in)
+                 : client.own().add_neighbour(change.stand_in, now, change.by_ipv4);
+  }
 }
 
 bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) {
@@ -112,11 +117,25 @@ Instant TcpSide::advance(const client::Client& client) {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
+  for (uint16_t local = 0; shows_one_ && sources_.size() == 2 && local < 2; ++local) {
+    if (client.may_show(local)) continue;
+    sources_.erase(sources_.begin() + local);
+    tunnels_.set_sources(sources_);
+  }
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();
   const bool by_listed = hops > 0 && guide && tunnels_.is_listed(*guide);
   const bool served = follows_ ? client.status() == client::Status::fresh : hops.has_value();
-  return tunnels_.advance(!hops ? Way::none : by_listed ? Way::listed : Way::other, served, now);
+  const bool stale = follows_ && client.status() == client::Status::stale;
+  const Way way = supply_.judge({.answers = !hops       ? Way::none
+                                            : by_listed ? Way::listed
+                                                        : Way::other,
+                                 .in_want = stale || client.is_in_want(now),
+                                 .complete = client.complete_work(),
+                                 .bytes = client.counters().data_bytes,
+                                 .listed_bytes = tunnels_.listed_bulk()},
+                                now);
+  return tunnels_.advance(way, served && way >= Way::listed, guide, now);
 }
 
 }  // namespace tessera::runner

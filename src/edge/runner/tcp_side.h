@@ -1,8 +1,10 @@
 // Joins TCP to a client: its tunnels, and the port at which it serves.
 #pragma once
 
+#include "client/hidden/joined_client.h"
 #include "runner/runner.h"
 #include "tcp/port.h"
+#include "tcp/supply.h"
 #include "tcp/tunnels.h"
 
 namespace tessera::runner {
@@ -21,8 +23,8 @@ class TcpSide {
   void describe(Snapshot& snapshot) const;
 
   void watch(tcp::Polled& polled);
-  // Returns the stand-ins of new connections.
-  std::vector<wire::Endpoint> receive(const tcp::Polled& polled, const tcp::Take& take);
+  // It tells the client of connections that begin and end.
+  void receive(const tcp::Polled& polled, const tcp::Take& take, client::JoinedClient& client);
   // False if the path is UDP's.
   bool send_train(const wire::Path& path, ByteView train, size_t stride);
   // Writes what waits, and dials. Call it again by the time that it returns, and within a second.
@@ -34,6 +36,9 @@ class TcpSide {
   bool has_named_;
   bool has_listed_ = false;
   std::optional<wire::HostPort> proxy_;
+  std::vector<wire::Endpoint> sources_;
+  bool shows_one_;  // of its two wildcards, once the client has chosen
+  tcp::Supply supply_;
   tcp::Tunnels tunnels_;
   std::optional<tcp::Port> port_;
 };

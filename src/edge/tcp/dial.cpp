@@ -1,10 +1,12 @@
 #include "tcp/dial.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <mutex>
 #include <thread>
 
@@ -15,42 +17,80 @@
 namespace tessera::tcp {
 namespace {
 
-// For each address. The kernel sends its third SYN after 3 s.
-constexpr timeval kConnectTime{.tv_sec = 4};
+// For the last pair of addresses. The kernel sends its third SYN after 3 s.
+constexpr Duration kConnectTime = 4s;
+// Between two of them, as in RFC 8305.
+constexpr Duration kHeadStart = 250ms;
 // Tor may need this long to reach an onion service.
 constexpr timeval kProxyTime{.tv_sec = 30};
 
-// What a socket's timeouts give.
-bool timed_out(int error) { return error == EINPROGRESS || error == EAGAIN; }
+// A socket's timeouts give EAGAIN.
 std::string cause_of(int error) {
-  return std::generic_category().message(timed_out(error) ? ETIMEDOUT : error);
+  return std::generic_category().message(error == EAGAIN ? ETIMEDOUT : error);
 }
 
-Descriptor connect_to(const wire::HostPort& where, std::span<const wire::Endpoint> from) {
+struct Ends {
+  wire::Endpoint local;
+  wire::Endpoint remote;
+};
+
+std::vector<Ends> ends_for(const wire::HostPort& where, std::span<const wire::Endpoint> from) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   const std::string port = std::to_string(where.port);
   if (const int error = getaddrinfo(where.host.c_str(), port.c_str(), &hints, &found))
     throw std::runtime_error(gai_strerror(error));
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
-  std::string cause = "it has no address of a family that the client is bound to";
+  std::vector<Ends> all;
   for (; found != nullptr; found = found->ai_next) {
-    const auto source = std::ranges::find(from, found->ai_family == AF_INET, wire::is_ipv4);
-    if (source == from.end()) continue;
-    wire::Endpoint any_port = *source;
-    any_port.port = 0;
-    const auto local = net::SocketAddress::of(any_port);
-    Descriptor socket(::socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    const int fd = socket.get();
-    if (fd >= 0 && setsockopt(fd, SOL_SOCKET, SO_SNDTIMEO, &kConnectTime, sizeof(timeval)) == 0 &&
-        setsockopt(fd, SOL_SOCKET, SO_RCVTIMEO, &kProxyTime, sizeof(timeval)) == 0 &&
-        bind(fd, &local.any, local.size()) == 0 &&
-        connect(fd, found->ai_addr, found->ai_addrlen) == 0) {
-      return socket;
+    net::SocketAddress remote{};
+    std::memcpy(&remote, found->ai_addr, found->ai_addrlen);
+    for (wire::Endpoint local : from) {
+      local.port = 0;
+      if (is_ipv4(local) == is_ipv4(remote.endpoint())) all.push_back({local, remote.endpoint()});
     }
-    cause = cause_of(errno);
   }
-  throw std::runtime_error(cause);
+  if (all.empty())
+    throw std::runtime_error("it has no address of a family that the client is bound to");
+  return all;
+}
+
+Descriptor connect_to(const wire::HostPort& where, std::span<const wire::Endpoint> from,
+                      size_t turn) {
+  const std::vector<Ends> all = ends_for(where, from);
+  std::vector<Descriptor> sockets;
+  Polled polled;  // by socket. One that has failed is not watched.
+  int error = 0;
+  for (Instant until = kLongAgo;;) {
+    const Instant now = monotonic_now();
+    const bool waits = std::ranges::any_of(polled, [](const pollfd& each) { return each.fd >= 0; });
+    if (!waits || now >= until) {
+      if (sockets.size() == all.size())
+        throw std::runtime_error(cause_of(waits ? ETIMEDOUT : error));
+      const Ends& ends = all[(turn + sockets.size()) % all.size()];
+      const auto local = net::SocketAddress::of(ends.local);
+      const auto remote = net::SocketAddress::of(ends.remote);
+      const int fd = sockets
+                         .emplace_back(socket(remote.any.sa_family,
+                                              SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0))
+                         .get();
+      const bool begun = fd >= 0 && bind(fd, &local.any, local.size()) == 0 &&
+                         (connect(fd, &remote.any, remote.size()) == 0 || errno == EINPROGRESS);
+      if (!begun) error = errno;
+      polled.push_back({begun ? fd : -1, POLLOUT});
+      until = now + (sockets.size() < all.size() ? kHeadStart : kConnectTime);
+      continue;
+    }
+    if (poll(polled.data(), polled.size(), static_cast<int>((until - now) / 1ms) + 1) <= 0)
+      continue;
+    for (size_t index = 0; index < polled.size(); ++index) {
+      if (polled[index].revents == 0) continue;
+      socklen_t size = sizeof error;
+      if (getsockopt(polled[index].fd, SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
+      if (error == 0) return std::move(sockets[index]);
+      polled[index].fd = -1;
+    }
+  }
 }
 
 Descriptor connect_by(const Proxy& proxy, const wire::HostPort& server) {
@@ -60,10 +100,13 @@ Descriptor connect_by(const Proxy& proxy, const wire::HostPort& server) {
   Descriptor socket;
   try {
     const std::array anywhere{wire::parse_endpoint("0.0.0.0").value(), wire::Endpoint{}};
-    socket = connect_to(proxy.address, anywhere);
+    socket = connect_to(proxy.address, anywhere, 0);
   } catch (const std::runtime_error& error) {
     throw failure(error.what());
   }
+  if (fcntl(socket.get(), F_SETFL, 0) != 0 ||
+      setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &kProxyTime, sizeof(timeval)) != 0)
+    throw failure(cause_of(errno));
   ask_proxy(proxy, server, [&](ByteView request, size_t size) {
     if (send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL) < 0)
       throw failure(cause_of(errno));
@@ -91,14 +134,16 @@ struct Dial::Shared {
 };
 
 Dial::Dial(const wire::HostPort& server, const std::optional<Proxy>& proxy,
-           const std::vector<wire::Endpoint>& from)
+           const std::vector<wire::Endpoint>& from, size_t turn)
     : shared_(std::make_shared<Shared>()) {
-  const auto work = [shared = shared_, server, proxy, from] {
+  const auto work = [shared = shared_, server, proxy, from, turn] {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, nullptr);
     try {
-      shared->end({proxy ? connect_by(*proxy, server) : connect_to(server, from)});
+      Descriptor socket = proxy ? connect_by(*proxy, server) : connect_to(server, from, turn);
+      const bool by_ipv4 = is_ipv4(net::local_address(socket.get()));
+      shared->end({std::move(socket), by_ipv4});
     } catch (const std::exception& error) {
       shared->end({.failure = error.what()});
     }

@@ -11,13 +11,14 @@ class Dial {
  public:
   struct Outcome {
     Descriptor socket;
+    bool by_ipv4 = true;
     std::string failure;  // empty if it is connected
   };
 
-  // Without a proxy, it uses only addresses of the server for whose family `from` has one, and
-  // connects from the first such.
+  // Without a proxy, each pair of one of the server's addresses and one of `from` in that family
+  // begins a moment after the last, and the first to connect is taken. `turn` says which is first.
   Dial(const wire::HostPort& server, const std::optional<Proxy>& proxy,
-       const std::vector<wire::Endpoint>& from);
+       const std::vector<wire::Endpoint>& from, size_t turn = 0);
 
   // The wait ends when there is an outcome.
   void watch(Polled& polled) const;

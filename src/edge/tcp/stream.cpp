@@ -22,6 +22,8 @@ constexpr Duration kRequestsFollowFor = 500ms;
 constexpr size_t kConfirmAtOnce = Stream::kLeastWindow / 3;
 constexpr Duration kConfirmWithin = Stream::kPatience / 4;
 
+}  // namespace
+
 bool is_bulk(ByteView datagram) {
   using enum wire::Type;
   const wire::Type type = wire::type_of(datagram).value_or(data);
@@ -29,8 +31,6 @@ bool is_bulk(ByteView datagram) {
   return unsealed ? type != greet && type != greeting
                   : type == upload || type == carried_upload || type == headers;
 }
-
-}  // namespace
 
 Stream::Stream(Instant now, bool by_proxy)
     : by_proxy_(by_proxy),

@@ -27,6 +27,8 @@
 
 namespace tessera::tcp {
 
+bool is_bulk(ByteView datagram);
+
 class Stream {
  public:
   static constexpr std::string_view kOpening = "tessera\1";
@@ -56,6 +58,8 @@ class Stream {
 
   // The other end's opening has come.
   bool is_open() const { return open_; }
+  // Since when it has owed a confirmation, and sent nothing. kNever if it owes none.
+  Instant silent_since() const { return unconfirmed_ > 0 ? std::max(progress_, heard_) : kNever; }
   size_t bulk_bytes() const { return bulk_.bytes + history_.bytes; }
   // How long its bulk would take at the present rate, in seconds.
   double backlog(Instant now) const { return static_cast<double>(bulk_bytes()) / window(now); }

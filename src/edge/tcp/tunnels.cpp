@@ -13,15 +13,16 @@ constexpr size_t kMostDoublings = 5;
 // A proxy's third SYN leaves after 3 s, and its next may be 4 s later. With 30 s for each answer, a
 // tunnel has about eight attempts at once.
 constexpr Duration kFurtherAttempt = 4s;
+// A client with no way greets a server within 2 s of any question, and that is answered at once.
+constexpr Duration kSilence = 2500ms;
 // At once, from one connection.
 constexpr size_t kMostReads = 32;
 
 }  // namespace
 
-Tunnels::Tunnels(const Options& options, std::vector<wire::Endpoint> from, Instant now)
+Tunnels::Tunnels(const Options& options, Instant now)
     : proxy_(options.proxy),
-      from_(std::move(from)),
-      tunnels_(Fallback::kServers),
+      tunnels_(Fallback::kPlaces),
       fallback_(std::random_device()(), options.proxy && options.named.empty(), now) {
   for (const wire::HostPort& server : options.named) {
     if (std::ranges::count(tunnels_, std::optional(server), &Tunnel::server) == 0)
@@ -32,13 +33,13 @@ Tunnels::Tunnels(const Options& options, std::vector<wire::Endpoint> from, Insta
 
 void Tunnels::set_listed(std::span<const wire::HostPort> listed) {
   fallback_.set_listed(listed);
-  for (size_t place = 0; place < Fallback::kServers; ++place)
+  for (size_t place = 0; place < Fallback::kPlaces; ++place)
     tunnels_[place].servers = std::max<size_t>(listed.size() / Fallback::kServers, 1);
 }
 
 bool Tunnels::is_listed(const wire::Endpoint& stand_in) const {
   return std::ranges::find(tunnels_, stand_in, &Tunnel::stand_in) <
-         tunnels_.begin() + Fallback::kServers;
+         tunnels_.begin() + Fallback::kPlaces;
 }
 
 std::vector<TunnelView> Tunnels::views() const {
@@ -52,11 +53,10 @@ std::vector<TunnelView> Tunnels::views() const {
 }
 
 std::optional<Dial::Outcome> Tunnels::Tunnel::take_outcome() {
-  for (Dial& dial : dials) {
-    std::optional<Dial::Outcome> outcome = dial.take_outcome();
-    if (!outcome) continue;
-    dials.clear();
-    return outcome;
+  for (auto dial = dials.begin(); dial != dials.end();) {
+    std::optional<Dial::Outcome> outcome = dial->take_outcome();
+    dial = outcome ? dials.erase(dial) : std::next(dial);
+    if (outcome && (outcome->failure.empty() || dial == dials.begin())) return outcome;
   }
   return std::nullopt;
 }
@@ -91,27 +91,40 @@ void Tunnels::watch(Polled& polled) {
   }
 }
 
-std::vector<wire::Endpoint> Tunnels::receive(const Polled& polled, Instant now, const Take& take) {
-  std::vector<wire::Endpoint> connected;
+std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now, const Take& take) {
+  const Take count_and_take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+    if (is_bulk(datagram) && is_listed(path.remote)) listed_bulk_ += datagram.size();
+    take(path, datagram, arrived);
+  };
+  std::vector<Change> changes;
   for (Tunnel& tunnel : tunnels_) {
-    if (auto outcome = tunnel.take_outcome()) {
-      if (!outcome->failure.empty()) {
-        tunnel.fail(outcome->failure, now);
-        continue;
-      }
+    std::optional<Dial::Outcome> outcome = tunnel.take_outcome();
+    if (outcome && outcome->failure.empty()) {
+      tunnel.dials.clear();
       ++tunnel.stand_in.port;
       tunnel.connection.emplace(std::move(outcome->socket),
                                 wire::Path{tunnel.stand_in, 0, wire::kByStream}, now,
                                 proxy_.has_value());
+      tunnel.by_ipv4 = outcome->by_ipv4;
+      tunnel.told = false;
       tunnel.record = {.connected = now};
-      connected.push_back(tunnel.stand_in);
+    } else if (outcome && tunnel.connection) {
+      tunnel.dial_at = now + kSilence;
+    } else if (outcome) {
+      tunnel.fail(outcome->failure, now);
     }
+    if (tunnel.connection && !proxy_ &&
+        std::ranges::count(from_, tunnel.by_ipv4, wire::is_ipv4) == 0)
+      tunnel.fail("a pool shows listed servers only one of its addresses", now);
+    if (std::exchange(tunnel.told, tunnel.connection.has_value()) != tunnel.connection.has_value())
+      changes.push_back({tunnel.stand_in, !tunnel.told, tunnel.by_ipv4});
     if (!tunnel.connection || !tunnel.server) continue;
     Connection& connection = *tunnel.connection;
     const bool was_open = connection.stream().is_open();
     for (size_t reads = 0; reads < kMostReads; ++reads) {
-      const size_t bytes = connection.receive(polled, now, take);
+      const size_t bytes = connection.receive(polled, now, count_and_take);
       tunnel.record.bytes += bytes;
+      if (bytes > 0) tunnel.dials.clear();
       if (bytes < Connection::kReadBytes) break;
     }
     if (!connection.failure().empty()) {
@@ -122,7 +135,7 @@ std::vector<wire::Endpoint> Tunnels::receive(const Polled& polled, Instant now, 
       tunnel.failure.clear();
     }
   }
-  return connected;
+  return changes;
 }
 
 void Tunnels::send_train(const wire::Endpoint& stand_in, ByteView train, size_t stride) {
@@ -130,6 +143,7 @@ void Tunnels::send_train(const wire::Endpoint& stand_in, ByteView train, size_t 
     if (tunnel.stand_in != stand_in || !tunnel.connection) continue;
     tunnel.connection->stream().send_train(train, stride);
     tunnel.record.bytes += train.size();
+    if (is_bulk(train) && is_listed(stand_in)) listed_bulk_ += train.size();
   }
 }
 
@@ -141,19 +155,30 @@ void Tunnels::flush(Instant now) {
   }
 }
 
-Instant Tunnels::advance(Fallback::Way way, bool fresh, Instant now) {
-  std::array<Fallback::Record, Fallback::kServers> records;
-  for (size_t place = 0; place < records.size(); ++place) records[place] = tunnels_[place].record;
+Instant Tunnels::advance(Fallback::Way way, bool fresh, const std::optional<wire::Endpoint>& guide,
+                         Instant now) {
+  std::array<Fallback::Record, Fallback::kPlaces> records;
+  for (size_t place = 0; place < records.size(); ++place) {
+    records[place] = tunnels_[place].record;
+    records[place].guides = tunnels_[place].connection && guide == tunnels_[place].stand_in;
+  }
   Instant next = fallback_.update(way, fresh, records, now);
   for (size_t place = 0; place < records.size(); ++place)
     tunnels_[place].turn_to(fallback_.choice()[place]);
   for (Tunnel& tunnel : tunnels_) {
-    if (!tunnel.server || tunnel.connection) continue;
-    if (now >= tunnel.next_dial()) {
-      tunnel.dials.emplace_back(*tunnel.server, proxy_, from_);
+    if (!tunnel.server) continue;
+    Instant earliest = kLongAgo;
+    if (tunnel.connection) {
+      const Stream& stream = tunnel.connection->stream();
+      if (way != Fallback::Way::none || !stream.is_open() || stream.silent_since() == kNever)
+        continue;
+      earliest = stream.silent_since() + kSilence;
+    }
+    if (now >= std::max(earliest, tunnel.next_dial())) {
+      tunnel.dials.emplace_back(*tunnel.server, proxy_, from_, tunnel.stand_in.port);
       tunnel.further_dial_at = proxy_ ? now + kFurtherAttempt : kNever;
     }
-    next = std::min(next, tunnel.next_dial());
+    next = std::min(next, std::max(earliest, tunnel.next_dial()));
   }
   return next;
 }

@@ -6,7 +6,11 @@
 // tunnel's last.
 //
 // A proxy may need half a minute for one attempt, and asks a silent server ever more rarely. So
-// further attempts begin meanwhile, and the first to end decides.
+// further attempts begin meanwhile. The first to connect is taken, and only the oldest can fail the
+// tunnel, since a proxy may refuse the others for their number.
+//
+// A connection whose line or address has gone says nothing. So one that falls silent while the
+// client has no way is dialled again, with another line first, and yields if that is the quicker.
 #pragma once
 
 #include <set>
@@ -18,21 +22,32 @@ namespace tessera::tcp {
 
 class Tunnels {
  public:
-  // `from` is as for a Dial. It knows no listed server until set_listed().
-  Tunnels(const Options& options, std::vector<wire::Endpoint> from, Instant now);
+  // What has become of a connection.
+  struct Change {
+    wire::Endpoint stand_in;
+    bool ended = false;
+    bool by_ipv4 = true;
+  };
 
+  // It knows no listed server until set_listed(), and no address of its own until set_sources().
+  Tunnels(const Options& options, Instant now);
+
+  // As for a Dial. Connections of a family that is no longer among them end.
+  void set_sources(std::vector<wire::Endpoint> from) { from_ = std::move(from); }
   void set_listed(std::span<const wire::HostPort> listed);
   bool is_listed(const wire::Endpoint& stand_in) const;
   std::vector<TunnelView> views() const;
+  // The bytes of bulk that listed servers have carried, in both directions.
+  uint64_t listed_bulk() const { return listed_bulk_; }
 
   void watch(Polled& polled);
-  // Returns the stand-ins of connections that are new.
-  std::vector<wire::Endpoint> receive(const Polled& polled, Instant now, const Take& take);
+  std::vector<Change> receive(const Polled& polled, Instant now, const Take& take);
   void send_train(const wire::Endpoint& stand_in, ByteView train, size_t stride);
   // Call it at least once a second.
   void flush(Instant now);
   // Chooses and dials. Returns when it must be called again.
-  Instant advance(Fallback::Way way, bool fresh, Instant now);
+  Instant advance(Fallback::Way way, bool fresh, const std::optional<wire::Endpoint>& guide,
+                  Instant now);
 
  private:
   struct Tunnel {
@@ -40,6 +55,8 @@ class Tunnels {
     wire::Endpoint stand_in{};
     std::vector<Dial> dials;
     std::optional<Connection> connection;
+    bool by_ipv4 = true;
+    bool told = false;  // The client takes `stand_in` for connected.
     Fallback::Record record;
     std::string failure;
     size_t servers = 1;  // that it goes round
@@ -57,8 +74,9 @@ class Tunnels {
 
   std::optional<Proxy> proxy_;
   std::vector<wire::Endpoint> from_;
-  std::deque<Tunnel> tunnels_;  // The first Fallback::kServers are for listed servers.
+  std::deque<Tunnel> tunnels_;  // The first Fallback::kPlaces are for listed servers.
   Fallback fallback_;
+  uint64_t listed_bulk_ = 0;
 };
 
 }  // namespace tessera::tcp

@@ -34,5 +34,21 @@ TEST_F(ByStream, ATunnelsNewConnectionTakesThePlaceOfItsLast) {
               testing::ElementsAre(upstream_address, wire::stand_in(0, 2), wire::stand_in(1, 1)));
 }
 
+TEST_F(ByStream, TunnelsNeedNoneOfThePlacesOfNamedNeighbours) {
+  client::Client& client = node.value();
+  for (wire::Endpoint named = at("100.1.1.1:1"); named.port <= 20; ++named.port)
+    client.add_neighbour(named, now);
+  ASSERT_EQ(client.neighbours().size(), 16);
+  client.add_neighbour(wire::stand_in(0, 1), now);
+  EXPECT_EQ(client.neighbours().back().address, wire::stand_in(0, 1));
+}
+
+TEST_F(ByStream, NothingIsSentToAConnectionThatHasEnded) {
+  node.value().add_neighbour(wire::stand_in(0, 1), now);
+  EXPECT_GT(bytes_to(wire::stand_in(0, 1), run_for(1s)), 0);
+  node.value().end_stand_in(wire::stand_in(0, 1));
+  EXPECT_EQ(bytes_to(wire::stand_in(0, 1), run_for(10s)), 0);
+}
+
 }  // namespace
 }  // namespace tessera::neighbours

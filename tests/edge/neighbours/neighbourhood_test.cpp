@@ -15,6 +15,7 @@ struct NoClient : Host, transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MOCK_METHOD(wire::Ways, ways, (), (const, override));
   MOCK_METHOD(std::vector<wire::Path>, neighbour_paths, (), (const, override));
   MOCK_METHOD(Instant, direct_until, (), (const, override));
+  MOCK_METHOD(bool, is_in_want, (Instant), (const, override));
   MOCK_METHOD(bool, upload_stalled, (Instant), (const, override));
   MOCK_METHOD(const ledger::Entry&, tip, (), (const, override));
   MOCK_METHOD(const wire::Certificate&, certificate, (), (const, override));
@@ -27,7 +28,7 @@ struct NoClient : Host, transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MOCK_METHOD(void, carry, (const transfer::PreparedBlockPtr&, BranchPtr, Instant), (override));
   MOCK_METHOD(void, stop_carrying, (const ledger::Hash&), (override));
   MOCK_METHOD(bool, has_handed_on, (const ledger::Hash&), (const, override));
-  MOCK_METHOD(void, reach_back, (), (override));
+  MOCK_METHOD(void, reach_back, (std::optional<ledger::Height>), (override));
   MOCK_METHOD(void, on_download_ended, (const transfer::Fetcher::Job&, Instant), (override));
   MOCK_METHOD(bool, wants, (const ledger::Entry&), (const, override));
 };

@@ -28,7 +28,7 @@ class Fallbacks : public testing::Test {
   const Fallback::Choice nothing;
   Instant now{1h};
   Fallback fallback{1, false, now};
-  std::array<Fallback::Record, Fallback::kServers> records;
+  std::array<Fallback::Record, Fallback::kPlaces> records;
 };
 
 TEST_F(Fallbacks, ItTurnsOnlyWithoutAWayAndBackOnlyForASteadyOne) {
@@ -45,10 +45,44 @@ TEST_F(Fallbacks, ServersThatLeadNowhereAllHaveTheirTurn) {
   std::set<std::string> tried;
   engage();
   for (int trial = 0; trial < 3; ++trial) {
-    for (const auto& each : after(Fallback::kTrial, Way::none, false))
-      tried.insert(each.value().host);
+    for (const auto& each : after(Fallback::kTrial, Way::none, false)) {
+      if (each) tried.insert(each->host);
+    }
   }
   EXPECT_EQ(tried.size(), listed.size());
+}
+
+TEST_F(Fallbacks, SoDoThoseOfALongList) {
+  std::vector<wire::HostPort> many(3 * Fallback::kPlaces);
+  for (uint16_t port = 0; wire::HostPort & each : many) each = {"a", ++port};
+  fallback.set_listed(many);
+  std::set<uint16_t> tried;
+  engage();
+  for (int trial = 0; trial < 5; ++trial) {
+    for (const auto& each : after(Fallback::kTrial, Way::none, false)) {
+      if (each) tried.insert(each->port);
+    }
+  }
+  EXPECT_EQ(tried.size(), many.size());
+}
+
+TEST_F(Fallbacks, SilentOnesHoldUpNoOtherAndOnlyTheBestStay) {
+  after(Fallback::kGrace, Way::none, false);
+  after(Fallback::kWidening, Way::none, false);
+  const Fallback::Choice wide = after(Fallback::kWidening, Way::none, false);
+  EXPECT_THAT(wide, testing::IsSupersetOf(listed));
+  records[2] = {.connected = now, .bytes = 500};
+  records[3] = {.connected = now, .bytes = 100, .guides = true};
+  records[4] = {.connected = now, .bytes = 9000};
+  EXPECT_EQ(after(Fallback::kTrial / 2, Way::listed, true),
+            (Fallback::Choice{std::nullopt, std::nullopt, std::nullopt, wide[3], wide[4]}));
+}
+
+TEST_F(Fallbacks, ASlowWayGetsTheHelpOfTwo) {
+  after(0s, Way::slow, true);
+  const Fallback::Choice choice = after(1h, Way::slow, true);
+  EXPECT_EQ(std::ranges::count(choice, true, &Fallback::Choice::value_type::has_value),
+            Fallback::kServers);
 }
 
 TEST_F(Fallbacks, AClientThatCatchesUpKeepsItsSupplier) {

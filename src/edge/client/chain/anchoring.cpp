@@ -165,10 +165,10 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   const Height root = tree_.root()->height;
   const Height tip = progress_.tip().height;
   const Height kept = options_.kept_heights > 0 ? options_.kept_heights : kWeekOfHeights;
-  const Height for_others = tip - std::min(tip, kept);
-  others_want_ &= for_others < root;
-  const Height wanted =
-      wants_all_ ? 0 : progress_.wanted_root().value_or(others_want_ ? for_others : root);
+  const Height for_others =
+      others_want_ ? std::min({*others_want_, tip - std::min(tip, kept), root}) : root;
+  if (for_others == root) others_want_.reset();
+  const Height wanted = wants_all_ ? 0 : progress_.wanted_root().value_or(for_others);
   const bool has_gaps = !progress_.record().values().gaps.empty();
   if (!has_gaps) claims_.clear();
   if (wanted < root || surveys_ || has_gaps) older_.survey(now);
@@ -177,7 +177,8 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   if (outcome.found) {
     replace(transfer::graft(std::move(*outcome.found), tree_), now);
   } else if (outcome.exhausted) {
-    wants_all_ = others_want_ = false;
+    wants_all_ = false;
+    others_want_.reset();
     progress_.on_no_older_headers();
   }
   return outcome.next;

@@ -45,8 +45,11 @@ class Anchoring {
   void review(uint64_t turn, Instant now);
 
   void reach_back() { wants_all_ = true; }
-  // A neighbour needs headers below the root. Those of the last week are read, at one go.
-  void reach_back_for_others() { others_want_ = true; }
+  // A neighbour needs headers below the root. Those above this height are read at one go, and those
+  // of the last week in any case.
+  void reach_back_for_others(ledger::Height height) {
+    others_want_ = std::min(others_want_.value_or(height), height);
+  }
   std::optional<ledger::Height> lowest_block() {
     surveys_ = true;
     return older_.lowest_block();
@@ -94,7 +97,7 @@ class Anchoring {
   transfer::HolderId reader_ = 0;  // It has the long reads' turn, or else the next that wants it.
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   bool wants_all_ = false;
-  bool others_want_ = false;
+  std::optional<ledger::Height> others_want_;
   bool surveys_ = false;
   bool replaced_ = false;  // in this advance()
 };
