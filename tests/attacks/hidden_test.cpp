@@ -298,6 +298,99 @@ TEST_F(Hidden, ABlockWhoseOnlyHolderDiedLeavesAgainAlthoughARivalHasWon) {
   EXPECT_TRUE(world.run_until([&] { return world.relay(1).holds(lost); }, 12s));
 }
 
+// No deadline holds for an early block, nor by a hidden address for another's. The checker does not
+// know those, so here it may miss them, and nothing else.
+class HiddenAndNotOwed : public Hidden {
+ protected:
+  void submit_unowed(const Block& block, const client::SubmitOptions& options = {}) {
+    hider.submit(block, options);
+    about_unowed.push_back(testing::HasSubstr(brief(block.hash)));
+  }
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_THAT(violation.what, testing::AnyOfArray(about_unowed));
+  }
+
+  std::vector<testing::Matcher<std::string>> about_unowed;
+};
+
+// It is dated so many hours ahead. With 0, nobody has its parent.
+class HiddenUnsavable : public HiddenAndNotOwed, public testing::WithParamInterface<int> {
+ protected:
+  const Block& unsavable() {
+    if (GetParam() == 0) return mine_on(mine());
+    return mine({.bytes = 1000, .time = block_time(world.now() + GetParam() * 1h)});
+  }
+};
+
+TEST_P(HiddenUnsavable, ExposesOnlyTheFirstAddress) {
+  const auto cut = hijack();
+  submit_unowed(unsavable());
+  world.run_for(30s);
+  EXPECT_EQ(line(1).blocks_sent(), 0);
+}
+
+TEST_P(HiddenUnsavable, AlsoIfThatHasOnlyNeighbours) {
+  const auto cut = hijack();
+  const auto no_relay = separate(lines(), relays());
+  world.run_for(8s);
+  submit_unowed(unsavable());
+  world.run_for(30s);
+  EXPECT_EQ(line(1).blocks_sent(), 0);
+}
+
+TEST_P(HiddenUnsavable, AndNoneIfThePublicAddressHasAsGoodAWay) {
+  const auto no_relay = separate(only(hider.host()) | lines(), relays());
+  world.run_for(8s);
+  submit_unowed(unsavable());
+  world.run_for(30s);
+  EXPECT_EQ(exposed(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(HoursAhead, HiddenUnsavable, testing::Values(0, 3, 5));
+
+TEST_F(Hidden, ABlockThatOneRelayServesBackAndKeepsFromTheMeshLeavesAfterARival) {
+  for (const HiddenLine& each : hider.hidden) world.network.link(0, each.host()).delay = 1ms;
+  world.run_for(15s);
+  const auto split = separate(only(0), ~(only(0) | only(hider.host()) | lines()));
+  const auto one_relay = separate(only(hider.host()), others() & ~only(0));
+  const auto deaf = apply({cut(others(), only(hider.host()))});
+  const Block& block = mine();
+  hider.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return hider.holds(block); }, 1s));
+  pool.submit(mine({.parent = block.header.parent, .bytes = 1000, .variant = 1}));
+  EXPECT_TRUE(world.run_until([&] { return world.relay(1).holds(block); }, 10s));
+  EXPECT_EQ(exposed(), 1);
+}
+
+TEST_F(HiddenAndNotOwed, AnothersBlockLeavesOnlyOnceThePoolHasBuiltOnIt) {
+  const auto cut = hijack();
+  const Block& first = mine();
+  const Block& second = mine_on(first);
+  submit_unowed(first, {.foreign = true});
+  submit_unowed(second, {.foreign = true});
+  world.run_for(20s);
+  EXPECT_EQ(exposed(), 0);
+  EXPECT_TRUE(saves(mine_on(second), 2s));
+  EXPECT_EQ(line(1).blocks_sent(), 0);
+}
+
+TEST_F(Hidden, ItFetchesNoForecastsIfThePoolWantsNone) {
+  ClientHost& frugal = world.add_client({.pool_key = 2, .forecasts = false, .hidden_addresses = 1});
+  Hosts askers;
+  const auto note = [&](HostId host) -> Tap {
+    return {only(host), relays(), Harm::none, [&askers, host](Packet& packet) {
+              if (wire::type_of(packet.bytes) == wire::Type::forecast) askers.set(host);
+              return true;
+            }};
+  };
+  const auto taps = apply({note(frugal.hidden[0].host()), note(line().host())});
+  hider.stop();
+  world.start_all();
+  world.run_for(10s);
+  EXPECT_EQ(askers, only(line().host()));
+}
+
 TEST_F(Hidden, APathThatDropsOnlyBlocksCannotLoseOne) {
   const auto choked = apply({block_bodies(only(hider.host()), others())});
   EXPECT_TRUE(saves(mine(), 8s));

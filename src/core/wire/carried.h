@@ -51,6 +51,8 @@ struct Rejection {
 // Likewise: "I have all of this block, and my validator judges it only if its branch overtakes".
 struct Withholding {
   static constexpr uint8_t kKind = 8;
+  // In place of a size: "I have all of it, and it waits for its parent, its time or my validator".
+  static constexpr uint32_t kWaits = 0;
   RelayId relay = 0;
   ledger::Hash block{};
   uint64_t nonce = 0;

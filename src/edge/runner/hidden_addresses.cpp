@@ -1,5 +1,8 @@
 #include "runner/hidden_addresses.h"
 
+#include <fstream>
+#include <future>
+
 #include "base/error.h"
 #include "base/files.h"
 #include "base/log.h"
@@ -10,6 +13,8 @@ namespace {
 
 // It holds the number of blocks that have left from the address.
 constexpr std::string_view kExposedFile = "exposed";
+// The first block waits for that file, but a stalled disk must not cost it the race.
+constexpr Duration kWaitForDisk = 250ms;
 
 std::filesystem::path directory_of(const Options& options, const wire::Endpoint& local) {
   const std::string text = to_string(local);
@@ -106,13 +111,20 @@ client::HiddenAddress HiddenState::address() {
 void HiddenState::on_exposed() {
   ++blocks_sent_;
   if (!state_) return;
-  writer_.later([file = exposed_file_, text = fmt::format("{}\n", blocks_sent_)] {
+  const auto written = std::make_shared<std::promise<void>>();
+  const std::future<void> on_disk = written->get_future();
+  writer_.later([file = exposed_file_, text = fmt::format("{}\n", blocks_sent_), written] {
     try {
       write_file(file, bytes_of_text(text), 0600);
     } catch (const std::exception& error) {
       log_line("warning: a restart will forget that the address is exposed: {}", error.what());
     }
+    written->set_value();
   });
+  if (blocks_sent_ > 1) return;
+  std::ofstream(exposed_file_).close();  // This outlasts a kill, however long a sync takes.
+  writer_.flush(monotonic_now());
+  on_disk.wait_for(kWaitForDisk);
 }
 
 void HiddenState::keep_house() {

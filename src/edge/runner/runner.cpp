@@ -453,6 +453,7 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
                                      takes_over};
   impl_->apart().keep_off_my_core();  // The caller may go on to give the block to its node.
   impl_->post([impl = impl_.get(), lane, submission = std::move(submission)] {
+    if (!submission.options.foreign) impl->client().claim(submission.block->hash());
     impl->submissions().push(lane, submission);
   });
 }

@@ -66,7 +66,13 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, 
   Open& open = open_.back();
   open.came = came;
   open.is_new = is_new;
+  open.options.foreign &= !has(claimed_, open.block->hash());
   branches_.add(*open.block, open.options.branch);
+}
+
+void Handover::claim(const ledger::Hash& block) {
+  claimed_.push_back(block);
+  for (Open& open : open_) open.options.foreign &= open.block->hash() != block;
 }
 
 // They cannot be saved sooner than it, and the ways that they have been given are at work.
@@ -194,33 +200,23 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
 
 // A relay that is gone never takes back its last word. Neighbours do not say which relays they
 // reach, so by way of them a word counts until the others have spoken long after it.
-std::vector<const wire::Holdings*> Handover::held_in_reach(size_t index, const Client& client,
-                                                           Instant now) const {
+Handover::Held Handover::held_in_reach(size_t index, const Client& client, Instant now) const {
   Instant latest = kLongAgo;
   for (const auto& [from, heard] : heard_) {
     if (from.first == index) latest = std::max(latest, heard.at);
   }
   const bool direct = client.route() == Route::relay;
-  std::vector<const wire::Holdings*> held;
+  Held held;
   for (const RelayView& relay : client.relays(now)) {
     const auto found = heard_.find({index, relay.id});
     if (found == heard_.end()) continue;
     if (relay.advertising || (!direct && found->second.at + kPatience >= latest))
-      held.push_back(&found->second.word.holdings);
+      held[relay.id] = &found->second.word.holdings;
   }
   return held;
 }
 
 void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) const {
-  std::optional<bool> on_no_branch;
-  for (size_t index = 0; index < ways.size(); ++index) {
-    if (!ways[index].works) continue;
-    const Client& client = *ways[index].client;
-    for (const wire::Holdings* holdings : held_in_reach(index, client, now)) {
-      on_no_branch = on_no_branch.value_or(true) &&
-                     surely_lacks(*holdings, open.block->hash(), client.headers());
-    }
-  }
   std::optional<ledger::Work> its;
   std::optional<ledger::Work> theirs;
   for (const Way& way : ways) {
@@ -228,16 +224,33 @@ void Handover::note_lack(Open& open, std::span<const Way> ways, Instant now) con
       its = entry->work;
     if (way.works) theirs = std::max(theirs, std::optional(way.client->relays_work()));
   }
-  const bool lacked = its > theirs || on_no_branch.value_or(false);
+  std::set<wire::RelayId> may_hold;
+  std::optional<ledger::Work> lackers;  // the most work of those that surely lack it
+  for (size_t index = 0; index < ways.size(); ++index) {
+    if (!ways[index].works) continue;
+    const Client& client = *ways[index].client;
+    for (const auto& [relay, holdings] : held_in_reach(index, client, now)) {
+      if (surely_lacks(*holdings, open.block->hash(), client.headers())) {
+        lackers = std::max(lackers, std::optional(holdings->work));
+      } else {
+        may_hold.insert(relay);
+      }
+    }
+  }
+  const bool is_at_one = may_hold.size() == 1 && open.announcers.size() < 2 && lackers >= its;
+  const bool lacked = its > theirs || (lackers && (may_hold.empty() || is_at_one));
   if (theirs) open.lacked_since = lacked ? std::min(open.lacked_since, now) : kNever;
 }
 
-// By their last word to the public address.
+// By their last word to any address.
 std::set<wire::RelayId> Handover::unheard_by(const std::set<wire::RelayId>& relays) const {
   uint64_t heard = 0;
   for (const wire::RelayId relay : relays) {
-    const auto found = heard_.find({0, relay});
-    heard |= found != heard_.end() ? found->second.word.heard : UINT64_MAX;
+    const Heard* last = nullptr;
+    for (const auto& [from, each] : heard_) {
+      if (from.second == relay && (last == nullptr || each.at > last->at)) last = &each;
+    }
+    heard |= last != nullptr ? last->word.heard : UINT64_MAX;
   }
   std::set<wire::RelayId> unheard;
   for (size_t relay = 0; relay < wire::kMaxRelays; ++relay) {
@@ -255,16 +268,53 @@ Instant Handover::caught_up_at(const Open& open) {
   return open.way_found + (open.announcers.empty() ? kPatience : kLongPatience);
 }
 
-bool Handover::is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
+// The blocks between it and one of the pool's need not have been submitted yet.
+bool Handover::is_for_the_pool(const Open& open, const Client& hidden) const {
+  const auto awaits_a_parent = [&](const Open& own) {
+    const auto is_its_parent = [&](const Open& each) {
+      return !each.ended && each.block->hash() == own.block->header().parent;
+    };
+    return !own.options.foreign && !own.ended &&
+           (!knows_parent(hidden, *own.block) || std::ranges::any_of(open_, is_its_parent));
+  };
+  return !open.options.foreign || std::ranges::any_of(open_, awaits_a_parent);
+}
+
+bool Handover::may_get_further(const Open& open, std::span<const Way> ways, size_t index,
+                               Instant now) const {
+  const Client& hidden = *ways[index].client;
+  const WallTime wall =
+      open.submitted_wall + std::chrono::floor<WallTime::duration>(now - open.submitted);
+  std::set<wire::RelayId> useless;
+  bool tried_in_earnest = false;  // by a way that is as good as any other through neighbours
+  for (const size_t tried : open.tried) {
+    const Client& client = *ways[tried].client;
+    useless.merge(client.sated_relays(open.block->hash(), now));
+    tried_in_earnest |= ways[tried].works && (tried > 0 || client.hops(now) > 0);
+  }
+  const std::set<wire::RelayId> apart = unheard_by(useless);
+  if (useless.size() >= 2 && !knows_parent(hidden, *open.block))
+    useless.insert(apart.begin(), apart.end());
+  if (!tried_in_earnest) return may_reach_others(hidden, useless, now);
+  if (hidden.status() == Status::fresh && branches_.is_adrift(*open.block, hidden, wall))
+    return false;
+  if (useless.size() < 2) return may_reach_others(hidden, useless, now);
+  return std::ranges::any_of(hidden.relays(now), [&](const RelayView& relay) {
+    return !useless.contains(relay.id) &&
+           (relay.reachable ||
+            (apart.contains(relay.id) && held_in_reach(index, hidden, now).contains(relay.id)));
+  });
+}
+
+bool Handover::is_worth_an_address(const Open& open, std::span<const Way> ways, size_t index,
                                    Instant now) const {
+  const Client& hidden = *ways[index].client;
   if (open.is_out() && now < lost_at(open)) return false;
   const bool is_behind =
       hidden.status() != Status::fresh || hidden.relays_work() > hidden.tip().work;
   if (is_behind && now < caught_up_at(open)) return false;
-  std::set<wire::RelayId> useless = own.sated_relays(open.block->hash(), now);
-  if (useless.size() >= 2 && !knows_parent(hidden, *open.block)) useless.merge(unheard_by(useless));
-  return open.withholders.size() < 2 && !branches_.is_deep_loser(*open.block, hidden) &&
-         may_reach_others(hidden, useless, now);
+  return open.withholders.size() < 2 && is_for_the_pool(open, hidden) &&
+         !branches_.is_deep_loser(*open.block, hidden) && may_get_further(open, ways, index, now);
 }
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
@@ -286,9 +336,7 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
         (ways[*best].exposed || (open.announcers.empty() && now >= stranded_at(open)));
     if (!stranded && now < stalls_at(open)) continue;
     open.was_due = true;
-    if (!ways[*best].exposed &&
-        !is_worth_an_address(open, *ways[0].client, *ways[*best].client, now))
-      continue;
+    if (!ways[*best].exposed && !is_worth_an_address(open, ways, *best, now)) continue;
     open.way_found = kNever;
     open.was_due = false;
     open.tried.push_back(*best);

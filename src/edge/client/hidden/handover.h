@@ -24,14 +24,18 @@
 // - after one announcement, only kLongPatience applies;
 // - after two, or once a hidden client has it, it exposes no address, even if it ends unsaved.
 //   That ends once all relays in reach have lacked it for kLongPatience: they have less work, or
-//   name all their branches and it is on none.
+//   name all their branches and it is on none. It also ends if for that long only one relay has
+//   stood for it, and another that has as much work lacks it. One with less work is offered it by
+//   any client that has it, so a hidden one shows nothing by doing that.
 //
+// A block that the pool has not mined exposes an address only while one of its own may build on it.
 // Nor does a block expose an address by which it would get no further:
 // - two relays say that they have it and withhold it, as a race's loser;
-// - each relay that the address could reach has told the public one that it needs no more of it.
-// One
-//   that no relay hears counts only if the address knows the block's parent, as it would from
-//   there; or
+// - each relay that the address could reach has told one that holds the block that it needs no more
+//   of it. One that no relay hears counts only if the address knows the block's parent, as it would
+//   from there;
+// - it has been tried by way of neighbours, or from an exposed address, and either no neighbour
+//   would take it, or two relays need no more of it and the address knows of no further one; or
 // - it is of a deep fork with too little work (see SubmittedBranches).
 #pragma once
 
@@ -72,6 +76,8 @@ class Handover {
   // `is_new` unless the pool knows its header and one with more work.
   void submit(ledger::BlockPtr block, SubmitOptions options, bool came, bool is_new, Instant now,
               WallTime wall);
+  // The pool has mined this block, whoever else submits it as foreign.
+  void claim(const ledger::Hash& block);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_withheld(const ledger::Hash& block, wire::RelayId relay);
   void on_submitted(size_t client, const SubmitResult& result, Instant now);
@@ -122,14 +128,17 @@ class Handover {
     wire::Announcement word;
     Instant at;
   };
+  using Held = std::map<wire::RelayId, const wire::Holdings*>;
 
   void add_holder(Open& open, wire::RelayId relay, Instant now);
   void let_descendants_wait(const Open& open, Instant now);
-  std::vector<const wire::Holdings*> held_in_reach(size_t index, const Client& client,
-                                                   Instant now) const;
+  Held held_in_reach(size_t index, const Client& client, Instant now) const;
   std::set<wire::RelayId> unheard_by(const std::set<wire::RelayId>& relays) const;
   void note_lack(Open& open, std::span<const Way> ways, Instant now) const;
-  bool is_worth_an_address(const Open& open, const Client& own, const Client& hidden,
+  bool is_for_the_pool(const Open& open, const Client& hidden) const;
+  bool may_get_further(const Open& open, std::span<const Way> ways, size_t index,
+                       Instant now) const;
+  bool is_worth_an_address(const Open& open, std::span<const Way> ways, size_t index,
                            Instant now) const;
   static Instant caught_up_at(const Open& open);
   static Instant lost_at(const Open& open);
@@ -144,6 +153,7 @@ class Handover {
   Listener& listener_;
   RelayClocks clocks_;
   SubmittedBranches branches_;
+  boost::circular_buffer_space_optimized<ledger::Hash> claimed_{wire::kForkWindow};
   std::map<std::pair<size_t, wire::RelayId>, Heard> heard_;  // the last, by client and relay
   std::list<Open> open_;                                     // the oldest first
 };

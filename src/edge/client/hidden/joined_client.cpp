@@ -157,7 +157,8 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
                                   .headers = std::move(address.headers),
                                   .kept_heights = options.kept_heights,
                                   .memory = std::move(address.memory),
-                                  .relays_only = !finds_neighbours(options)},
+                                  .relays_only = !finds_neighbours(options),
+                                  .forecasts = options.forecasts},
                           member, *address.assembler, member, start);
   }
   errands_ = Errands(members_.size(), secrets.below(kLatestStart));

@@ -60,6 +60,8 @@ class JoinedClient {
   }
   Instant advance(Instant now, WallTime wall);
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  // The pool has mined this block, although it may be under way as foreign.
+  void claim(const ledger::Hash& block) { handover_.claim(block); }
   void withdraw(const ledger::Hash& block);
   void fetch(const ledger::Hash& block);
   void reach_back();

@@ -33,6 +33,8 @@ constexpr double kExpectedLoss = 0.005;
 constexpr Duration kFartherAnswers = 150ms;
 // Offers are repeated three times in this.
 constexpr Duration kAnswerLife = 3 * kHeadStart;
+// A neighbour passes each offer to two relays, and so comes round to all of them in this.
+constexpr Duration kPassedWordLife = 7s;
 
 // With nothing sent ahead, the relay may have no use for a sketch, and needs every byte.
 transfer::RangeSet to_be_sent(transfer::RangeSet unconfirmed, const wire::BlockInfo& info) {
@@ -145,6 +147,9 @@ std::set<wire::RelayId> Submission::sated_relays(Instant now) const {
     if (target.taker->relay() && target.state.value_or(State::fetching) != State::fetching &&
         !target.needs_pages && target.taker->best_path(now) != nullptr)
       relays.insert(*target.taker->relay());
+  }
+  for (const auto& [relay, asked] : waits_at_) {
+    if (now < asked + kPassedWordLife * patience_) relays.insert(relay);
   }
   return relays;
 }
@@ -398,10 +403,13 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
 }
 
 void Submission::on_withholding(const wire::Withholding& withholding, Instant now) {
-  if (result_ || withholding.body_bytes != prepared_->info().body_bytes ||
-      !context_.stamps.made_within(withholding.nonce, options_.timeout, now)) {
-    return;
+  const auto asked = context_.stamps.made_within(withholding.nonce, options_.timeout, now);
+  if (result_ || !asked) return;
+  if (withholding.body_bytes == wire::Withholding::kWaits) {
+    Instant& last = waits_at_.try_emplace(withholding.relay, *asked).first->second;
+    last = std::max(last, *asked);
   }
+  if (withholding.body_bytes != prepared_->info().body_bytes) return;
   deferred_because_ = wire::kSideBranchReason;
   note_withheld(withholding.relay);
 }

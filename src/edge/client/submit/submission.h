@@ -77,7 +77,7 @@ class Submission {
   bool withheld() const;
   // By the last word of each relay in reach, whatever one that is gone has said.
   bool put_off(Instant now) const;
-  // Those in reach that, by their last word, need no more of it.
+  // Those in reach, directly or through neighbours, that by their last word need no more of it.
   std::set<wire::RelayId> sated_relays(Instant now) const;
   // It is in reach, and has answered an offer, but never with a receipt.
   bool is_answered_by(wire::RelayId relay, Instant now) const;
@@ -159,6 +159,7 @@ class Submission {
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
   std::set<wire::RelayId> receipt_givers_;     // however late
   std::set<wire::RelayId> withholders_;
+  std::map<wire::RelayId, Instant> waits_at_;  // by their signed word on an offer of that time
   std::set<wire::RelayId> signed_rejecters_;
   std::map<wire::RelayId, std::string> rejected_because_;
   Instant rejected_at_ = kNever;  // by enough relays

@@ -13,6 +13,8 @@ constexpr Duration kWaitLife = 1500ms;
 // 2,000 receipts a second take 4% of a core.
 constexpr Duration kNodesCost = 500us;
 constexpr Duration kPoolsCost = 100us;
+// A block that is not held by then has missed its deadline.
+constexpr Duration kOverdue = 2s;
 constexpr size_t kPeersAsked = 2;
 constexpr size_t kMostReasonBytes = 400;
 
@@ -126,8 +128,14 @@ void Receipts::ask(const wire::Channel& channel, const Party& party, const ledge
   }
   const bool held = inventory_.describe(block).has_value();
   const Quarantine::Item* item = held ? nullptr : quarantine_.find(block);
-  if (held || (item != nullptr && item->waits_because == wire::kSideBranchReason))
+  if (held || (item != nullptr && item->waits_because == wire::kSideBranchReason)) {
     answer(waiter, item);
+  } else if (item != nullptr && party.is_node() && now >= item->since + kOverdue) {
+    // The node may pass on another's offer, who hears no status and must not take its way for bad.
+    const wire::Withholding waits{context_.identity.id, block, nonce, wire::Withholding::kWaits};
+    waiter.channel.send(
+        wire::SignedReceipt{wire::sign(waits, context_.roster().chain, context_.signing_key())});
+  }
   if (held && party.kind == SenderKind::peer) return;
   std::erase_if(waiters_, [&](const Waiter& other) { return other.expires < now; });
   if (waiters_.size() == kMostWaiters) forget_one();
