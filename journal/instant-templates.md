@@ -13,7 +13,7 @@ Read in their sources, and not run. `Cases.pool_software_gets_work` plays each p
 | DATUM | On a notice, or when its poll changes. If it then gets the old template, it sleeps 250 ms. | Dropped after a notice, which also restarts the timer of its periodic update |
 | NOMP | Polls for templates, or asks on a notice that names another block | Dropped until its rebroadcast |
 
-So the second notice goes only by ZeroMQ. A second run of `--on-header` would put off DATUM's full template. It repeats the newest hash, also when a template is
+So the second notice of one tip goes only by ZeroMQ. A second run of `--on-header` would put off DATUM's full template. It repeats the newest hash, also when a template is
 called off: publishing the node's lower tip would break P6 for other subscribers, and ckpool does not read the hash.
 
 DATUM's call cannot be told from any other plain one, so it gets the empty template too, and keeps that until its periodic update. The manual says so.

@@ -1,8 +1,10 @@
 #!/usr/bin/python3
-"""The transactions of a template that passes through a pool's bridge reach the relays once, and as
-private. With --no-send-templates they do not leave.
+"""The transactions of a template that passes through a pool's bridge leave only if the pool asks
+for that. They then reach the relays once, and as private.
 """
-# Variant: --no-send-templates
+# Variant: --send-templates
+# Variant: --send-all-transactions
+# Variant: --send-all-transactions --no-send-templates
 import re
 import sys
 import time
@@ -13,9 +15,10 @@ from kit.bridges import relay_status, save
 from kit.harness import DIR, bridge, settings, until, verdict
 from kit.pools import FEE, MiningNode, template
 
-COUNT, OFF = 50, sys.argv[1:]
+COUNT, FLAGS = 50, sys.argv[1:]
+OFF = not FLAGS or "--no-send-templates" in FLAGS
 node = MiningNode(9000)
-bridge("--key", DIR / "net/pool.key", "--metrics", 8406, *node.flags, *OFF)
+bridge("--key", DIR / "net/pool.key", "--metrics", 8406, *node.flags, *FLAGS)
 blocks = chain.empty_chain(101)
 coins = chain.spend([blocks[0].coinbase.coin(0)], [chain.COIN // 2] * COUNT)
 assert save([*blocks, chain.mine(blocks[-1], [coins])]).returncode == 0

@@ -2,7 +2,8 @@
 //
 // A node announces to the bridge what it announces to every peer, so that is public, unless
 // bridges are its only peers. Only the node's RPC can say so: while any node lists no other peer or
-// does not answer, or none is known, all is private. Everything happens on the executor's thread.
+// does not answer, or none is known, all is private. They are asked after each announcement, since
+// a peer may have left just before. Everything happens on the executor's thread.
 #pragma once
 
 #include "bridge/node_rpc.h"
@@ -21,15 +22,14 @@ class AheadSender {
   uint64_t sent() const { return sent_; }
 
  private:
-  boost::asio::awaitable<void> count_peers();
-  void flush();
+  boost::asio::awaitable<bool> all_have_peers();
+  boost::asio::awaitable<void> send_announced();
 
   const boost::asio::any_io_executor executor_;
   const std::vector<NodeRpc*> nodes_;
   const Sink sink_;
-  std::vector<ledger::TxPtr> announced_;  // They wait while the node is asked.
-  bool has_peers_ = false;
-  Instant counted_ = kLongAgo;  // kNever while it is asked
+  std::vector<ledger::TxPtr> announced_;  // They wait until the nodes are next asked.
+  bool sending_ = false;
   uint64_t sent_ = 0;
 };
 

@@ -21,11 +21,13 @@ Arrivals::Record& Arrivals::find_or_add(const ledger::Hash& block, Way way, Wall
   return records_.emplace_front(Record{{.hash = block, .way = way, .came = wall}});
 }
 
-void Arrivals::on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall) {
+void Arrivals::on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall,
+                            bool is_news) {
   Record& record = find_or_add(entry.hash, way, wall);
   if (record.validated != kNever) return;
   record.validated = now;
   record.height = entry.height;
+  record.is_news = is_news;
   ++totals_.by_way[record.way];
   spdlog::info("height {} came by {}: {}", entry.height, to_string(record.way), entry.hash.hex());
 }
@@ -52,6 +54,11 @@ void Arrivals::on_needless_call(const ledger::Hash& block) {
   if (Record* record = find(block); record != nullptr && record->calls > 0) --record->calls;
 }
 
+void Arrivals::on_had_before(const ledger::Hash& block, Instant now) {
+  if (Record* record = find(block); record != nullptr && record->is_news)
+    record->had_before = std::min(record->had_before, now);
+}
+
 void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {
   if (Record* record = find(block)) {
     record->taken = true;
@@ -63,8 +70,8 @@ void Arrivals::advance(Instant now) {
   for (Record& record : records_) {
     if (record.validated == kNever || record.way == Way::pool) continue;
     const bool node_first = record.way == Way::node;
-    if (record.calls > 0 && !record.taken && !node_first) continue;
-    if (!record.bridge_first && (node_first || record.taken || record.shown <= now - kSettling)) {
+    const Instant elsewhere = std::min(record.had_before, record.calls > 0 ? kNever : record.shown);
+    if (!record.bridge_first && (node_first || record.taken || elsewhere <= now - kSettling)) {
       record.bridge_first = !node_first && record.taken;
       ++(*record.bridge_first ? totals_.bridge_first : totals_.other_peer_first);
       on_first_(record);

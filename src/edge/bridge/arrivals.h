@@ -55,7 +55,9 @@ class Arrivals {
       : on_lead_(std::move(on_lead)), on_first_(std::move(on_first)) {}
 
   // A relay has validated it, and it is whole here. `way` counts unless it came otherwise before.
-  void on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall);
+  // Unless it `is_news`, an earlier run of the bridge may have given it to the nodes.
+  void on_validated(const ledger::Entry& entry, Way way, Instant now, WallTime wall,
+                    bool is_news = true);
   // It has come from a node or from pool software.
   void on_local(const ledger::Hash& block, Way way, WallTime wall);
   // A node has it from another peer. `just_now`: it has announced that.
@@ -63,6 +65,8 @@ class Arrivals {
   // A call gives it to a node; and the node has answered such a call that it had the block.
   void on_call(const ledger::Hash& block);
   void on_needless_call(const ledger::Hash& block);
+  // It has answered so to the first call that it was made.
+  void on_had_before(const ledger::Hash& block, Instant now);
   // A node has taken it from the bridge. `by_rpc`: any of the nodes may be that one.
   void on_taken(const ledger::Hash& block, bool by_rpc);
   void advance(Instant now);
@@ -76,6 +80,8 @@ class Arrivals {
     Instant validated = kNever;
     Instant shown = kNever;  // by a node that has it from another peer
     Instant announced = kNever;
+    Instant had_before = kNever;
+    bool is_news = true;
     bool taken = false;
     bool taken_by_rpc = false;
     int calls = 0;  // that may have given it to a node

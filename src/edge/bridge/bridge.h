@@ -31,7 +31,7 @@ struct Options {
   // With a pool's key: also send ahead what a node has not announced.
   bool send_all_transactions = false;
   // With a pool's key: send ahead, as private, what is new in each template that passes through.
-  bool send_templates = true;
+  bool send_templates = false;
   // Gives pool software an empty template on a new tip until the node has its own. That gains the
   // node's whole time to validate, 6% of a pool's work with bcoin. It is off because the pool then
   // mines on one relay's word for up to 5 s, and a block found meanwhile earns no fees. Turn it on

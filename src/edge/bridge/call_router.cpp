@@ -20,38 +20,88 @@ using monitor::Response;
 // No error is longer, and a result may be far too long to parse in passing.
 constexpr size_t kMostErrorBytes = 1024;
 
-bool is_starting(const Response& response) {
-  if (response.body.size() > kMostErrorBytes) return false;
+// Bitcoin Core's codes and JSON-RPC's for a call with wrong parameters.
+constexpr std::array<int64_t, 4> kAboutTheCall{-3, -8, -32600, -32602};
+
+std::optional<int64_t> error_code(const Response& response) {
+  if (response.body.size() > kMostErrorBytes) return std::nullopt;
   const std::optional<rpc::Answer> answer = rpc::parse_answer(response.body);
-  return answer && answer->error && answer->error->code == kWarmingUp;
+  return answer && answer->error ? std::optional(answer->error->code) : std::nullopt;
+}
+
+// A long poll's id and a proposed block have the hash backwards.
+bool names(const PoolCall& call, const std::optional<ledger::Hash>& tip) {
+  return tip && (call.for_node.find(tip->hex()) != std::string::npos ||
+                 call.for_node.find(to_hex(tip->bytes)) != std::string::npos);
 }
 
 }  // namespace
 
 CallRouter::CallRouter(const asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
-                       Handlers handlers)
+                       bool has_pool, Handlers handlers)
     : nodes_(nodes),
       handover_(std::move(handover)),
+      has_pool_(has_pool),
       handlers_(std::move(handlers)),
       news_(executor, asio::steady_timer::time_point::max()) {}
 
-void CallRouter::on_tip(const NewTip& tip) {
+void CallRouter::on_tip(const NewTip& tip, bool noticed) {
   handover_.on_tip(tip, monotonic_now());
+  if (noticed) reminder_.on_notice(tip.hash);
   review();
 }
 
-void CallRouter::on_refused(const ledger::Hash& block) {
-  handover_.on_refused(block);
+void CallRouter::on_own_block(const ledger::Header& header) {
+  handover_.on_own_block(header);
+  review();
+}
+
+void CallRouter::on_refused(const ledger::Hash& block, bool by_all) {
+  handover_.on_refused(block, by_all);
   review();
 }
 
 void CallRouter::review() {
-  if (has_miners_) {
-    if (const auto ended = handover_.advance(nodes_.tips(), handlers_.is_fresh(), monotonic_now()))
-      handlers_.on_loan_ended(*ended);
-    nodes_.set_hurried(handover_.is_waiting());
+  if (!has_pool_) return;
+  if (const auto ended = handover_.advance(nodes_.tips(), handlers_.is_fresh(), monotonic_now())) {
+    reminder_.on_loan_ended(ended->tip.hash);
+    handlers_.on_loan_ended(*ended);
+  }
+  nodes_.set_hurried(handover_.is_waiting());
+  const std::optional<NodeTip> best = nodes_.best_tip();
+  if (best) best_tip_ = best->hash;
+  if (!handover_.lent()) {
+    const Reminder::Due due = reminder_.advance(best, best && handover_.is_behind(*best));
+    if (due != Reminder::Due::nothing) handlers_.remind(best_tip_, due);
   }
   news_.cancel();
+}
+
+// An id that is not known may be from before the bridge's start.
+CallRouter::Errand CallRouter::errand_for(const PoolCall& call, const Ask& ask) const {
+  Errand errand{.call = call, .ask = ask, .best_tip = best_tip_};
+  if (call.long_poll.empty()) {
+    errand.may_be_held = call.template_terms.has_value();
+  } else {
+    const auto known = std::ranges::find(poll_ids_, call.long_poll, &PollId::id);
+    errand.poll = known != poll_ids_.end() ? *known : PollId{.tip = best_tip_};
+  }
+  return errand;
+}
+
+void CallRouter::update(Errand& errand) const {
+  if (std::exchange(errand.best_tip, best_tip_) == best_tip_) return;
+  if (errand.call.asks_for_work()) errand.tried.clear();
+  if (errand.poll && errand.poll->tip != best_tip_) errand.poll.reset();
+}
+
+// Null if no node is left to try.
+RpcNodes::Node* CallRouter::choose(Errand& errand) {
+  update(errand);
+  RpcNodes::Node* maker = errand.poll ? errand.poll->node : nullptr;
+  const bool stays = maker != nullptr && std::ranges::count(errand.tried, maker) == 0 &&
+                     !nodes_.is_outdone(*maker, errand.tried);
+  return stays && !maker->is_down() ? maker : nodes_.choose(errand.tried);
 }
 
 std::optional<Response> CallRouter::lend(const PoolCall& call) {
@@ -65,7 +115,7 @@ std::optional<Response> CallRouter::lend(const PoolCall& call) {
 }
 
 bool CallRouter::must_wait(Errand& errand) const {
-  if (!has_miners_ || !errand.may_be_held || !handover_.is_waiting()) return false;
+  if (!errand.may_be_held || !handover_.is_waiting()) return false;
   errand.held_since = std::min(errand.held_since, monotonic_now());
   return monotonic_now() - errand.held_since < kLongestHold;
 }
@@ -76,18 +126,24 @@ asio::awaitable<void> CallRouter::await_news() {
 }
 
 // A long call for anything but work would start anew with each block, so it stays while it can.
-asio::awaitable<void> CallRouter::await_better(const Errand& errand, const RpcNodes::Node& node) {
-  const auto moves = [&] {
-    return (errand.call.asks_for_work() || node.is_down()) && nodes_.is_outdone(node, errand.tried);
-  };
-  while (!moves() && !lend(errand.call)) co_await await_news();
+asio::awaitable<void> CallRouter::await_better(Errand& errand, const RpcNodes::Node& node) {
+  while (!node.is_down() || !nodes_.is_outdone(node)) {
+    update(errand);
+    if (errand.call.asks_for_work() && nodes_.is_outdone(node, errand.tried)) co_return;
+    if (lend(errand.call)) co_return;
+    co_await await_news();
+  }
+  errand.tried.clear();  // The one that is up may have failed before.
 }
 
-asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const PoolCall& call, const Ask& ask,
-                                                         NodeRpc& node) {
+asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const Errand& errand,
+                                                         RpcNodes::Node& node) {
+  const PoolCall& call = errand.call;
+  const std::string& text =
+      errand.polls_at(node) || call.long_poll.empty() ? call.for_node : call.without_poll;
   Attempt made{.failed = true};
   try {
-    made.response = co_await ask(node);
+    made.response = co_await errand.ask(node.rpc, text);
   } catch (const rpc::NoAnswer& error) {
     made.response = call.refusal.value_or(
         call.error(RpcError::internal, fmt::format("The node did not answer: {}", error.what())));
@@ -99,7 +155,10 @@ asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const PoolCall& call, c
   if (first != std::string::npos && body[first] == '{') {
     const bool is_work = call.asks_for_work();
     if (is_work) made.tip = glimpse_hash(body, call.asks_for_tip ? "result" : "previousblockhash");
-    made.failed = is_work ? !made.tip : is_starting(made.response);
+    const std::optional<int64_t> code = error_code(made.response);
+    made.failed = is_work ? !made.tip && std::ranges::count(kAboutTheCall, code.value_or(0)) == 0
+                          : code == kWarmingUp;
+    made.is_nodes = true;
   } else if (status == 204) {  // A node answers a JSON-RPC 2.0 notification with nothing.
     made = {call.result(nullptr)};
   } else {
@@ -110,21 +169,38 @@ asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const PoolCall& call, c
   co_return made;
 }
 
+asio::awaitable<CallRouter::Attempt> CallRouter::end_poll(Errand& errand, RpcNodes::Node& node) {
+  for (update(errand); errand.poll; update(errand)) co_await await_news();
+  co_return co_await attempt(errand, node);
+}
+
+// The poll stays open beside the call that ends it, since the node may be answering it just then.
+asio::awaitable<CallRouter::Attempt> CallRouter::attempt_or_end_poll(Errand& errand,
+                                                                     RpcNodes::Node& node) {
+  if (!errand.polls_at(node)) co_return co_await attempt(errand, node);
+  using asio::experimental::awaitable_operators::operator||;
+  auto first = co_await (attempt(errand, node) || end_poll(errand, node));
+  co_return std::visit([](Attempt& made) { return std::move(made); }, first);
+}
+
 // Nothing if the answer is to be had elsewhere meanwhile.
 asio::awaitable<std::optional<CallRouter::Attempt>> CallRouter::attempt_until_better(
-    const Errand& errand, const Ask& ask, RpcNodes::Node& node) {
+    Errand& errand, RpcNodes::Node& node) {
   using asio::experimental::awaitable_operators::operator||;
-  auto first = co_await (attempt(errand.call, ask, node.rpc) || await_better(errand, node));
+  auto first = co_await (attempt_or_end_poll(errand, node) || await_better(errand, node));
   if (first.index() != 0) co_return std::nullopt;
   co_return std::get<0>(std::move(first));
 }
 
-void CallRouter::learn(const std::string& terms, std::string answer) {
-  asio::post(news_.get_executor(), [this, terms, answer = std::move(answer)] {
+void CallRouter::learn(const std::string& terms, RpcNodes::Node& node, std::string answer) {
+  asio::post(news_.get_executor(), [this, terms, &node, answer = std::move(answer)] {
     const std::optional<NodeTemplate> read = read_template(answer);
     if (!read) return;
-    has_miners_ = true;
-    handover_.on_template(terms, read->head, monotonic_now());
+    const TemplateHead& head = read->head;
+    if (const auto id = head.fields.find("longpollid"); id != head.fields.end() && id->is_string())
+      poll_ids_.push_front({id->get<std::string>(), &node, head.parent});
+    handover_.on_template(terms, head, monotonic_now());
+    reminder_.on_template({head.parent, head.height - 1});
     review();
     handlers_.on_template(*read);
   });
@@ -132,35 +208,41 @@ void CallRouter::learn(const std::string& terms, std::string answer) {
 
 asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Ask& ask) {
   // What was last seen may be from before a pause.
-  if (has_miners_ && handover_.is_waiting()) review();
-  const auto names = [&](const std::optional<ledger::Hash>& tip) {
-    return tip && (call.long_poll == long_poll_id(*tip) ||
-                   call.for_node.find(tip->hex()) != std::string::npos);
-  };
-  while (names(handover_.lent())) co_await await_news();
+  if (handover_.is_waiting()) review();
+  Errand errand = errand_for(call, ask);
+  while (names(call, handover_.lent())) co_await await_news();
+  if (rpc::is_repeatable(call.method)) co_return co_await route(errand);
+  Attempt only = co_await attempt(errand, nodes_.choose_only());
+  co_return std::move(only.response);
+}
 
-  if (!rpc::is_repeatable(call.method)) {
-    Attempt only = co_await attempt(call, ask, nodes_.choose(false, {})->rpc);
-    co_return std::move(only.response);
-  }
-  Errand errand{call, call.template_terms && call.long_poll.empty()};
+asio::awaitable<Response> CallRouter::route(Errand& errand) {
+  const PoolCall& call = errand.call;
+  Attempt failure;  // The answer, if no node does better.
   for (;;) {
     if (std::optional<Response> lent = lend(call)) co_return std::move(*lent);
     if (must_wait(errand)) {
       co_await await_news();
       continue;
     }
-    RpcNodes::Node& node = *nodes_.choose(true, errand.tried);
-    std::optional<Attempt> made = co_await attempt_until_better(errand, ask, node);
+    RpcNodes::Node* node = choose(errand);
+    if (node == nullptr) {
+      if (call.template_terms) reminder_.on_failure();
+      co_return std::move(failure.response);
+    }
+    std::optional<Attempt> made = co_await attempt_until_better(errand, *node);
     if (!made) continue;
-    if (made->failed) errand.tried.push_back(&node);
-    if (made->failed && errand.tried.size() < nodes_.size()) continue;
+    if (made->failed) {
+      errand.tried.push_back(node);
+      if (call.template_terms) RpcNodes::ask_now(*node);
+      if (!failure.is_nodes) failure = std::move(*made);
+      continue;
+    }
     if (!made->tip) co_return std::move(made->response);
-    nodes_.on_glimpse(node, *made->tip);
+    nodes_.on_glimpse(*node, *made->tip);
     if (!call.template_terms) co_return std::move(made->response);
-    if (!has_miners_ || !handover_.is_outdated(*made->tip) ||
-        errand.held_since <= monotonic_now() - kLongestHold) {
-      learn(*call.template_terms, made->response.body);
+    if (!handover_.is_outdated(*made->tip) || errand.held_since <= monotonic_now() - kLongestHold) {
+      learn(*call.template_terms, *node, made->response.body);
       co_return std::move(made->response);
     }
     // The tip has come since the call left, or the node renews its template a moment after its tip.

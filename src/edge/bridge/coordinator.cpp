@@ -218,15 +218,18 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
             gains_.add(
                 {.block = block.hash, .time = wall_now(), .bridge_first = block.bridge_first});
           }),
-      rpc_nodes_(io.get_executor(), options.node_rpc, options.instant_templates, chain_, arrivals_,
-                 {std::bind_front(&ChainView::ancestor, &chain_),
-                  std::bind_front(&Coordinator::fetch_for_feed, this)},
-                 {[this] { router_.review(); },
-                  [this](const ledger::Hash& block) { router_.on_refused(block); }}),
+      rpc_nodes_(
+          io.get_executor(), options.node_rpc, options.instant_templates, chain_, arrivals_,
+          {std::bind_front(&ChainView::ancestor, &chain_),
+           std::bind_front(&Coordinator::fetch_for_feed, this)},
+          {[this] { router_.review(); },
+           [this](const ledger::Hash& block, bool by_all) { router_.on_refused(block, by_all); }}),
       router_(io.get_executor(), rpc_nodes_, Handover(chain_, params(), options.instant_templates),
+              options.rpc.has_value(),
               {[this] { return runner_.snapshot().status == client::Status::fresh; },
                std::bind_front(&Coordinator::on_loan_ended, this),
-               std::bind_front(&Coordinator::on_template, this)}),
+               std::bind_front(&Coordinator::on_template, this),
+               std::bind_front(&Coordinator::remind, this)}),
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_),
              std::bind_front(&runner::Runner::send_ahead, &runner_)),
       gains_(client.state) {
@@ -326,7 +329,7 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
     const bool is_new = chain_.add_block(block, entry);
     const bool is_side = is_new && entry.work <= chain_.tip().work;
     if (is_new || entry.work > chain_.tip().work)
-      arrivals_.on_validated(entry, way, now, wall_now());
+      arrivals_.on_validated(entry, way, now, wall_now(), status_.has_value());
     drive_all([&](Peer& peer) {
       peer.on_block(block);
       if (is_side) peer.on_side_block(entry);
@@ -358,6 +361,7 @@ Way Coordinator::way_of_last_block() {
 
 void Coordinator::on_tip(const ledger::Entry& entry) {
   asio::post(io_, [this, &entry, now = monotonic_now()] {
+    record_tips_up_to(entry, now);
     chain_.set_tip(entry);
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
@@ -413,6 +417,7 @@ void Coordinator::on_status(client::Status status) {
   notifier_.on_status(status);
   asio::post(io_, [this, status] {
     status_ = status;
+    was_fresh_ |= status == client::Status::fresh;
     router_.review();
     update_in_step();
     drive_all({});

@@ -67,9 +67,12 @@ class Coordinator : private client::Listener {
                  const Done& done, client::SubmitOptions options = {});
   Way way_of_last_block();
   void note_new_tip(const ledger::Entry& entry);
-  void on_new_tip(const NewTip& tip, Instant heard);
+  void record_tip(const ledger::Hash& tip, ledger::Height height, Instant heard);
+  void record_tips_up_to(const ledger::Entry& tip, Instant heard);
+  void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
   void on_loan_ended(const Handover::EndedLoan& loan);
+  boost::asio::awaitable<void> record_loan(Handover::EndedLoan loan);
   std::vector<runner::Trouble> node_troubles() const;
   void write_block_metrics(monitor::Metrics& metrics) const;
   void fetch(const ledger::Hash& block);
@@ -105,6 +108,7 @@ class Coordinator : private client::Listener {
   Services services_;
   std::optional<Instant> reached_back_;
   std::optional<client::Status> status_;
+  bool was_fresh_ = false;  // at any time
   std::optional<client::Diagnosis> diagnosis_;
   std::map<wire::RelayId, ledger::Work> announced_;
   std::vector<RelayTip> relay_tips_;
@@ -141,6 +145,7 @@ class Coordinator : private client::Listener {
   CallRouter router_;
   AheadSender ahead_;
   GainLog gains_;
+  boost::circular_buffer<ledger::Hash> recorded_{Arrivals::kKept};
   std::optional<ComparePeer> compare_peer_;
 };
 

@@ -1,4 +1,6 @@
 // The coordinator's part in giving a pool new work.
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/post.hpp>
 
 #include "bridge/coordinator.h"
@@ -9,6 +11,8 @@ namespace {
 
 // In the client's mempool. No node has this id.
 constexpr uint64_t kTemplatesSource = 0;
+// A day of blocks, which GainLog can take at once.
+constexpr ledger::Height kMostRecordedAtOnce = 2880;
 
 }  // namespace
 
@@ -18,20 +22,34 @@ void Coordinator::note_new_tip(const ledger::Entry& entry) {
   const ledger::Entry* present = tree.find(entry.hash);
   if (entry.work <= noted_work_ || present == nullptr) return;
   noted_work_ = entry.work;
-  boost::asio::post(io_, [this, tip = NewTip::of(*present, tree), now = monotonic_now()] {
-    on_new_tip(tip, now);
+  boost::asio::post(io_, [this, tip = NewTip::of(*present, tree),
+                          noticed = notifier_.is_news(entry), now = monotonic_now()] {
+    router_.on_tip(tip, noticed);
+    record_tip(tip.hash, tip.height, now);
   });
 }
 
-void Coordinator::on_new_tip(const NewTip& tip, Instant heard) {
-  router_.on_tip(tip);
+void Coordinator::record_tip(const ledger::Hash& tip, ledger::Height height, Instant heard) {
+  if (std::ranges::count(recorded_, tip) > 0) return;
+  recorded_.push_back(tip);
   if (!status_) return;  // The tip at the start is no news.
-  gains_.add({tip.hash, wall_now(), tip.height, params().block_interval_s});
+  gains_.add({tip, wall_now(), height, params().block_interval_s});
   const auto is_pools = [&](const OwnBlocks::Block& block) {
-    return block.hash == tip.hash && block.way == Way::pool;
+    return block.hash == tip && block.way == Way::pool;
   };
   if (compare_peer_ && std::ranges::none_of(own_blocks_.recent(), is_pools))
-    compare_peer_->on_relays_tip(tip.hash, heard);
+    compare_peer_->on_relays_tip(tip, heard);
+}
+
+// After an outage only the last block is announced, and the others were later still.
+void Coordinator::record_tips_up_to(const ledger::Entry& tip, Instant heard) {
+  using ledger::HeaderTree;
+  const ledger::Entry* fork = was_fresh_ ? HeaderTree::fork_point(&tip, &chain_.tip()) : nullptr;
+  const ledger::Height count = fork != nullptr ? tip.height - fork->height : 1;
+  for (ledger::Height depth = std::min(count, kMostRecordedAtOnce); depth-- > 0;) {
+    const ledger::Entry* block = HeaderTree::ancestor(&tip, tip.height - depth);
+    record_tip(block->hash, block->height, heard);
+  }
 }
 
 // The header stays out of the client's tree, since no relay may ever hold that block.
@@ -43,7 +61,10 @@ void Coordinator::on_validated(const ledger::Header& header) {
   ledger::HeaderTree tree(known.params(), known.anchor_at(parent));
   if (tree.add(header, wall_now() + neighbours::kMostClockLag) != ledger::HeaderVerdict::ok) return;
   early_work_ = tree.best()->work;
-  boost::asio::post(io_, [this, tip = NewTip::of(*tree.best(), tree)] { router_.on_tip(tip); });
+  boost::asio::post(
+      io_, [this, tip = NewTip::of(*tree.best(), tree), noticed = notifier_.is_news(*tree.best())] {
+        router_.on_tip(tip, noticed);
+      });
   notifier_.on_tip_announced(*tree.best());
 }
 
@@ -59,12 +80,32 @@ void Coordinator::on_template(const NodeTemplate& passed) {
   if (sends_templates_) ahead_.send(std::move(transactions), false);
 }
 
+// A second run of the hook for the same tip would put off DATUM's full template.
+void Coordinator::remind(const ledger::Hash& tip, Reminder::Due due) {
+  notifier_.repeat_hash(tip);
+  if (due == Reminder::Due::other_tip) notifier_.repeat_header_hook();
+}
+
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {
-  notifier_.repeat_hash();
+  co_spawn(io_, record_loan(loan), boost::asio::detached);
+}
+
+boost::asio::awaitable<void> Coordinator::record_loan(Handover::EndedLoan loan) {
+  RpcNodes::Node* node = rpc_nodes_.choose({});
+  if (!loan.confirmed && loan.overtaken && node != nullptr) {
+    loan.confirmed =
+        co_await node->rpc.has_on_chain(loan.tip.hash, loan.tip.height, NodeFeed::kTurnTime);
+  }
   ++loans_[loan.confirmed ? 1 : 0];
-  gains_.add({.block = loan.tip,
+  // With its height, since the relays may never announce it.
+  gains_.add({.block = loan.tip.hash,
               .time = wall_now(),
+              .height = loan.tip.height,
+              .interval_s = params().block_interval_s,
               .instant = loan.confirmed ? loan.lasted : -loan.lasted});
 }
+// NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 }  // namespace tessera::bridge

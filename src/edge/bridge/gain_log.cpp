@@ -48,7 +48,8 @@ void merge_line(std::string_view text, std::map<ledger::Hash, Gain>& gains) {
   if (const auto height = number("height")) gain.height = *height;
   if (const auto interval_s = number("interval_s"))
     gain.interval_s = static_cast<uint32_t>(*interval_s);
-  if (line.contains("first")) gain.bridge_first = line["first"] == "bridge";
+  // A later run may meet the block again, and finds that the node has it.
+  if (line.contains("first") && !gain.bridge_first) gain.bridge_first = line["first"] == "bridge";
   if (const auto us = number("peer_lead_us")) gain.peer_lead = duration(*us);
   if (const auto us = number("instant_us")) gain.instant = duration(*us);
 }

@@ -6,12 +6,15 @@ namespace tessera::bridge {
 
 void Handover::on_tip(const NewTip& tip, Instant now) {
   if (awaited_ && awaited_->tip.work >= tip.work) return;
-  awaited_ = {tip, now + kTimeForNode, own_.parent == tip.header.parent && own_ != tip.header};
+  newest_ = tip;
+  awaited_ = {tip, now + kTimeForNode};
 }
 
-void Handover::on_refused(const ledger::Hash& block) {
-  if (awaited_ && (awaited_->tip.hash == block || awaited_->tip.header.parent == block))
-    awaited_.reset();
+void Handover::on_refused(const ledger::Hash& block, bool by_all) {
+  if (awaited_ && (awaited_->tip.hash == block || awaited_->tip.header.parent == block)) {
+    awaited_->refused = true;
+    if (by_all) awaited_.reset();
+  }
   if (lent_ && lent_->tip.hash == block) lent_->refused = true;
 }
 
@@ -30,26 +33,56 @@ bool Handover::reaches(const NodeTip& node, const NewTip& tip) const {
   return entry != nullptr ? entry->work >= tip.work : node.height >= tip.height;
 }
 
+bool Handover::builds_on(const NodeTip& node, const NewTip& tip) const {
+  return node.hash == tip.hash ||
+         (node.height > tip.height &&
+          chain_.ancestor(node.hash, node.height - tip.height) == tip.hash);
+}
+
+std::string_view Handover::obstacle_to(const Awaited& awaited, const std::vector<NodeTip>& nodes,
+                                       bool fresh) const {
+  const ledger::Header& header = awaited.tip.header;
+  if (!fresh) return "the client is not fresh";
+  if (awaited.refused) return "a node refuses the block";
+  if (awaited.tip.hash == last_lent_) return "it has been called off";
+  if (std::ranges::count(own_, header.parent, &ledger::Header::parent) > 0 &&
+      std::ranges::count(own_, header) == 0)
+    return "the block is a rival of the pool's own";
+  // A node may be too busy to name its tip by the time that it has given a template on it.
+  if (mined_on_.hash != header.parent &&
+      std::ranges::count(nodes, header.parent, &NodeTip::hash) == 0)
+    return "the node's tip is not the block's parent";
+  return "";
+}
+
 std::optional<Handover::EndedLoan> Handover::review_loan(const std::vector<NodeTip>& nodes,
                                                          bool fresh, Instant now) {
   if (!lent_) return std::nullopt;
   const Awaited loan = *lent_;
-  const EndedLoan ended{loan.tip.hash, now - loan.lent_at,
-                        std::ranges::count(nodes, loan.tip.hash, &NodeTip::hash) > 0};
+  EndedLoan ended{{loan.tip.hash, loan.tip.height}, now - loan.lent_at};
+  ended.confirmed = builds_on(mined_on_, loan.tip);
+  for (const NodeTip& node : nodes) {
+    ended.confirmed |= builds_on(node, loan.tip);
+    ended.overtaken |= node.height > loan.tip.height && chain_.find(node.hash) == nullptr;
+  }
   const std::string_view fault = loan.refused        ? "a node refuses the block"
                                  : !fresh            ? "the client is not fresh"
                                  : nodes.empty()     ? "no node answers"
                                  : now >= loan.until ? "no node has the block yet"
                                                      : "";
-  if (std::ranges::any_of(nodes, [&](const NodeTip& node) { return reaches(node, loan.tip); })) {
+  if (ended.confirmed || ended.overtaken) {
     spdlog::info("the pool had work on height {} for {} ms before a node got there",
                  loan.tip.height, ended.lasted / 1ms);
+  } else if (std::ranges::any_of(nodes, [&](auto& node) { return reaches(node, loan.tip); })) {
+    spdlog::warn("the instant template on {} is called off: a node has taken a rival",
+                 loan.tip.hash.hex());
   } else if (!fault.empty()) {
     spdlog::warn("the instant template on {} is called off: {}", loan.tip.hash.hex(), fault);
     awaited_.reset();
   } else {
     return std::nullopt;
   }
+  last_lent_ = loan.tip.hash;
   lent_.reset();
   return ended;
 }
@@ -62,10 +95,7 @@ std::optional<Handover::EndedLoan> Handover::advance(const std::vector<NodeTip>&
   const NewTip& tip = awaited_->tip;
   const auto is_there = [&](const NodeTip& node) { return reaches(node, tip); };
   awaited_->reached |= is_there(mined_on_) || std::ranges::any_of(nodes, is_there);
-  // A node may be too busy to name its tip by the time that it has given a template on it.
-  const bool has_parent = mined_on_.hash == tip.header.parent ||
-                          std::ranges::count(nodes, tip.header.parent, &NodeTip::hash) > 0;
-  awaited_->may_lend = lends_ && fresh && has_parent && !awaited_->reached && !awaited_->contested;
+  awaited_->obstacle = obstacle_to(*awaited_, nodes, fresh);
   return ended;
 }
 
@@ -75,12 +105,20 @@ bool Handover::is_outdated(const ledger::Hash& tip) const {
 }
 
 std::optional<nlohmann::json> Handover::lend_template(const std::string& terms, Instant now) {
+  if (!lends_ || !awaited_ || awaited_->reached) return std::nullopt;
   const auto model = models_.find(terms);
-  if (!awaited_ || !awaited_->may_lend || model == models_.end()) return std::nullopt;
   const ledger::Entry* parent = chain_.find(awaited_->tip.header.parent);
-  if (parent == nullptr) return std::nullopt;
-  EmptyTemplate empty =
-      empty_template(model->second.head, now - model->second.came, awaited_->tip, *parent, params_);
+  EmptyTemplate empty;
+  if (!awaited_->obstacle.empty()) {
+    empty.doubt = awaited_->obstacle;
+  } else if (parent == nullptr) {
+    empty.doubt = "the bridge lacks the block's parent";
+  } else if (model == models_.end()) {
+    empty.doubt = "the node has given no template on these terms yet";
+  } else {
+    empty = empty_template(model->second.head, now - model->second.came, awaited_->tip, *parent,
+                           params_);
+  }
   if (!empty.doubt.empty()) {
     if (!std::exchange(awaited_->doubted, true))
       spdlog::info("no instant template on height {}: {}", awaited_->tip.height, empty.doubt);

@@ -9,12 +9,13 @@
 // - Never against a block of the pool's own, or below a template that it has had.
 // - The loan ends when a node has as much work. It is called off when a node refuses the tip, none
 //   has it after kTimeForNode, none answers, or the client is no longer fresh. Later tips do not
-//   prolong it.
+//   prolong it, and no tip is lent twice.
 //
 // A relay that signs for an invalid block with real work can so waste kTimeForNode of the pool's.
 // It does no I/O but log, and reads no clock.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <map>
 
 #include "bridge/chain_view.h"
@@ -25,6 +26,8 @@ namespace tessera::bridge {
 struct NodeTip {
   ledger::Hash hash;
   ledger::Height height = 0;
+
+  bool operator==(const NodeTip&) const = default;
 };
 
 class Handover {
@@ -35,9 +38,10 @@ class Handover {
   static constexpr size_t kMostModels = 8;
 
   struct EndedLoan {
-    ledger::Hash tip;
+    NodeTip tip;
     Duration lasted{};
-    bool confirmed = false;  // A node has that very tip.
+    bool confirmed = false;  // A node's chain has that very block.
+    bool overtaken = false;  // A node is beyond it, on blocks that the relays do not know.
   };
 
   Handover(const ChainView& chain, ledger::ChainParams params, bool lends)
@@ -45,8 +49,9 @@ class Handover {
 
   // Call advance() after each of these.
   void on_tip(const NewTip& tip, Instant now);
-  void on_own_block(const ledger::Header& header) { own_ = header; }
-  void on_refused(const ledger::Hash& block);
+  void on_own_block(const ledger::Header& header) { own_.push_back(header); }
+  // `by_all`: no node is left that may yet take it.
+  void on_refused(const ledger::Hash& block, bool by_all = true);
   void on_template(const std::string& terms, TemplateHead head, Instant now);
   // `nodes` are those that answer.
   std::optional<EndedLoan> advance(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
@@ -54,6 +59,7 @@ class Handover {
   // There is a tip that no node has yet.
   bool is_waiting() const { return awaited_ && !awaited_->reached; }
   bool is_outdated(const ledger::Hash& tip) const;
+  bool is_behind(const NodeTip& node) const { return !reaches(node, newest_); }
   // Nothing if the pool must have the node's answer.
   std::optional<nlohmann::json> lend_template(const std::string& terms, Instant now);
   std::optional<ledger::Hash> lend_tip(Instant now);
@@ -63,11 +69,10 @@ class Handover {
   struct Awaited {
     NewTip tip;
     Instant until;
-    bool contested = false;  // by the pool's own block
     bool refused = false;
     bool reached = false;
-    bool may_lend = false;
-    bool doubted = false;  // The log says why.
+    std::string_view obstacle;  // to a loan
+    bool doubted = false;       // The log says why.
     Instant lent_at = kNever;
   };
   struct Model {
@@ -76,14 +81,19 @@ class Handover {
   };
 
   bool reaches(const NodeTip& node, const NewTip& tip) const;
+  bool builds_on(const NodeTip& node, const NewTip& tip) const;
+  std::string_view obstacle_to(const Awaited& awaited, const std::vector<NodeTip>& nodes,
+                               bool fresh) const;
   std::optional<EndedLoan> review_loan(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
 
   const ChainView& chain_;
   const ledger::ChainParams params_;
   const bool lends_;
+  NewTip newest_;
   std::optional<Awaited> awaited_;  // the newest tip
   std::optional<Awaited> lent_;     // that or an earlier one
-  ledger::Header own_;
+  ledger::Hash last_lent_;
+  boost::circular_buffer<ledger::Header> own_{16};
   NodeTip mined_on_;  // by the node's last template
   std::map<std::string, Model> models_;
 };

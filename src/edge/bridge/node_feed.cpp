@@ -42,6 +42,35 @@ void NodeFeed::on_tip(const ledger::Entry& entry, Instant from) {
   start();
 }
 
+void NodeFeed::on_behind(const ledger::Entry& tip, ledger::Height first) {
+  const Instant now = monotonic_now();
+  lag_.tip = tip.hash;
+  lag_.height = tip.height;
+  if (std::exchange(lag_.first, first) != first) {
+    lag_.backoff = kRetryAfter;
+    lag_.not_before = now + kRetryAfter;
+  }
+  const bool is_under_way = tip.work > tip_work_ || is_waiting(tip.hash);
+  if (!lag_.next && !is_under_way && now >= lag_.not_before) {
+    lag_.next = first;
+    lag_.backoff = std::min(2 * lag_.backoff, kLongestBackoff);
+    lag_.not_before = now + lag_.backoff;
+  }
+  fetch_lacking();
+}
+
+void NodeFeed::fetch_lacking() {
+  if (!lag_.next || is_fetching()) return;
+  const ledger::Height from = std::max(*lag_.next, lag_.first);
+  lag_.next.reset();
+  for (ledger::Height height = from; height < from + kMostFetched; ++height) {
+    if (height > lag_.height) return;
+    const std::optional<ledger::Hash> block = handlers_.ancestor(lag_.tip, lag_.height - height);
+    if (!block || is_waiting(*block) || !fetch(*block)) return;
+  }
+  lag_.next = from + kMostFetched;
+}
+
 asio::awaitable<NodeVerdict> NodeFeed::submit_now(ledger::BlockPtr block, std::string more_params) {
   const Instant now = monotonic_now();
   std::erase_if(out_of_turn_, [&](const auto& call) { return now >= call.second; });
@@ -113,6 +142,18 @@ bool NodeFeed::is_coming(const ledger::Hash& block) const {
   return found != expected_.end() && monotonic_now() < found->second;
 }
 
+bool NodeFeed::is_fetching() const {
+  return std::ranges::any_of(expected_, [&](const auto& each) { return is_coming(each.first); });
+}
+
+bool NodeFeed::fetch(const ledger::Hash& block) {
+  std::erase_if(expected_, [&](const auto& each) { return !is_coming(each.first); });
+  if (!is_coming(block) && !handlers_.fetch(block)) return false;
+  forget_taken(block);
+  expected_.try_emplace(block, monotonic_now() + kTurnTime);
+  return true;
+}
+
 // How far below `top`, which the node lacks, is the lowest block that it is known to lack.
 asio::awaitable<uint32_t> NodeFeed::depth_of_gap(ledger::Hash top) {
   uint32_t lacked = 0;
@@ -147,13 +188,10 @@ asio::awaitable<void> NodeFeed::note_orphan(Place place) {
   orphan.backoff = std::clamp(2 * orphan.backoff, kRetryAfter, kLongestBackoff);
   orphan.not_before = monotonic_now() + orphan.backoff;
   const uint32_t lowest = co_await depth_of_gap(parent);
-  std::erase_if(expected_, [&](const auto& each) { return !is_coming(each.first); });
   for (uint32_t step = 0; step < kMostFetched && step <= lowest; ++step) {
     const std::optional<ledger::Hash> block = handlers_.ancestor(parent, lowest - step);
     if (block && is_waiting(*block)) continue;
-    if (!block || (!is_coming(*block) && !handlers_.fetch(*block))) break;
-    forget_taken(*block);
-    expected_.try_emplace(*block, monotonic_now() + kTurnTime);
+    if (!block || !fetch(*block)) break;
     if (waiting_.contains(place)) waiting_.at(place).last_fetched = *block;
   }
 }
@@ -207,6 +245,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
     co_return true;
   }
   const Waiting waiting = found->second;
+  found->second.was_sent = true;
   arrivals_.on_call(hash);
   NodeVerdict verdict = co_await node_.submit(waiting.block, waiting.more_params, kTurnTime);
   // The node may have had the parent from another peer, and the bridge may not have it to give.
@@ -216,6 +255,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, true);
     if (verdict.had_block()) arrivals_.on_needless_call(hash);
+    if (verdict.had_block() && !waiting.was_sent) arrivals_.on_had_before(hash, monotonic_now());
     note_taken(hash, verdict);
   } else {
     const std::string failure =
@@ -227,6 +267,8 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   }
   if (verdict.kind == Kind::orphan) co_await note_orphan(place);
   if (verdict.is_final()) drop(place);
+  if (verdict.is_final() && !verdict.has_block()) lag_.next.reset();
+  fetch_lacking();
   co_return verdict.kind != Kind::no_answer;
 }
 

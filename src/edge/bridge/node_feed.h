@@ -11,6 +11,8 @@
 //   node is asked where its chain ends, and the blocks after that are fetched a few at a time. So a
 //   node may be any way behind. The block is also tried again with backoff, since the node may get
 //   the parent elsewhere.
+// - A node that stays behind when it has been given everything has lost blocks, or has a hole below
+//   those that it keeps. It is given those above its tip again, with backoff.
 //
 // Everything happens on the executor's thread.
 #pragma once
@@ -54,6 +56,10 @@ class NodeFeed {
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
   // No block goes before `from`.
   void on_tip(const ledger::Entry& entry, Instant from = kLongAgo);
+  // The node's chain lacks that of `tip`, the relays', from the height `first` up.
+  void on_behind(const ledger::Entry& tip, ledger::Height first);
+  // It is not, or is down.
+  void on_not_behind() { lag_ = {}; }
   // A pool's block, at once. Those that build on it wait for the answer. If the node does not
   // answer, or lacks the parent, it goes again whether or not a relay ever has it.
   boost::asio::awaitable<NodeVerdict> submit_now(ledger::BlockPtr block, std::string more_params);
@@ -76,10 +82,19 @@ class NodeFeed {
     Instant not_before = kLongAgo;  // kNever while its parent waits too
     Duration backoff{};
     ledger::Hash last_fetched;  // for it; it goes again when the node has that
+    bool was_sent = false;
   };
   struct Taken {
     ledger::Hash block;
     bool accepted = false;
+  };
+  struct Lag {
+    ledger::Hash tip;
+    ledger::Height height = 0;  // of that
+    ledger::Height first = 0;
+    std::optional<ledger::Height> next;  // to be given again, while that goes on
+    Instant not_before = kLongAgo;
+    Duration backoff{};
   };
 
   void add(const Place& place, const Waiting& waiting);
@@ -98,6 +113,9 @@ class NodeFeed {
   boost::asio::awaitable<uint32_t> depth_of_gap(ledger::Hash top);
   bool is_waiting(const ledger::Hash& block) const;
   bool is_coming(const ledger::Hash& block) const;
+  bool is_fetching() const;
+  bool fetch(const ledger::Hash& block);
+  void fetch_lacking();
   void forget_taken(const ledger::Hash& block);
   void release_children(const ledger::Hash& parent);
   void drop(Place place);
@@ -116,6 +134,7 @@ class NodeFeed {
   boost::circular_buffer<Taken> taken_{256};
   boost::circular_buffer<ledger::Hash> orphans_{256};
   std::multimap<ledger::Hash, std::weak_ptr<boost::asio::steady_timer>> awaited_;
+  Lag lag_;
   bool feeding_ = false;
   std::string failure_;
 };

@@ -143,6 +143,12 @@ asio::awaitable<std::optional<bool>> NodeRpc::has_block(ledger::Hash block, Dura
   co_return std::nullopt;
 }
 
+asio::awaitable<bool> NodeRpc::has_on_chain(ledger::Hash block, ledger::Height height,
+                                            Duration timeout) {
+  const rpc::Answer answer = co_await look_up("getblockhash", std::to_string(height), timeout);
+  co_return answer.result == block.hex();
+}
+
 asio::awaitable<std::optional<ledger::Hash>> NodeRpc::best_block(Duration timeout) {
   const rpc::Answer answer = co_await look_up("getbestblockhash", "", timeout);
   if (!answer.result.is_string()) co_return std::nullopt;

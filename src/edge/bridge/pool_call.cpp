@@ -105,11 +105,14 @@ struct Written {
     return last == keys.rend() ? "null" : parts[2 * static_cast<size_t>(keys.rend() - last) - 1];
   }
   // Nodes differ in which of two methods they take, and some ignore the case of a key.
-  std::string with_only(const std::string& method) const {
+  // `params` replaces those that are written.
+  std::string with_only(const std::string& method, std::string_view params = "") const {
     std::vector<std::string> members;
     for (size_t i = 0; i < keys.size(); ++i) {
       if (boost::iequals(keys[i], "method")) continue;
-      members.push_back(fmt::format("{}:{}", parts[2 * i], parts[2 * i + 1]));
+      const bool is_replaced = keys[i] == "params" && !params.empty();
+      members.push_back(
+          fmt::format("{}:{}", parts[2 * i], is_replaced ? params : parts[2 * i + 1]));
     }
     members.insert(members.begin(), R"("method":)" + text_of(method));
     return fmt::format("{{{}}}", fmt::join(members, ","));
@@ -157,6 +160,11 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
     const json& params = member(fields, "params");
     call.asks_for_tip = call.method == "getbestblockhash" && params.empty();
     if (call.method == "getblocktemplate") read_template_terms(call, params);
+    if (!call.long_poll.empty()) {
+      json plain = params;
+      plain.front().erase("longpollid");
+      call.without_poll = written.with_only(call.method, text_of(plain));
+    }
     if (call.method == "submitblock") {
       call.refusal = call.error(RpcError::usage, "submitblock takes the block as hexadecimal text");
     }

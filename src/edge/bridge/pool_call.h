@@ -47,7 +47,8 @@ struct PoolCall {
   bool asks_for_tip = false;
   // Set if it asks for a template: all that the template depends on.
   std::optional<std::string> template_terms;
-  std::string long_poll;  // its id
+  std::string long_poll;     // its id
+  std::string without_poll;  // `for_node` of a long poll, as a call that is answered at once
 
   bool asks_for_work() const { return asks_for_tip || template_terms; }
   monitor::Response answer(const BlockStanding& standing) const;

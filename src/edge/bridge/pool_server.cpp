@@ -222,7 +222,9 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
       answer = call.error(RpcError::internal, "The answers to this batch are too large");
       continue;
     }
-    const CallRouter::Ask ask = [&](NodeRpc& node) { return pass_on(exchange, call, node); };
+    const CallRouter::Ask ask = [&](NodeRpc& node, const std::string& text) {
+      return pass_on(exchange, call, node, text);
+    };
     answer = co_await coordinator_.router().answer(call, ask);
     answer_bytes += answer.body.size();
   }
@@ -232,7 +234,8 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
     co_await exchange.await_news(NodeFeed::kSubmitTime);
 }
 
-asio::awaitable<void> PoolServer::give_block(Exchange& exchange, const PoolCall& call, Gift& gift) {
+asio::awaitable<void> PoolServer::give_block(Exchange& exchange, size_t index, Gift& gift) {
+  const PoolCall& call = exchange.request.calls[index];
   NodeFeed& feed = gift.node.feed;
   // The node knows whether a nonce is due, and most add it themselves.
   ledger::BlockPtr own = call.block;
@@ -242,12 +245,19 @@ asio::awaitable<void> PoolServer::give_block(Exchange& exchange, const PoolCall&
   if (with_nonce && verdict.is_about_witnesses())
     verdict = co_await feed.submit_now(with_nonce, call.more_params);
   if (verdict.kind == Kind::orphan) co_await feed.await_taken(own->hash(), exchange.due);
+  // The relays have it from this call, so the node may have had it from them, ahead of the call.
+  const ledger::Entry* entry = coordinator_.chain().find(own->hash());
+  if (verdict.had_block() && entry != nullptr && !exchange.blocks.at(index).is_duplicate) {
+    const bool accepted =
+        co_await gift.node.rpc.has_on_chain(entry->hash, entry->height, NodeFeed::kTurnTime);
+    verdict = accepted ? NodeVerdict{Kind::accepted} : NodeVerdict{Kind::known, "inconclusive"};
+  }
   gift.verdict = std::move(verdict);
   exchange.news.cancel();
 }
 
 // Returns the best verdict, once a node has accepted the block or all that are up have answered.
-asio::awaitable<NodeVerdict> PoolServer::give_to_nodes(Exchange& exchange, const PoolCall& call) {
+asio::awaitable<NodeVerdict> PoolServer::give_to_nodes(Exchange& exchange, size_t call) {
   const size_t first = exchange.gifts.size();
   for (RpcNodes::Node& node : nodes_) {
     Gift& gift = exchange.gifts.emplace_back(node);
@@ -276,9 +286,10 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
   const PoolCall& asked = exchange.request.calls[call];
   const ledger::Hash& hash = asked.block->hash();
   BlockStanding& standing = exchange.blocks.at(call);
-  standing.node = co_await give_to_nodes(exchange, asked);
+  standing.node = co_await give_to_nodes(exchange, call);
   const auto accepted = [&] {
-    return std::ranges::any_of(nodes_, [&](auto& node) { return node.feed.has_accepted(hash); });
+    return standing.node.kind == Kind::accepted ||
+           std::ranges::any_of(nodes_, [&](auto& node) { return node.feed.has_accepted(hash); });
   };
   while (!accepted() && !standing.relays && monotonic_now() < exchange.due)
     co_await exchange.await_news(exchange.due - monotonic_now());
@@ -291,9 +302,9 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
 // NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call,
-                                              NodeRpc& node) const {
+                                              NodeRpc& node, const std::string& text) const {
   monitor::Request request = exchange.head;
-  request.body = call.for_node;
+  request.body = text;
   request.repeatable = rpc::is_repeatable(call.method);
   const Duration timeout = exchange.has_block() ? NodeFeed::kSubmitTime : kLongestCall;
   const bool as_bridge = has_password_ || is_for_mining(call.method);

@@ -58,11 +58,10 @@ class PoolServer {
   bool on_submitted(client::SubmitResult result);
   boost::asio::awaitable<void> serve(Exchange& exchange);
   boost::asio::awaitable<void> settle_block(Exchange& exchange, size_t call);
-  static boost::asio::awaitable<void> give_block(Exchange& exchange, const PoolCall& call,
-                                                 Gift& gift);
-  boost::asio::awaitable<NodeVerdict> give_to_nodes(Exchange& exchange, const PoolCall& call);
+  boost::asio::awaitable<void> give_block(Exchange& exchange, size_t index, Gift& gift);
+  boost::asio::awaitable<NodeVerdict> give_to_nodes(Exchange& exchange, size_t call);
   boost::asio::awaitable<monitor::Response> pass_on(const Exchange& exchange, const PoolCall& call,
-                                                    NodeRpc& node) const;
+                                                    NodeRpc& node, const std::string& text) const;
 
   boost::asio::io_context& io_;
   Coordinator& coordinator_;

@@ -28,39 +28,54 @@ RpcNodes::Node::Node(RpcNodes& all, const rpc::NodeAccess& access, Arrivals& arr
 RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
                    bool watched, const ChainView& chain, Arrivals& arrivals,
                    const NodeFeed::Handlers& for_feeds, Handlers handlers)
-    : executor_(std::move(executor)),
-      chain_(chain),
-      handlers_(std::move(handlers)),
-      watched_(watched || nodes.size() > 1) {
+    : executor_(std::move(executor)), chain_(chain), handlers_(std::move(handlers)) {
   for (const rpc::NodeAccess& access : nodes)
     nodes_.emplace_back(*this, access, arrivals, for_feeds);
   for (Node& node : nodes_) {
-    if (watched_) ask_now(node);
+    if (watched || nodes.size() > 1) ask_now(node);
     co_spawn(executor_, watch(node), asio::detached);
   }
 }
 
 // A tip that the relays do not know is placed by its height.
-RpcNodes::Rank RpcNodes::rank_of(const Node& node) const {
-  if (node.is_down()) return {};
+RpcNodes::Rank RpcNodes::rank_of(const Node& node, Instant now) const {
+  if (node.is_down(now)) return {};
   const auto& [hash, height] = node.tip_;
   if (const ledger::Entry* entry = chain_.find(hash)) return {true, entry->work, height};
   return {true, height >= chain_.tip().height ? chain_.tip().work : ledger::Work{}, height};
 }
 
-bool RpcNodes::is_outdone(const Node& node, const std::vector<const Node*>& tried) const {
-  return std::ranges::any_of(nodes_, [&](const Node& other) {
-    return rank_of(other) > rank_of(node) && std::ranges::count(tried, &other) == 0;
+bool RpcNodes::is_outdone(const Node& node, const Tried& tried) const {
+  return std::ranges::any_of(nodes_, [&, now = monotonic_now()](const Node& other) {
+    return rank_of(other, now) > rank_of(node, now) && std::ranges::count(tried, &other) == 0;
   });
 }
 
-RpcNodes::Node* RpcNodes::choose(bool repeatable, const std::vector<const Node*>& tried) {
-  const auto first = std::ranges::find_if(nodes_, [&](const Node& node) {
-    const bool will_do = !repeatable && !node.is_down() &&
-                         node.behind_since_ > monotonic_now() - Handover::kTimeForNode;
-    return std::ranges::count(tried, &node) == 0 && (will_do || !is_outdone(node, tried));
+RpcNodes::Node* RpcNodes::choose(const Tried& tried) {
+  const Instant now = monotonic_now();
+  const bool all_down =
+      std::ranges::all_of(nodes_, [&](const Node& node) { return node.is_down(now); });
+  Node* best = nullptr;
+  for (Node& node : nodes_) {
+    if (std::ranges::count(tried, &node) > 0 || (node.is_down(now) && !all_down)) continue;
+    if (best == nullptr || rank_of(node, now) > rank_of(*best, now)) best = &node;
+  }
+  return best;
+}
+
+RpcNodes::Node& RpcNodes::choose_only() {
+  const Instant now = monotonic_now();
+  const auto best =
+      std::ranges::max_element(nodes_, {}, [&](const Node& node) { return rank_of(node, now); });
+  return *std::find_if(nodes_.begin(), best, [&](const Node& node) {
+    return !node.is_down(now) && node.behind_since_ > now - Handover::kTimeForNode;
   });
-  return first == nodes_.end() ? nullptr : &*first;
+}
+
+std::optional<NodeTip> RpcNodes::best_tip() {
+  const Node* best = choose({});
+  if (best == nullptr || best->is_down() || best->tip_ == NodeTip{}) return std::nullopt;
+  return best->tip_;
 }
 
 std::vector<NodeTip> RpcNodes::tips() const {
@@ -81,15 +96,21 @@ void RpcNodes::set_hurried(bool hurried) {
 }
 
 void RpcNodes::on_glimpse(Node& node, const ledger::Hash& tip) {
-  if (!(watched_ || hurried_) || tip == node.tip_.hash || node.failed_) return;
+  if (tip == node.tip_.hash || node.failed_) return;
   // An answer may be outdated, so only a step up to the relays' tip is taken as it is.
   const NodeTip awaited{chain_.tip().hash, chain_.tip().height};
   tip == awaited.hash&& awaited.height > node.tip_.height ? set_tip(node, awaited) : ask_now(node);
 }
 
+void RpcNodes::on_refused(Node& node, const ledger::Hash& block) {
+  node.refused_ = block;
+  const auto is_out = [&](const Node& each) { return each.failed_ || each.refused_ == block; };
+  handlers_.on_refused(block, std::ranges::all_of(nodes_, is_out));
+}
+
 void RpcNodes::on_judged(Node& node, const ledger::BlockPtr& block, const NodeVerdict& verdict) {
-  if (verdict.kind == Kind::refused) handlers_.on_refused(block->hash());
-  if (!verdict.has_block() || !(watched_ || hurried_)) return;
+  if (verdict.kind == Kind::refused) on_refused(node, block->hash());
+  if (!verdict.is_final()) return;
   if (hurried_ && verdict.text == kBcoinsDuplicate) node.doubted_ = block;
   if (verdict.kind == Kind::accepted && block->header().parent == node.tip_.hash) {
     set_tip(node, NodeTip{block->hash(), node.tip_.height + 1});
@@ -98,12 +119,24 @@ void RpcNodes::on_judged(Node& node, const ledger::BlockPtr& block, const NodeVe
   }
 }
 
+void RpcNodes::tell_feed(Node& node) const {
+  const ledger::Entry& tip = chain_.tip();
+  const ledger::Entry* own = chain_.find(node.tip_.hash);
+  if (node.failed_ || (own != nullptr ? own->work >= tip.work : node.tip_.height >= tip.height))
+    return node.feed.on_not_behind();
+  // A tip that is not known lies below the root, or is a rival of the relays' block.
+  node.feed.on_behind(
+      tip, own != nullptr ? ledger::HeaderTree::fork_point(own, &tip)->height + 1
+                          : std::max({node.tip_.height, chain_.root().height, ledger::Height{1}}));
+}
+
 void RpcNodes::set_tip(Node& node, const std::optional<NodeTip>& tip) {
   node.failed_ = !tip;
   node.tip_ = tip.value_or(NodeTip{});
   for (Node& each : nodes_) {
     each.behind_since_ = is_outdone(each) ? std::min(each.behind_since_, monotonic_now()) : kNever;
   }
+  tell_feed(node);
   handlers_.on_change();
 }
 
@@ -143,9 +176,8 @@ asio::awaitable<void> RpcNodes::watch(Node& node) {
     if (node.tip_.hash == before) set_tip(node, tip);
     if (const ledger::BlockPtr block = std::exchange(node.doubted_, nullptr)) {
       const bool discarded = co_await has_discarded(node, block);
-      if (discarded) handlers_.on_refused(block->hash());
+      if (discarded) on_refused(node, block->hash());
     }
-    if (!watched_ && !hurried_ && !node.failed_) continue;
     const Duration period = hurried_ && !node.failed_ ? kHurriedPeriod : kWatchPeriod;
     node.ask_at_ = std::min(node.ask_at_, monotonic_now() + period);
   }

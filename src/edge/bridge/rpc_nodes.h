@@ -4,7 +4,8 @@
 // is not safe to repeat may be about one node's wallet, so it stays with a node that is merely a
 // moment behind.
 //
-// A node is asked for its tip only while that matters. Everything happens on the executor's thread.
+// Each is asked for its tip every second, since it may lose blocks, or get them elsewhere.
+// Everything happens on the executor's thread.
 #pragma once
 
 #include "bridge/handover.h"
@@ -25,7 +26,9 @@ class RpcNodes {
     Node(RpcNodes& all, const rpc::NodeAccess& access, Arrivals& arrivals,
          NodeFeed::Handlers handlers);
 
-    bool is_down() const { return failed_ || asked_ <= monotonic_now() - kLongestSilence; }
+    bool is_down(Instant now = monotonic_now()) const {
+      return failed_ || asked_ <= now - kLongestSilence;
+    }
 
     NodeRpc rpc;
     NodeFeed feed;
@@ -38,15 +41,17 @@ class RpcNodes {
     Instant asked_ = kNever;  // and not answered yet
     Instant ask_at_ = kNever;
     Instant behind_since_ = kNever;
+    ledger::Hash refused_;      // the last
     ledger::BlockPtr doubted_;  // See has_discarded().
     boost::asio::steady_timer pause_;
   };
+  using Tried = std::vector<const Node*>;
   struct Handlers {
     std::function<void()> on_change;  // of a tip, or of who is down
-    std::function<void(const ledger::Hash&)> on_refused;
+    std::function<void(const ledger::Hash&, bool by_all)> on_refused;
   };
 
-  // Several nodes are always watched, and one if `watched`.
+  // A single node is first asked when it has been given a block or a call, unless it is `watched`.
   RpcNodes(boost::asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
            bool watched, const ChainView& chain, Arrivals& arrivals,
            const NodeFeed::Handlers& for_feeds, Handlers handlers);
@@ -58,10 +63,14 @@ class RpcNodes {
   auto begin() const { return nodes_.begin(); }
   auto end() const { return nodes_.end(); }
 
-  // Null if all have been tried.
-  Node* choose(bool repeatable, const std::vector<const Node*>& tried);
+  // Null if all that are up have been tried. While none is up, each gets its turn.
+  Node* choose(const Tried& tried);
+  // For a call that is not safe to repeat. There must be a node.
+  Node& choose_only();
   // Whether one that has not been tried is up while this is down, or has a better tip.
-  bool is_outdone(const Node& node, const std::vector<const Node*>& tried = {}) const;
+  bool is_outdone(const Node& node, const Tried& tried = {}) const;
+  // That of the node which a call would go to. Nothing if none is up and has named one.
+  std::optional<NodeTip> best_tip();
   // Of those that have not failed to name one. It is zero until a node has been asked.
   std::vector<NodeTip> tips() const;
 
@@ -69,13 +78,15 @@ class RpcNodes {
   void set_hurried(bool hurried);
   // The node has shown a tip in passing, and is asked if that is unexpected.
   void on_glimpse(Node& node, const ledger::Hash& tip);
+  static void ask_now(Node& node);
 
  private:
   using Rank = std::tuple<bool, ledger::Work, ledger::Height>;
 
-  Rank rank_of(const Node& node) const;
-  static void ask_now(Node& node);
+  Rank rank_of(const Node& node, Instant now) const;
+  void on_refused(Node& node, const ledger::Hash& block);
   void on_judged(Node& node, const ledger::BlockPtr& block, const NodeVerdict& verdict);
+  void tell_feed(Node& node) const;
   void set_tip(Node& node, const std::optional<NodeTip>& tip);
   boost::asio::awaitable<std::optional<NodeTip>> ask_tip(Node& node);
   static boost::asio::awaitable<bool> has_discarded(Node& node, ledger::BlockPtr block);
@@ -84,7 +95,6 @@ class RpcNodes {
   const boost::asio::any_io_executor executor_;
   const ChainView& chain_;
   const Handlers handlers_;
-  const bool watched_;
   bool hurried_ = false;
   std::deque<Node> nodes_;
 };

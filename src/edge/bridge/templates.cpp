@@ -167,8 +167,11 @@ EmptyTemplate empty_template(const TemplateHead& model, Duration age, const NewT
   };
   const int64_t then = fields["curtime"];
   const int64_t now = std::max<int64_t>(then + age / 1s, tip.least_time);
-  for (const char* key : {"curtime", "maxtime", "expires"})
+  for (const char* key : {"curtime", "maxtime"})
     replace(key, fields.value(key, int64_t{0}) + now - then);
+  // BIP 23 has a number of seconds here, and bcoin a time.
+  if (const int64_t expires = fields.value("expires", int64_t{0}); expires >= then)
+    fields["expires"] = expires + now - then;
   fields["mintime"] = tip.least_time;
   fields["previousblockhash"] = tip.hash.hex();
   fields["height"] = tip.height + 1;

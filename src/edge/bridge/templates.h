@@ -8,7 +8,7 @@
 //                                   no halving lies between.
 //   version, rules, limits          Copied, unless a soft fork that binds miners may have changed
 //                                   its state between (BIP 9).
-//   curtime, maxtime, expires       By the node's clock.
+//   curtime, maxtime                By the node's clock. So is `expires`, unless it is a duration.
 //   default_witness_commitment      That of an empty block, if the node gives one.
 //
 // There is none if the node's has any field that is not understood, such as a coinbase of its own.

@@ -38,13 +38,22 @@ Notifier::~Notifier() {
   for (Hook* hook : hooks) hook->drain(deadline);
 }
 
+bool Notifier::is_news(const ledger::Entry& entry) const {
+  const std::scoped_lock lock(publishing_);
+  return entry.work > tip_work_ &&
+         (!newest_ || (entry.work >= newest_->work && entry.hash != newest_->hash));
+}
+
+void Notifier::publish_hash(const ledger::Hash& block) {
+  publisher_->publish("hashblock", Bytes(block.bytes.rbegin(), block.bytes.rend()));
+}
+
 void Notifier::on_tip_announced(const ledger::Entry& entry) {
-  if (entry.work <= header_work_) return;
-  header_work_ = entry.work;
+  const std::scoped_lock lock(publishing_);
+  if (!is_news(entry)) return;
+  newest_ = entry;
   if (publisher_) {
-    const std::scoped_lock lock(publishing_);
-    hash_as_displayed_.assign(entry.hash.bytes.rbegin(), entry.hash.bytes.rend());
-    publisher_->publish("hashblock", hash_as_displayed_);
+    publish_hash(entry.hash);
     Bytes header;
     append_plain(header, entry.header);
     append_plain(header, entry.height);
@@ -54,23 +63,34 @@ void Notifier::on_tip_announced(const ledger::Entry& entry) {
 }
 
 void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  // What comes before a new client's first tip may be an old race's loser.
-  const bool is_old = !tip_ && entry.work < header_work_;
-  if (entry.work <= block_work_ || (is_old && block_work_ == ledger::Work{})) return;
-  block_work_ = entry.work;
-  on_tip_announced(entry);  // A block can come by another way than an announcement.
   const std::scoped_lock lock(publishing_);
-  if (publisher_) publisher_->publish("rawblock", block->bytes(), block);
+  // A block can come by another way than an announcement.
+  if (!newest_ || entry.work > newest_->work) on_tip_announced(entry);
+  if (publisher_ && entry.work > tip_work_) ahead_.emplace(entry.work, block);
 }
 
-void Notifier::repeat_hash() {
+void Notifier::repeat_hash(const ledger::Hash& first) {
   const std::scoped_lock lock(publishing_);
-  if (!hash_as_displayed_.empty()) publisher_->publish("hashblock", hash_as_displayed_);
+  if (publisher_ && (newest_ || tip_work_ == ledger::Work{}))
+    publish_hash(newest_ ? newest_->hash : first);
+}
+
+void Notifier::repeat_header_hook() {
+  const std::scoped_lock lock(publishing_);
+  if (newest_) on_header_.trigger(variables_of(*newest_));
 }
 
 void Notifier::on_tip(const ledger::Entry& entry) {
+  const std::scoped_lock lock(publishing_);
+  on_tip_announced(entry);
+  if (!newest_) newest_ = entry;  // The last run's tip is no news.
+  for (auto [each, end] = ahead_.equal_range(entry.work); each != end; ++each) {
+    const ledger::BlockPtr& block = each->second;
+    if (block->hash() == entry.hash) publisher_->publish("rawblock", block->bytes(), block);
+  }
+  ahead_.erase(ahead_.begin(), ahead_.upper_bound(entry.work));
+  tip_work_ = std::max(tip_work_, entry.work);
   tip_ = entry;
-  on_resumed(entry.work);  // The last run's tip comes without its block, and is no news.
   const Hook::Variables variables = tip_variables();
   on_newest_tip_.trigger(variables);
   on_tip_.trigger(variables);
@@ -97,8 +117,8 @@ void Notifier::on_trouble(const runner::Trouble& trouble) {
 }
 
 void Notifier::on_resumed(const ledger::Work& work) {
-  header_work_ = std::max(header_work_, work);
-  block_work_ = std::max(block_work_, work);
+  const std::scoped_lock lock(publishing_);
+  tip_work_ = std::max(tip_work_, work);
 }
 
 Hook::Variables Notifier::tip_variables() const {

@@ -38,11 +38,17 @@ class Notifier : public client::Listener {
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble);
   void on_resumed(const ledger::Work& work) override;
-  // Publishes the last `hashblock` again, so that pool software asks for a template. From any
-  // thread.
-  void repeat_hash();
+  // Whether on_tip_announced() would tell of it. A rival of the last block that was told of is news
+  // until one of them is the tip, since that block may never come.
+  bool is_news(const ledger::Entry& entry) const;
+
+  // These two have pool software ask for a template, and may be called from any thread. They repeat
+  // the last notice, since a node's tip may be lower. `first` is for a client that has had no tip.
+  void repeat_hash(const ledger::Hash& first);
+  void repeat_header_hook();
 
  private:
+  void publish_hash(const ledger::Hash& block);
   Hook::Variables tip_variables() const;
 
   const std::filesystem::path blocks_;
@@ -52,14 +58,15 @@ class Notifier : public client::Listener {
   Hook on_stale_;
   Hook on_route_;
   Hook on_trouble_;
-  std::mutex publishing_;  // for these two
-  std::unique_ptr<Publisher> publisher_;
-  Bytes hash_as_displayed_;
   std::optional<ledger::Entry> tip_;  // A copy, since a new header tree may lack it.
   client::Reason reason_ = client::Reason::none;
-  // The most work that has been told of, as a header and as a whole block.
-  ledger::Work header_work_;
-  ledger::Work block_work_;
+
+  mutable std::recursive_mutex publishing_;  // for the rest
+  std::unique_ptr<Publisher> publisher_;
+  std::optional<ledger::Entry> newest_;  // that has been told of
+  ledger::Work tip_work_;                // of earlier runs too
+  // Whole blocks that may yet become the tip. A child can come before its parent.
+  std::multimap<ledger::Work, ledger::BlockPtr> ahead_;
 };
 
 }  // namespace tessera::notify

@@ -77,6 +77,20 @@ TEST_F(Gains, AfterACallOnlyTheNodesAnswerShowsThatAnotherPeerWasFirst) {
   EXPECT_EQ(leads.size(), 1);
 }
 
+TEST_F(Gains, AFirstCallThatIsNeedlessShowsThatAnotherPeerWasFirst) {
+  arrivals.on_validated(add(chain[0]), Way::relay, now, {}, false);
+  validate(1);
+  validate(2);
+  for (size_t number = 0; number < 3; ++number) {
+    arrivals.on_call(chain[number]->hash());  // A spare node never answers.
+    arrivals.on_had_before(chain[number]->hash(), now);
+  }
+  arrivals.on_taken(chain[2]->hash(), false);
+  wait(2s);
+  EXPECT_EQ(arrivals.totals().other_peer_first, 1);
+  EXPECT_EQ(arrivals.totals().bridge_first, 1);
+}
+
 TEST_F(Gains, AReorganisationTurnsAWinIntoALoss) {
   ChainView view(*tree.root());
   for (const auto& block : chain) view.set_tip(add(block));
@@ -124,6 +138,26 @@ TEST(AheadSender, WhatANodeAnnouncesIsPublicOnlyIfItHasAnotherPeer) {
         R"({"result":[{"subver":"/tessera-bridge/"},{"subver":"/tessera-bridge/"},{"subver":""}]})"}}) {
     EXPECT_THAT(audiences(none), ElementsAre(Audience::relays, Audience::relays)) << none.body;
   }
+}
+
+TEST(AheadSender, NoAnswerFromBeforeAnAnnouncementMakesItPublic) {
+  using client::Audience;
+  std::atomic<bool> has_peer = true;
+  const monitor::Server server(
+      *wire::parse_endpoint("127.0.0.1"), [&](const auto& /*request*/, const auto& reply) {
+        reply({200,
+               has_peer.exchange(false) ? R"({"result":[{"subver":"/a/"}]})" : R"({"result":[]})"});
+      });
+  boost::asio::io_context io;
+  NodeRpc node({{"127.0.0.1", server.port()}, "/"}, {});
+  std::vector<Audience> given;
+  AheadSender sender(io.get_executor(), {&node},
+                     [&](const auto& /*transactions*/, Audience to) { given.push_back(to); });
+  sender.send({nullptr}, true);
+  while (given.empty()) io.run_one();
+  sender.send({nullptr}, true);
+  io.run();
+  EXPECT_THAT(given, ElementsAre(Audience::everyone, Audience::relays));
 }
 
 }  // namespace

@@ -44,13 +44,14 @@ class PoolServer : public Rig {
   }
   Json call(const Json& body) { return Json::parse(post(body).body); }
 
-  // It answers each call with its method and path, and never answers "wait".
+  // It answers each call with its method and path, and never answers "wait". It names no tip.
   void play_node(const monitor::Request& request, const monitor::Reply& reply) {
     const std::scoped_lock lock(mutex);
     if (request.authorization != rpc::read_authorization(cookie)) return reply({401});
     if (is_down) return reply({503});
     const Json asked = Json::parse(request.body);
     const std::string method = asked["method"];
+    if (method == "getbestblockhash") return reply({200, R"({"result":null})"});
     heard.push_back(method == "submitblock" && !asked["params"].empty()
                         ? asked["params"][0].get<std::string>()
                         : method);

@@ -1,5 +1,7 @@
 // Empty templates, and when the bridge lends a tip.
 #include <fmt/format.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "bridge/handover.h"
 #include "runner/chains.h"
@@ -191,6 +193,73 @@ TEST_F(Templates, NoTipIsLentAgainstThePoolsOwnBlockOrBelowItsWorkOrWhileNotFres
 
   fresh = false;
   EXPECT_EQ(next(), nullptr);
+}
+
+TEST_F(Templates, ThePoolsOwnBlockCountsAlsoAfterItsRivalAndBesideAStaleOne) {
+  grow_to(1);
+  show();
+  announce(view.tip());
+  handover.on_own_block({.parent = view.tip().hash});
+  handover.on_own_block({.parent = {{1}}});
+  advance();
+  EXPECT_EQ(lend(), nullptr);
+  EXPECT_TRUE(handover.is_waiting());
+}
+
+TEST_F(Templates, TheLogSaysOnceForEachTipWhyThereIsNone) {
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(8);
+  spdlog::default_logger()->sinks().push_back(log);
+  handover.on_own_block({.parent = view.tip().hash});
+  next();
+  lend();
+  announce(*tree.best());
+  lend();
+  fresh = false;
+  next();
+  spdlog::default_logger()->sinks().pop_back();
+  using testing::HasSubstr;
+  EXPECT_THAT(log->last_formatted(),
+              testing::ElementsAre(HasSubstr("rival"), HasSubstr("parent"), HasSubstr("fresh")));
+}
+
+TEST_F(Templates, NoTipIsLentTwice) {
+  ASSERT_NE(next(), nullptr);
+  now += Handover::kTimeForNode;
+  ASSERT_TRUE(advance());
+  handover.on_tip(NewTip::of(*tree.best(), tree), now);
+  advance();
+  EXPECT_EQ(lend(), nullptr);
+}
+
+TEST_F(Templates, OneNodesRefusalForbidsALoanButOthersAreWaitedFor) {
+  grow_to(1);
+  show();
+  handover.on_refused(announce(view.tip()).hash, false);
+  advance();
+  EXPECT_EQ(lend(), nullptr);
+  EXPECT_TRUE(handover.is_waiting());
+}
+
+TEST_F(Templates, ADescendantConfirmsALoanAndALongerRivalDoesNot) {
+  for (const bool is_rival : {false, true}) {
+    ASSERT_NE(next(), nullptr);
+    view.set_tip(child_of(is_rival ? child_of(view.tip(), 1) : *tree.best()));
+    nodes = {{view.tip().hash, view.tip().height}};
+    const Handover::EndedLoan loan = advance().value();
+    EXPECT_EQ(loan.confirmed, !is_rival);
+    EXPECT_FALSE(loan.overtaken);
+  }
+}
+
+TEST_F(Templates, ExpiresMovesOnlyIfItIsATime) {
+  for (const bool is_time : {false, true}) {
+    grow_to(tree.best()->height);
+    const int64_t expires = 120 + (is_time ? view.tip().header.time : 0);
+    show({{"expires", expires}});
+    now += 1000s;
+    announce(view.tip());
+    EXPECT_EQ(lend().at("expires"), expires + (is_time ? 1000 : 0));
+  }
 }
 
 }  // namespace

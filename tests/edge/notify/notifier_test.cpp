@@ -31,6 +31,24 @@ class NotifierTest : public testing::Test {
     }
     return parts;
   }
+  // What is published before a subscription has arrived is lost. Returns how many blocks it took.
+  uint32_t subscribe(Notifier& notifier) {
+    subscriber.set(zmq::sockopt::subscribe, "");
+    subscriber.set(zmq::sockopt::rcvtimeo, 50);
+    subscriber.connect(address);
+    uint32_t count = 0;
+    do {
+      notifier.on_tip_announced(add(chain.at(count++)));
+    } while (receive().empty());
+    while (!receive().empty()) continue;
+    subscriber.set(zmq::sockopt::rcvtimeo, 60'000);
+    return count;
+  }
+  std::string next_of(std::string_view topic) {
+    Parts parts = receive();
+    while (!parts.empty() && parts[0] != topic) parts = receive();
+    return parts.empty() ? "" : parts[1];
+  }
 
   Scratch scratch;
   std::string address = "ipc://" + (scratch / "zmq").string();
@@ -42,16 +60,7 @@ class NotifierTest : public testing::Test {
 
 TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
   Notifier notifier({.zmq = address}, {});
-  subscriber.set(zmq::sockopt::subscribe, "");
-  subscriber.set(zmq::sockopt::rcvtimeo, 50);
-  subscriber.connect(address);
-  // What is published before a subscription has arrived is lost.
-  uint32_t count = 0;
-  do {
-    notifier.on_tip_announced(add(chain.at(count++)));
-  } while (receive().empty());
-  while (!receive().empty()) continue;
-  subscriber.set(zmq::sockopt::rcvtimeo, 60'000);
+  const uint32_t count = subscribe(notifier);
 
   const ledger::BlockPtr& block = chain[count];
   const ledger::Entry& entry = add(block);
@@ -62,11 +71,37 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
                           to_hex(bytes_of(count))));
   notifier.on_block(chain[0], add(chain[0]));  // An old one that comes first is no news.
   notifier.on_block(block, entry);
-  EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
   notifier.on_tip(entry);
+  EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
   notifier.on_block(chain[0], add(chain[0]));
   notifier.on_block(chain[count + 1], add(chain[count + 1]));
   EXPECT_THAT(receive(), ElementsAre("hashblock", chain[count + 1]->hash().hex(), testing::_));
+}
+
+TEST_F(NotifierTest, EachTipsBodyIsPublishedThoughItsChildCameFirst) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t count = subscribe(notifier);
+  const std::array blocks{chain[count], chain[count + 1]};
+  const std::array entries{&add(blocks[0]), &add(blocks[1])};
+  for (const size_t i : {1, 0}) notifier.on_block(blocks.at(i), *entries.at(i));
+  for (const ledger::Entry* entry : entries) notifier.on_tip(*entry);
+  for (const auto& block : blocks) ASSERT_EQ(next_of("rawblock"), to_hex(block->bytes()));
+}
+
+TEST_F(NotifierTest, ARivalIsNewsUntilOneOfThemIsTheTip) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t count = subscribe(notifier);
+  const ledger::Entry& winner = add(chain[count]);
+  ledger::Entry withheld = winner;
+  withheld.hash = {{1}};
+  notifier.on_tip_announced(withheld);
+  notifier.on_block(chain[count], winner);
+  notifier.on_tip(winner);
+  notifier.on_tip_announced(withheld);
+  notifier.repeat_hash({});
+  notifier.on_tip_announced(add(chain[count + 1]));
+  for (const auto& hash : {withheld.hash, winner.hash, winner.hash, chain[count + 1]->hash()})
+    ASSERT_EQ(next_of("hashblock"), hash.hex());
 }
 
 TEST_F(NotifierTest, TheHeadersHookHasAllThatAPoolNeeds) {

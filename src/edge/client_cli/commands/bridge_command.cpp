@@ -73,8 +73,15 @@ class BridgeCommand : public ClientCommand {
                   "This saves the node's time to validate, but the pool mines on a relay's word "
                   "meanwhile, and for no fees")
         ->needs("--rpc", "--node-rpc");
-    flags_.add_flag("!--no-send-templates", bridge_.send_templates,
-                    "Do not send the transactions of templates ahead to the relays");
+    flags_
+        .add_flag("--send-templates", bridge_.send_templates,
+                  "Send ahead each template's transactions, also those that no node has announced. "
+                  "The relays' operators can read them")
+        ->needs("--key");
+    flags_
+        .add_flag("--no-send-templates", no_send_templates_,
+                  "Do not, even with --send-all-transactions")
+        ->excludes("--send-templates");
     flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
     flags_
         .add_flag("--send-all-transactions", bridge_.send_all_transactions,
@@ -97,6 +104,7 @@ class BridgeCommand : public ClientCommand {
     if (compare_peer_) bridge_.compare_peer = node_address("--compare-peer", *compare_peer_);
     if (!rpc_.empty()) bridge_.rpc = tcp_address("--rpc", rpc_);
     bridge_.node_rpc = rpc_nodes(node_rpc_, node_credentials_);
+    bridge_.send_templates |= bridge_.send_all_transactions && !no_send_templates_;
     if (!metrics_.empty()) bridge_.metrics = tcp_address("--metrics", metrics_);
     if (!magic_.empty()) {
       const Bytes bytes = from_hex(magic_).value_or(Bytes{});
@@ -131,6 +139,7 @@ class BridgeCommand : public ClientCommand {
   std::vector<std::string> node_rpc_;
   std::vector<std::string> node_credentials_;
   std::string metrics_;
+  bool no_send_templates_ = false;
   bridge::Options bridge_;
 };
 

@@ -28,10 +28,24 @@ void set(CLI::Option& flag, const config::Value& value) {
   }
 }
 
+// Each of these and a flag that it excludes are two ways to set one thing. Any other conflict stays
+// an error: `--bind` must not silently turn off a file's proxy.
+bool has_alternatives(const CLI::Option& flag) {
+  return flag.check_lname("history") || flag.check_lname("send-templates");
+}
+
+bool is_given(const CLI::Option& flag) {
+  return !flag.empty() || std::ranges::any_of(flag.get_excludes(), [&](const CLI::Option* other) {
+    return !other->empty() && (has_alternatives(flag) || has_alternatives(*other));
+  });
+}
+
 void read_flags(CLI::App& command, const std::string& file) {
   std::map<std::string, CLI::Option*> flags;
+  std::set<const CLI::Option*> on_command_line;
   for (CLI::Option* flag : command.get_options()) {
     if (!flag->get_configurable()) continue;
+    if (is_given(*flag)) on_command_line.insert(flag);
     for (std::string name : flag->get_lnames()) {
       flags[name] = flag;
       std::ranges::replace(name, '-', '_');
@@ -45,7 +59,7 @@ void read_flags(CLI::App& command, const std::string& file) {
   for (const auto& [key, flag] : flags) {
     const std::optional<config::Value> value = table.find(key);
     if (value && !seen.insert(flag).second) value->fail("is given twice");
-    if (value && flag->empty()) set(*flag, *value);
+    if (value && !on_command_line.contains(flag)) set(*flag, *value);
   }
 }
 

@@ -1,0 +1,15 @@
+# bridge-122: ZeroMQ and `--on-header` skipped tips
+
+**Fixed.** **Found by** two model testers.
+
+**How it showed.** After a relay had told of a block and lost it, its rival brought no notice. A tip whose empty child arrived first got no
+`rawblock`.
+
+**Cause.** `Notifier` compared only work, in the order of arrival.
+
+**Fix.** A rival with equal work is news until one of the two is the tip. Whole blocks above the tip are kept, and each is published when it
+becomes the tip.
+
+**Cost.** `rawblock` comes with the tip, and so waits for whatever that waits for.
+
+**Test.** `NotifierTest.ARivalIsNewsUntilOneOfThemIsTheTip`, `NotifierTest.EachTipsBodyIsPublishedThoughItsChildCameFirst`.

@@ -1,0 +1,42 @@
+// When pool software that asks for work only at a notice needs another one.
+//
+// Each tip of the relays has a notice of its own. A further one is due when the nodes have better
+// work than the pool may hold:
+//
+// - A loan has ended, whichever way.
+// - Since the last notice the pool was given a template on a lower tip, or none.
+// - The nodes have reached a tip that no notice has told of, and are not behind the relays.
+//
+// Nodes that fall back bring none, since the pool is better off with what it has. A pool that gets
+// nothing better at a notice has one more, and then none until the nodes' tip changes.
+//
+// It does no I/O, and reads no clock.
+#pragma once
+
+#include "bridge/handover.h"
+
+namespace tessera::bridge {
+
+class Reminder {
+ public:
+  enum class Due : uint8_t { nothing, same_tip, other_tip };
+
+  void on_notice(const ledger::Hash& tip);
+  // A call for a template has been answered with a node's on this tip, or has failed.
+  void on_template(const NodeTip& tip);
+  void on_failure() { failed_ = true; }
+  void on_loan_ended(const ledger::Hash& tip) { loan_ = tip; }
+  // `best` is nothing while no node is up. The caller must send what is due.
+  Due advance(const std::optional<NodeTip>& best, bool is_behind);
+
+ private:
+  std::optional<NodeTip> best_;
+  std::optional<ledger::Hash> told_;
+  bool repeated_ = false;  // with no change of best_
+  // These are since the last notice.
+  std::optional<NodeTip> lowest_given_;
+  bool failed_ = false;
+  std::optional<ledger::Hash> loan_;
+};
+
+}  // namespace tessera::bridge
