@@ -59,6 +59,12 @@ Entries all_entries(const wire::Roster& roster) {
   return entries;
 }
 
+Entries all_entries(const RosterFile& file) {
+  Entries entries = all_entries(*file.roster);
+  for (const wire::HostPort& server : file.servers) entries["server " + server.url()];
+  return entries;
+}
+
 std::string line_of(char sign, const std::string& name, const Facts& facts) {
   std::string line = fmt::format("{} {}", sign, name);
   for (char separator = ':'; const auto& [key, value] : facts)
@@ -89,6 +95,10 @@ std::vector<std::string> changes(Entries old, const Entries& changed) {
 }  // namespace
 
 std::vector<std::string> roster_changes(const wire::Roster& old, const wire::Roster& changed) {
+  return changes(all_entries(old), all_entries(changed));
+}
+
+std::vector<std::string> roster_changes(const RosterFile& old, const RosterFile& changed) {
   return changes(all_entries(old), all_entries(changed));
 }
 

@@ -6,12 +6,14 @@
 // signer.
 #pragma once
 
-#include "wire/roster.h"
+#include "config/roster_servers.h"
 
 namespace tessera::config {
 
 // A line for each change, which starts with +, - or ~. Empty if they mean the same.
 std::vector<std::string> roster_changes(const wire::Roster& old, const wire::Roster& changed);
+// The same with their servers.
+std::vector<std::string> roster_changes(const RosterFile& old, const RosterFile& changed);
 // The same against its last edition, for what is signed. If the edition's pools are not known and
 // differ, it says so and lists every pool.
 std::vector<std::string> unsigned_changes(const wire::Roster& roster,

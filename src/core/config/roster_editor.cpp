@@ -130,8 +130,14 @@ void RosterEditor::move(wire::RelayId relay, const std::vector<wire::Endpoint>& 
 }
 
 void RosterEditor::add_signer(const wire::PublicKey& key) {
-  roster_.signers.keys.push_back(key);
-  follow_default_quorum(roster_.signers.keys.size() - 1);
+  auto& [keys, quorum] = roster_.signers;
+  const size_t former = keys.size();
+  keys.push_back(key);
+  // It may have fallen only for want of signers.
+  if (quorum == former && quorum < signers_in_office(roster_).quorum) ++quorum;
+  // Two signers may have a quorum of one from an earlier release's default.
+  if (former <= 2 || quorum == default_quorum(former))
+    quorum = std::max(quorum, default_quorum(keys.size()));
   save_signing();
 }
 
@@ -140,16 +146,8 @@ void RosterEditor::remove_signer(const wire::PublicKey& key) {
     throw InputError("{} lists no signer {}", file_.string(), to_text(key));
   }
   if (roster_.signers.keys.empty()) throw InputError("that is the last signer; add another first");
-  follow_default_quorum(roster_.signers.keys.size() + 1);
+  roster_.signers.quorum = std::min<size_t>(roster_.signers.quorum, roster_.signers.keys.size());
   save_signing();
-}
-
-// Two signers may have a quorum of one from an earlier release's default.
-void RosterEditor::follow_default_quorum(size_t former_signers) {
-  auto& [keys, quorum] = roster_.signers;
-  if (former_signers <= 2 || quorum == default_quorum(former_signers)) {
-    quorum = default_quorum(keys.size());
-  }
 }
 
 void RosterEditor::set_quorum(uint32_t signers) {

@@ -50,7 +50,6 @@ class RosterEditor {
   void append(std::string_view table);
   void replace(const Value& value, std::string_view text);
   void rewrite(const Value& old, std::string_view key, std::string_view value);
-  void follow_default_quorum(size_t former_signers);
   void save_signing();
   void erase_table(const Value& table);
   void erase_but_comments(uint32_t first_line, uint32_t last_line);

@@ -257,8 +257,8 @@ void add_signing_commands(CLI::App& roster, Arguments& args) {
   CLI::App* diff =
       roster.add_subcommand("diff", "Show what one roster file changes against another")
           ->callback([&] {
-            print_changes(config::roster_changes(*config::load_roster(args.old_file),
-                                                 *config::load_roster(args.file)));
+            print_changes(config::roster_changes(config::load_roster_file(args.old_file),
+                                                 config::load_roster_file(args.file)));
           });
   diff->add_option("OLD", args.old_file)->required();
   diff->add_option("NEW", args.file)->required();

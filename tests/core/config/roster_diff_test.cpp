@@ -69,5 +69,11 @@ TEST_F(UnsignedChanges, AreNotHiddenByAFalseComment) {
   EXPECT_THAT(shown(), Contains(HasSubstr("they are not those of serial 1")));
 }
 
+TEST(RosterDiff, NamesServers) {
+  const auto roster = std::make_shared<wire::Roster>(sample());
+  EXPECT_THAT(roster_changes(RosterFile{roster, {{"a.example", 1}}}, {roster, {{"b.example", 1}}}),
+              ElementsAre("- server tcp://a.example:1", "+ server tcp://b.example:1"));
+}
+
 }  // namespace
 }  // namespace tessera::config

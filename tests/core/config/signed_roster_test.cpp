@@ -156,11 +156,29 @@ TEST(SignedRoster, TheDefaultQuorumIsAMajority) {
   editor.set_quorum(1);
   editor.add_signer(signer(4).public_key());
   note();
-  EXPECT_THAT(quorums, ElementsAre(1, 2, 2, 3, 3, 3, 2, 2, 1));
+  EXPECT_THAT(quorums, ElementsAre(1, 2, 2, 3, 3, 3, 3, 2, 1));
 
   std::string by_hand = to_text(with_signers({1, 2, 3}, 1));
   by_hand.erase(by_hand.find("quorum = 1"), 10);
   EXPECT_EQ(parse_roster(by_hand, "r").signers.quorum, 2);
+}
+
+TEST(SignedRoster, ReplacingASignerLowersNoQuorum) {
+  const Scratch scratch;
+  for (uint8_t signers = 3; signers <= 6; ++signers) {
+    for (uint32_t choice = 0; choice < 2U * signers; ++choice) {
+      const uint32_t quorum = 1 + choice / 2;
+      const bool adds_first = choice % 2 == 0;
+      RosterEditor editor(scratch.write("r.toml", to_text(sample())));
+      for (uint8_t i = 1; i <= signers; ++i) editor.add_signer(signer(i).public_key());
+      editor.set_quorum(quorum);
+      for (uint32_t i = 1; i <= quorum; ++i) editor.sign(signer(i));
+      if (adds_first) editor.add_signer(signer(9).public_key());
+      editor.remove_signer(signer(1).public_key());
+      if (!adds_first) editor.add_signer(signer(9).public_key());
+      EXPECT_GE(editor.roster().signers.quorum, quorum) << +signers << " " << adds_first;
+    }
+  }
 }
 
 TEST(RosterChoice, WhatIsKeptCountsOnlyAsFarAsItFollowsFromTheFile) {
