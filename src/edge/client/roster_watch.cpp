@@ -7,6 +7,9 @@ namespace tessera::client {
 namespace {
 
 constexpr uint64_t kReviewsPerRound = wire::kRosterAskPeriod / kReviewPeriod;
+// Any but one may be removed, or withhold. A question can then wait 4 s for a poll, and all have
+// the edition within 15 s.
+constexpr size_t kRoundsForAllRelays = 3;
 // With fewer, a neighbour is asked in every round, and otherwise in every fourth.
 constexpr size_t kEnoughRelays = 3;
 constexpr uint64_t kNeighbourRounds = 4;
@@ -32,8 +35,9 @@ void RosterWatch::review(uint64_t turn, std::deque<Contact>& contacts,
   // An edition on the way to the newest may name no relay that still answers, so it waits a round.
   ripe_ = true;
   round_ = round_ == 0 ? context_.entropy.word() >> 1 : round_ + 1;
-  if (!relays.empty()) {
-    Contact& relay = *relays[round_ % relays.size()];
+  const size_t step = std::clamp<size_t>(relays.size(), 1, kRoundsForAllRelays);
+  for (size_t i = round_ % step; i < relays.size(); i += step) {
+    Contact& relay = *relays[i];
     const auto first = fetch_.first_question(relay.id());
     first ? relay.send_upkeep(*first, now)
           : fetch_.ask(relay.id(), relay.best_source(now)->channel);
