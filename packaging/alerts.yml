@@ -150,14 +150,22 @@ groups:
         annotations:
           summary: Over a fifth of the {{ $labels.kind }} clients are cut off. Look for a route hijack.
 
+      # A pool offers its blocks only to the nearest relays, and some miners have no key.
+      - record: pool:tessera_mining:blocks
+        expr: max by (job, pool) (increase(tessera_relay_pool_blocks_total[6h]))
+      - record: job:tessera_mining:blocks
+        expr: >
+          min by (job) (delta(tessera_relay_tip_height[6h]))
+          > sum by (job) (pool:tessera_mining:blocks)
+          or sum by (job) (pool:tessera_mining:blocks)
       # A pool's share of the last six hours' blocks, of which fewer than 20 say too little. One
       # that is cut off keeps its share until it is back or off the roster. A pool is heard every 7.5 s.
       - record: instance_pool:tessera_mining:share
         expr: >
           max_over_time(instance_pool:tessera_mining:share[6h])
           and instance_pool:tessera_cut_off:seconds > 45
-          or increase(tessera_relay_pool_blocks_total[6h]) / ignoring (pool) group_left ()
-          clamp_min(sum without (pool) (increase(tessera_relay_pool_blocks_total[6h])), 20)
+          or 0 * increase(tessera_relay_pool_blocks_total[6h]) + on (job, pool) group_left ()
+          pool:tessera_mining:blocks / on (job) group_left () clamp_min(job:tessera_mining:blocks, 20)
       - record: instance_pool:tessera_mining:share_cut_off
         expr: instance_pool:tessera_mining:share and instance_pool:tessera_cut_off:seconds > 45
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "wire/networks.h"
 
@@ -25,11 +26,15 @@ class AsMap {
   };
   std::optional<Origin> origin_of(wire::Network network) const;
   std::optional<uint32_t> find(wire::Network network) const;
+  // All that announce this prefix, if they are several.
+  std::set<uint32_t> shared_origins_of(wire::Network first, uint8_t length) const;
   size_t prefixes() const { return prefixes_; }
 
  private:
   // Each holds until the next begins. AS 0 is none.
   std::vector<std::pair<wire::Network, Origin>> runs_;
+  // All origins of the prefixes that have several, in order: first network, length, AS.
+  std::vector<std::tuple<wire::Network, uint8_t, uint32_t>> shared_;
   size_t prefixes_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "overview/block_log.h"
 
 #include <cmath>
+#include <ranges>
 
 namespace tessera::overview {
 namespace {
@@ -54,9 +55,9 @@ void add_late(std::vector<Block::Late>& late, const Prefix& prefix, Duration del
 constexpr size_t kBlocksAwaited = 32;
 constexpr size_t kMostNamedOverdue = 1024;
 
-bool awaits(const Client& client, const Block& block) {
+bool awaits(const Client& client, const Block& block, Instant until) {
   return client.uptime_ds != 0 && client.height < block.height && client.first <= block.given() &&
-         client.heard - kClientDeadline > block.given();
+         until - kClientDeadline > block.given();
 }
 
 uint64_t blocks_summed(const History& history) {
@@ -143,6 +144,18 @@ void BlockLog::count_unlisted(Client& client, const wire::Report& report, Instan
   }
 }
 
+void BlockLog::on_restart(const Client& gone, const Client& heir) {
+  if (gone.incident == 0 && !gone.is_released() &&
+      heir.local.started > heir.first - wire::kReportPeriod)
+    return;
+  for (Block& block : history_.blocks | std::views::reverse) {
+    if (block.given() < gone.heard) break;
+    if (block.given() < heir.local.started && awaits(gone, block, heir.first) &&
+        heir.first > block.counted_to)
+      count(block, {wire::short_name(block.hash), heir.first, gone.prefix});
+  }
+}
+
 void BlockLog::count(Block& block, const Wait& wait) {
   const Duration waited = wait.until - block.given();
   (wait.client ? totals_.clients : totals_.relays).add(waited);
@@ -159,7 +172,7 @@ bool BlockLog::is_overdue(const Client& client) const {
   const auto due = std::ranges::find_if(
       history_.blocks.rbegin(), history_.blocks.rend(),
       [&](const Block& block) { return client.heard - kClientDeadline > block.given(); });
-  return due != history_.blocks.rend() && awaits(client, *due);
+  return due != history_.blocks.rend() && awaits(client, *due, client.heard);
 }
 
 History BlockLog::history_with(std::span<const Client* const> overdue) const {
@@ -167,7 +180,7 @@ History BlockLog::history_with(std::span<const Client* const> overdue) const {
   for (size_t age = 1; age <= std::min(kBlocksAwaited, history.blocks.size()); ++age) {
     Block& block = history.blocks[history.blocks.size() - age];
     for (const Client* client : overdue) {
-      if (!awaits(*client, block)) continue;
+      if (!awaits(*client, block, client->heard)) continue;
       block.delays.add(client->heard - block.base);
       if (++block.late_clients <= kMostNamedOverdue)
         add_late(block.late, client->prefix, client->heard - block.base);
@@ -234,8 +247,8 @@ std::map<std::string, uint32_t> BlockLog::shares(const wire::Roster& roster,
   std::map<std::string, double> blocks;
   double seen = 0;
   for (const Block& block : history_.blocks) {
-    if (block.pool.empty() || block.began > until) continue;
-    ++blocks[block.pool];
+    if (block.began > until) continue;
+    if (!block.pool.empty()) ++blocks[block.pool];
     ++seen;
   }
   double all_percent = 0;

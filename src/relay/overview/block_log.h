@@ -47,11 +47,13 @@ class BlockLog {
   void on_passage(const Block& block);
   // Takes the report's blocks and its height. `pool` is empty for a node.
   void on_report(Client& client, std::string_view pool, const wire::Report& report, Instant at);
+  // If it was cut off, the blocks that neither run can report were late.
+  void on_restart(const Client& gone, const Client& heir);
   void advance(Instant now);
   void merge(const History& history, Instant made);
 
-  // In parts per million, by the blocks up to `until`. `stated` makes up for those that the log
-  // does not have yet. With neither, all pools are alike.
+  // In parts per million, of all blocks up to `until`, whoever mined them. `stated` makes up for
+  // those that the log does not have yet. With neither, all pools are alike.
   std::map<std::string, uint32_t> shares(const wire::Roster& roster, const PoolPercent& stated,
                                          Instant until) const;
   // Whether its last report lacked a block that was overdue by then.

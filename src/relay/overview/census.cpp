@@ -50,6 +50,15 @@ Prefix Census::prefix_of(wire::Network network) const {
   return {network >> rest << rest, origin->as, origin->length};
 }
 
+void Census::add_origins(std::vector<Group>& groups) const {
+  for (size_t i = 0, count = map_ ? groups.size() : 0; i < count; ++i) {
+    const Prefix prefix = groups[i].prefix;
+    for (const uint32_t as : map_->shared_origins_of(prefix.first, prefix.length)) {
+      if (as != prefix.as) groups.push_back({{prefix.first, as, prefix.length}});
+    }
+  }
+}
+
 bool Census::has_room(const Client& client, const Site* site) const {
   if (site != nullptr) return by_pool_.of(mark_of(site->pool)) < kMostPerPool;
   return size() < kMostClients && by_network_.of(client.network) < kMostPerNetwork &&
@@ -111,14 +120,16 @@ Client* Census::on_sighting(const Sighting& sighting, std::string_view pool, uin
                   .first = at,
                   .direct = at,
                   .heard = at,
-                  .witnesses = {witness, witness}},
+                  .witnesses = {witness, witness},
+                  .local = {.started = at - report.uptime_ds * 100ms}},
                  pool.empty() ? nullptr : &site);
     if (client == nullptr) return nullptr;
   }
   const bool direct = report.route == wire::Report::Route::relay;
   if (direct && client->witnesses[0] != witness)
     client->witnesses = {witness, client->witnesses[0]};
-  client->has_left |= report.route >= wire::Report::Route::leaving;
+  if (report.route >= wire::Report::Route::leaving && !std::exchange(client->has_left, true))
+    client->heard = std::max(client->heard, at);
   if (is_old(report)) return client;
 
   client->uptime_ds = report.uptime_ds;
@@ -152,6 +163,7 @@ void Census::adopt(const Client& client, const Site* site) {
   if (client.heard > own.heard) own.route = client.route;
   own.heard = std::max(own.heard, client.heard);
   own.first = std::min(own.first, client.first);
+  own.local.vouched = std::max(own.local.vouched, client.local.vouched);
   own.is_heir |= client.is_heir;
   own.has_left |= client.has_left;
 }
@@ -160,25 +172,29 @@ uint64_t Census::estate_of(const Client& client) const {
   return client.is_pool ? mark_of(sites_.at(client.tag).pool) : client.network;
 }
 
-void Census::find_heirs(Instant now) {
+std::vector<Census::Succession> Census::find_heirs(Instant now) {
   std::vector<const Client*> silent;
   boost::unordered_flat_map<uint64_t, std::vector<Client*>> newcomers;
   for (const Client& client : clients()) {
-    if (client.has_left || route_of(client, now) != Route::none) continue;
+    if (client.has_left ? client.incident == 0 : route_of(client, now) != Route::none) continue;
     silent.push_back(&client);
     newcomers.try_emplace(estate_of(client));
   }
-  if (silent.empty()) return;
+  if (silent.empty()) return {};
   for (Client& client : clients()) {
-    if (client.is_heir || now >= client.first + kNewcomer) continue;
+    if (client.is_heir || client.has_left || now >= client.first + kNewcomer) continue;
     if (const auto estate = newcomers.find(estate_of(client)); estate != newcomers.end())
       estate->second.push_back(&client);
   }
-  std::vector<uint64_t> replaced;
+  std::vector<Succession> replaced;
   for (const Client* gone : silent) {
     const auto succeeds = [&](const Client* heir) {
       if (heir->is_heir || heir->first <= gone->heard ||
           heir->heard < gone->heard + wire::kReportPeriod)
+        return false;
+      // It ran beside the other. An uptime that has leapt says nothing.
+      const Instant started = heir->local.started;
+      if (!gone->has_left && started < gone->heard - 100ms && started > heir->first - kNewcomer)
         return false;
       return heir->network == gone->network || site_of(*heir).name == site_of(*gone).name;
     };
@@ -191,9 +207,10 @@ void Census::find_heirs(Instant now) {
       heir.incident = gone->incident;
       if (heir.is_pool) site_of(heir).mining_ppm = site_of(*gone).mining_ppm;
     }
-    replaced.push_back(gone->tag);
+    replaced.push_back({*gone, heir});
   }
-  for (const uint64_t tag : replaced) forget(tag);
+  for (const Succession& each : replaced) forget(each.gone.tag);
+  return replaced;
 }
 
 uint32_t Census::mining_ppm_of(const Client& client) const {

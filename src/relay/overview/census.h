@@ -4,7 +4,7 @@
 //    only relays ever see its tag.
 // 2. A newcomer is the *heir* of a client that fell silent in the same network, or under the same
 //    pool's key and site, and replaces it once it has outlived it.
-//    So a restart is no loss.
+//    So a restart is no loss, and ends none.
 // 3. A network counts for kMostPerNetwork nodes, and an AS for a quarter of the table. Nobody is
 //    pushed out to make room, so a crowd cannot make the relays forget others.
 //
@@ -43,6 +43,8 @@ class Census {
 
   void set_map(std::shared_ptr<const directory::AsMap> map) { map_ = std::move(map); }
   Prefix prefix_of(wire::Network network) const;
+  // Adds a group of nobody for each further AS that announces the prefix of one.
+  void add_origins(std::vector<Group>& groups) const;
 
   // `pool` is empty for a node. Null if there is no room. The pointer lasts until the next change.
   Client* on_sighting(const Sighting& sighting, std::string_view pool, uint8_t witness, Instant at);
@@ -50,8 +52,12 @@ class Census {
   bool is_old(const wire::Report& report) const;
   // From a record. What is known here stands if it is newer. `site` is null for a node.
   void adopt(const Client& client, const Site* site);
+  struct Succession {
+    Client gone;
+    Client heir;
+  };
   // Applies the second rule.
-  void find_heirs(Instant now);
+  std::vector<Succession> find_heirs(Instant now);
   void forget(uint64_t tag);
 
   auto clients() { return std::views::values(clients_); }

@@ -20,6 +20,8 @@ Grounds::Grounds(const Census& census, std::span<const Client* const> lost,
   few_ = few_among(std::min(census.size(), 2 * others + 32));
   size_t detours = 0;
   uint64_t silent_ppm = 0;
+  std::map<std::string_view, uint64_t> mute_ppm;
+  uint64_t excused_ppm = 0;
   uint32_t worst_as = 0;
   uint64_t worst_owner = 0;
   for (const Client* client : lost) {
@@ -30,11 +32,14 @@ Grounds::Grounds(const Census& census, std::span<const Client* const> lost,
     if (route_of(*client, now) != Route::none) {
       ++detours;
     } else if (client->is_pool) {
-      silent_ppm += census.mining_ppm_of(*client);
+      const uint32_t ppm = census.mining_ppm_of(*client);
+      silent_ppm += ppm;
+      if (client->uptime_ds == 0 && client->incident == 0)
+        excused_ppm = std::max(excused_ppm, mute_ppm[census.sites().at(client->tag).pool] += ppm);
     }
   }
   many_detours_ = detours >= std::clamp<size_t>(others / 100, 1, few_);
-  much_mining_ = silent_ppm >= kMuchMiningPpm;
+  much_mining_ = silent_ppm - excused_ppm >= kMuchMiningPpm;
   bool has_pools = false;
   std::vector<Instant> times;  // of those outside the worst AS
   for (const Client* client : lost) {

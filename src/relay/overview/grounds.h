@@ -4,7 +4,8 @@
 //
 // 1. A pool on a detour; or nodes on detours, if they are a few or a hundredth of all. They are
 //    alive, so they have not just gone away.
-// 2. Silent pools with a twentieth of the mining power.
+// 2. Silent pools with a twentieth of the mining power. A client before 0.5.0 cannot say that it
+//    stops, so the largest pool among those is left out.
 // 3. Whoever was lost at the same time as one of those, in the same AS.
 // 4. A few in one prefix or AS, if they are half of its clients, or a few more than an eighth.
 // 5. All of them, if the loss is *wide*: 2% of all clients and their square root, each counted

@@ -12,6 +12,7 @@ constexpr Duration kWave = 30s;
 constexpr Duration kJoining = 1min;
 // A client of which no relay in reach can say anything is kept this long.
 constexpr Duration kDoubt = 5min;
+constexpr Duration kRestart = 1min;
 constexpr Duration kGone = 24h;
 // For all incidents together, at 22 bytes each; and for each one beyond that.
 constexpr size_t kMostGroups = 1 << 16;
@@ -73,25 +74,30 @@ void Incidents::release(const Incident& incident, Clients& members, Instant now)
   // Once four in five are back, the rest need grounds of their own.
   const Grounds grounds(census_, members, incident.worst.clients() / 5, now);
   std::erase_if(members, [&](Client* client) {
-    if (route_of(*client, now) != Route::none) return false;
-    if (grounds.cover(*client) && now < client->heard + kGone) return false;
+    if (client->has_left || route_of(*client, now) != Route::none) return false;
+    if (grounds.cover(*client) && (client->is_pool || now < client->heard + kGone)) return false;
     client->incident = 0;
-    client->direct = client->heard = std::min(client->direct, now - kDoubt);
+    client->local.released = now;
     return true;
   });
 }
 
 std::vector<Incident> Incidents::review(Instant now) {
-  census_.find_heirs(now);
   Clients lost;
   Clients overdue;
   std::vector<uint64_t> gone;
   for (Client& client : census_.clients()) {
-    if (client.has_left) client.incident = 0;
+    if (client.has_left && now >= client.heard + kRestart) client.incident = 0;
     if (now < client.direct + kOverdue) continue;
+    // It may be only the last to come back.
+    if (client.is_released()) {
+      if (now >= client.local.released + kWave) gone.push_back(client.tag);
+      continue;
+    }
     const bool silent = route_of(client, now) == Route::none;
-    const Instant since = silent ? witnesses_.missed_since(client)
-                                 : std::max(client.direct, witnesses_.watching_since(own_));
+    const Instant since = !silent ? std::max(client.direct, witnesses_.watching_since(own_))
+                          : witnesses_.watch(client) ? client.direct
+                                                     : kNever;
     const Duration missed = now - std::min(since, now);
     const bool in_wave = missed < kSilence + kWave;
     if (silent && client.incident == 0 &&
@@ -121,7 +127,9 @@ std::vector<Incident> Incidents::review(Instant now) {
   std::vector<Incident> changed;
   for (Incident& incident : incidents_) {
     const Told due = incident.lasts() ? Told::beginning : Told::end;
-    if (std::exchange(incident.told, due) != due) changed.push_back(incident);
+    const Told before = std::exchange(incident.told, due);
+    if (before != due && (incident.lasts() || before == Told::beginning))
+      changed.push_back(incident);
   }
   trim(now);
   return changed;
@@ -187,7 +195,8 @@ void Incidents::merge(const Record& record) {
       own->worst = theirs.worst;
     }
     if (own->lasts() && theirs.lasts()) lasting[theirs.id] = own->id;
-    if (own->lasts() && theirs.until < witnesses_.watching_since(own_)) {
+    if (own->lasts() &&
+        theirs.until < std::max(witnesses_.watching_since(own_), witnesses_.hearing_since())) {
       own->until = theirs.until;
       std::vector<uint64_t> members;
       for (const Client& client : census_.clients()) {
@@ -201,6 +210,7 @@ void Incidents::merge(const Record& record) {
   for (Client client : record.clients) {
     const auto id = lasting.find(client.incident);
     client.incident = id != lasting.end() ? id->second : 0;
+    if (record.relay != own_) client.local.vouched = record.now;
     census_.adopt(client, client.is_pool ? sites[client.tag] : nullptr);
   }
 }

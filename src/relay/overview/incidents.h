@@ -6,8 +6,8 @@
 // 2. Whoever is lost within a minute of its beginning joins it. Later losses are another incident,
 //    so one that lasts hides no new one.
 // 3. A client leaves it when it is heard directly, or when those that remain give no grounds for
-//    it. Those that went away meanwhile so do not keep it open. After a day of silence it is
-//    taken to have gone.
+//    it. Those that went away meanwhile so do not keep it open. After a day of silence a node is
+//    taken to have gone. A client that stops keeps its place for a minute, for its heir.
 // 4. It ends with its last client.
 //
 // Limits. Beyond kMostLasting, losses join the newest. Of kMostKept incidents the smallest that has
@@ -31,8 +31,8 @@ class Incidents {
   Incidents(wire::RelayId own, Census& census, const Witnesses& witnesses, Shares shares)
       : own_(own), census_(census), witnesses_(witnesses), shares_(std::move(shares)) {}
 
-  // Call it once a second. It also forgets the clients that have gone. Returns the incidents that
-  // have begun or ended.
+  // Call it once a second, after Census::find_heirs(). It also forgets the clients that have gone.
+  // Returns the incidents that have begun or ended.
   std::vector<Incident> review(Instant now);
   // Takes a record's incidents and clients.
   void merge(const Record& record);

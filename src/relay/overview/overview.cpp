@@ -131,6 +131,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
   passages_ = std::exchange(repeats_, {});
   witnesses_.review(now);
   blocks_.advance(now);
+  for (const auto& [gone, heir] : census_.find_heirs(now)) blocks_.on_restart(gone, heir);
   for (Incident& changed : incidents_.review(now)) {
     ++change_count_;
     if (changes_.size() < 2 * Incidents::kMostLasting) changes_.push_back(std::move(changed));
@@ -141,6 +142,10 @@ void Overview::merge(const Record& record) {
   incidents_.merge(record);
   blocks_.merge(record.history, record.now);
   set_roster(roster_);
+}
+
+bool Overview::answers_for(const Client& client) const {
+  return client.incident != 0 || (witnesses_.watch(client) && !client.is_released());
 }
 
 Record Overview::record(Part part, Instant now, WallTime wall) const {
@@ -157,6 +162,7 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
       if (!client.has_left) clients.push_back(&client);
     }
     std::ranges::copy(groups_of(clients, now), std::back_inserter(record.groups));
+    census_.add_origins(record.groups);
     return record;
   }
   record.incidents = incidents_.all();
@@ -164,6 +170,9 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
     std::vector<const Client*> overdue;
     for (const Client& client : census_.clients()) {
       if (blocks_.is_overdue(client)) overdue.push_back(&client);
+      if (route_of(client, now) == Route::none && !client.has_left && client.uptime_ds != 0 &&
+          answers_for(client))
+        record.clients.push_back(client);
     }
     record.history = blocks_.history_with(overdue);
     for (Incident& incident : record.incidents) {
@@ -173,8 +182,11 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
   }
   record.history = blocks_.history();
   record.clients.reserve(census_.size());
-  std::ranges::copy(census_.clients(), std::back_inserter(record.clients));
-  for (const auto& [tag, site] : census_.sites()) record.sites.push_back(site);
+  for (const Client& client : census_.clients()) {
+    if (!answers_for(client)) continue;
+    record.clients.push_back(client);
+    if (client.is_pool) record.sites.push_back(census_.sites().at(client.tag));
+  }
   return record;
 }
 

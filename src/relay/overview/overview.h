@@ -51,7 +51,7 @@ class Overview {
 
   enum class Part : uint8_t {
     all,       // for a disk or a peer
-    findings,  // blocks and incidents
+    findings,  // blocks, incidents, and the clients whose reports are missed
     prefixes,  // only `groups`, led by the relays' own
   };
   Record record(Part part, Instant now, WallTime wall) const;
@@ -66,6 +66,8 @@ class Overview {
  private:
   std::string_view pool_named(PoolMark mark) const;
   bool take(const Sighting& sighting, wire::RelayId witness, Instant at);
+  // It knows that this one has not left unheard. No other is in its record.
+  bool answers_for(const Client& client) const;
   void send_news(Instant now);
 
   wire::RelayId id_;

@@ -14,6 +14,9 @@ constexpr wire::Secret kLayout{1, 0};
 // No sum of a few such times overflows.
 constexpr Duration kLongestTime = 50 * 365 * 24h;
 
+void put(Bytes& /*out*/, const Client::Local& /*value*/) {}
+void get(Reader& /*in*/, Client::Local& /*value*/, Duration /*shift*/) {}
+
 template <class T>
 void put(Bytes& out, const T& value) {
   if constexpr (wire::Record<T>) {

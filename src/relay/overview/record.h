@@ -56,9 +56,17 @@ struct Client {
   bool is_heir = false;     // It stands for a client that has fallen silent.
   uint32_t last_block = 0;  // the highest Block::number that it has reported
   uint32_t blocks = 0;      // Bit I: it has reported the one I below that.
+  // This is left out of a record's bytes.
+  struct Local {
+    Instant vouched = kLongAgo;   // A peer had watched it until then.
+    Instant started = kNever;     // by its first report
+    Instant released = kLongAgo;  // from an incident, while it was silent
+  } local;
+
+  bool is_released() const { return local.released > heard; }
 
   TESSERA_FIELDS(tag, network, prefix, first, direct, heard, uptime_ds, height, incident, route,
-                 witnesses, is_pool, has_left, is_heir, last_block, blocks)
+                 witnesses, is_pool, has_left, is_heir, last_block, blocks, local)
 };
 
 // What is known besides of a client with a pool's key.

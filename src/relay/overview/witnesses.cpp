@@ -43,11 +43,15 @@ void Witnesses::on_fronts(wire::RelayId from, const FrontsNews& news, Instant no
 }
 
 void Witnesses::review(Instant now) {
-  all_watching_since_ = kLongAgo;
+  size_t heard = 0;
   for (auto& [id, relay] : relays_) {
-    if (now > relay.heard + kBreak) relay.watching_since = kNever;
-    all_watching_since_ = std::max(all_watching_since_, relay.watching_since);
+    if (now > relay.heard + kBreak) {
+      relay.watching_since = kNever;
+    } else {
+      ++heard;
+    }
   }
+  hearing_since_ = 2 * heard > relays_.size() ? std::min(hearing_since_, now) : kNever;
 }
 
 Instant Witnesses::watching_since(wire::RelayId relay) const {
@@ -55,12 +59,11 @@ Instant Witnesses::watching_since(wire::RelayId relay) const {
   return found != relays_.end() ? found->second.watching_since : kNever;
 }
 
-// After a break the client may have moved to any other relay.
-Instant Witnesses::missed_since(const Client& client) const {
-  const bool watched = std::ranges::any_of(client.witnesses, [&](wire::RelayId relay) {
-    return watching_since(relay) <= client.direct;
-  });
-  return watched ? client.direct : std::max(client.direct, all_watching_since_);
+bool Witnesses::watch(const Client& client) const {
+  const Instant known = std::max(client.heard, client.local.vouched);
+  return hearing_since_ <= known && std::ranges::any_of(client.witnesses, [&](wire::RelayId relay) {
+           return watching_since(relay) <= known;
+         });
 }
 
 }  // namespace tessera::overview

@@ -1,6 +1,8 @@
-// Whether a client's silence means anything: it does only while some relay that it would report to
-// is serving, and is heard here. So a relay that stops, or is cut off from the mesh, or is of a
-// release that sends no news, makes nobody seem lost.
+// Whether a client's silence means anything. It does only if a relay that the client reports to has
+// served, and been heard here, ever since: in any break the client may have said that it leaves.
+// And this relay must have heard most of the roster, or the client may just have moved to the
+// others. So a relay that stops, or is cut off, or is of a release that sends no news, makes nobody
+// seem lost.
 //
 // A relay's *watch* is the time for which it has advertised and its news have come without a break.
 #pragma once
@@ -33,17 +35,19 @@ class Witnesses {
   // Also for this relay's own. False for a repeat, and for a relay that is not on the roster.
   bool on_news(wire::RelayId from, const News& news, Instant now);
   void on_fronts(wire::RelayId from, const FrontsNews& news, Instant now);
-  // Call it before missed_since().
+  // Call it before the next two.
   void review(Instant now);
 
-  // Since when it would have been heard if it had a path to a relay. kNever if nobody can tell.
-  Instant missed_since(const Client& client) const;
+  // It would have been heard if it had a path to a relay, or had left.
+  bool watch(const Client& client) const;
+  // The news of over half of the relays have come since then. Otherwise kNever.
+  Instant hearing_since() const { return hearing_since_; }
   Instant watching_since(wire::RelayId relay) const;
   const std::map<wire::RelayId, Relay>& relays() const { return relays_; }
 
  private:
   std::map<wire::RelayId, Relay> relays_;
-  Instant all_watching_since_ = kNever;
+  Instant hearing_since_ = kNever;
 };
 
 }  // namespace tessera::overview

@@ -86,6 +86,25 @@ TEST_F(Blocks, AfterALongCutEachMissedBlockIsLateOnce) {
     EXPECT_EQ(block.late_clients, 2) << "at height " << block.height;
 }
 
+TEST_F(Blocks, CutOffClientsAreLateDuringTheCutAndAfterARestart) {
+  set_route(0, 150, std::nullopt);
+  for (uint32_t height = 1; height <= 40; ++height) {
+    run(10s);
+    const ledger::Hash hash = ledger::sha256(bytes_of(height));
+    relays[0]->on_passage({.hash = hash, .height = height, .passages = {{0, now, now, now, now}}});
+    for (Member& other : members | std::views::drop(150)) {
+      other.blocks.emplace_back(hash, now + 100ms);
+      other.height = height;
+    }
+  }
+  run(15s);
+  EXPECT_EQ(report_of(record(), 1h)["p2_percent"], 25);
+  for (size_t i = 0; i < 150; ++i) add(members[i].network).height = 40;
+  run(1min);
+  EXPECT_EQ(relays[0]->census().size(), 200);
+  EXPECT_EQ(report_of(record(), 1h)["p2_percent"], 25);
+}
+
 TEST_F(Blocks, ALateRelayCountsAgainstP1) {
   const auto slow = std::move(relays[3]);
   const ledger::Hash hash = mine("");

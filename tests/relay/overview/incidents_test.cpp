@@ -2,6 +2,7 @@
 
 #include "base/files.h"
 #include "overview/network.h"
+#include "overview/views/watchlist.h"
 #include "support/scratch.h"
 
 namespace tessera::overview {
@@ -15,6 +16,11 @@ class Incidence : public testing::Test, public Network {
   Incidence() {
     add_nodes(1000);
     run(15s);
+  }
+  void stop(Member& member) {
+    member.route = Said::leaving;
+    report(member);
+    member.route.reset();
   }
 };
 
@@ -115,6 +121,74 @@ TEST_F(Incidence, RelaysThatRestartOrAreSplitRaiseNone) {
   }
   run(1min);
   for (wire::RelayId id = 0; id < kRelays; ++id) EXPECT_THAT(incidents(id), IsEmpty());
+}
+
+TEST_F(Incidence, WhoeverStopsWhileRelaysAreDownIsNoVictim) {
+  for (const wire::RelayId down : {1, 4}) {
+    Member& pool = add(network(52), "south");
+    run(10s);
+    std::vector<Record> kept;
+    for (wire::RelayId id = 0; id < down; ++id) {
+      kept.push_back(record(id, Overview::Part::all));
+      relays.at(id).reset();
+    }
+    stop(pool);
+    run(20s);
+    for (wire::RelayId id = 0; id < down; ++id) {
+      start(id);
+      relays.at(id)->merge(kept[id]);
+    }
+    run(3s);
+    relays[0]->merge(record(1, Overview::Part::all));
+    run(1min);
+    EXPECT_THAT(incidents(), IsEmpty());
+  }
+}
+
+TEST_F(Incidence, ARelayThatLosesItsNetworkRaisesNone) {
+  sides = {1, 0, 0, 0};
+  unreachable = relays[0].get();
+  run(1min);
+  sides = {};
+  unreachable = nullptr;
+  run(1min);
+  EXPECT_THAT(incidents(), IsEmpty());
+}
+
+TEST_F(Incidence, ARelayThatRestartsAsAHijackBeginsTakesItsPeersWord) {
+  set_route(0, 400, std::nullopt);
+  start(1);
+  run(3s);
+  relays[1]->merge(record(0, Overview::Part::all));
+  run(19s);
+  ASSERT_THAT(incidents(1), SizeIs(1));
+  EXPECT_EQ(incidents(1)[0]["nodes"], 400);
+}
+
+TEST_F(Incidence, ARestartOfItsVictimDoesNotEndItButAStopDoes) {
+  Member& pool = add(network(52), "south");
+  run(10s);
+  pool.route = Said::neighbours;
+  run(5min);
+  stop(pool);
+  run(30s);
+  Member& heir = add(network(52), "south");
+  heir.route = Said::neighbours;
+  run(5min);
+  ASSERT_THAT(incidents(), SizeIs(1));
+  EXPECT_THAT(relays[0]->take_changes(), SizeIs(1));
+  stop(heir);
+  run(61s);
+  EXPECT_NE(incidents()[0]["until_ms"], nullptr);
+}
+
+TEST_F(Incidence, OnePoolThatCannotSayThatItStopsIsNoGroundsButTwoAre) {
+  for (const size_t pools : {1, 2}) {
+    for (uint64_t i = 0; i < pools; ++i)
+      relays[0]->on_report({.tag = ~i}, network(52 + i), i == 0 ? "north" : "south", now);
+    run(2min);
+    EXPECT_THAT(incidents(), SizeIs(pools - 1));
+  }
 }
 
 TEST_F(Incidence, ADeadRelayHidesNone) {
@@ -230,6 +304,15 @@ TEST_F(Incidence, ASmallPoolThatFallsSilentIsChurn) {
   EXPECT_THAT(incidents(1), SizeIs(1));  // It takes the three pools to be alike.
 }
 
+TEST_F(Incidence, BlocksOfUnknownMinersCountInThePoolsShares) {
+  Member& south = add(network(52), "south");
+  for (int i = 0; i < 100; ++i) mine(i == 0 ? "south" : "");
+  run(10s);
+  south.route = Said::neighbours;
+  run(30s);
+  EXPECT_EQ(incidents().at(0)["mining_percent"], 1);
+}
+
 TEST_F(Incidence, MetricsNameOnlyTheWorstAses) {
   const Scratch scratch;
   std::string lines;
@@ -241,6 +324,16 @@ TEST_F(Incidence, MetricsNameOnlyTheWorstAses) {
   set_route(0, 990, std::nullopt);
   run(25s);
   EXPECT_THAT(summary_of(*relays[0], now)["incident_ases"], SizeIs(kAsesShown));
+}
+
+TEST_F(Incidence, TheWatchlistAllowsEveryOriginOfAPrefix) {
+  const Scratch scratch;
+  const std::array files{scratch.write("pfx2as", "10.1.0.0 16 1_2,3\n10.1.0.0 16 4\n")};
+  relays[0]->set_map(std::make_shared<directory::AsMap>(directory::AsMap::read(files)));
+  run(10s);
+  const std::string list = watchlist_of(record(0, Overview::Part::prefixes), 1);
+  EXPECT_THAT(list, testing::HasSubstr("asn:\n    - 1\n    - 2\n    - 3\n    - 4\n  ignore"));
+  EXPECT_EQ(list.rfind("'10.1.0.0/16'"), 0);
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ class Network {
     }
     for (size_t turn = 0, told = 0; turn < kRelays && told < 2; ++turn) {
       const auto& relay = relays.at((member.tag / 6 + turn) % kRelays);
-      if (!relay) continue;
+      if (!relay || relay.get() == unreachable) continue;
       relay->on_report(report, member.network, member.pool, now);
       ++told;
     }
@@ -116,6 +116,7 @@ class Network {
   Instant now{1000h};
   std::array<std::unique_ptr<Overview>, kRelays> relays;
   std::array<int, kRelays> sides{};
+  const Overview* unreachable = nullptr;  // for clients
   std::deque<Member> members;
 
  private:

@@ -171,7 +171,9 @@ Document describe_block(const Json& block) {
 
 Document describe_report(const Json& report) {
   const auto promise = [&](const char* name, const char* percent, const char* deliveries) {
-    return Section::Row{name, percent_of(report[percent]), report[deliveries]["reports"].dump(),
+    return Section::Row{name, percent_of(report[percent]),
+                        fmt::to_string(report[deliveries]["reports"].template get<uint64_t>() +
+                                       report[deliveries].value("unheard", uint64_t{0})),
                         report[deliveries]["late"].dump()};
   };
   Document document{

@@ -24,12 +24,24 @@ Json place_of(const Prefix& prefix) {
   return {{"prefix", to_string(prefix)}, {"asn", prefix.as != 0 ? Json(prefix.as) : Json()}};
 }
 
-Json clients_of(const Delays& delays, Duration more) {
+// The clients that have not been heard since before it, once it is overdue.
+uint64_t unheard_of(const Record& record, const Block& block) {
+  if (record.now - block.given() <= kClientDeadline) return 0;
+  return std::ranges::count_if(record.clients,
+                               [&](const Client& client) { return client.heard <= block.given(); });
+}
+
+struct Sum {
+  Period period;
+  uint64_t unheard = 0;
+};
+
+Json clients_of(const Delays& delays, Duration more, uint64_t late, uint64_t unheard) {
   const auto at = [&](double share) {
     return delays.bins.empty() ? Json() : Json(ms_of(delays.quantile(share) + more));
   };
-  return {
-      {"reports", delays.count()}, {"p50_ms", at(0.5)}, {"p99_ms", at(0.99)}, {"max_ms", at(1)}};
+  return {{"reports", delays.count()}, {"p50_ms", at(0.5)},      {"p99_ms", at(0.99)},
+          {"max_ms", at(1)},           {"late", late + unheard}, {"unheard", unheard}};
 }
 
 Json json_of(const Record& record, const Block& block) {
@@ -50,8 +62,8 @@ Json json_of(const Record& record, const Block& block) {
     networks.emplace_back(place_of(each.prefix))
         .update({{"nodes", each.clients}, {"max_ms", ms_of(each.longest + lead)}});
   }
-  Json clients = clients_of(block.delays, lead);
-  clients["late"] = block.late_clients;
+  const Json clients =
+      clients_of(block.delays, lead, block.late_clients, unheard_of(record, block));
   return {{"hash", block.hash.hex()},
           {"height", block.height},
           {"bytes", block.bytes},
@@ -65,12 +77,12 @@ Json json_of(const Record& record, const Block& block) {
           {"late_networks", networks}};
 }
 
-Json figures_of(const Period& period) {
-  Json clients = clients_of(period.delays, {});
-  clients["late"] = period.late_clients;
+Json figures_of(const Sum& sum) {
+  const auto& [period, unheard] = sum;
+  const Json clients = clients_of(period.delays, {}, period.late_clients, unheard);
   return {{"blocks", period.blocks},
           {"p1_percent", percent_in_time(period.late_relays, period.passages)},
-          {"p2_percent", percent_in_time(period.late_clients, period.delays.count())},
+          {"p2_percent", percent_in_time(clients["late"], period.delays.count() + unheard)},
           {"relays", {{"reports", period.passages}, {"late", period.late_relays}}},
           {"clients", clients}};
 }
@@ -140,20 +152,25 @@ Json report_of(const Record& record, Duration span) {
   const Duration width =
       std::max<Duration>((record.now - first) / kMostPeriods, hours.empty() ? 1s : 1h);
 
-  Period all;
-  std::map<int64_t, Period> periods;
+  Sum all;
+  std::map<int64_t, Sum> periods;
   for (const Period& hour : hours) {
-    all.add(hour, kWorstShown);
-    periods[(hour.from - first) / width].add(hour, 0);
+    all.period.add(hour, kWorstShown);
+    periods[(hour.from - first) / width].period.add(hour, 0);
   }
   for (const Block& block : blocks) {
-    all.add(block, kWorstShown);
-    periods[(block.began - first) / width].add(block, 0);
+    Sum& its = periods[(block.began - first) / width];
+    all.period.add(block, kWorstShown);
+    its.period.add(block, 0);
+    const uint64_t unheard = unheard_of(record, block);
+    all.unheard += unheard;
+    its.unheard += unheard;
   }
   Json report{{"since_ms", record.wall_ms_at(since)}, {"until_ms", record.wall_ms}};
   report.update(figures_of(all));
   report["worst_blocks"] = Json::array();
-  for (const Block& block : all.worst) report["worst_blocks"].push_back(json_of(record, block));
+  for (const Block& block : all.period.worst)
+    report["worst_blocks"].push_back(json_of(record, block));
   report["incidents"] = incidents_of(record, span);
   report["period_ms"] = width / 1ms;
   report["periods"] = Json::array();

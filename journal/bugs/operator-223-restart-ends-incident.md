@@ -1,0 +1,8 @@
+# operator-223: a victim's restart ended its incident
+
+- **Found by:** A model tester.
+- **How it showed:** A hijacked pool restarted its client. The relays told `end`, and later a second `begin`.
+- **Cause:** A client that said that it leaves was taken out of its incident at once, and had no heir.
+- **Fix:** It keeps its place for a minute, and an heir takes that over. A silent pool also no longer leaves after a day.
+- **Cost:** An incident whose last victim stops ends a minute later.
+- **Test:** `Incidence.ARestartOfItsVictimDoesNotEndItButAStopDoes`.
