@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "store/lost_base.h"
 #include "store/scrubber.h"
 #include "store/signature_checker.h"
 
@@ -53,7 +54,13 @@ class Chain::Impl {
         log(records, options.segment_bytes),
         images(records),
         readers(options.threads > 0 ? kReaderThreads : 0),
-        held(log, params, read_old_headers(records, read_base(params), readers), readers),
+        held(log, params,
+             read_old_headers(records,
+                              images.anchor(kBaseFile).value_or(ledger::Anchor::genesis(params)),
+                              readers),
+             readers),
+        base_is_damaged(held.base()->height == 0 &&
+                        find_lost_base(records, images, held, readers, options.retain_blocks != 0)),
         coins(images, held, readers, options),
         workers(options.threads),
         writer(std::min(options.threads, 2U)),
@@ -71,7 +78,7 @@ class Chain::Impl {
   void write(const std::function<void()>& action) {
     const std::lock_guard lock(writing);
     try {
-      remove_damaged_base();
+      replace_damaged_base();
       action();
     } catch (const DiskError&) {
       log.abandon();
@@ -155,10 +162,15 @@ class Chain::Impl {
   }
 
   // Its damage must be on record before the evidence goes.
-  void remove_damaged_base() {
+  void replace_damaged_base() {
     if (!base_is_damaged) return;
     log.prepare_to_write();
-    records.disk().remove(kBaseFile);
+    housekeeper.wait();
+    if (const Entry* base = housekeeper.stored_base(); base->height == 0) {
+      records.disk().remove(kBaseFile);
+    } else if (!images.anchor(kBaseFile)) {
+      images.write_base_without_coins(held.anchor_at(base));
+    }
     base_is_damaged = false;
   }
 
@@ -187,12 +199,12 @@ class Chain::Impl {
       return false;
     }
     housekeeper.wait();
-    remove_damaged_base();
+    replace_damaged_base();
     images.keep(*draft);
     images.copy(kSnapshotFile, kBaseFile);
     {
       const auto no_views = coins.close();
-      held.restart(snapshot->anchor);
+      held.restart({snapshot->anchor});
     }
     housekeeper.review_images();
     try {
@@ -207,8 +219,8 @@ class Chain::Impl {
   BlockLog log;
   Images images;
   Workers readers;
-  bool base_is_damaged = false;
   HeldBlocks held;
+  bool base_is_damaged;
   CoinState coins;
   Workers workers;
   // Always the same thread writes beside the validation, since its memory has been touched.
@@ -225,13 +237,6 @@ class Chain::Impl {
   Scrubber scrubber;
 
  private:
-  ledger::Anchor read_base(const ledger::ChainParams& params) {
-    if (const auto anchor = images.anchor(kBaseFile)) return *anchor;
-    base_is_damaged = std::ranges::binary_search(records.disk().list(), kBaseFile);
-    if (base_is_damaged) log.report_damage();
-    return ledger::Anchor::genesis(params);
-  }
-
   void keep_up() {
     coins.mending(held.best(), [&] { coins.keep_up(); });
   }
@@ -244,7 +249,7 @@ class Chain::Impl {
     } catch (const UnreadableBlock& error) {
       held.drop_branch(error.entry);
     } catch (const BaseLost&) {
-      held.restart(ledger::Anchor::genesis(held.params()));
+      held.restart({ledger::Anchor::genesis(held.params())});
       base_is_damaged = true;
     } catch (const DiskError&) {
       return true;  // Blocks can be served, and accept() tries again.
@@ -254,6 +259,7 @@ class Chain::Impl {
 
   Opened recover() {
     Draft::remove_left(records.disk(), kFilePrefixes);
+    if (base_is_damaged) log.report_damage();
     while (!options.validator && !recover_coins()) log.report_damage();
     if (held.is_detached() && held.base()->height == 0) log.report_damage();
     const StoredState::Status status = log.state().status;

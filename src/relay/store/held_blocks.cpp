@@ -8,13 +8,9 @@ using ledger::HeaderTree;
 
 HeldBlocks::HeldBlocks(BlockLog& log, const ledger::ChainParams& params, const OldHeaders& old,
                        Workers& readers)
-    : log_(log), params_(params), tree_(params, old.start), base_(tree_.root()) {
+    : log_(log), params_(params), tree_(params, old.start) {
   tree_.reserve(old.headers.size() + log.estimate_commits());
-  for (size_t next = 1; const ledger::Header& header : old.headers) {
-    const Hash hash = next < old.headers.size() ? old.headers[next++].parent : header.hash();
-    base_ = tree_.add_checked(header, hash);
-  }
-  best_ = base_.load();
+  set_base(old);
 
   // A block that was lost and fetched again comes after its children.
   log.read_commits(readers, [&](Commit& commit) {
@@ -26,6 +22,16 @@ HeldBlocks::HeldBlocks(BlockLog& log, const ledger::ChainParams& params, const O
     }
   });
   forget_waiting_below_base();
+}
+
+// In a tree that has only their start.
+void HeldBlocks::set_base(const OldHeaders& old) {
+  base_ = tree_.root();
+  for (size_t next = 1; const ledger::Header& header : old.headers) {
+    const Hash hash = next < old.headers.size() ? old.headers[next++].parent : header.hash();
+    base_ = tree_.add_checked(header, hash);
+  }
+  best_ = base_.load();
 }
 
 // In the order of the log, as far as parents come first.
@@ -289,18 +295,20 @@ void HeldBlocks::move_base(const Entry* base) {
   drop_orphans_from(base->height + 1, false);
 }
 
-void HeldBlocks::restart(const ledger::Anchor& base) {
+void HeldBlocks::restart(const OldHeaders& old) {
+  const bool at_genesis = old.start.height == 0 && old.headers.empty();
   const std::lock_guard lock(mutex_);
   // From the genesis they may all be reached again.
   for (const Entry* entry : order_) {
-    if (base.height == 0 && places_.find(entry)) set_aside(entry);
+    if (at_genesis && places_.find(entry)) set_aside(entry);
   }
-  earlier_trees_.push_back(std::exchange(tree_, HeaderTree(params_, base)));
-  base_ = best_ = tree_.root();
+  earlier_trees_.push_back(std::exchange(tree_, HeaderTree(params_, old.start)));
+  set_base(old);
   places_ = {};
   order_.clear();
   damaged_.clear();
-  if (base.height != 0) insert_waiting(tree_.root()->hash);
+  if (!at_genesis) insert_waiting(base()->hash);
+  if (!old.headers.empty()) forget_waiting_below_base();
 }
 
 }  // namespace tessera::store

@@ -79,7 +79,7 @@ class HeldBlocks {
   // The log's segments before this one are about to go, so no block that waits there can return.
   void forget_waiting_before(uint32_t segment);
   // Forgets everything, and starts again elsewhere.
-  void restart(const ledger::Anchor& base);
+  void restart(const OldHeaders& old);
 
  private:
   struct Place {
@@ -88,6 +88,7 @@ class HeldBlocks {
     Bytes note;
   };
 
+  void set_base(const OldHeaders& old);
   const Entry* insert(Commit& commit);
   const Entry* held(const ledger::Hash& hash) const;
   std::vector<const Entry*> insert_waiting(const ledger::Hash& parent);

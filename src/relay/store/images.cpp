@@ -105,6 +105,13 @@ std::optional<Anchor> Images::anchor(const std::string& name) const {
   return found != unwritten_anchors_.end() ? std::optional(found->second) : std::nullopt;
 }
 
+std::optional<Anchor> Images::anchor_at_end(const std::string& name) const {
+  constexpr uint64_t kRecordBytes = sizeof(Frame) + sizeof(Anchor);
+  const uint64_t offset = std::max(disk().size(name), kRecordBytes) - kRecordBytes;
+  const std::optional<Bytes> record = records_.read(name, offset, RecordKind::anchor);
+  return record ? std::optional(Reader(*record).get<Anchor>()) : std::nullopt;
+}
+
 std::map<std::string, Anchor> Images::list() const {
   std::map<std::string, Anchor> images;
   for (const std::string& name : kFiles) {

@@ -59,6 +59,8 @@ class Images {
   Disk& disk() const { return records_.disk(); }
   // Nothing if the file is missing or what names its block is damaged.
   std::optional<ledger::Anchor> anchor(const std::string& name) const;
+  // The same by the file's last record alone.
+  std::optional<ledger::Anchor> anchor_at_end(const std::string& name) const;
   // The files that have coins.
   std::map<std::string, ledger::Anchor> list() const;
   // False if the image is missing, looks damaged or is not at this block, which may show only after

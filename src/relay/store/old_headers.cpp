@@ -59,6 +59,17 @@ OldHeaders read_old_headers(const Records& records, const ledger::Anchor& base, 
   return old;
 }
 
+std::optional<ledger::Anchor> last_of_old_headers(const Records& records,
+                                                  const ledger::ChainParams& params) {
+  const std::vector<std::string> names = records.disk().list(kPrefix);
+  const std::optional<OldHeaders> run =
+      names.empty() ? std::nullopt : read_file(records, names.back());
+  if (!run) return std::nullopt;
+  ledger::HeaderTree tree(params, run->start);
+  for (const ledger::Header& header : run->headers) tree.add_checked(header, header.hash());
+  return tree.anchor_at(tree.best());
+}
+
 size_t mend_old_headers(const Records& records, const ledger::Entry* base,
                         const std::function<ledger::Anchor(const ledger::Entry*)>& anchor_at,
                         const Pace& pace) {

@@ -18,6 +18,9 @@ struct OldHeaders {
 void save_old_headers(const Records& records, const ledger::Anchor& old_base,
                       const ledger::Entry* new_base);
 OldHeaders read_old_headers(const Records& records, const ledger::Anchor& base, Workers& readers);
+// Where the newest file ends. Nothing if there is none, or it is damaged.
+std::optional<ledger::Anchor> last_of_old_headers(const Records& records,
+                                                  const ledger::ChainParams& params);
 // Writes again whatever is damaged or missing of the headers up to `base`. Returns how many files.
 size_t mend_old_headers(const Records& records, const ledger::Entry* base,
                         const std::function<ledger::Anchor(const ledger::Entry*)>& anchor_at,

@@ -176,10 +176,61 @@ TEST(Retention, WithNoSoundImageAndNoDatabaseTheChainStartsAgain) {
   rig.accept_all();
 }
 
-TEST(Retention, ALostBaseIsDamageAndTheChainCanBeFetchedAgain) {
+const std::array<void (*)(Disk&), 3> kLossesOfTheBase{
+    [](Disk& disk) { flip(disk, "base", 20); }, [](Disk& disk) { disk.truncate("base", 100); },
+    [](Disk& disk) { disk.remove("base"); }};
+
+void expect_to_outlive(Rig& rig, void (*loss)(Disk&)) {
+  const std::vector<Hash> held = held_by(*rig.chain);
+  rig.chain.reset();
+  loss(rig.disk);
+  EXPECT_EQ(rig.reopen().opened(), Opened::damaged);
+  ASSERT_EQ(held_by(*rig.chain), held);
+  rig.chain->write_state(text("recovered"));
+  EXPECT_EQ(rig.reopen().opened(), Opened::intact);
+  EXPECT_EQ(held_by(*rig.chain), held);
+  rig.grow(12);
+}
+
+TEST(Retention, ALostBaseCostsNoBlockAndNoHeader) {
+  for (const auto loss : kLossesOfTheBase) {
+    Rig rig(retaining(5));
+    rig.grow(30);
+    expect_to_outlive(rig, loss);
+    expect_all_headers(rig);
+  }
+}
+
+TEST(Retention, ALostBaseIsFoundInTheSnapshotThatItCameFrom) {
+  for (const auto loss : kLossesOfTheBase) {
+    Rig rig(retaining(50));
+    const Hash digest = rig.chain->write_snapshot(rig.grow(10)).digest;
+    const Bytes bytes = read_in_chunks(*rig.chain);
+    rig.chain.reset();
+    rig.disk = {};
+    ASSERT_TRUE(start_from(rig.reopen(), bytes, digest));
+    rig.grow(5);
+    expect_to_outlive(rig, loss);
+  }
+}
+
+TEST(Retention, WithoutItsBaseAndOldHeadersItGoesOnFromAnotherImage) {
+  Rig rig(retaining(5));
+  const Hash tip = rig.grow(32);
+  rig.chain.reset();
+  rig.disk.truncate("base", 100);
+  for (const std::string& name : rig.disk.list("headers-")) rig.disk.remove(name);
+  ASSERT_TRUE(rig.reopen().holds(tip));
+  rig.grow(12);
+}
+
+TEST(Retention, ALostBaseWithNoOtherCoinsIsDamageAndTheChainCanBeFetchedAgain) {
   for (const bool removed : {false, true}) {
     Rig rig(retaining(5));
     rig.grow(30);
+    rig.chain.reset();
+    for (const char* gone : {"base-next", "coins", "coins-older", "coindb-CURRENT"})
+      rig.disk.remove(gone);
     removed ? rig.disk.remove("base") : rig.disk.truncate("base", 100);
     rig.options.retain_blocks = 0;
     EXPECT_EQ(rig.reopen().opened(), Opened::damaged);

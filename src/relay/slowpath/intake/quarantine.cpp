@@ -102,6 +102,7 @@ void Quarantine::set_inconclusive(Item& item, bool inconclusive) {
 void Quarantine::erase(Item& item) {
   const Hash hash = hash_of(item);
   set_inconclusive(item, false);
+  if (hash == held_back_) held_back_because_.clear();
   if (item.entry != nullptr) {
     line_.erase(&item);
     by_height_.erase({item.entry->height, hash});
@@ -251,6 +252,18 @@ bool Quarantine::is_outdated(const Item& item, Instant now) const {
          (best->work <= tip.work || HeaderTree::ancestor(best, item.entry->height) != item.entry);
 }
 
+// A block whose parent is unjudged is merely shown again.
+Quarantine::Rank Quarantine::rank_of_retry(const Item& item) const {
+  const Entry& entry = *item.entry;
+  const Entry* best = inventory_.tree().best();
+  const ledger::Work& held = inventory_.tip().work;
+  if (item.inconclusive && !inventory_.validated(*entry.parent)) return Rank::idle;
+  if (item.repairs) return Rank::toward_more_work;
+  if (best->work > held && HeaderTree::ancestor(best, entry.height) == &entry)
+    return Rank::toward_best_header;
+  return std::max(entry.work, item.shown_work) > held ? Rank::toward_more_work : Rank::idle;
+}
+
 void Quarantine::review(Item& item, Instant now) {
   const Hash& hash = hash_of(item);
   const std::tuple before(item.entry, item.rooted, item.waits_because);
@@ -262,8 +275,8 @@ void Quarantine::review(Item& item, Instant now) {
     return erase(item);
   if (ready) {
     item.repairs = inventory_.damaged(*item.entry);
-    const bool only_shown = item.inconclusive && !inventory_.validated(*item.entry->parent);
-    item.turn = only_shown ? item.retry_at : kLongAgo;
+    item.rank = item.retry_at == kLongAgo ? Rank::untried : rank_of_retry(item);
+    item.turn = item.retry_at;
     line_.insert(&item);
   }
   if (before != std::tie(item.entry, item.rooted, item.waits_because)) review_children_of(hash);
@@ -283,15 +296,22 @@ void Quarantine::review_changed(Instant now) {
 }
 
 bool Quarantine::GoesBefore::operator()(const Item* a, const Item* b) const {
-  return std::tie(b->repairs, a->turn, b->entry->work, a->since, a->entry->hash) <
-         std::tie(a->repairs, b->turn, a->entry->work, b->since, b->entry->hash);
+  return std::tie(a->rank, a->turn, b->repairs, b->entry->work, a->since, a->entry->hash) <
+         std::tie(b->rank, b->turn, a->repairs, a->entry->work, b->since, b->entry->hash);
 }
 
 const Quarantine::Item* Quarantine::first_in_line() const {
   for (const Item* child : children_of(inventory_.tip().hash)) {
-    if (child->entry != nullptr && line_.contains(child)) return child;
+    if (child->entry != nullptr && line_.contains(child) && child->rank == Rank::untried)
+      return child;
   }
-  return line_.empty() ? nullptr : *line_.begin();
+  if (line_.empty()) return nullptr;
+  // New side blocks, however many, take only every other turn from a retry that may gain work.
+  const Item* first = *line_.begin();
+  if (last_was_retry_ || rank_of_retry(*first) != Rank::idle) return first;
+  const auto retry =
+      std::ranges::find_if(line_, [](const Item* item) { return item->rank != Rank::untried; });
+  return retry != line_.end() && (*retry)->rank != Rank::idle ? *retry : first;
 }
 
 void Quarantine::add_run() {
@@ -336,6 +356,7 @@ void Quarantine::validate(Item& item, Instant started) {
   line_.erase(&item);
   validating_ = {&item};
   validating_since_ = started;
+  last_was_retry_ = item.rank != Rank::untried;
   if (extends_tip(entry)) add_run();
   std::vector<store::NewBlock> blocks;
   for (Item* each : validating_) {
@@ -346,15 +367,19 @@ void Quarantine::validate(Item& item, Instant started) {
   std::optional<Bytes> record;
   if (blocks.size() == 1 && owner_.announces() && entry.work > floor_.work())
     record = floor_.record_with(entry.work);
-  if (record && extends_tip(entry) && item.retry_at == kLongAgo)
-    floor_.candidate().propose(blocks[0].block, entry.work);
+  // A block that could not be stored before will hardly be now.
+  const bool is_news = extends_tip(entry) && item.retry_at == kLongAgo;
+  const ledger::BlockPtr candidate = record && is_news ? blocks[0].block : nullptr;
+  if (candidate && !context_.has_validator) floor_.candidate().propose(candidate, entry.work);
   side_validation_ = extends_tip(entry) ? std::stop_source(std::nostopstate) : std::stop_source();
   const bool vouched =
       item.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
-  // A block that could not be stored before will hardly be now.
-  const auto on_valid = [this, &entry, &host = context_.host,
-                         is_news = extends_tip(entry) && item.retry_at == kLongAgo] {
-    if (is_news) host.post([this, &entry](Instant now) { owner_.on_valid(entry, now); });
+  const auto tell_valid = [this, &entry, candidate](Instant now) {
+    if (candidate && context_.has_validator) floor_.candidate().propose(candidate, entry.work);
+    owner_.on_valid(entry, now);
+  };
+  const auto on_valid = [&host = context_.host, is_news, tell_valid] {
+    if (is_news) host.post(tell_valid);
   };
   const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
@@ -394,28 +419,40 @@ void Quarantine::on_outcomes(const std::vector<store::Outcome>& outcomes, Instan
   }
 }
 
+void Quarantine::on_unavailable(Item& item, const store::Outcome& outcome, Instant now) {
+  const Entry& entry = *item.entry;
+  const bool overtakes = !item.inconclusive && entry.work > inventory_.tip().work;
+  for (const Entry* below = entry.parent; overtakes && !inventory_.validated(*below);
+       below = below->parent) {
+    if (const auto found = items_.find(below->hash); found != items_.end())
+      found->second.shown_work = std::max(found->second.shown_work, entry.work);
+  }
+  item.waits_because = outcome.reason;
+  item.coding = {};  // It would treble what a waiting block takes.
+  set_inconclusive(item, outcome.inconclusive);
+  item.body_unknown = outcome.body_unknown;
+  if (item.body_unknown) owner_.on_body_unknown(entry.hash);
+  // The validator may have lost the parent in a crash.
+  if (!item.inconclusive && shelved_.erase(entry.parent) > 0) owner_.on_lost(entry.parent->hash);
+  const bool can_wait = (item.body_unknown && !item.vouched) ||
+                        (item.inconclusive && entry.work <= inventory_.tip().work);
+  item.retry_at = now + (can_wait ? 5 * kRetry : kRetry);
+  retries_.emplace(item.retry_at, entry.hash);
+  review_children_of(entry.hash);
+  for (const Entry* damaged : inventory_.find_damage()) owner_.on_lost(damaged->hash);
+  if (!outcome.inconclusive && inventory_.can_build_on(*entry.parent)) {
+    held_back_ = entry.hash;
+    held_back_because_ = outcome.reason;
+  } else if (entry.hash == held_back_) {
+    held_back_because_.clear();
+  }
+}
+
 void Quarantine::on_outcome(Item& item, const store::Outcome& outcome, Instant now) {
   const Entry& entry = *item.entry;
   floor_.candidate().on_outcome(entry.hash, outcome.kind);
   if (outcome.interrupted) return;
-  if (outcome.kind == store::Outcome::Kind::unavailable) {
-    item.waits_because = outcome.reason;
-    item.coding = {};  // It would treble what a waiting block takes.
-    set_inconclusive(item, outcome.inconclusive);
-    item.body_unknown = outcome.body_unknown;
-    if (item.body_unknown) owner_.on_body_unknown(entry.hash);
-    // The validator may have lost the parent in a crash.
-    if (!item.inconclusive && shelved_.erase(entry.parent) > 0) owner_.on_lost(entry.parent->hash);
-    const bool can_wait = (item.body_unknown && !item.vouched) ||
-                          (item.inconclusive && entry.work <= inventory_.tip().work);
-    item.retry_at = now + (can_wait ? 5 * kRetry : kRetry);
-    retries_.emplace(item.retry_at, entry.hash);
-    review_children_of(entry.hash);
-    for (const Entry* damaged : inventory_.find_damage()) owner_.on_lost(damaged->hash);
-    if (!outcome.inconclusive && inventory_.can_build_on(*entry.parent))
-      held_back_because_ = outcome.reason;
-    return;
-  }
+  if (outcome.kind == store::Outcome::Kind::unavailable) return on_unavailable(item, outcome, now);
   held_back_because_.clear();
   Arrival arrival = item.arrival;
   if (outcome.block && item.coding.valid()) arrival.objects = item.coding.get();
@@ -469,7 +506,6 @@ Instant Quarantine::advance(Instant now) {
     std::ranges::copy(items_ | std::views::keys, std::back_inserter(changed_));
   }
   review_changed(now);
-  if (items_.empty()) held_back_because_.clear();
   if (const Item* first = first_in_line()) {
     validate(items_.at(hash_of(*first)), now);
     return now;

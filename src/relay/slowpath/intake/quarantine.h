@@ -7,9 +7,12 @@
 // have come. A block whose parent is missing, that is
 // early by the local clock, or that the store cannot take now, waits and is tried again.
 //
+// A retry may take long and fail for ever. So it never goes before a new block that leads to more
+// work than the tip's, and retries of one rank take turns.
+//
 // An external validator is shown each block of a side branch once, and judges them when the branch
-// overtakes. Showing one again goes behind all else. If it has pruned a block whose hash has two
-// bodies, the block waits for the peers' votes (body_votes.h).
+// overtakes. If it has pruned a block whose hash has two bodies, the block waits for the peers'
+// votes (body_votes.h).
 //
 // A block is looked at when it or its parent changes, and all are five times a second, for the
 // clock and for headers that came by other ways. Memory is bounded. Blocks that the validator has
@@ -56,6 +59,8 @@ class Quarantine {
     Duration receiving{};
     bool described = false;  // A peer says that it has validated these bytes.
   };
+  // In the line. All but the first are retries.
+  enum class Rank : uint8_t { untried, toward_best_header, toward_more_work, idle };
   struct Item {
     Arrival arrival;
     Origin from;
@@ -68,8 +73,11 @@ class Quarantine {
     const ledger::Entry* entry = nullptr;  // once its header is in the tree
     // It and its waiting ancestors lead down to a validated block, and none is early.
     bool rooted = false;
-    bool repairs = false;     // a damaged block, as of its place in the line
-    Instant turn = kLongAgo;  // in the line; later only for a block that is merely shown again
+    ledger::Work shown_work{};  // The most of a descendant that the validator has seen.
+    // These three are as of its place in the line.
+    bool repairs = false;  // a damaged block
+    Rank rank = Rank::untried;
+    Instant turn = kLongAgo;
     bool validating = false;
     std::multimap<ledger::Hash, Item*>::iterator among_children;
     std::shared_future<transfer::Objects> coding;  // while it is validated
@@ -118,6 +126,7 @@ class Quarantine {
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
   bool is_ready(Item& item, Instant now);
   bool is_outdated(const Item& item, Instant now) const;
+  Rank rank_of_retry(const Item& item) const;
   void review(Item& item, Instant now);
   void review_children_of(const ledger::Hash& hash);
   void review_changed(Instant now);
@@ -127,6 +136,7 @@ class Quarantine {
   void validate(Item& item, Instant started);
   void on_outcomes(const std::vector<store::Outcome>& outcomes, Instant now);
   void regain(std::span<const ledger::Header> headers, Instant now);
+  void on_unavailable(Item& item, const store::Outcome& outcome, Instant now);
   void on_outcome(Item& item, const store::Outcome& outcome, Instant now);
 
   Context& context_;
@@ -151,10 +161,12 @@ class Quarantine {
   size_t longest_run_ = SIZE_MAX;
   std::stop_source side_validation_{std::nostopstate};
   Instant validating_since_;
+  bool last_was_retry_ = false;
   std::map<ledger::Hash, std::string> verdicts_;
   std::deque<ledger::Hash> verdict_order_;
   boost::circular_buffer<std::pair<wire::BlockInfo, std::string>> wrong_bodies_{64};
   std::string held_back_because_;
+  ledger::Hash held_back_;  // The block of which that was last said.
 };
 
 }  // namespace tessera::slowpath
