@@ -174,6 +174,19 @@ TEST_F(Lagging, WhileItTakesOnePeersEarlyBlocksLate) {
   expect_recovery(publish(mine_on(late)), 1s);
 }
 
+TEST_F(Lagging, ByOneUnlinkedTipOnlyForSixBlocksThoughEveryPeerShowsIt) {
+  const Block* tip = &publish(mine());
+  const Block& unlinked =
+      mine({.parent = mine_on(*tip).hash, .bytes = 1000, .time = block_time(world.now() + 1000h)});
+  const Interference claim = peers_claim(relays(), unlinked.header);
+  for (int made = 0; made < 6; ++made) {
+    EXPECT_TRUE(becomes(node, Status::stale, 7s));
+    tip = &publish(mine_on(*tip));
+  }
+  expect_recovery(*tip, 1s);
+  expect_never_behind();
+}
+
 TEST_F(Lagging, NotByOnePeerWithABlockFromTheFuture) {
   for (int made = 0; made < 6; ++made)
     publish(mine({.bytes = 1000, .time = block_time(world.now() + 5min + made * 1s)}));

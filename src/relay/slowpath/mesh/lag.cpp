@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPeriod = 100ms;
 // With more, the last one grows.
 constexpr size_t kMostDebts = 32;
+// Honest peers show a new tip long before a branch that has lost gains so many blocks.
+constexpr int kSharedCreditBlocks = 5;
 
 WallTime time_of(const ledger::Header& header) { return WallTime(int64_t{header.time} * 1s); }
 
@@ -78,13 +80,20 @@ bool Lag::is_out_of_reach(const Tip& tip) const {
   return entry->height > fork->height + wire::kForkWindow || !inventory_.can_build_on(*entry);
 }
 
-bool Lag::has_credit(const Tip& tip, const ledger::Work& own) {
+bool Lag::is_linked(const Tip& tip) const {
+  return inventory_.tree().find(tip.header.parent) != nullptr;
+}
+
+const Lag::Credit& Lag::credit_for(const Tip& tip, const ledger::Work& own) {
   Credit& credit = credits_[tip.holder];
-  if (tip.header.time > credit.time) {
-    credit = {std::max(credit.work, own) + ledger::work_of(tip.header.bits), tip.header.time,
-              std::min(time_of(tip.header), context_.block_clock)};
-  }
-  return credit.work > own;
+  if (tip.header.time <= credit.time) return credit;
+  const ledger::Work shown = ledger::work_of(tip.header.bits);
+  credit.shared_work = credit.work = std::max(credit.work, own) + shown;
+  for (int more = 0; more < kSharedCreditBlocks; ++more)
+    credit.shared_work = credit.shared_work + shown;
+  credit.time = tip.header.time;
+  credit.shown = std::min(time_of(tip.header), context_.block_clock);
+  return credit;
 }
 
 // A relay that catches up, or whose slow clock lets blocks in late, gains work although the peer is
@@ -93,7 +102,9 @@ void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own
   const WallTime made = time_of(inventory_.tip().header);
   for (Credit& credit : credits_ | std::views::values) {
     const bool is_news = made >= credit.shown && !shows_slow_clock(made);
-    if (credit.work > before && !is_news) credit.work = credit.work + (own - before);
+    for (ledger::Work* work : {&credit.work, &credit.shared_work}) {
+      if (*work > before && !is_news) *work = *work + (own - before);
+    }
   }
 }
 
@@ -103,9 +114,9 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   for (const auto& [id, peer] : mesh_.peers()) {
     heard += peer.heard();
     if (!peer.heard() || peer.holdings.work <= own) continue;
-    if (const std::optional<Tip> tip = proven_tip(peer); tip && tip->work > own) {
+    const std::optional<Tip> tip = proven_tip(peer);
+    if (tip && tip->work > own && (is_linked(*tip) || credit_for(*tip, own).shared_work > own))
       ahead.push_back(*tip);
-    }
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);
@@ -117,8 +128,8 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     if (early ? is_kept_out_by_own_clock(tip, now) : is_out_of_reach(tip)) return tip;
     if (early && !is_timely_for(mesh_.peers().at(tip.holder), tip, now)) continue;
     if (++sound == 2) return tip;
-    if (!early && inventory_.tree().find(tip.header.parent) != nullptr) continue;
-    if (has_credit(tip, own)) in_doubt = tip;
+    if (!early && is_linked(tip)) continue;
+    if (credit_for(tip, own).work > own) in_doubt = tip;
   }
   if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
   return in_doubt;

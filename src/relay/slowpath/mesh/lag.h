@@ -11,6 +11,7 @@
 //     link it. The relay cannot tell who is wrong, so that peer is believed for as much work as
 //     the tips that it has shown have themselves. A liar so pays a block's work for each block.
 //     Only new blocks use that up, and not those with which the relay catches up.
+// However many show tips that no headers link, they are believed only a few blocks longer.
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
 // peer that withholds a block, or a minority with one that is early by their own clocks.
 //
@@ -63,8 +64,9 @@ class Lag {
   // How far a peer's tips that could not be judged have borne out its claim.
   struct Credit {
     ledger::Work work{};
-    uint32_t time = 0;  // Of the last that counted. Times must rise, so none counts twice.
-    WallTime shown{};   // When that came, or its time if that is earlier.
+    ledger::Work shared_work{};  // for when other peers are ahead too
+    uint32_t time = 0;           // Of the last that counted. Times must rise, so none counts twice.
+    WallTime shown{};            // When that came, or its time if that is earlier.
   };
   bool has_real_work(const ledger::Header& header, const ledger::Entry* parent) const;
   std::optional<Tip> proven_tip(const Peer& peer) const;
@@ -74,7 +76,8 @@ class Lag {
   bool is_kept_out_by_own_clock(const Tip& tip, Instant now) const;
   bool is_out_of_reach(const Tip& tip) const;
   bool is_timely_for(const Peer& peer, const Tip& tip, Instant now) const;
-  bool has_credit(const Tip& tip, const ledger::Work& own);
+  bool is_linked(const Tip& tip) const;
+  const Credit& credit_for(const Tip& tip, const ledger::Work& own);
   void carry_credits_over(const ledger::Work& before, const ledger::Work& own);
   std::optional<Tip> find_target(const ledger::Work& own, Instant now);
   std::string cause() const;
