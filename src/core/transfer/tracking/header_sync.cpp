@@ -31,10 +31,12 @@ void HeaderSync::on_removed(HolderId id) {
   spent_by_departed_ = std::max(spent_by_departed_, account(id).spent);
   accounts_.erase(id);
   tasks_.erase(id);
+  scans_.erase(id);
 }
 
 void HeaderSync::on_tree_replaced() {
   accounts_.clear();
+  scans_.clear();
   spent_by_departed_ = 0;
   leads_until_ = kLongAgo;
   for (auto& [id, task] : tasks_)
@@ -121,7 +123,7 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
       account(id).sides_read != holdings.inventory) {
     if (task.reader) return;
     account(id).sides_read = holdings.inventory;
-    read(id, tip->height - std::min(tip->height, wire::kForkWindow));
+    start_reading(task, tip->height - std::min(tip->height, wire::kForkWindow));
     return;
   }
   if (all) task = {.reader = std::move(task.reader)};
@@ -175,21 +177,53 @@ bool HeaderSync::on_description(HolderId id, const wire::Description& descriptio
   return true;
 }
 
-void HeaderSync::read(HolderId id, ledger::Height from) {
-  Task& task = tasks_[id];
-  if (task.reader) return;
-  task.saw_early = false;
-  task.reader.emplace(wire::Cursor{std::max(from, tree_.root()->height + 1)},
-                      task.holdings ? task.holdings->height : tree_.best()->height);
+HeaderReader HeaderSync::reader_from(ledger::Height from, ledger::Height expected_end) const {
+  return {wire::Cursor{std::max(from, tree_.root()->height + 1)}, expected_end};
 }
 
-bool HeaderSync::reading(HolderId id) const {
+void HeaderSync::start_reading(Task& task, ledger::Height from) const {
+  task.saw_early = false;
+  task.reader = reader_from(from, task.holdings->height);
+}
+
+void HeaderSync::read(HolderId id, ledger::Height from) { scans_.try_emplace(id, Scan{from}); }
+
+HeaderSync::Task* HeaderSync::task_that_reads(HolderId id) {
   const auto task = tasks_.find(id);
-  return task != tasks_.end() && task->second.reader;
+  return task != tasks_.end() && task->second.reader ? &task->second : nullptr;
+}
+
+HeaderSync::Added HeaderSync::add_page(HolderId id, const wire::Headers& page,
+                                       ledger::Height their_height) {
+  Added added;
+  for (const ledger::Header& header : page.headers) {
+    const ledger::Hash hash = header.hash();
+    added.early |= add(id, header, hash) == HeaderVerdict::too_early;
+    const Entry* entry = tree_.find(hash);
+    if (entry == nullptr) continue;
+    added.connects = true;
+    if (!rationed_ || entry->height + wire::kForkWindow >= their_height) {
+      owner_.on_listed(id, *entry);
+    }
+  }
+  return added;
+}
+
+void HeaderSync::scan_page(HolderId id, const wire::Headers& page, Instant now) {
+  const auto found = scans_.find(id);
+  if (found == scans_.end() || !found->second.reader) return;
+  Scan& scan = found->second;
+  scan.reader->on_page(page);
+  while (const auto next = scan.reader->take(now)) {
+    scan.next = next->next.height;
+    if (add_page(id, *next, tree_.best()->height).connects && !scan.reader->ended()) continue;
+    scans_.erase(found);
+    return;
+  }
 }
 
 void HeaderSync::on_headers(HolderId id, const wire::Headers& page, Instant now) {
-  if (!reading(id)) return;
+  if (task_that_reads(id) == nullptr) return scan_page(id, page, now);
   Task& task = tasks_.at(id);
   task.reader->on_page(page);
   while (const auto next = task.reader ? task.reader->take(now) : std::nullopt) {
@@ -201,17 +235,8 @@ void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, I
   const Entry* best = tree_.best();
   const ledger::Height their_height = task.holdings ? task.holdings->height : best->height;
   const size_t known = tree_.size();
-  bool connects = false;
-  for (const ledger::Header& header : page.headers) {
-    const ledger::Hash hash = header.hash();
-    task.saw_early |= add(id, header, hash) == HeaderVerdict::too_early;
-    const Entry* entry = tree_.find(hash);
-    if (entry == nullptr) continue;
-    connects = true;
-    if (!rationed_ || entry->height + wire::kForkWindow >= their_height) {
-      owner_.on_listed(id, *entry);
-    }
-  }
+  const auto [connects, early] = add_page(id, page, their_height);
+  task.saw_early |= early;
   // A side branch that is still growing is read on from here, and not from further back.
   if (tree_.size() > known && tree_.best() == best) task.depth.reset();
   if (tree_.best()->height > best->height) task.extended += tree_.best()->height - best->height;
@@ -258,7 +283,7 @@ void HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
   const uint64_t deeper =
       task.depth ? std::max(kDeepening * *task.depth, kFirstDepth) : first_depth(top);
   task.depth = static_cast<uint32_t>(std::min<uint64_t>(deeper, top));
-  read(id, top - *task.depth);
+  start_reading(task, top - *task.depth);
 }
 
 Instant HeaderSync::seek_parent(HolderId id, Task& task, Instant now) {
@@ -303,10 +328,13 @@ Instant HeaderSync::advance(HolderId id, Task& task, Instant now) {
   const Instant next = task.orphan   ? seek_parent(id, task, now)
                        : unsettled() ? task.retry.retransmit_at(holder.timeout(now))
                                      : kNever;
-  if (!task.reader) return next;
-  return std::min(next, task.reader->advance(holder, now, [&](wire::Cursor from) {
+  return task.reader ? std::min(next, advance(id, *task.reader, now)) : next;
+}
+
+Instant HeaderSync::advance(HolderId id, HeaderReader& reader, Instant now) {
+  return reader.advance(questions_.holders().at(id), now, [&](wire::Cursor from) {
     questions_.ask(id, wire::GetHeaders{from}, now);
-  }));
+  });
 }
 
 Instant HeaderSync::advance(Instant now) {
@@ -317,6 +345,14 @@ Instant HeaderSync::advance(Instant now) {
     if (task.orphan && tree_.find(task.orphan->parent) != nullptr) connect(it->first, task, now);
     next = std::min(next, advance(it->first, task, now));
     it = task.holdings || task.reader ? std::next(it) : tasks_.erase(it);
+  }
+  for (auto& [id, scan] : scans_) {
+    if (task_that_reads(id) != nullptr) {
+      scan.reader.reset();
+      continue;
+    }
+    if (!scan.reader) scan.reader = reader_from(scan.next, tree_.best()->height);
+    next = std::min(next, advance(id, *scan.reader, now));
   }
   return next;
 }

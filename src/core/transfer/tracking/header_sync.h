@@ -7,6 +7,9 @@
 // A neighbour passes on the holdings of several relays, in any order. So the unknown blocks that it
 // has named stay sought when other holdings come, until some come after kSilenceLimit.
 //
+// A scan, which the owner orders, may be of a whole chain. It pauses while the holder is read for
+// its holdings, and nothing else cuts it short.
+//
 // Headers off the best chain may be cheap to mine. Each holder may add only so many, and earns more
 // as the best chain grows. A header that makes a new best is always taken.
 #pragma once
@@ -61,9 +64,9 @@ class HeaderSync {
   void set_clock(WallTime wall) { wall_ = wall; }
   Instant advance(Instant now);
 
-  // Reads the holder's headers from this height, unless it is reading them already.
+  // Scans the holder's headers from this height, unless it is scanning them already.
   void read(HolderId id, ledger::Height from);
-  bool reading(HolderId id) const;
+  bool reading(HolderId id) const { return scans_.contains(id); }
   // Some holdings name a side block whose header has not come.
   bool seeks_a_side() const;
 
@@ -93,6 +96,14 @@ class HeaderSync {
     // Of `holdings`, which it must have, and the formerly named.
     std::vector<ledger::Hash> sides() const;
   };
+  struct Scan {
+    ledger::Height next = 0;
+    std::optional<HeaderReader> reader;  // unless it pauses
+  };
+  struct Added {
+    bool connects = false;
+    bool early = false;  // by the local clock
+  };
   struct Account {
     uint64_t holdings = 0;    // a digest of the last
     uint64_t sides_read = 0;  // the inventory at which all its side blocks were read
@@ -106,6 +117,11 @@ class HeaderSync {
   void remember_unknown(Task& task, Instant now) const;
   void connect(HolderId id, Task& task, Instant now);
   void seek_sides(HolderId id, const Task& task, Instant now);
+  HeaderReader reader_from(ledger::Height from, ledger::Height expected_end) const;
+  void start_reading(Task& task, ledger::Height from) const;
+  Task* task_that_reads(HolderId id);
+  Added add_page(HolderId id, const wire::Headers& page, ledger::Height their_height);
+  void scan_page(HolderId id, const wire::Headers& page, Instant now);
   void take_page(HolderId id, Task& task, const wire::Headers& page, Instant now);
   uint32_t next_turn() const;
   bool is_led(HolderId id, Instant now) const { return leader_ != id && now < leads_until_; }
@@ -113,12 +129,14 @@ class HeaderSync {
   void read_deeper(HolderId id, Task& task, Instant now);
   Instant seek_parent(HolderId id, Task& task, Instant now);
   Instant advance(HolderId id, Task& task, Instant now);
+  Instant advance(HolderId id, HeaderReader& reader, Instant now);
 
   ledger::HeaderTree& tree_;
   Questions& questions_;
   Owner& owner_;
   bool rationed_;
   std::map<HolderId, Task> tasks_;
+  std::map<HolderId, Scan> scans_;
   std::map<HolderId, Account> accounts_;
   uint64_t earned_ = 0;             // It does not fall when a shorter branch wins.
   uint64_t spent_by_departed_ = 0;  // Newcomers inherit it, or a liar would just come again.
