@@ -147,9 +147,14 @@ void DurableFile::apply(uint64_t offset, ByteView bytes) {
   }
 }
 
+// What it overwrites whole is forgotten, so only a record's newest content waits.
 void DurableFile::write(uint64_t offset, ByteView bytes) {
   if (bytes.empty()) return;
   apply(offset, bytes);
+  std::erase_if(unsynced_, [&](const Change& change) {
+    return !change.bytes.empty() && change.offset >= offset &&
+           change.offset + change.bytes.size() <= offset + bytes.size();
+  });
   unsynced_.push_back({offset, {bytes.begin(), bytes.end()}});
 }
 

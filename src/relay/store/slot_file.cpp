@@ -1,6 +1,16 @@
 #include "store/slot_file.h"
 
 namespace tessera::store {
+namespace {
+
+Bytes numbered(uint64_t number, ByteView record) {
+  Bytes slot;
+  append_plain(slot, number);
+  append(slot, record);
+  return slot;
+}
+
+}  // namespace
 
 // The two share no page.
 uint64_t SlotFile::slot_bytes() const {
@@ -25,24 +35,24 @@ Bytes SlotFile::read() {
 
 void SlotFile::write(ByteView record) {
   assert(record.size() <= most_bytes_);
-  const auto numbered = [&](uint64_t number) {
-    Bytes slot;
-    append_plain(slot, number);
-    append(slot, record);
-    return slot;
-  };
   try {
     if (!std::exchange(tidied_, true))
       Draft::remove_left(records_.disk(), std::array{std::string_view(name_)});
-    records_.write(name_, writes_ % 2 * slot_bytes(), {RecordKind::status, numbered(writes_)});
+    records_.write(name_, writes_ % 2 * slot_bytes(),
+                   {RecordKind::status, numbered(writes_, record)});
     records_.disk().sync(name_);
   } catch (const DiskError&) {
     // A part of a page that cannot be read cannot be written either. A new file has other sectors.
-    const uint64_t even = writes_ + writes_ % 2;
-    records_.replace(name_, {{RecordKind::status, numbered(even)}});
-    writes_ = even;
+    records_.disk().release(name_);
+    return replace(record);
   }
   ++writes_;
+}
+
+void SlotFile::replace(ByteView record) {
+  const uint64_t even = writes_ + writes_ % 2;
+  records_.replace(name_, {{RecordKind::status, numbered(even, record)}});
+  writes_ = even + 1;
 }
 
 }  // namespace tessera::store

@@ -7,7 +7,7 @@
 
 namespace tessera::store {
 
-// One thread at a time may use it. Both calls throw DiskError.
+// One thread at a time may use it. All calls throw DiskError.
 class SlotFile {
  public:
   static constexpr size_t kMostBytes = 96 << 10;  // A datagram for each of 64 relays.
@@ -21,6 +21,8 @@ class SlotFile {
   Bytes read();
   // After read().
   void write(ByteView record);
+  // Makes a new file, whatever the old one holds.
+  void replace(ByteView record);
 
  private:
   uint64_t slot_bytes() const;

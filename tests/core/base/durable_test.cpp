@@ -82,6 +82,26 @@ TEST_F(Durable, WhatAFailedSyncHasLostIsWrittenAgainByTheNext) {
   EXPECT_EQ(read_text(home / "log"), "first second third");
 }
 
+TEST_F(Durable, OnlyTheNewestContentOfAPlaceIsWrittenAgain) {
+  const auto bytes_written = [] {
+    const std::string counts = read_text("/proc/thread-self/io");
+    return std::stoull(counts.substr(counts.find("wchar:") + 6));
+  };
+  constexpr size_t kRecordBytes = 100'000;
+  Folder folder(home);
+  DurableFile file(folder, "record");
+  failing = home / "record";
+  for (uint8_t version = 1; version <= 20; ++version) {
+    file.write(0, Bytes(kRecordBytes, version));
+    EXPECT_THROW(file.sync(), std::system_error);
+  }
+  failing.clear();
+  const uint64_t before = bytes_written();
+  file.sync();
+  EXPECT_EQ((bytes_written() - before) / kRecordBytes, 1U);
+  EXPECT_EQ(read_file(home / "record"), Bytes(kRecordBytes, 20));
+}
+
 TEST_F(Durable, NoSyncPassesBeforeTheFilesNameIsDurable) {
   Folder folder(home);
   DurableFile file(folder, "log");
