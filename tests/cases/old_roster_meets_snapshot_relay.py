@@ -2,9 +2,12 @@
 """A new client with an older unsigned roster gets the tip from a relay that is listed there.
 
 Relay 0 has started from a snapshot, and the only other relay has since changed its key.
---control lets relay 0 replay the chain instead.
+--control lets relay 0 replay the chain instead. With --restart both relays then start together
+from relay 0's data.
 """
+# Variant: --restart
 import shutil
+import sys
 import time
 
 from kit import chain
@@ -50,6 +53,14 @@ for step in ("next-key", "--key", public), ("promote",):
 save(blocks[300:], roster=own(0), timeout=30)
 time.sleep(3)
 assert ready(30)
+
+if "--restart" in sys.argv:
+    for process in relays:
+        stop(process)
+    shutil.rmtree(home(1) / "data")
+    shutil.copytree(home(0) / "data", home(1) / "data", ignore=shutil.ignore_patterns("*.sock"))
+    relays = [relay(i) for i in range(2)]
+    assert ready(30)
 
 client = Run()
 verdict(soon(lambda: client.at(blocks[300]), 10), client.lines[-2:])

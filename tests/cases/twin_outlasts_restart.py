@@ -46,5 +46,5 @@ else:
 until(lambda: twin.poll() is not None, 20)
 verdict(
     (first.poll(), twin.poll()) == (None, 2) and "runs already" in output("twin"),
-    f"the first exits with {first.poll()}, and the twin with {twin.poll()}: {output('twin')[-300:]}",
+    f"the first exits with {first.poll()}, the twin with {twin.poll()}: {output('twin')[-300:]}",
 )

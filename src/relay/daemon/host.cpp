@@ -17,11 +17,15 @@
 namespace tessera::daemon {
 namespace {
 
+using slowpath::Written;
+
 constexpr auto kOverviewFile = "overview";
+constexpr auto kCertificateFile = "certificate";
+constexpr auto kOlderHeadersFile = "older-headers";
 
 // Without it, the peers give theirs.
-Bytes read_overview(const std::filesystem::path& data_dir) try {
-  return read_file(data_dir / kOverviewFile, overview::kMostRecordBytes);
+Bytes read_memo(const std::filesystem::path& file, size_t most_bytes) try {
+  return read_file(file, most_bytes);
 } catch (const std::exception&) {
   return {};
 }
@@ -42,12 +46,12 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
                  sizeof(ledger::Work) + config.roster->chain.max_block_bytes),
       memos_{{{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"},
               {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches"}}},
-      overview_(read_overview(data_dir_)),
+      overview_(read_memo(data_dir_ / kOverviewFile, overview::kMostRecordBytes)),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
       witness_("witness", store::kBackgroundNiceness, mailbox),
-      candidate_writer_("candidate", 0, mailbox) {
+      floor_writer_("floor", 0, mailbox) {
   KeptRecord::read_all({&floor_, &candidate_, &memos_.front(), &memos_.back()}, opening);
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
@@ -65,7 +69,7 @@ void Host::run(Worker worker, std::function<void()> work, Callback done) {
 void Host::stop_workers() {
   for (daemon::Worker& worker : workers_) worker.stop();
   witness_.stop();
-  candidate_writer_.stop();
+  floor_writer_.stop();
 }
 
 // A block's coins and their tables take five times its size.
@@ -75,32 +79,49 @@ void Host::keep_heaps_warm() {
   run(Worker::archive, [] { keep_heap_warm(2); }, [](Instant) {});
 }
 
-void Host::copy_floor(const Bytes& record, const std::function<void()>& done) {
-  run(Worker::validation, [this, record] { floor_.write(record); }, [done](Instant) { done(); });
+void Host::write_on(daemon::Worker& worker, const std::function<Written()>& write,
+                    const OnWritten& done) {
+  const auto written = std::make_shared<Written>();
+  worker.run([write, written] { *written = write(); },
+             [done, written](Instant) { done(*written); });
 }
 
-void Host::keep_candidate(const std::function<Bytes()>& record,
-                          const std::function<void(bool)>& done) {
-  const auto durable = std::make_shared<bool>();
-  candidate_writer_.run([this, record, durable] { *durable = candidate_.write(record()); },
-                        [done, durable](Instant) { done(*durable); });
+void Host::copy_floor(const Bytes& record, const OnWritten& done) {
+  const auto copy = [this, record, folder = config_.floor_dir] {
+    return floor_.write(folder, record);
+  };
+  write_on(floor_writer_, copy, done);
+}
+
+void Host::keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) {
+  const auto copy = [this, record, folder = config_.floor_dir] {
+    return candidate_.write(folder, record());
+  };
+  write_on(floor_writer_, copy, done);
 }
 
 ByteView Host::kept(Memo memo) const {
   return memo == Memo::overview ? overview_ : memos_.at(static_cast<size_t>(memo)).found();
 }
 
-void Host::write_overview(ByteView record) try {
-  write_file(data_dir_ / kOverviewFile, record, 0600);
-  overview_fails_ = false;
-} catch (const std::exception& error) {
-  if (!std::exchange(overview_fails_, true))
-    spdlog::warn("the history of blocks and incidents is not kept: {}", error.what());
+Bytes Host::read_older_headers() const {
+  return read_memo(data_dir_ / kOlderHeadersFile, size_t{UINT32_MAX} * sizeof(ledger::Header));
 }
 
-void Host::keep(Memo memo, const Bytes& record, const Callback& done) {
-  if (memo == Memo::overview) return witness_.run([this, record] { write_overview(record); }, done);
-  witness_.run([this, memo, record] { memos_.at(static_cast<size_t>(memo)).write(record); }, done);
+Written Host::write(Memo memo, ByteView record) {
+  if (memo == Memo::overview)
+    return overview_log_.attempt([&] { write_file(data_dir_ / kOverviewFile, record, 0600); });
+  if (memo == Memo::certificate)
+    return certificate_log_.attempt([&] { write_file(data_dir_ / kCertificateFile, record); });
+  if (memo == Memo::older_headers)
+    return older_headers_log_.attempt([&] { write_file(data_dir_ / kOlderHeadersFile, record); });
+  return memos_.at(static_cast<size_t>(memo)).write(data_dir_, record);
+}
+
+void Host::write_overview(ByteView record) { std::ignore = write(Memo::overview, record); }
+
+void Host::keep(Memo memo, const Bytes& record, const OnWritten& done) {
+  write_on(witness_, [this, memo, record] { return write(memo, record); }, done);
 }
 
 void Host::on_given(const ledger::Hash& block, Instant last_byte) {
@@ -129,26 +150,15 @@ void Host::on_roster(const wire::RosterPtr& roster) {
 // and tries until it can; it is kept here for a roster which the supervisor refuses.
 void Host::propose(const wire::RosterPtr& roster) {
   const auto keep = [this, roster, config = config_] {
-    keep_roster(config, *roster);
+    std::ignore = keep_roster(config, *roster);
     settings::write_shared(editions_file_, config::keep_roster(*roster));
     kill(getppid(), SIGUSR1);
   };
   run(Worker::archive, keep, [](Instant) {});
 }
 
-void Host::on_certified(const Bytes& certificate) {
-  const auto keep = [file = data_dir_ / "certificate", certificate] {
-    try {
-      write_file(file, certificate);
-    } catch (const std::exception& error) {
-      spdlog::warn("the checkpoint's certificate is not kept: {}", error.what());
-    }
-  };
-  run(Worker::archive, keep, [](Instant) {});
-}
-
 Bytes Host::stored_certificate() const {
-  return try_read_file(data_dir_ / "certificate").value_or(Bytes{});
+  return try_read_file(data_dir_ / kCertificateFile).value_or(Bytes{});
 }
 
 void Host::on_announced(const wire::Announcement& announcement) {
@@ -171,7 +181,7 @@ void Host::trace(std::string_view event, const ledger::Hash& block,
   // One write, so that the line is whole whenever the process is killed.
   const std::string line =
       record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
-  checked(write(trace_.get(), line.data(), line.size()), "cannot write the trace");
+  checked(::write(trace_.get(), line.data(), line.size()), "cannot write the trace");
 }
 
 }  // namespace tessera::daemon

@@ -37,15 +37,14 @@ class Host final : public slowpath::Host {
   void on_roster(const wire::RosterPtr& roster) override;
   // Has the supervisor put its editions and dismissals in force.
   void propose(const wire::RosterPtr& roster);
-  void on_certified(const Bytes& certificate) override;
   ByteView floor_copy() const override { return floor_.found(); }
-  void copy_floor(const Bytes& record, const std::function<void()>& done) override;
+  void copy_floor(const Bytes& record, const OnWritten& done) override;
   ByteView candidate() const override { return candidate_.found(); }
-  void keep_candidate(const std::function<Bytes()>& record,
-                      const std::function<void(bool)>& done) override;
+  void keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) override;
   ByteView kept(Memo memo) const override;
-  void keep(Memo memo, const Bytes& record, const Callback& done) override;
-  // It waits for the disk. A failure is only logged.
+  Bytes read_older_headers() const override;
+  void keep(Memo memo, const Bytes& record, const OnWritten& done) override;
+  // For the process's end. It waits for the disk, and a failure is only logged.
   void write_overview(ByteView record);
   // Empty if there is none, or it cannot be read: the peers then give another.
   Bytes stored_certificate() const;
@@ -54,6 +53,9 @@ class Host final : public slowpath::Host {
   const StageTimes& stage_times() const { return stage_times_; }
 
  private:
+  static void write_on(daemon::Worker& worker, const std::function<slowpath::Written()>& write,
+                       const OnWritten& done);
+  slowpath::Written write(Memo memo, ByteView record);
   void trace(std::string_view event, const ledger::Hash& block, const nlohmann::ordered_json& more,
              Duration ago = {});
 
@@ -69,10 +71,12 @@ class Host final : public slowpath::Host {
   KeptRecord candidate_;
   std::array<KeptRecord, 2> memos_;
   Bytes overview_;  // as it was at the start
-  bool overview_fails_ = false;
+  WriteLog overview_log_{"the history of blocks and incidents"};
+  WriteLog older_headers_log_{"the chain of headers below the snapshot"};
+  WriteLog certificate_log_{"the checkpoint's certificate"};
   std::array<daemon::Worker, 3> workers_;
   daemon::Worker witness_;
-  daemon::Worker candidate_writer_;
+  daemon::Worker floor_writer_;  // Its disk may hang alone.
 };
 
 }  // namespace tessera::daemon

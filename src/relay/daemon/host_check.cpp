@@ -91,8 +91,7 @@ class HostCheck {
     }
     if (access(nearest_existing(relay.floor_dir).c_str(), W_OK | X_OK) == 0) return;
     remarks.push_back(fmt::format(
-        "cannot write to {}: {}. Until floor_dir can be written, a lost data directory also costs "
-        "the floor and the roster's editions",
+        "cannot write to {}: {}. Until floor_dir can be written, the relay announces nothing",
         relay.floor_dir.string(), std::strerror(errno)));
   }
 

@@ -7,35 +7,45 @@
 
 namespace tessera::daemon {
 
-void KeptRecord::read() {
-  try {
-    if (!disk_) disk_ = store::inspect_directory(path_.parent_path());
-  } catch (const InputError& error) {
-    return warn(error);
-  }
-  found_ = file_.emplace(*disk_, params_, path_.filename(), most_bytes_).read();
+slowpath::Written WriteLog::attempt(const std::function<void()>& write) try {
+  write();
+  failing = false;
+  return {};
+} catch (const std::runtime_error& error) {
+  const std::string failure = fmt::format("{} is not kept: {}", what, error.what());
+  if (!std::exchange(failing, true)) spdlog::warn("{}", failure);
+  return {failure};
+}
+
+// A folder that cannot be used now may still have the record, so it is waited for.
+void KeptRecord::open() try {
+  file_.reset();
+  if (!disk_) disk_ = store::inspect_directory(path_.parent_path());
+  file_.emplace(*disk_, params_, path_.filename(), most_bytes_);
+} catch (const InputError& error) {
+  throw store::DiskError(error.what());
 }
 
 void KeptRecord::read_all(std::initializer_list<KeptRecord*> records, Opening& opening) {
   Workers(records.size()).in_parallel(records.size(), [&](size_t index) {
     KeptRecord* record = records.begin()[index];
-    opening.read(record->what_, [record] { record->read(); });
+    opening.read(record->log_.what, [record] {
+      record->open();
+      record->found_ = record->file_->read();
+    });
   });
 }
 
-void KeptRecord::warn(const std::exception& error) {
-  if (!std::exchange(failing_, true)) spdlog::warn("{} is not kept: {}", what_, error.what());
-}
-
-bool KeptRecord::write(ByteView record) {
-  if (!file_) return false;
-  try {
-    file_->write(record);
-    failing_ = false;
-  } catch (const store::DiskError& error) {
-    warn(error);
-  }
-  return !failing_;
+slowpath::Written KeptRecord::write(const std::filesystem::path& folder, ByteView record) {
+  const std::filesystem::path path = folder / path_.filename();
+  // After a failure the folder may have been made or mounted anew.
+  const bool anew = std::exchange(path_, path) != path || log_.failing;
+  return log_.attempt([&] {
+    if (!anew) return file_->write(record);
+    disk_.reset();
+    open();
+    file_->replace(record);
+  });
 }
 
 }  // namespace tessera::daemon

@@ -1,19 +1,27 @@
 // A record that the restart rule keeps outside the block log: the floor's copy beside the key, or
-// what the peers have announced. Each is one witness among several, so a relay that cannot write
-// it says so and goes on.
+// what the peers have announced.
 #pragma once
 
 #include "daemon/opening.h"
+#include "slowpath/slow_path.h"
 #include "store/slot_file.h"
 
 namespace tessera::daemon {
+
+// Turns a write's exception into its result, and logs the first of a run of failures.
+struct WriteLog {
+  slowpath::Written attempt(const std::function<void()>& write);
+
+  std::string what;
+  bool failing = false;
+};
 
 class KeptRecord {
  public:
   // `what` is for the log.
   KeptRecord(std::filesystem::path file, const ledger::ChainParams& params, std::string what,
              size_t most_bytes = store::SlotFile::kMostBytes)
-      : path_(std::move(file)), params_(params), what_(std::move(what)), most_bytes_(most_bytes) {}
+      : path_(std::move(file)), params_(params), log_{std::move(what)}, most_bytes_(most_bytes) {}
 
   // Before any other call. It waits and throws as `opening` does, and throws InputError for a file
   // of another chain or version. The waits for bad sectors overlap.
@@ -21,21 +29,19 @@ class KeptRecord {
 
   // As it was at the start.
   const Bytes& found() const { return found_; }
-  // One thread at a time. Returns whether it is durable.
-  bool write(ByteView record);
+  // One thread at a time. The file keeps its name if `folder` is a new one.
+  slowpath::Written write(const std::filesystem::path& folder, ByteView record);
 
  private:
-  void read();
-  void warn(const std::exception& error);
+  void open();
 
   std::filesystem::path path_;
   ledger::ChainParams params_;
-  std::string what_;
+  WriteLog log_;
   size_t most_bytes_;
   std::unique_ptr<store::Disk> disk_;
   std::optional<store::SlotFile> file_;
   Bytes found_;
-  bool failing_ = false;
 };
 
 }  // namespace tessera::daemon

@@ -20,8 +20,9 @@ bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster
       return false;
     }
   };
-  keep_as(config.copy_of(config::kKeptRoster, roster.chain), spdlog::level::warn);
-  return keep_as(config.data_dir / config::kKeptRoster, spdlog::level::err);
+  const bool copied =
+      keep_as(config.copy_of(config::kKeptRoster, roster.chain), spdlog::level::warn);
+  return keep_as(config.data_dir / config::kKeptRoster, spdlog::level::err) && copied;
 }
 
 bool shows_roster(const settings::RelayConfig& config) {

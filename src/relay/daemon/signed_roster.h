@@ -6,11 +6,11 @@
 namespace tessera::daemon {
 
 // Writes a signed roster to the data directory and to `floor_dir`. A failure is logged, and gives
-// false if it is the data directory's. A relay that awaits its key keeps none, so that it can start
+// false. A relay that awaits its key keeps none, so that it can start
 // again as it has.
-bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster);
+[[nodiscard]] bool keep_roster(const settings::RelayConfig& config, const wire::Roster& roster);
 // The roster in force.
-bool keep_roster(const settings::RelayConfig& config);
+[[nodiscard]] bool keep_roster(const settings::RelayConfig& config);
 // Whether both files have the bytes of the roster in force, which does not make them durable.
 bool shows_roster(const settings::RelayConfig& config);
 

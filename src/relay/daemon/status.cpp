@@ -102,6 +102,9 @@ std::string describe_state(const Status& status) {
   if (status["advertising"] && 2 * (heard + 1) < status["roster"]["relays"]) {
     state += "; isolated: it hears less than half of the roster";
   }
+  if (const std::string why = status.value("incomplete_because", "");
+      status["advertising"] && !why.empty())
+    state += "; not ready: " + why;
   if (status.value("draining", false)) state += status["drained"] ? "; drained" : "; draining";
   if (held_back.empty() || state.ends_with(held_back)) return state;
   return state + "; holding blocks back: " + held_back;
@@ -251,10 +254,12 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
   return {{"relay", config.id},
           {"version", TESSERA_VERSION},
           {"slow_pid", getpid()},
-          {"ready", report.advertising && report.behind_because.empty() && !draining},
+          {"ready", report.advertising && report.behind_because.empty() &&
+                        report.incomplete_because.empty() && !draining},
           {"advertising", report.advertising},
           {"silent_because", report.silent_because},
           {"behind_because", report.behind_because},
+          {"incomplete_because", report.incomplete_because},
           {"held_back_because", report.held_back_because},
           {"tip",
            {{"hash", report.tip.hex()},

@@ -12,6 +12,7 @@
 #include "slowpath/forecast/transaction_intake.h"
 #include "slowpath/intake/body_votes.h"
 #include "slowpath/intake/early_checks.h"
+#include "slowpath/mesh/audit.h"
 #include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "slowpath/mesh/lookout.h"
@@ -31,12 +32,16 @@ using wire::Type;
 // For what the scrub finds, and for damaged blocks that no peer could give before.
 constexpr Duration kDamageCheckPeriod = 2s;
 
+bool fetches(Type type) {
+  constexpr std::array kFetch{Type::request, Type::archive_request, Type::get_headers,
+                              Type::describe, Type::ask_blocks};
+  return std::ranges::count(kFetch, type) > 0;
+}
+
 // A copy of such a question must not be answered again.
 bool draws_many(Type type) {
-  constexpr std::array kDrawMany{
-      Type::request,  Type::archive_request, Type::get_headers,    Type::get_chain,
-      Type::describe, Type::ask_blocks,      Type::ask_checkpoint, overview::AskRecord::kType};
-  return std::ranges::count(kDrawMany, type) > 0;
+  constexpr std::array kDrawMany{Type::get_chain, Type::ask_checkpoint, overview::AskRecord::kType};
+  return fetches(type) || std::ranges::count(kDrawMany, type) > 0;
 }
 
 // A block is sent by several ways at once, so some of its pieces always come when it is whole.
@@ -112,7 +117,10 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
     intake_.on_small_block(id, entry.hash, ledger::parse_block(std::move(bytes), {}, witness_time_),
                            now);
   }
-  void on_header(const Entry& /*entry*/) override { headers_came_ = true; }
+  void on_header(const Entry& entry) override {
+    headers_came_ = true;
+    audit_.on_header(entry);
+  }
   void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
     older_.on_page(id, page);
   }
@@ -153,6 +161,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Resync resync_;
   Forecast forecast_{context_, mempool_};
   Quarantine quarantine_{context_, inventory_, floor_, *this};
+  Audit audit_{context_, inventory_, mesh_, quarantine_, tracker_};
   RejectedBranches rejected_{context_, inventory_};
   Lag lag_{context_, inventory_, mesh_, quarantine_, rejected_};
   fastpath::Load load_{context_.limits, context_.fast, context_.port,
@@ -165,7 +174,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   BodyVotes body_votes_{context_, mesh_, quarantine_, fetcher_};
   EarlyChecks early_checks_{context_, fetcher_, intake_, quarantine_};
   Archive archive_{context_, inventory_, quarantine_, to_peers_, [this] { refetch_damaged(); }};
-  OlderChain older_{inventory_, tracker_.questions()};
+  OlderChain older_{context_, inventory_, tracker_.questions()};
   HeaderService headers_{inventory_,
                          older_,
                          context_.port,
@@ -395,6 +404,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   if (restarting) return "";
   if (by_detour || peer.paths.empty()) return "unexpected";
   if (sealed->type() == Type::request) peer.requested = now;
+  if (fetches(sealed->type())) peer.fetched = now;
   const bool taken =
       from_anyone(*sealed, *sender, peer.channel(), now) ||
       lookout_.from_peer(peer, *sealed, now) ||
@@ -402,8 +412,10 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           *sealed,
           [&](const wire::Heartbeat& heartbeat) {
             mesh_.on_heartbeat(peer, heartbeat, sealed->envelope, now);
+            audit_.on_holdings(peer, now);
             intake_.on_holdings(peer);
           },
+          [&](const wire::ChainAnchor& anchor) { audit_.on_anchor(peer, anchor); },
           [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
           [&](const wire::TallyAnswer& answer) { mesh_.on_tally_answer(peer, answer, now); },
           [&](const wire::PathProbe& probe) { Mesh::on_path_probe(peer, probe, *path); },
@@ -425,6 +437,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::Headers& headers) { tracker_.on_headers(peer.id, headers, now); },
           [&](const wire::Description& answer) {
             tracker_.on_description(peer.id, answer, now);
+            audit_.on_description(peer, answer);
             body_votes_.on_description(peer.id, answer);
           },
           [&](const wire::BlockSlice& slice) { tracker_.on_slice(peer.id, slice, now); },
@@ -475,6 +488,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.fronts.set_peers_heard(mesh_.peers_heard());
   next = std::min(next, right_of_way_.advance(inventory_.tip().work, now));
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
+  audit_.advance(resync_.done(), floor_.trusted(), now);
+  rejected_.advance(now);
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now)});
   receipts_.advance(now);
@@ -508,6 +523,7 @@ overview::Vitals SlowPath::Impl::vitals(const feed::Vitals& fronts) const {
 void SlowPath::Impl::reload(Identity identity, Instant now) {
   context_.identity = std::move(identity);
   mesh_.reload();
+  floor_.on_reload(now);
   pools_.reload(now);
   certifier_.reload();
   roster_watch_.reload();
@@ -530,6 +546,7 @@ Report SlowPath::Impl::report(Instant now) const {
                 .silent_because = resync_.silent_because(),
                 .behind_because = announcer_.behind_because(),
                 .held_back_because = quarantine_.held_back_because(),
+                .incomplete_because = audit_.incomplete_because(),
                 .tip = tip.hash,
                 .height = tip.height,
                 .work = tip.work,

@@ -41,6 +41,13 @@ struct Stages {
   Duration validate{};  // until it was on disk
 };
 
+// What came of a write.
+struct [[nodiscard]] Written {
+  std::string failure;
+
+  bool durable() const { return failure.empty(); }
+};
+
 class Host {
  public:
   // Each worker runs its jobs one at a time and in order.
@@ -64,25 +71,24 @@ class Host {
   // Each new edition, before anyone can see it.
   virtual void on_announced(const wire::Announcement& /*announcement*/) {}
 
-  // The floor's record is also kept on another disk, and given back at the next start. It is copied
-  // by a job of the validation worker. A host without such a disk is done at once.
+  // The floor's record is also kept on another disk, and given back at the next start. A host
+  // without such a disk is done at once. Otherwise `done` is called as run()'s is.
+  using OnWritten = std::function<void(const Written&)>;
   virtual ByteView floor_copy() const { return {}; }
-  virtual void copy_floor(const Bytes& /*record*/, const std::function<void()>& done) { done(); }
-  // Likewise a block, on a worker of its own: see mesh/candidate.h.
+  virtual void copy_floor(const Bytes& /*record*/, const OnWritten& done) { done({}); }
+  // Likewise a block: see mesh/candidate.h.
   virtual ByteView candidate() const { return {}; }
-  virtual void keep_candidate(const std::function<Bytes()>& /*record*/,
-                              const std::function<void(bool durable)>& done) {
-    done(false);
+  virtual void keep_candidate(const std::function<Bytes()>& /*record*/, const OnWritten& done) {
+    done({"there is no disk for it"});
   }
-  // Likewise the peers' announcements, the rejected branches and the overview, but nothing waits.
-  // `done` is called as run()'s is.
-  enum class Memo : uint8_t { testimony, rejected, overview };
+  // Likewise the peers' announcements, the rejected branches, the overview, the checkpoint's
+  // certificate and the headers below a snapshot, but nothing waits. The certificate is given back
+  // in Setup.
+  enum class Memo : uint8_t { testimony, rejected, overview, certificate, older_headers };
   virtual ByteView kept(Memo /*memo*/) const { return {}; }
-  virtual void keep(Memo /*memo*/, const Bytes& /*record*/,
-                    const std::function<void(Instant)>& /*done*/) {}
+  virtual Bytes read_older_headers() const { return {}; }  // on a worker
+  virtual void keep(Memo /*memo*/, const Bytes& /*record*/, const OnWritten& /*done*/) {}
 
-  // A better certificate, to be given back as Setup::certificate at the next start.
-  virtual void on_certified(const Bytes& /*certificate*/) {}
   // A peer has given a newer signed roster. It is in force only after a reload() with it.
   virtual void on_roster(const wire::RosterPtr& /*roster*/) {}
 };
@@ -153,9 +159,10 @@ struct Report {
   };
   using Limit = fastpath::Load::Limit;
   bool advertising = false;
-  std::string silent_because;     // while not advertising
-  std::string behind_because;     // while it is behind its peers, and so proves no freshness
-  std::string held_back_because;  // why valid blocks cannot be accepted now, if they cannot
+  std::string silent_because;      // while not advertising
+  std::string behind_because;      // while it is behind its peers, and so proves no freshness
+  std::string held_back_because;   // why valid blocks cannot be accepted now, if they cannot
+  std::string incomplete_because;  // from its start until it has all that its peers hold
   ledger::Hash tip;
   uint32_t height = 0;
   ledger::Work work;

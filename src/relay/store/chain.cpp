@@ -504,6 +504,13 @@ void Chain::check_early(ByteView pieces) {
 }
 
 void Chain::limit_base(ledger::Height highest) { impl_->housekeeper.limit_base(highest); }
+void Chain::spare_above(ledger::Height height) { impl_->housekeeper.spare_above(height); }
+ledger::Height Chain::retained_blocks() const { return impl_->options.retain_blocks; }
+
+void Chain::prune() {
+  const std::lock_guard lock(impl_->writing);
+  impl_->housekeeper.prune();
+}
 
 void Chain::write_state(ByteView state) {
   impl_->write([&] { impl_->log.write_state(state); });

@@ -205,6 +205,12 @@ class Chain {
 
   // Any thread. Pruning waits, rather than move the base above this height.
   void limit_base(ledger::Height highest);
+  // Any thread. The same, but only while blocks fit the disk.
+  void spare_above(ledger::Height height);
+  // Any thread. As in the options.
+  ledger::Height retained_blocks() const;
+  // Takes the next step of pruning, as each accepted block does.
+  void prune();
 
   // One small record of the caller's.
   StoredState read_state() const;

@@ -66,18 +66,28 @@ void Housekeeper::wait() {
   image_lane_.wait();
 }
 
+ledger::Height Housekeeper::highest_base() const {
+  return was_full_ ? highest_base_.load() : std::min(highest_base_.load(), spared_above_.load());
+}
+
 void Housekeeper::settle() {
   database_lane_.run([this] { coins_.mending(held_.best(), [&] { coins_.settle(); }); });
 }
 
 void Housekeeper::after_block() {
   steps_on_full_disk_ = 0;
+  was_full_ = false;
   if (database_lane_.idle() && coins_.has_batch()) settle();
+  prune();
+}
+
+void Housekeeper::prune() {
   try_to([&] { tend_images(kMostHeld); });
 }
 
 void Housekeeper::after_disk_error(bool full) {
   if (options_.retain_blocks == 0) return;
+  was_full_ |= full;
   if (image_lane_.idle()) next_try_ = 0;  // It counts blocks, and none comes.
   if (full && image_lane_.idle() && database_lane_.idle() &&
       ++steps_on_full_disk_ > kStepsOfAPruning) {
@@ -146,7 +156,7 @@ void Housekeeper::choose_deep_base() {
 
 // The database must be past the new base, since it could not cross pruned blocks.
 bool Housekeeper::move_base() {
-  if (next_base_->height > highest_base_) return false;
+  if (next_base_->height > highest_base()) return false;
   if (!options_.validator) {
     if (!database_lane_.idle()) return false;
     if (!descends(coins_.stored_at(), next_base_)) settle();
@@ -190,7 +200,7 @@ const Entry* Housekeeper::last_of_spare_logs() const {
   if (!coins || best == base) return stored_base();
   const ledger::Height allowed =
       std::min({best->height - std::min(best->height, options_.retain_blocks),
-                HeaderTree::fork_point(best, coins)->height, highest_base_.load()});
+                HeaderTree::fork_point(best, coins)->height, highest_base()});
   const Entry* kept = HeaderTree::ancestor(best, std::max(allowed, base->height) + 1);
   const std::set<ledger::Hash> beside = log_.blocks_in(held_.location_of(kept).value().segment);
   const Entry* last = kept->parent;

@@ -25,11 +25,13 @@ class Housekeeper {
 
   // Slow work goes to other threads, unless the options allow none.
   void after_block();
+  void prune();
   // The disk may be full, and then no block comes until something is pruned.
   void after_disk_error(bool full);
   void wait();
   // Any thread.
   void limit_base(ledger::Height highest) { highest_base_ = highest; }
+  void spare_above(ledger::Height height) { spared_above_ = height; }
   // Any thread. An image was lost, or the base replaced.
   void review_images() { images_known_ = false; }
   // Any thread. The block that the file `base` names, or would.
@@ -50,6 +52,7 @@ class Housekeeper {
     std::future<void> job_;
   };
 
+  ledger::Height highest_base() const;
   void settle();
   void read_images();
   void write_image(const std::string& name, const ledger::Entry* at);
@@ -68,6 +71,7 @@ class Housekeeper {
   CoinState& coins_;
   const Options& options_;
   std::atomic<ledger::Height> highest_base_ = std::numeric_limits<ledger::Height>::max();
+  std::atomic<ledger::Height> spared_above_ = std::numeric_limits<ledger::Height>::max();
 
   // While the image lane is busy, these are its job's.
   std::atomic<bool> images_known_ = false;
@@ -78,7 +82,9 @@ class Housekeeper {
   ledger::Height checkpoint_at_ = 0;
   ledger::Height next_try_ = 0;
 
-  unsigned steps_on_full_disk_ = 0;  // Since the last block that fitted.
+  // Both since the last block that fitted.
+  unsigned steps_on_full_disk_ = 0;
+  bool was_full_ = false;
 
   // Blocks wait for the database when it falls far behind, so it gives way to no other thread.
   Lane database_lane_;

@@ -100,6 +100,18 @@ TEST(Retention, ThatIsNewPrunesAtOnceButNotAboveItsLimit) {
   }
 }
 
+TEST(Retention, SparesBlocksForPeersOnlyUntilTheDiskIsFull) {
+  Rig rig(pruning());
+  rig.chain->spare_above(0);
+  rig.grow(40);
+  EXPECT_EQ(rig.chain->base().height, 0);
+  const BlockPtr next = rig.miner.mine({.bytes = Rig::kBlockBytes}).block;
+  rig.disk.set_capacity(rig.disk.used());
+  for (int tries = 0; tries < 30 && !rig.chain->holds(next->hash()); ++tries)
+    rig.chain->accept(next);
+  EXPECT_TRUE(rig.chain->holds(next->hash()));
+}
+
 TEST(Retention, OnAFullDiskIsTriedAgainThoughNoBlockFits) {
   Options options = small_files();
   options.checkpoint_blocks = 1000;  // So that pruning must write an image.

@@ -127,38 +127,37 @@ void SlowHost::on_announced(const wire::Announcement& announcement) {
          turn_);
 }
 
-void SlowHost::copy_floor(const Bytes& record, const std::function<void()>& done) {
+void SlowHost::copy_floor(const Bytes& record, const OnWritten& done) {
   const auto write = [this, record] {
     hardware_.part.charge(cost::kSync);
     hardware_.floor_copy = record;
   };
-  run(Worker::validation, write, [done](Instant) { done(); });
+  add(lanes_.end()[-2], write, [done](Instant) { done({}); });
 }
 
-void SlowHost::keep_candidate(const std::function<Bytes()>& record,
-                              const std::function<void(bool)>& done) {
+void SlowHost::keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) {
   const auto write = [this, record] {
     hardware_.candidate = record();
     hardware_.part.charge(cost::kStoredByte.of(hardware_.candidate.size()) + cost::kSync);
   };
-  add(lanes_.end()[-2], write, [done](Instant) { done(true); });
+  add(lanes_.end()[-2], write, [done](Instant) { done({}); });
 }
 
 ByteView SlowHost::kept(Memo memo) const {
   return memos_found_.try_emplace(memo, read_whole(file_of(memo))).first->second;
 }
 
-void SlowHost::keep(Memo memo, const Bytes& record, const Done& done) {
+void SlowHost::keep(Memo memo, const Bytes& record, const OnWritten& done) {
   const auto write = [this, memo, record] {
     hardware_.part.charge(cost::kSync);
-    write_whole(file_of(memo), record);
+    write_whole(memo == Memo::certificate ? kCertificate : file_of(memo), record);
   };
-  add(lanes_.back(), write, done);
+  add(lanes_.back(), write, [done](Instant) { done({}); });
 }
 
 void SlowHost::on_roster(const wire::RosterPtr& roster) {
   const auto propose = [this, roster] {
-    daemon::keep_roster(supervisor_.config, *roster);
+    std::ignore = daemon::keep_roster(supervisor_.config, *roster);  // As the real host does.
     supervisor_.propose(*roster);
   };
   run(Worker::archive, propose, [](Instant) {});

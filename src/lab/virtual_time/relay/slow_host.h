@@ -41,13 +41,11 @@ class SlowHost final : public slowpath::Host {
   void on_timed(const slowpath::Stages& stages) override { stage_times_.add(stages); }
   void on_announced(const wire::Announcement& announcement) override;
   ByteView floor_copy() const override { return floor_found_; }
-  void copy_floor(const Bytes& record, const std::function<void()>& done) override;
+  void copy_floor(const Bytes& record, const OnWritten& done) override;
   ByteView candidate() const override { return candidate_found_; }
-  void keep_candidate(const std::function<Bytes()>& record,
-                      const std::function<void(bool)>& done) override;
+  void keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) override;
   ByteView kept(Memo memo) const override;
-  void keep(Memo memo, const Bytes& record, const Done& done) override;
-  void on_certified(const Bytes& certificate) override { write_whole(kCertificate, certificate); }
+  void keep(Memo memo, const Bytes& record, const OnWritten& done) override;
   void on_roster(const wire::RosterPtr& roster) override;
 
  private:

@@ -113,7 +113,7 @@ void SlowProcess::read(Instant now) {
 Instant SlowProcess::advance(Instant now) {
   if (std::exchange(reloads_taken_, supervisor_.reloads) != supervisor_.reloads) {
     const settings::RelayConfig& config = supervisor_.config;
-    daemon::keep_roster(config);
+    if (!daemon::keep_roster(config)) throw std::runtime_error("the roster is not kept");
     clock_skew_ = config.lab.clock_skew;
     fronts_.reload(identity(), daemon::FeedServer::others_of(config));
     if (logic_) {

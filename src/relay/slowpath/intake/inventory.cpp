@@ -64,6 +64,8 @@ void Inventory::forget_leaf(const Entry& entry) {
 void Inventory::count(const Entry& entry) {
   order_.add(&entry, ++accepted_);
   holdings_.inventory += Reader(entry.hash.bytes).get<uint64_t>();
+  if (entry.height <= highest_) rivals_.push_back(entry.height);
+  highest_ = std::max(highest_, entry.height);
   if (entry.work > tip_->work) tip_ = &entry;
 }
 

@@ -47,6 +47,11 @@ class Inventory {
     return ledger::HeaderTree::ancestor(&entry, base_->height) == base_;
   }
 
+  // As can_build_on() knows it.
+  const ledger::Entry& base() const { return *base_; }
+  // The height of each block that was not the first there, in order of acceptance.
+  std::span<const ledger::Height> rivals() const { return rivals_; }
+
   void add(const ledger::Entry& entry);
   // Asks the store which blocks it has found damaged. They must be fetched again.
   std::vector<const ledger::Entry*> find_damage();
@@ -69,6 +74,8 @@ class Inventory {
   ledger::HeaderTree tree_;
   store::EntryTable<size_t> order_;  // of acceptance
   size_t accepted_ = 0;
+  ledger::Height highest_ = 0;
+  std::vector<ledger::Height> rivals_;
   std::set<ledger::Hash> damaged_;
   // The recent ends of branches, by order of acceptance and by height.
   std::map<size_t, const ledger::Entry*> leaves_;

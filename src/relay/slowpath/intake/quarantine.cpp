@@ -395,7 +395,7 @@ void Quarantine::validate(Item& item, Instant started) {
               chain.accept(blocks[0].block, blocks[0].note, record, interrupt, vouched, on_valid));
       },
       [this, record, outcomes](Instant now) {
-        if (record && outcomes->front().block) floor_.on_stored(*record);
+        if (record && outcomes->front().block) floor_.on_stored(*record, now);
         on_outcomes(*outcomes, now);
       });
   if (!owner_.announces()) return;
@@ -507,6 +507,7 @@ Instant Quarantine::advance(Instant now) {
   }
   review_changed(now);
   if (const Item* first = first_in_line()) {
+    if (now < floor_.awaits_copy_until()) return floor_.awaits_copy_until();
     validate(items_.at(hash_of(*first)), now);
     return now;
   }

@@ -111,7 +111,9 @@ class Quarantine {
 
   size_t size() const { return items_.size(); }
   bool validating() const { return !validating_.empty(); }
-  const std::string& held_back_because() const { return held_back_because_; }
+  const std::string& held_back_because() const {
+    return held_back_because_.empty() ? floor_.trouble() : held_back_because_;
+  }
 
  private:
   using Items = std::map<ledger::Hash, Item>;

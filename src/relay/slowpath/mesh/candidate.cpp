@@ -37,9 +37,9 @@ void Candidate::advance(const ledger::Work& copied) {
     if (slot.block) append(bytes, slot.block->bytes());
     return bytes;
   };
-  context_.host.keep_candidate(record, [this](bool durable) {
+  context_.host.keep_candidate(record, [this](const Written& written) {
     writing_ = false;
-    kept_.durable = durable;
+    kept_.durable = written.durable();
   });
 }
 

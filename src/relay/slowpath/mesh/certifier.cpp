@@ -72,11 +72,15 @@ void Certifier::consider(const wire::Certificate& certificate) {
   if (certificate.complete(context_.roster()) && certificate.is_on(inventory_.tip()) &&
       certificate.anchor().work >= held_.anchor().work) {
     held_ = certificate;
-    context_.host.on_certified(held_.to_bytes());
+    to_keep_ = held_.to_bytes();
+    writer_.on_changed();
   }
 }
 
 void Certifier::advance(Instant now) {
+  writer_.advance(now, [&](const Host::OnWritten& done) {
+    context_.host.keep(Host::Memo::certificate, to_keep_, done);
+  });
   const ledger::Entry& tip = inventory_.tip();
   const ledger::Height height = wanted_height();
   if (height == 0) return;

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "slowpath/mesh/mesh.h"
+#include "slowpath/mesh/rewriter.h"
 #include "wire/checkpoint.h"
 
 namespace tessera::slowpath {
@@ -43,6 +44,8 @@ class Certifier {
   uint64_t asked_mask_ = 0;  // the peers that were heard at the time
   std::map<wire::RelayId, wire::CheckpointAnswer> answers_;
   wire::Votes last_vote_;
+  Bytes to_keep_;
+  Rewriter writer_;
 };
 
 }  // namespace tessera::slowpath

@@ -7,6 +7,8 @@ namespace {
 constexpr uint64_t kSeqMargin = 1 << 20;
 // Far above any clock's microseconds. A thief's seq must leave room for the relay's own.
 constexpr uint64_t kMostShownSeq = uint64_t{1} << 62;
+// Half of what P1 allows a block.
+constexpr Duration kLongestCopy = 1s;
 
 }  // namespace
 
@@ -34,8 +36,10 @@ Floor::Floor(Context& context) : context_(context), candidate_(context) {
 }
 
 bool Floor::covers(const ledger::Work& work) const {
+  // A candidate counts at the next start only beside a copy.
+  const ledger::Work candidate = copier_.failure().empty() ? candidate_.covered() : ledger::Work{};
   return trusted() && stored_.trusted != 0 && work <= stored_.own &&
-         work <= std::max(copied_.own, candidate_.covered()) &&
+         work <= std::max(copied_.own, candidate) &&
          seq_ < std::min(stored_.seq, copied_.seq) + kSeqMargin;
 }
 
@@ -57,22 +61,41 @@ Bytes Floor::record_with(const ledger::Work& work) const {
   return record;
 }
 
-void Floor::on_stored(const Bytes& record) {
+void Floor::on_stored(const Bytes& record, Instant now) {
   stored_ = Record::read(record);
   raise(stored_.own);
-  ++copying_;
-  context_.host.copy_floor(record, [this, copy = stored_] {
-    --copying_;
-    copied_ = copy;
+  copier_.on_changed();
+  copy(now);
+}
+
+// Until this run has stored a record, the copy may have more than the store.
+void Floor::on_reload(Instant now) {
+  if (copier_.began() != kLongAgo) copier_.on_changed();
+  copy(now);
+}
+
+void Floor::copy(Instant now) {
+  copier_.advance(now, [&](const Host::OnWritten& done) {
+    Bytes record;
+    append_plain(record, stored_);
+    context_.host.copy_floor(record, [this, copy = stored_, done](const Written& written) {
+      if (written.durable()) copied_ = copy;
+      done(written);
+    });
   });
+}
+
+Instant Floor::awaits_copy_until() const {
+  return copier_.writing() && copier_.failure().empty() ? copier_.began() + kLongestCopy : kLongAgo;
 }
 
 Instant Floor::advance(Instant now) {
   if (wanted_.work > wanted_.own &&
       std::ranges::count(context_.identity.keys, wanted_.signer, &wire::SecretKey::public_key) == 0)
     wanted_.work = wanted_.own;
+  copy(now);
   candidate_.advance(copied_.own);
-  if (writing()) return kNever;
+  if (writing_) return kNever;
   // With an empty disk and no witness, the clock is all that keeps seq growing. It is not read
   // during a write, which it would outrun on a slow disk.
   if (stored_.trusted == 0 || seq_ >= stored_.seq + kSeqMargin) {
@@ -99,7 +122,7 @@ Instant Floor::advance(Instant now) {
       [this, record, error](Instant done) {
         writing_ = false;
         trouble_ = *error;
-        if (error->empty()) return on_stored(record);
+        if (error->empty()) return on_stored(record, done);
         retry_at_ = done + 250ms;
       });
   return kNever;

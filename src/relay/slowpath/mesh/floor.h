@@ -1,7 +1,7 @@
 // The most work that this relay may ever have announced, and whether its disk can be believed
 // about that. Both are written before they matter, on the validation worker, so in order with
 // the blocks. The host keeps a copy on another disk, which exposes a data directory that is lost or
-// rolled back when no witness is in reach.
+// rolled back when no witness is in reach. Work is announced only once both are durable.
 //
 // What the relay knows only from a witness stands for as long as it holds the key that signed it.
 // So a thief's announcement of false work ends with the key.
@@ -11,6 +11,7 @@
 #pragma once
 
 #include "slowpath/mesh/candidate.h"
+#include "slowpath/mesh/rewriter.h"
 
 namespace tessera::slowpath {
 
@@ -38,13 +39,18 @@ class Floor {
 
   // A record that the store may write together with a block, and what to call once it has.
   Bytes record_with(const ledger::Work& work) const;
-  void on_stored(const Bytes& record);
+  void on_stored(const Bytes& record, Instant now);
+  // The copy's folder may have followed the keys.
+  void on_reload(Instant now);
   Candidate& candidate() { return candidate_; }
 
   // Writes what has changed.
   Instant advance(Instant now);
-  bool writing() const { return writing_ || copying_ > 0; }
-  const std::string& trouble() const { return trouble_; }
+  bool writing() const { return writing_; }
+  // The next block waits for the copy, or a run of blocks would keep the tip ahead of it and none
+  // would be announced. It waits no longer than this, since that disk may hang.
+  Instant awaits_copy_until() const;
+  const std::string& trouble() const { return trouble_.empty() ? copier_.failure() : trouble_; }
 
  private:
   struct Record {
@@ -61,6 +67,8 @@ class Floor {
     }
   };
 
+  void copy(Instant now);
+
   Context& context_;
   Record wanted_;
   Record stored_;
@@ -68,7 +76,7 @@ class Floor {
   Candidate candidate_;
   uint64_t seq_ = 0;
   bool writing_ = false;
-  int copying_ = 0;
+  Rewriter copier_;
   Instant retry_at_ = kLongAgo;
   std::string trouble_;
 };

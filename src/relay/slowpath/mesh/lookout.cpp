@@ -196,8 +196,9 @@ void Lookout::keep(Instant now) {
   keep_at_ = kNever;
   const Bytes bytes = to_bytes(overview_.record(Overview::Part::all, now, context_.wall));
   const Duration pause = from_seconds(static_cast<double>(bytes.size()) / kKeptBytesPerS);
-  context_.host.keep(Host::Memo::overview, bytes, [this, pause](Instant done) {
-    keep_at_ = done + std::max(pause, kLeastKeepPeriod);
+  context_.host.keep(Host::Memo::overview, bytes, [this, now, pause](const Written& written) {
+    keep_at_ = now + std::max(pause, kLeastKeepPeriod);
+    if (!written.durable()) context_.count("overviews_not_kept");
   });
 }
 

@@ -11,8 +11,6 @@ constexpr Duration kHeardFor = 2s;
 constexpr Duration kAboutPeriod = 10s;
 // Relays have fast ports. The first reply corrects this if the path between them is slower.
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1000);
-// A difference that lasts this long is no block in transit.
-constexpr Duration kAuditAfter = 600ms;
 // Transactions come in bursts, which must not fill the port's queue before a block.
 constexpr double kGossipPart = 0.5;
 constexpr Duration kPassLife = 10s;
@@ -202,29 +200,9 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
     source.channel.send(*context_.identity.about);
     peer.about_due = arrived + kAboutPeriod;
   }
+  if (peer.holdings.inventory != heartbeat.holdings.inventory) peer.fetched = arrived;
   peer.holdings = heartbeat.holdings;
   tracker_.on_holdings(peer.id, heartbeat.holdings, {}, arrived);
-  audit(peer, arrived);
-}
-
-// Tips and recent side blocks are announced. Anything else that one relay has and another lacks
-// shows as a lasting difference of inventories: the recent headers are then read, and next all.
-void Mesh::audit(Peer& peer, Instant now) {
-  const uint64_t difference = peer.holdings.inventory - inventory_.holdings().inventory;
-  if (std::exchange(peer.difference, difference) != difference) {
-    peer.audit_at = now + kAuditAfter;
-    peer.audits = 0;
-  }
-  if (difference == 0) peer.audited_difference = 0;
-  if (difference == peer.audited_difference || now < peer.audit_at || tracker_.scanning(peer.id)) {
-    return;
-  }
-  const ledger::Height top = std::min(peer.holdings.height, inventory_.tip().height);
-  const bool all = peer.audits++ > 0;
-  tracker_.scan(peer.id, all ? 0 : top - std::min(top, 2 * wire::kForkWindow));
-  if (all) peer.audited_difference = difference;
-  peer.audit_at = now + kAuditAfter;
-  context_.count("audits");
 }
 
 // A peer has no pass from its start until it has taken one of this relay's stamps.

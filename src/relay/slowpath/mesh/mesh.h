@@ -24,6 +24,7 @@ struct Peer {
 
   Instant echoed = kLongAgo;     // when the latest stamp that it has echoed was made
   Instant requested = kLongAgo;  // bytes of a block
+  Instant fetched = kLongAgo;    // It asked about any block or header, or gained a block.
   uint64_t stamp = 0;            // its latest
   Instant stamp_arrived = kLongAgo;
   uint8_t last_tag = 0;        // of its heartbeats, which tells its paths apart
@@ -43,12 +44,6 @@ struct Peer {
   } clock;  // as of its latest announcement
   std::optional<wire::About> about;
   Instant about_due = kLongAgo;
-
-  // What its inventory differs from ours by, since when, and how far that has been looked into.
-  uint64_t difference = 0;
-  Instant audit_at = kNever;
-  uint32_t audits = 0;
-  uint64_t audited_difference = 0;
 
   bool heard() const { return source->usable; }
   // Whether its echoes have stopped, though it may still count as heard.

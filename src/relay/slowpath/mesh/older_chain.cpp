@@ -3,8 +3,52 @@
 #include "transfer/tracking/header_pages.h"
 
 namespace tessera::slowpath {
+namespace {
 
+using ledger::Header;
+using ledger::HeaderTree;
 using transfer::Stretch;
+
+// The root's hash vouches for every header, by their links.
+std::optional<HeaderTree> tree_of(ByteView headers, const ledger::ChainParams& params,
+                                  const ledger::Hash& root) {
+  HeaderTree tree(params);
+  for (Reader reader(headers); reader.rest().size() >= sizeof(Header);) {
+    const auto header = reader.get<Header>();
+    if (tree.add(header, WallTime::max()) != ledger::HeaderVerdict::ok) break;
+  }
+  return tree.best()->hash == root ? std::optional(std::move(tree)) : std::nullopt;
+}
+
+}  // namespace
+
+OlderChain::OlderChain(Context& context, const Inventory& inventory, transfer::Questions& questions)
+    : context_(context),
+      inventory_(inventory),
+      questions_(questions),
+      loading_(inventory.tree().root()->height > 0) {
+  if (!loading_) return;
+  const auto kept = std::make_shared<std::optional<HeaderTree>>();
+  context.host.run(
+      Host::Worker::precheck,
+      [kept, &host = context.host, params = inventory.tree().params(),
+       root = inventory.tree().root()->hash] {
+        *kept = tree_of(host.read_older_headers(), params, root);
+      },
+      [this, kept](Instant /*now*/) {
+        tree_ = std::move(*kept);
+        loading_ = false;
+      });
+}
+
+void OlderChain::keep(Instant now) {
+  writer_.advance(now, [&](const Host::OnWritten& done) {
+    Bytes headers;
+    for (ledger::Height height = 1; height <= inventory_.tree().root()->height; ++height)
+      append_plain(headers, tree_->at_height(height, 0)->header);
+    context_.host.keep(Host::Memo::older_headers, headers, done);
+  });
+}
 
 void OlderChain::on_page(transfer::HolderId id, const wire::Headers& page) {
   if (stretch_ && id == reading_) stretch_->on_page(page);
@@ -14,7 +58,8 @@ Instant OlderChain::advance(Instant now) {
   const ledger::HeaderTree& own = inventory_.tree();
   const ledger::Entry& root = *own.root();
   const transfer::Holders& peers = questions_.holders();
-  if (tree_ || root.height == 0 || peers.empty()) return kNever;
+  keep(now);
+  if (tree_ || loading_ || root.height == 0 || peers.empty()) return kNever;
   if (!peers.contains(reading_)) stretch_.reset();
   if (!stretch_) {
     if (now < retry_.recheck_at()) return retry_.recheck_at();
@@ -24,7 +69,10 @@ Instant OlderChain::advance(Instant now) {
   }
   const Instant due = stretch_->advance(reading_, questions_, now, WallTime::max());
   if (stretch_->state() == Stretch::State::running) return due;
-  if (stretch_->tree().best()->hash == root.hash) tree_ = std::move(stretch_->tree());
+  if (stretch_->tree().best()->hash == root.hash) {
+    tree_ = std::move(stretch_->tree());
+    writer_.on_changed();
+  }
   stretch_.reset();
   retry_.on_asked(now);
   return now;

@@ -5,19 +5,20 @@
 // any other relay. They count only if they lead to its root. Peers are tried in turn, ever more
 // rarely, until one has them.
 //
-// They take as much memory as at a relay that has replayed the chain, and are not stored. So they
-// are lost once every relay that has them is down and none has replayed the chain.
+// They take as much memory as at a relay that has replayed the chain. The host stores them, since
+// all relays may have begun at the snapshot.
 #pragma once
 
+#include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
+#include "slowpath/mesh/rewriter.h"
 #include "transfer/tracking/stretch.h"
 
 namespace tessera::slowpath {
 
 class OlderChain {
  public:
-  OlderChain(const Inventory& inventory, transfer::Questions& questions)
-      : inventory_(inventory), questions_(questions) {}
+  OlderChain(Context& context, const Inventory& inventory, transfer::Questions& questions);
 
   void on_page(transfer::HolderId id, const wire::Headers& page);
   Instant advance(Instant now);
@@ -26,12 +27,17 @@ class OlderChain {
   const ledger::HeaderTree* tree_for(ledger::Height from);
 
  private:
+  void keep(Instant now);
+
+  Context& context_;
   const Inventory& inventory_;
   transfer::Questions& questions_;
   std::optional<ledger::HeaderTree> tree_;
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
   transfer::Retry retry_;
+  bool loading_;
+  Rewriter writer_{10min};  // A year's headers take 84 MB.
 };
 
 }  // namespace tessera::slowpath

@@ -14,18 +14,14 @@ void RejectedBranches::on_invalid(const ledger::Hash& block) {
   const ledger::Entry* entry = inventory_.tree().find(block);
   if (entry == nullptr || contain(*entry)) return;
   first_blocks_.push_back(block);
-  unwritten_ = true;
-  write();
+  writer_.on_changed();
 }
 
-void RejectedBranches::write() {
-  if (writing_ || !std::exchange(unwritten_, false)) return;
-  Bytes all;
-  for (const ledger::Hash& block : first_blocks_) append_plain(all, block);
-  writing_ = true;
-  context_.host.keep(Host::Memo::rejected, all, [this](Instant) {
-    writing_ = false;
-    write();
+void RejectedBranches::advance(Instant now) {
+  writer_.advance(now, [&](const Host::OnWritten& done) {
+    Bytes all;
+    for (const ledger::Hash& block : first_blocks_) append_plain(all, block);
+    context_.host.keep(Host::Memo::rejected, all, done);
   });
 }
 

@@ -9,6 +9,7 @@
 
 #include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
+#include "slowpath/mesh/rewriter.h"
 
 namespace tessera::slowpath {
 
@@ -18,15 +19,14 @@ class RejectedBranches {
 
   void on_invalid(const ledger::Hash& block);
   bool contain(const ledger::Entry& entry) const;
+  // Has what is new written.
+  void advance(Instant now);
 
  private:
-  void write();
-
   Context& context_;
   const Inventory& inventory_;
   boost::circular_buffer<ledger::Hash> first_blocks_{256};  // Each has cost a block's work.
-  bool unwritten_ = false;
-  bool writing_ = false;
+  Rewriter writer_;
 };
 
 }  // namespace tessera::slowpath

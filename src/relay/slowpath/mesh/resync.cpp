@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "slowpath/mesh/early_witnesses.h"
-#include "slowpath/mesh/pruning_limit.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -153,8 +152,8 @@ bool Resync::may_get_more() const {
 }
 
 Instant Resync::advance(bool validating, Instant now) {
-  testimonies_.advance();
-  context_.chain.limit_base(highest_safe_base(inventory_, mesh_, !done()));
+  testimonies_.advance(now);
+  pruning_.advance(!done(), now);
   if (done()) return kNever;
   validating_ = validating;
   listens_until_ = std::max(listens_until_, context_.fronts.complete_since() + kListen);

@@ -11,6 +11,7 @@
 
 #include "slowpath/mesh/detours.h"
 #include "slowpath/mesh/floor.h"
+#include "slowpath/mesh/pruning_limit.h"
 #include "slowpath/mesh/testimonies.h"
 
 namespace tessera::slowpath {
@@ -51,6 +52,7 @@ class Resync {
   Detours& detours_;
   Floor& floor_;
   Testimonies testimonies_;
+  PruningLimit pruning_{context_, inventory_, mesh_};
   uint64_t nonce_ = 0;
   Instant started_;
   Instant listens_until_;

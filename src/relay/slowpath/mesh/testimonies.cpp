@@ -23,15 +23,16 @@ void Testimonies::forget_revoked() {
   }
 }
 
-void Testimonies::advance() {
+void Testimonies::advance(Instant now) {
   if (checked_by_ != context_.identity.roster) forget_revoked();
   uint64_t editions = 0;
   for (const auto& [id, peer] : mesh_.peers()) editions += peer.edition;
-  if (writing_ || std::exchange(kept_editions_, editions) == editions) return;
-  Bytes all;
-  for (const auto& [id, peer] : mesh_.peers()) ledger::append_sized(all, peer.announcement);
-  writing_ = true;
-  context_.host.keep(Host::Memo::testimony, all, [this](Instant) { writing_ = false; });
+  if (std::exchange(kept_editions_, editions) != editions) writer_.on_changed();
+  writer_.advance(now, [&](const Host::OnWritten& done) {
+    Bytes all;
+    for (const auto& [id, peer] : mesh_.peers()) ledger::append_sized(all, peer.announcement);
+    context_.host.keep(Host::Memo::testimony, all, done);
+  });
 }
 
 }  // namespace tessera::slowpath

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "slowpath/mesh/mesh.h"
+#include "slowpath/mesh/rewriter.h"
 
 namespace tessera::slowpath {
 
@@ -13,8 +14,8 @@ class Testimonies {
   // Gives the peers what the host has kept.
   Testimonies(Context& context, Mesh& mesh);
 
-  // Has what is new written, one write at a time.
-  void advance();
+  // Has what is new written.
+  void advance(Instant now);
 
  private:
   void forget_revoked();
@@ -23,7 +24,7 @@ class Testimonies {
   Mesh& mesh_;
   wire::RosterPtr checked_by_;
   uint64_t kept_editions_ = 0;  // Their sum.
-  bool writing_ = false;
+  Rewriter writer_;
 };
 
 }  // namespace tessera::slowpath
