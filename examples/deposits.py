@@ -1,20 +1,24 @@
 #!/usr/bin/env python3
 """Credits the deposits to one script, and stops while the client is not `fresh`.
 
-    tessera-client follow --roster roster.toml --blocks blocks --ordered --from HEIGHT |
+    tessera-client follow --roster roster.toml --state state --blocks blocks --ordered --from N |
       examples/deposits.py blocks SCRIPT_IN_HEX [CONFIRMATIONS]
 
 Whoever cuts an exchange off can show it a chain of their own, and spend the same coins again on
 the true one. So confirmations count only while a relay's signature proves the tip to be the newest.
-It prints "credit TXID:INDEX VALUE". After a restart it prints those from HEIGHT up again, so key
-your books by TXID:INDEX.
+It prints "credit TXID:INDEX VALUE". A kill may repeat the last of those, so key your books by
+TXID:INDEX. Its place in the stream and the deposits that wait are kept beside the blocks, in
+deposits-SCRIPT_HASH.json. Delete that file whenever you delete the client's state.
 """
 import hashlib
 import io
 import json
+import os
 import sys
 from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import Any
 
 
 def outputs(block: bytes) -> Iterator[tuple[str, int, bytes]]:
@@ -43,29 +47,57 @@ def outputs(block: bytes) -> Iterator[tuple[str, int, bytes]]:
             yield f"{txid[::-1].hex()}:{index}", int.from_bytes(value, "little"), script
 
 
+@dataclass
+class Books:
+    seq: int = 0
+    top: str = ""
+    height: int = 0
+    credited_up_to: int = 0
+    waiting: list[tuple[int, str]] = field(default_factory=list)  # the lowest first
+
+    def take(self, line: dict[str, Any], blocks: Path, script: bytes) -> None:
+        """Applies one numbered line."""
+        if line["event"] == "gap":
+            sys.exit(f"no relay has heights {line['from_height']} to {line['to_height']}")
+        connects = line["event"] == "connect"
+        if self.top not in ("", line["parent" if connects else "hash"]):
+            sys.exit(f"lines were lost; start the client with --after {self.top}")
+        self.seq = line["seq"]
+        if connects:
+            self.top, self.height = line["hash"], line["height"]
+            for name, value, to in outputs((blocks / f"{self.top}.raw").read_bytes()):
+                if to == script:
+                    self.waiting.append((self.height, f"{name} {value}"))
+        elif line["height"] <= self.credited_up_to:
+            sys.exit(f"block {line['hash']} is undone, and its deposits were credited")
+        else:
+            self.top, self.height = line["parent"], line["height"] - 1
+            self.waiting = [each for each in self.waiting if each[0] <= self.height]
+
+    def save(self, path: Path) -> None:
+        with open(path.with_suffix(".new"), "w") as draft:
+            print(json.dumps(asdict(self)), file=draft, flush=True)
+            os.fsync(draft)
+        os.replace(draft.name, path)
+
+
 def main(blocks: str, script: str, confirmations: str = "6") -> None:
-    ours, fresh, tip = bytes.fromhex(script), False, 0
-    waiting: dict[int, list[str]] = {}  # by height
-    credited_up_to = 0
+    ours, fresh = bytes.fromhex(script), False
+    path = Path(blocks, f"deposits-{hashlib.sha256(ours).hexdigest()}.json")
+    books = Books(**json.loads(path.read_text())) if path.exists() else Books()
     for line in map(json.loads, sys.stdin):
         if line["event"] == "status":
             fresh = line["state"] == "fresh"
             print("crediting" if fresh else f"paused: {line['detail']}", flush=True)
-        elif line["event"] == "connect":
-            tip = line["height"]
-            paid = outputs(Path(blocks, line["hash"] + ".raw").read_bytes())
-            if deposits := [f"{name} {value}" for name, value, to in paid if to == ours]:
-                waiting[tip] = deposits
-        elif line["event"] == "disconnect":
-            if line["height"] <= credited_up_to:
-                sys.exit(f"block {line['hash']} is undone, and its deposits were credited")
-            waiting.pop(line["height"], None)
-            tip = line["height"] - 1
-        elif line["event"] == "gap":
-            sys.exit(f"no relay has heights {line['from_height']} to {line['to_height']}")
-        while fresh and waiting and tip - min(waiting) + 1 >= int(confirmations):
-            for deposit in waiting.pop(credited_up_to := min(waiting)):
-                print("credit", deposit, flush=True)
+        elif line["event"] in ("connect", "disconnect", "gap") and line["seq"] > books.seq:
+            books.take(line, Path(blocks), ours)
+        else:
+            continue
+        confirmed = books.height + 1 - int(confirmations)
+        while fresh and books.waiting and books.waiting[0][0] <= confirmed:
+            books.credited_up_to, deposit = books.waiting.pop(0)
+            print("credit", deposit, flush=True)
+        books.save(path)
 
 
 if __name__ == "__main__":

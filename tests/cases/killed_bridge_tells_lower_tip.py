@@ -2,18 +2,19 @@
 """A bridge with --state tells no lower tip after a restart (P6).
 
 It is killed while its syncs are slow, and then hears only a relay that lags. --control leaves the
-disk quick. --power-cut also takes the file that is never synced.
+disk quick. --power-cut also takes all that was not synced.
 """
 # Variant: --power-cut
+import atexit
 import sys
 import time
 
 from kit import chain
 from kit.bridges import cut, ports, relay_height, save, start_bridge, stop
 from kit.disks import SLOW, slow_syncs
-from kit.harness import CONTROL, DIR, ROSTER, init, known_bug, output, ready, relay, start, until
-from kit.harness import verdict
+from kit.harness import CONTROL, DIR, ROSTER, init, output, ready, relay, sh, start, until, verdict
 from kit.operators import cut_link
+from kit.power import Disk
 
 
 def tips():
@@ -21,7 +22,10 @@ def tips():
 
 
 if power_cut := "--power-cut" in sys.argv:
-    known_bug("bridge-43")
+    (DIR / "state").mkdir()
+    disk = Disk(DIR / "state")
+    atexit.register(sh, f"umount -l {disk.at}")
+    disk.arm()
 init(3)
 for i in range(3):
     relay(i)
@@ -43,10 +47,12 @@ for block in blocks[1:]:
         cut_link(0, 2)
         cut_link(1, 2)
 time.sleep(0.3)
+if power_cut:
+    disk.cut()
 stop(bridge)
 SLOW.unlink(missing_ok=True)
 if power_cut:
-    (DIR / "state" / "told").unlink()
+    assert disk.restore() == "synced"
 cut(*ports("addresses")[:2])
 start_bridge(*flags, fresh=False)
 time.sleep(2)

@@ -47,8 +47,7 @@ void write_standing_metrics(const runner::Snapshot& client, monitor::Metrics& me
 
 }  // namespace
 
-void write_client_metrics(const runner::Snapshot& client, ledger::Height tip,
-                          monitor::Metrics& metrics) {
+void write_client_metrics(const runner::Snapshot& client, monitor::Metrics& metrics) {
   for (const auto each : {client::Status::fresh, client::Status::isolated, client::Status::stale}) {
     metrics.gauge("tessera_bridge_status", "1 for the client's present state",
                   client.status == each, {{"state", std::string(to_string(each))}});
@@ -59,7 +58,7 @@ void write_client_metrics(const runner::Snapshot& client, ledger::Height tip,
                   client.diagnosis && client.diagnosis->reason == each,
                   {{"reason", std::string(to_string(each))}});
   }
-  metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", tip);
+  metrics.gauge("tessera_bridge_tip_height", "Height of the relays' tip", client.height);
   metrics.gauge("tessera_bridge_roster_serial", "Of the signed roster in force, or 0",
                 client.roster_serial);
   for (const client::RelayView& relay : client.relays) {

@@ -7,8 +7,7 @@
 
 namespace tessera::bridge {
 
-void write_client_metrics(const runner::Snapshot& client, ledger::Height tip,
-                          monitor::Metrics& metrics);
+void write_client_metrics(const runner::Snapshot& client, monitor::Metrics& metrics);
 
 // Answers /ready by the diagnosis, and /metrics by `write`.
 monitor::Response client_page(std::string_view target,

@@ -44,8 +44,10 @@ prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::
 }
 
 runner::Options telling(std::function<void(const runner::Trouble&)> on_trouble,
+                        std::function<void(const ledger::Entry&)> on_tip_stored,
                         runner::Options options) {
   options.on_trouble = std::move(on_trouble);
+  options.on_tip_stored = std::move(on_tip_stored);
   return options;
 }
 
@@ -201,8 +203,9 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       instant_templates_(options.instant_templates),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
       notifier_(options.notify, {}),
-      runner_(telling(std::bind_front(&Coordinator::on_trouble, this), client), *this,
-              runner::Runner::Delivery::at_once),
+      runner_(telling(std::bind_front(&Coordinator::on_trouble, this),
+                      std::bind_front(&Coordinator::on_tip_stored, this), client),
+              *this, runner::Runner::Delivery::at_once),
       dialled_(options.connect),
       chain_(runner_.root()),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
@@ -370,8 +373,13 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
                              count_nodes(&Peer::is_node) >= rpc_nodes_.size();
     for (RpcNodes::Node& node : rpc_nodes_)
       node.feed.on_tip(entry, peers_first ? now + kPeersHeadStart : kLongAgo);
-    spdlog::info("tip {} at height {}", entry.hash.hex(), entry.height);
     own_blocks_.review(chain_);
+  });
+}
+
+void Coordinator::on_tip_stored(const ledger::Entry& entry) {
+  asio::post(io_, [hash = entry.hash, height = entry.height] {
+    spdlog::info("tip {} at height {}", hash.hex(), height);
   });
   notifier_.on_tip(entry);
 }

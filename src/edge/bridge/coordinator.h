@@ -51,6 +51,7 @@ class Coordinator : private client::Listener {
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
+  void on_tip_stored(const ledger::Entry& entry);
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
   void on_unavailable(const ledger::Entry& entry) override;

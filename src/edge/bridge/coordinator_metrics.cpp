@@ -43,7 +43,7 @@ void Coordinator::write_block_metrics(monitor::Metrics& metrics) const {
 }
 
 void Coordinator::write_metrics(monitor::Metrics& metrics) const {
-  write_client_metrics(runner_.snapshot(), chain_.tip().height, metrics);
+  write_client_metrics(runner_.snapshot(), metrics);
   metrics.gauge("tessera_bridge_nodes", "Connected nodes", count_nodes(&Peer::is_node));
   metrics.gauge("tessera_bridge_lagging_nodes", "Nodes that have lacked a tip for 5 s or more",
                 count_nodes(&Peer::lags));

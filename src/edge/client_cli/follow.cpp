@@ -20,39 +20,14 @@ constexpr Duration kReaderPatience = 250ms;
 class Printer : public client::Listener {
  public:
   Printer(const FollowOptions& options, const runner::Options& client)
-      : options_(options), notifier_(options.notify, client.blocks) {
-    if (!options.ordered) return;
-    ordered_.emplace(client.state, options.from,
-                     [this](const std::string& line) { output_->print(line); });
-  }
+      : options_(options), notifier_(options.notify, client.blocks) {}
 
-  std::optional<ledger::Height> needs_from() const {
-    return ordered_ ? ordered_->next() : std::nullopt;
-  }
   // It must exist while the runner runs.
-  void print_to(Output& output) {
-    output_ = &output;
-    if (ordered_) ordered_->resume();
-  }
-  void on_written(std::string_view line) {
-    if (ordered_) ordered_->on_written(line);
-  }
-  bool print_all() {
-    flush_ordered();
-    return output_->is_written(kReaderPatience);
-  }
-
-  void on_settled(const ledger::Entry& top, ledger::Height start,
-                  const transfer::RangeSet& gaps) override {
-    if (ordered_) ordered_->on_settled(top, start, gaps, top.work >= most_work_);
-  }
-
-  void on_root(const ledger::Entry& /*root*/, const ledger::Entry& /*tip*/) override {
-    flush_ordered();
-  }
+  void print_to(Output& output) { output_ = &output; }
+  void print_text(const std::string& line) { output_->print(line); }
+  bool is_done() const { return output_->is_written(kReaderPatience); }
 
   void on_tip_announced(const ledger::Entry& entry) override {
-    most_work_ = std::max(most_work_, entry.work);
     notifier_.on_tip_announced(entry);
     if (!options_.headers) return;
     print({{"event", "header"},
@@ -71,7 +46,6 @@ class Printer : public client::Listener {
 
   void on_tip(const ledger::Entry& entry) override {
     tip_ = entry.hash;
-    most_work_ = std::max(most_work_, entry.work);
     print({{"event", "tip"},
            {"hash", entry.hash.hex()},
            {"height", entry.height},
@@ -80,14 +54,13 @@ class Printer : public client::Listener {
   }
 
   void on_gap(ledger::Height first, ledger::Height last) override {
-    if (!ordered_) print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
+    if (!options_.ordered) print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
     log_line("no relay has the blocks of heights {} to {}; they are skipped", first, last);
   }
 
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
-    if (diagnosis.status == client::Status::fresh) flush_ordered();
     nlohmann::ordered_json line{{"event", "status"}};
     line.update(to_json(diagnosis));
     print(line);
@@ -138,22 +111,17 @@ class Printer : public client::Listener {
   nlohmann::ordered_json tip_hash() const {
     return tip_ ? nlohmann::ordered_json(tip_->hex()) : nullptr;
   }
-  void print(const nlohmann::ordered_json& line) { output_->print(line.dump()); }
-  void flush_ordered() {
-    if (ordered_) ordered_->flush();
-  }
+  void print(const nlohmann::ordered_json& line) { print_text(line.dump()); }
 
   const FollowOptions& options_;
   notify::Notifier notifier_;
   Output* output_ = nullptr;
   std::optional<ledger::Hash> tip_;
-  ledger::Work most_work_;  // that has been held or announced
-  std::optional<OrderedStream> ordered_;
 };
 
 monitor::Response page(std::string_view target, const runner::Snapshot& client) {
   return bridge::client_page(target, client.diagnosis, [&](monitor::Metrics& metrics) {
-    bridge::write_client_metrics(client, client.height, metrics);
+    bridge::write_client_metrics(client, metrics);
   });
 }
 
@@ -167,11 +135,22 @@ void follow(runner::Options options, const FollowOptions& follow) {
   }
   options.kept_heights = client::kWeekOfHeights;
   Printer printer(follow, options);
-  options.from = printer.needs_from();
-  options.listener_is_done = [&] { return printer.print_all(); };
+  runner::Runner* running = nullptr;
+  std::optional<OrderedStream> ordered;
+  if (follow.ordered) {
+    options.keeper = &ordered.emplace(
+        OrderedStream::Options{.state = options.state,
+                               .blocks = options.blocks,
+                               .place = follow.place,
+                               .print = std::bind_front(&Printer::print_text, &printer),
+                               .fetch = [&](const ledger::Hash& block) { running->fetch(block); },
+                               .reach_back = [&] { running->reach_back(); }});
+  }
+  options.listener_is_done = [&] { return printer.is_done(); };
   options.on_trouble = std::bind_front(&Printer::on_trouble, &printer);
   const std::filesystem::path state = options.state;
   runner::Runner runner(std::move(options), printer);
+  running = &runner;
   const StatusSocket status(state,
                             [&](const auto& give) { give(status_report(runner.snapshot())); });
   std::optional<monitor::Server> pages;
@@ -185,14 +164,18 @@ void follow(runner::Options options, const FollowOptions& follow) {
     log_line("serving metrics on {}", to_string(address));
   }
   Output output([&] { runner.stop(); }, STDOUT_FILENO,
-                std::bind_front(&Printer::on_written, &printer));
+                [&](std::string_view line) {
+                  if (ordered) ordered->on_written(line);
+                });
   printer.print_to(output);
+  if (ordered) ordered->resume();
   runner.add_transactions(std::move(transactions));
   const Signals signals(runner);
   {
     const std::shared_ptr<void> print_the_rest(nullptr, [&](void*) { output.is_written(1s); });
     runner.run();
   }
+  if (ordered && output.has_lost_reader()) ordered->on_reader_gone();
   output.throw_if_failed();
 }
 

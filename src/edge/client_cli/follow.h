@@ -1,6 +1,7 @@
 // `tessera-client follow`: prints what the client learns, as JSON lines.
 #pragma once
 
+#include "client_cli/ordered/readers_place.h"
 #include "notify/notifier.h"
 #include "runner/runner.h"
 
@@ -14,7 +15,7 @@ struct FollowOptions {
   std::filesystem::path mempool;
   notify::Options notify;
   bool ordered = false;
-  std::optional<ledger::Height> from;
+  ReadersPlace place;
   std::optional<wire::Endpoint> metrics;
 };
 

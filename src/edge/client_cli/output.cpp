@@ -69,7 +69,7 @@ struct Output::Shared {
 
 Output::Output(std::function<void()> on_failure, int descriptor,
                std::function<void(std::string_view)> on_written)
-    : shared_(std::make_shared<Shared>()) {
+    : descriptor_(descriptor), shared_(std::make_shared<Shared>()) {
   shared_->on_failure = std::move(on_failure);
   shared_->on_written = std::move(on_written);
   // Detached, since it may be stuck in a write when the program ends.
@@ -99,6 +99,11 @@ bool Output::is_written(Duration patience) const {
   const auto ended = [&] { return shared.busy_since == kNever || shared.error != 0; };
   return (ended() || shared.changed.wait_until(lock, shared.busy_since + patience, ended)) &&
          shared.error == 0;
+}
+
+bool Output::has_lost_reader() const {
+  pollfd end{descriptor_, 0};
+  return poll(&end, 1, 0) > 0;
 }
 
 void Output::throw_if_failed() const {

@@ -28,10 +28,13 @@ class Output {
   void print(std::string_view line);
   // Whether every line is written. Waits for that, unless the present write began `patience` ago.
   bool is_written(Duration patience) const;
+  // The other end is closed, so what was written may never have been read.
+  bool has_lost_reader() const;
   void throw_if_failed() const;
 
  private:
   struct Shared;
+  int descriptor_;
   std::shared_ptr<Shared> shared_;
 };
 

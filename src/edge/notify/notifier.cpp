@@ -67,6 +67,12 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   // A block can come by another way than an announcement.
   if (!newest_ || entry.work > newest_->work) on_tip_announced(entry);
   if (publisher_ && entry.work > tip_work_) ahead_.emplace(entry.work, block);
+  // No tip is told while the disk is stalled.
+  size_t bytes = 0;
+  const auto lowest = std::find_if(ahead_.rbegin(), ahead_.rend(), [&](const auto& each) {
+    return (bytes += each.second->bytes().size()) > runner::kMaxBacklogBytes;
+  });
+  ahead_.erase(ahead_.begin(), lowest.base());
 }
 
 void Notifier::repeat_hash(const ledger::Hash& first) {

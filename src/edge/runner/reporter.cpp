@@ -42,7 +42,7 @@ void Reporter::Batch::append(Batch more) {
   std::ranges::move(more.blocks, std::back_inserter(blocks));
   std::ranges::move(more.records, std::back_inserter(records));
   std::ranges::move(more.calls, std::back_inserter(calls));
-  has_tip |= more.has_tip;
+  std::ranges::move(more.keeps, std::back_inserter(keeps));
   flushes |= more.flushes;
   if (more.memory) memory = std::move(more.memory);
   bytes += more.bytes;
@@ -55,6 +55,7 @@ Reporter::Reporter(State* state, const Options& options, client::Listener& liste
       on_state_error_(options.on_state_error),
       listener_is_done_(options.listener_is_done),
       listener_(listener),
+      keeper_(options.keeper),
       delivery_(delivery),
       on_failure_(std::move(on_failure)) {
   if (blocks_.empty()) return;
@@ -89,13 +90,14 @@ bool Reporter::is_stored(const ledger::Entry& tip) const {
 }
 
 void Reporter::on_tip(const ledger::Entry& entry) {
-  batch_.has_tip = batch_.flushes = true;
+  new_tip_ = entry.work;
+  batch_.flushes = true;
   if (!is_stored(entry)) replace_headers({*stored_.tree, entry});
   record([this, &entry](HeaderLog& log) {
     const bool told_anyway = at_once() || on_state_error_;
     told_anyway ? state_->set_tip(entry) : log.set_tip(entry.header);
   });
-  later([this, &entry] { listener_.on_tip(entry); });
+  later([this, &entry] { tell_tip(entry); });
   if (!awaits_tip_) return;
   for (Worker::Task& call : std::exchange(prompt_.calls, {})) later(std::move(call));
 }
@@ -105,8 +107,14 @@ void Reporter::on_resumed(const ledger::Work& work) {
   hand_over();
 }
 
-void Reporter::repeat_tip(const ledger::Entry& entry) {
-  soon([this, &entry] { listener_.on_tip(entry); });
+void Reporter::repeat_tip(const ledger::Entry& entry, Instant now) {
+  status_.on_tip(entry.work, true, now);
+  soon([this, &entry] { tell_tip(entry); });
+}
+
+void Reporter::await_tip(const ledger::Entry& entry, Instant now) {
+  status_.on_tip(entry.work, false, now);
+  awaits_tip_ = true;
 }
 
 void Reporter::begin_record(client::Memory memory) {
@@ -169,6 +177,8 @@ void Reporter::on_roster(const wire::RosterPtr& roster) {
 }
 
 void Reporter::on_unavailable(const ledger::Entry& entry) {
+  if (keeper_ != nullptr)
+    batch_.keeps.emplace_back([this, &entry] { keeper_->on_unavailable(entry); });
   soon([this, &entry] { listener_.on_unavailable(entry); });
 }
 
@@ -178,10 +188,15 @@ void Reporter::on_gap(ledger::Height first, ledger::Height last) {
 
 void Reporter::on_settled(const ledger::Entry& top, ledger::Height start,
                           const transfer::RangeSet& gaps) {
+  if (keeper_ != nullptr)
+    batch_.keeps.emplace_back(
+        [this, &top, start, gaps = gaps] { keeper_->on_settled(top, start, gaps); });
   later([this, &top, start, gaps] { listener_.on_settled(top, start, gaps); });
 }
 
 void Reporter::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
+  if (keeper_ != nullptr)
+    batch_.keeps.emplace_back([this, &root, &tip] { keeper_->on_root(root, tip); });
   later([this, &root, &tip] { listener_.on_root(root, tip); });
 }
 
@@ -206,48 +221,47 @@ void Reporter::soon(Worker::Task call) {
 }
 
 void Reporter::flush(Instant now) {
-  if (batch_.has_tip) {
-    untold_tips_.push_back(now);
-    later([this] { ++tips_told_; });
-  }
-  const ptrdiff_t told = tips_told_.exchange(0);
-  untold_tips_.erase(untold_tips_.begin(), untold_tips_.begin() + told);
-  awaits_tip_ &= told == 0;
-  const Instant since = untold_tips_.empty() ? now : untold_tips_.front();
-  review_status(now - since >= kOverdueAfter);
+  if (const auto work = std::exchange(new_tip_, std::nullopt)) status_.on_tip(*work, true, now);
+  awaits_tip_ = awaits_tip_ && !status_.has_told_a_tip();
+  review_status(false, now);
   hand_over();
-  if (wait_for_room(since + kOverdueAfter - now)) return;
+  if (wait_for_room(status_.deadline(now) - now)) return;
   // Nothing is received meanwhile, so the client cannot know that it is up to date.
-  review_status(true);
+  review_status(true, now);
   hand_over();
   while (!wait_for_room(1h)) continue;
 }
 
-std::optional<client::Diagnosis> Reporter::own_diagnosis() const {
-  constexpr client::Reason kReason = client::Reason::slow_disk;
-  if (!overdue_) return std::nullopt;
-  return client::Diagnosis{client::Status::stale, kReason, std::string(explain(kReason))};
-}
-
-void Reporter::review_status(bool overdue) {
-  overdue_ = overdue;
-  const auto latest = overdue ? own_diagnosis() : client_diagnosis_;
-  if (!latest || posted_diagnosis_ == latest) return;
-  posted_diagnosis_ = latest;
-  const bool fresh = latest->status == client::Status::fresh;
+void Reporter::review_status(bool deaf, Instant now) {
+  std::optional<UserStatus::Change> change = status_.review(deaf, now);
+  if (!change) return;
+  const bool fresh = change->is_fresh();
   awaits_tip_ &= fresh;
-  const auto call = [this, diagnosis = *latest, fresh, change = ++status_changes_] {
-    if (fresh && change != status_changes_) return;
-    const auto before = std::exchange(told_diagnosis_, diagnosis);
-    if (before != diagnosis) listener_.on_diagnosis(diagnosis);
-    if (!before || before->status != diagnosis.status) listener_.on_status(diagnosis.status);
+  const auto call = [this, change = std::move(*change)] {
+    tell_status(status_.on_arrival(change));
   };
   fresh ? later(call) : soon(call);
 }
 
+void Reporter::tell_tip(const ledger::Entry& entry) {
+  listener_.on_tip(entry);
+  tell_status(status_.on_tip_told(entry.work));
+  if (keeper_ == nullptr) tell_status(status_.on_chain_told(entry.work));
+}
+
+void Reporter::tell_status(const std::optional<client::Diagnosis>& diagnosis) {
+  if (!diagnosis) return;
+  const auto before = std::exchange(told_diagnosis_, diagnosis);
+  if (before != diagnosis) listener_.on_diagnosis(*diagnosis);
+  if (!before || before->status != diagnosis->status) listener_.on_status(diagnosis->status);
+}
+
 void Reporter::hand_over() {
   if (at_once()) {
+    // It counts these blocks as delivered, which they are not if a call throws.
+    std::optional<Remembered> memory = std::exchange(batch_.memory, std::nullopt);
     for (const auto& call : std::exchange(batch_.calls, {})) call();
+    if (memory && is_listener_done()) batch_.memory = std::move(memory);
   }
   Batch prompt = awaits_tip_ ? Batch{} : std::exchange(prompt_, {});
   if (batch_.empty() && prompt.empty()) return;
@@ -277,12 +291,19 @@ void Reporter::write() {
     for (const auto& write : std::exchange(batch.records, {})) write(state_->log());
     if (batch.flushes) state_->flush();
   });
+  if (keeper_ != nullptr) {
+    for (const auto& keep : std::exchange(batch.keeps, {})) keep();
+    batch.calls.emplace_back([this, kept = keeper_->commit()] {
+      kept.tell();
+      tell_status(status_.on_chain_told(kept.work));
+    });
+  }
   teller_.post([this, batch = std::move(batch)] { tell(batch); });
 }
 
 void Reporter::tell(const Batch& batch) {
   for (const auto& call : batch.calls) call();
-  const bool saves = batch.memory && (!listener_is_done_ || listener_is_done_());
+  const bool saves = batch.memory && (at_once() || is_listener_done());
   const std::scoped_lock lock(mutex_);
   if (saves && !std::exchange(unsaved_, batch.memory)) writer_.post([this] { save_memory(); });
   backlog_bytes_ -= batch.bytes;

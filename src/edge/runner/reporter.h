@@ -2,8 +2,7 @@
 // user's listener. Each of the two has a thread, so that neither holds up the other.
 //
 // Blocks, headers and tips reach the listener once they are on disk. All else overtakes them, but
-// for `fresh`: a listener never hears that before the tip that makes it true, and hears `stale`
-// while a tip is stuck on its way. The client's memory says which blocks need not be fetched again,
+// for `fresh`: see UserStatus. The client's memory says which blocks need not be fetched again,
 // so it is saved only when the listener has had those. Whenever the client takes on a debt, a
 // record that nothing of it was delivered goes to the disk ahead of the next tip, and no earlier
 // memory follows that.
@@ -11,20 +10,17 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 
 #include "runner/runner.h"
 #include "runner/state.h"
+#include "runner/user_status.h"
 #include "runner/worker.h"
 
 namespace tessera::runner {
 
 class Reporter : public client::Listener {
  public:
-  // With a flush() every second, the listener hears of it within the 5 s of P8.
-  static constexpr Duration kOverdueAfter = 3500ms;
-
   // `state` may be null. `on_failure` is called from another thread.
   Reporter(State* state, const Options& options, client::Listener& listener,
            Runner::Delivery delivery, Worker::Task on_failure);
@@ -34,7 +30,9 @@ class Reporter : public client::Listener {
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
-  void on_diagnosis(const client::Diagnosis& diagnosis) override { client_diagnosis_ = diagnosis; }
+  void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    status_.on_diagnosis(diagnosis);
+  }
   void on_route(client::Route route) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
@@ -58,9 +56,9 @@ class Reporter : public client::Listener {
   void replace_headers(HeaderLog::Excerpt excerpt);
   void begin_record(client::Memory memory);
   // The last run's tip, which is on disk.
-  void repeat_tip(const ledger::Entry& entry);
-  // Nothing overtakes the next tip, until there is a status to tell.
-  void await_tip() { awaits_tip_ = true; }
+  void repeat_tip(const ledger::Entry& entry, Instant now);
+  // Or it is being fetched again. Nothing overtakes the next tip, until there is a status to tell.
+  void await_tip(const ledger::Entry& entry, Instant now);
 
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
@@ -68,8 +66,8 @@ class Reporter : public client::Listener {
   void soon(Worker::Task call);
   void remember(client::Memory memory) { batch_.memory = {std::move(memory), debts_}; }
 
-  // What overrides the client's own diagnosis just now, if anything. From any thread.
-  std::optional<client::Diagnosis> own_diagnosis() const;
+  void renew_diagnosis(const client::Diagnosis& diagnosis) { status_.renew(diagnosis); }
+  const UserStatus& status() const { return status_; }
 
   // Ends the batch. Waits while kMaxBacklogBytes are on their way.
   void flush(Instant now);
@@ -84,22 +82,25 @@ class Reporter : public client::Listener {
   struct Batch {
     std::vector<ledger::BlockPtr> blocks;  // to be written
     std::vector<std::function<void(HeaderLog&)>> records;
-    bool has_tip = false;
-    bool flushes = false;  // Its calls wait until its records are on disk.
+    std::vector<Worker::Task> keeps;  // calls of the keeper
+    bool flushes = false;             // Its calls wait until its records are on disk.
     std::vector<Worker::Task> calls;
     std::optional<Remembered> memory;
     size_t bytes = 0;
 
-    bool empty() const { return blocks.empty() && records.empty() && calls.empty() && !memory; }
+    bool empty() const {
+      return blocks.empty() && records.empty() && keeps.empty() && calls.empty() && !memory;
+    }
     void append(Batch more);
   };
 
   void record(std::function<void(HeaderLog&)> write);
   bool is_stored(const ledger::Entry& tip) const;
+  bool is_listener_done() const { return !listener_is_done_ || listener_is_done_(); }
   void fail();
   void close();
   // On the receiving thread.
-  void review_status(bool overdue);
+  void review_status(bool deaf, Instant now);
   void hand_over();
   bool wait_for_room(Duration patience);
   // On the writing thread.
@@ -108,12 +109,15 @@ class Reporter : public client::Listener {
   void write_state(const Worker::Task& task);
   // On the listener's thread.
   void tell(const Batch& batch);
+  void tell_tip(const ledger::Entry& entry);
+  void tell_status(const std::optional<client::Diagnosis>& diagnosis);
 
   State* const state_;
   const std::filesystem::path blocks_;
   const std::function<void(std::string_view)> on_state_error_;
   const std::function<bool()> listener_is_done_;
   client::Listener& listener_;
+  Keeper* const keeper_;
   const Runner::Delivery delivery_;
   const Worker::Task on_failure_;
 
@@ -126,13 +130,9 @@ class Reporter : public client::Listener {
     const ledger::Entry* base = nullptr;
     std::vector<const ledger::Entry*> stumps;
   } stored_;
-  std::deque<Instant> untold_tips_;  // when each was flushed
-  std::optional<client::Diagnosis> client_diagnosis_;
-  std::optional<client::Diagnosis> posted_diagnosis_;
+  std::optional<ledger::Work> new_tip_;  // since the last flush
+  UserStatus status_;
   std::optional<client::Diagnosis> told_diagnosis_;
-  std::atomic<bool> overdue_ = false;
-  std::atomic<ptrdiff_t> tips_told_ = 0;  // since the last flush
-  std::atomic<uint64_t> status_changes_ = 0;
   std::atomic<uint64_t> debts_ = 0;
   bool state_fails_ = false;
 

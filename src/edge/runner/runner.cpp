@@ -9,7 +9,7 @@
 #include "runner/reporter.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
-#include "runner/told_tip.h"
+#include "runner/tip_guard.h"
 #include "transfer/assembler.h"
 
 namespace tessera::runner {
@@ -42,6 +42,14 @@ client::Deliveries owing_from(ledger::Height height, const client::Deliveries& r
   return owing;
 }
 
+std::optional<ledger::Height> first_height(const State* state, uint32_t history) {
+  if (state == nullptr) return std::nullopt;
+  const client::Memory& memory = state->memory();
+  if (!memory.tip) return memory.record.values().start;
+  const ledger::Height tip = state->headers()->find(*memory.tip)->height;
+  return tip - std::min(tip - 1, history);
+}
+
 }  // namespace
 
 class Runner::Impl : public Reporter {
@@ -55,7 +63,7 @@ class Runner::Impl : public Reporter {
         client_(client_options(), open_hidden(), sockets_, assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {
     for (size_t i = 0; i < hidden_.size(); ++i) hidden_[i]->attach(client_.hidden(i));
-    if (state_ && at_once()) told_.emplace(state_->told());
+    if (state_ && at_once()) guard_.emplace(state_->floor(), [this] { sockets_.wake(); });
   }
 
   void run() {
@@ -72,6 +80,8 @@ class Runner::Impl : public Reporter {
     client_.own().leave(monotonic_now());
     sockets_.flush();
     keep_house();
+    if (guard_) guard_->finish();
+    tell_stored_tips();
     finish_all();
   }
 
@@ -96,14 +106,11 @@ class Runner::Impl : public Reporter {
   Snapshot snapshot() const {
     const std::scoped_lock lock(mutex_);
     Snapshot snapshot = snapshot_;
-    std::optional<client::Diagnosis> own = own_diagnosis();
-    // The receiving thread would say so too, but it may not have run since a pause.
-    if (!own && snapshot.diagnosis && monotonic_now() >= snapshot.diagnosis->proven_until)
-      own = {client::Status::stale, client::Reason::no_answer, "no relay has been heard lately"};
-    if (own) {
-      snapshot.status = own->status;
-      snapshot.diagnosis = std::move(own);
-    }
+    snapshot.diagnosis = status().at(monotonic_now());
+    if (snapshot.diagnosis) snapshot.status = snapshot.diagnosis->status;
+    snapshot.tip = stored_tip_.hash;
+    snapshot.height = stored_tip_.height;
+    snapshot.work = stored_tip_.work;
     return snapshot;
   }
 
@@ -136,13 +143,12 @@ class Runner::Impl : public Reporter {
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{.relays = options_.tickets};
     if (!options_.catch_up) memory.record = client::Deliveries({.floor = resumed_work_});
-    if (refetches_tip_) memory.record.owe_again(*last_tip_);
     // A ticket would tie what comes by the proxy to the address that it was issued to.
     for (client::Memory::Relay& relay : memory.relays) {
       if (options_.tcp.proxy) relay = {.id = relay.id, .announcement = relay.announcement};
     }
     if (options_.from) memory.record = owing_from(*options_.from, memory.record, state_.get());
-    if (!options_.catch_up || refetches_tip_) memory.tip.reset();
+    if (!options_.catch_up) memory.tip.reset();
     std::vector<wire::Endpoint> locals = sockets_.locals();
     locals.resize(locals.size() - options_.hidden_bind.size());
     const auto last_local = static_cast<uint16_t>(locals.size() - 1);
@@ -169,13 +175,17 @@ class Runner::Impl : public Reporter {
     if (!state_ || !options_.follow) return;
     on_resumed(resumed_work_);
     if (last_tip_ == nullptr) return;
-    if (refetches_tip_) return await_tip();
+    if (refetches_tip_) {
+      client_.fetch(last_tip_->hash);
+      return await_tip(*last_tip_, monotonic_now());
+    }
     // It has told of tips ahead of the disk, so the stored one may be lower than the last. It
     // fetches the tip again anyway.
     if (at_once() && !options_.catch_up) return;
     tip_work_ = last_tip_->work;
     has_news_ = true;
-    repeat_tip(*std::exchange(last_tip_, nullptr));
+    if (guard_) guard_->note(*last_tip_);
+    repeat_tip(*std::exchange(last_tip_, nullptr), monotonic_now());
   }
 
   void read_roster() {
@@ -202,7 +212,9 @@ class Runner::Impl : public Reporter {
     sockets_.flush();
     deadline = std::min(deadline, sockets_.tcp().advance(std::as_const(client_).own()));
     if (monotonic_now() >= housekeeping_due_) keep_house();
-    has_news_ ? take_snapshot() : renew_diagnosis();  // Before the listener hears of it.
+    if (has_news_) take_snapshot();  // Before the listener hears of it.
+    if (const auto diagnosis = client_.diagnosis()) renew_diagnosis(*diagnosis);
+    tell_stored_tips();
     flush(monotonic_now());
     for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
     keep_heap_warm(2);
@@ -227,7 +239,6 @@ class Runner::Impl : public Reporter {
 
   void keep_house() {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
-    if (monotonic_now() >= held_until_) release_tip();
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front())
       mempool_.remove_mined(*recent_blocks_.front());
     if (state_) {
@@ -239,9 +250,22 @@ class Runner::Impl : public Reporter {
     take_snapshot();
   }
 
-  void renew_diagnosis() {
+  void tell_stored_tips() {
+    if (!guard_) return;
+    guard_->store(monotonic_now());
+    for (const ledger::Entry& tip : guard_->take_stored()) {
+      show_tip(tip);
+      tell_stored(tip);
+    }
+  }
+
+  void tell_stored(const ledger::Entry& tip) {
+    if (options_.on_tip_stored) later([this, tip] { options_.on_tip_stored(tip); });
+  }
+
+  void show_tip(const ledger::Entry& tip) {
     const std::scoped_lock lock(mutex_);
-    snapshot_.diagnosis = client_.diagnosis();
+    stored_tip_ = tip;
   }
 
   void take_snapshot() {
@@ -249,9 +273,8 @@ class Runner::Impl : public Reporter {
     const Instant now = monotonic_now();
     const std::scoped_lock lock(mutex_);
     const client::Client& own = std::as_const(client_).own();
-    snapshot_ = {client_.status(), own.relays(now),  own.counters(), mempool_.size(),
+    snapshot_ = {std::nullopt,     own.relays(now),  own.counters(), mempool_.size(),
                  own.neighbours(), own.serving(now), own.hops(now)};
-    snapshot_.diagnosis = client_.diagnosis();
     std::vector<client::RelayView> paths = snapshot_.relays;
     std::vector<Trouble> found = hosts_troubles_;
     for (size_t i = 0; i < hidden_.size(); ++i) {
@@ -267,9 +290,6 @@ class Runner::Impl : public Reporter {
     snapshot_.hidden = hidden_views_;
     snapshot_.route = client_.route();
     snapshot_.roster_serial = roster_serial_;
-    snapshot_.tip = tip_.hash;
-    snapshot_.height = tip_.height;
-    snapshot_.work = tip_.work;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
     sockets_.tcp().describe(snapshot_);
@@ -289,39 +309,18 @@ class Runner::Impl : public Reporter {
     Reporter::on_block(block, entry);
   }
 
-  // A power cut may have taken the last tips that were told. So a run's first tip waits for a
-  // better one whose header is known, but not for long, since that block may be withheld.
-  bool holds_back(const ledger::Entry& tip) {
-    if (!at_once() || resumed_work_ == ledger::Work{} || tip_work_ != ledger::Work{} ||
-        tip.work >= client_.headers().best()->work)
-      return false;
-    held_until_ = std::min(held_until_, monotonic_now() + kHousekeepingPeriod);
-    held_tip_ = tip.hash;
-    return monotonic_now() < held_until_;
-  }
-
-  void release_tip() {
-    if (!held_tip_) return;
-    const ledger::Entry* tip = client_.headers().find(*held_tip_);
-    held_tip_.reset();
-    held_until_ = kLongAgo;
-    if (tip != nullptr) on_tip(*tip);
-  }
-
   // These two filter, since a client that does not catch up has not been told its last tip.
   void on_tip(const ledger::Entry& entry) override {
     const bool is_last = last_tip_ != nullptr ? entry.hash == last_tip_->hash
                                               : unlogged_tip_.value_or(entry.hash) == entry.hash;
     if (entry.work <= tip_work_ || entry.work < resumed_work_) return;
     if (entry.work == resumed_work_ && !is_last) return;
-    if (holds_back(entry)) return;
-    if (told_) told_->note(entry);
-    held_tip_.reset();
     last_tip_ = nullptr;
-    tip_ = entry;
     tip_work_ = entry.work;
     has_news_ = true;
+    guard_ ? guard_->note(entry) : later([this, &entry] { show_tip(entry); });
     Reporter::on_tip(entry);
+    if (!guard_) tell_stored(entry);
   }
 
   void on_tip_announced(const ledger::Entry& entry) override {
@@ -333,7 +332,6 @@ class Runner::Impl : public Reporter {
   }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
-    if (diagnosis.status != client::Status::stale) release_tip();
     has_news_ = true;
     Reporter::on_diagnosis(diagnosis);
   }
@@ -411,12 +409,10 @@ class Runner::Impl : public Reporter {
   client::JoinedClient client_;
   const ledger::Entry& root_;
   // For the snapshot. The client's own may be the root of a new tree, whose block it never had.
-  ledger::Entry tip_ =
+  ledger::Entry stored_tip_ =
       last_tip_ != nullptr ? *last_tip_ : ledger::Entry{options_.roster->chain.genesis.hash()};
   ledger::Work tip_work_;  // as told in this run
-  std::optional<ToldTip> told_;
-  std::optional<ledger::Hash> held_tip_;
-  Instant held_until_ = kNever;
+  std::optional<TipGuard> guard_;
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;
@@ -435,6 +431,8 @@ class Runner::Impl : public Reporter {
 Runner::Runner(Options options, client::Listener& listener, Delivery delivery) {
   options = with_tcp_rules(std::move(options));
   auto state = open_state(options);
+  if (options.keeper != nullptr)
+    options.from = options.keeper->open(first_height(state.get(), options.history));
   impl_ = std::make_unique<Impl>(std::move(options), std::move(state), listener, delivery);
 }
 

@@ -24,6 +24,24 @@ inline constexpr size_t kMaxLaneBlocks = 512;
 inline constexpr size_t kMaxWithheldBlocks = 3072;
 inline constexpr size_t kMaxLaneBytes = size_t{256} << 20;
 
+// A record of the user's own in the state directory, which turns the settled chain into what the
+// user is given. It hears on_settled, on_root and on_unavailable on the disk's thread, once the
+// blocks are in their files. So its writes hold up no status.
+class Keeper : public client::Listener {
+ public:
+  struct Kept {
+    std::function<void()> tell;  // It is called where the listener is.
+    // The user then has all of a chain with this much work. It is not fresh without its tip's.
+    ledger::Work work;
+  };
+
+  // First of all, once the directory is this process's. Returns Options::from. `first` is the tip
+  // of earlier runs less Options::history, or else where they were to begin.
+  virtual std::optional<ledger::Height> open(std::optional<ledger::Height> first) = 0;
+  // On the disk's thread, after each batch of writes.
+  virtual Kept commit() = 0;
+};
+
 struct Options {
   wire::RosterPtr roster;
   // Gives it anew, for reread_roster(). If it throws, that is logged, and the roster stays.
@@ -76,6 +94,11 @@ struct Options {
   // Every block of the best chain from this height up is delivered, whatever earlier runs have had.
   std::optional<ledger::Height> from;
   std::string site;  // as in client::Options
+  // Only with Delivery::after_disk. It must outlive the runner.
+  Keeper* keeper = nullptr;
+  // Only with Delivery::at_once: it follows each on_tip, once no restart can tell of less work. The
+  // entry is valid only during the call, and may not be linked to its ancestors.
+  std::function<void(const ledger::Entry&)> on_tip_stored;
 };
 
 // Every datagram of every socket, with its IP and UDP headers.
@@ -126,7 +149,8 @@ class Runner {
     // never reports less work. Other events overtake these. The status is `stale` while a tip waits
     // for long. The listener may block.
     after_disk,
-    // On the receiving thread, ahead of the disk. The listener must not block.
+    // On the receiving thread, ahead of a slow disk: see Options::on_tip_stored. The listener must
+    // not block.
     at_once,
   };
   using SubmitHandler = std::function<void(const client::SubmitResult&)>;
@@ -168,8 +192,8 @@ class Runner {
   // What the runner's host finds wrong now, to be told like its own troubles.
   void set_troubles(std::vector<Trouble> troubles);
 
-  // At most a second old, and never older than a block, tip, status, route or roster that the
-  // listener has heard. Its status is `stale` once the proof has run out, also after a pause.
+  // At most a second old, and never older than a block, stored tip, status, route or roster that
+  // the listener has heard. Its status is `stale` once the proof has run out, also after a pause.
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;

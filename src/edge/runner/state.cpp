@@ -46,8 +46,7 @@ State::State(const fs::path& directory, const wire::Roster& roster)
       saved_(fs::exists(memory_path_) ? read_file(memory_path_) : encode_memory({})),
       log_(directory / "headers", roster.chain, first_root(roster)),
       memory_(decode_memory(saved_, memory_path_, log_.content())),
-      floor_(directory / "floor", roster.chain.genesis.hash()),
-      told_(directory / "told", roster.chain.genesis.hash(), Syncs::skipped) {
+      floor_(directory / "floor", roster.chain.genesis.hash()) {
   saved_neighbours_ = memory_.neighbours = read_neighbours(directory / "neighbours");
   // An earlier version's record needs these headers, which may soon be cut off or replaced. Unless
   // they are cut off now, a disk that is full need not stop the start.
@@ -66,10 +65,13 @@ State::State(const fs::path& directory, const wire::Roster& roster)
     memory_.tip = tip->hash;
     memory_.record.raise_floor(tip->work);
   }
-  const WorkFloor& told = told_.work() > floor_.work() ? told_ : floor_;
-  memory_.record.raise_floor(told.work());
-  if (told.work() == memory_.record.values().floor && told.work() > tip->work)
-    unlogged_tip_ = told.block();
+  // A bridge of release 0.5.0 kept its last tip in a file of its own.
+  const WorkFloor::Mark told = std::ranges::max(
+      floor_.mark(), WorkFloor(directory / "told", roster.chain.genesis.hash()).mark(), {},
+      &WorkFloor::Mark::work);
+  memory_.record.raise_floor(told.work);
+  if (told.work == memory_.record.values().floor && told.work > tip->work)
+    unlogged_tip_ = told.block;
   last_record_ = memory_.record;
   floor_.reserve();
   std::erase_if(memory_.relays, [&](const auto& relay) { return !roster_->find(relay.id); });
@@ -110,7 +112,7 @@ void State::flush() {
     first_record_.reset();
     log_.flush();
   } catch (const std::runtime_error&) {
-    floor_.raise(tip_work_, tip_hash_);
+    std::ignore = floor_.raise(tip_work_, tip_hash_);  // The first failure is the one to report.
     throw;
   }
   floor_.reserve();

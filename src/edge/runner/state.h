@@ -1,5 +1,5 @@
-// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor), `told` (see
-// ToldTip), `signed-roster`, and `memory`, which holds the tickets and is therefore private. A
+// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor),
+// `signed-roster`, and `memory`, which holds the tickets and is therefore private. A
 // power cut at any moment leaves all usable. One process uses it at a time.
 #pragma once
 
@@ -29,8 +29,8 @@ class State {
   // The roster that it was opened with, or a later edition of it that was kept here.
   const wire::RosterPtr& roster() const { return roster_; }
 
-  // For a ToldTip.
-  const WorkFloor& told() const { return told_; }
+  // For a TipGuard.
+  WorkFloor& floor() { return floor_; }
 
   // These three take effect with the next flush() that succeeds.
   void keep(wire::RosterPtr roster) { unkept_ = std::move(roster); }
@@ -60,7 +60,6 @@ class State {
   client::Memory memory_;
   client::Deliveries last_record_;
   WorkFloor floor_;
-  WorkFloor told_;
   std::optional<ledger::Hash> unlogged_tip_;
   ledger::Work tip_work_;
   ledger::Hash tip_hash_;

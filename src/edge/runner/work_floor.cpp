@@ -4,40 +4,41 @@
 
 namespace tessera::runner {
 
-WorkFloor::WorkFloor(std::filesystem::path path, const ledger::Hash& genesis, Syncs syncs)
-    : path_(std::move(path)), genesis_(genesis), syncs_(syncs) {
+WorkFloor::WorkFloor(std::filesystem::path path, const ledger::Hash& genesis)
+    : path_(std::move(path)), folder_(absolute(path_).parent_path()), genesis_(genesis) {
   if (!exists(path_)) return;
   const Bytes bytes = read_file(path_);
   if (!intact(bytes)) return;
   Reader in(bytes);
   read_format_tag(in, path_);
   if (in.get<ledger::Hash>() != genesis_) return;
-  work_ = in.get<ledger::Work>();
-  block_ = in.get<ledger::Hash>();
+  mark_ = in.get<Mark>();
 }
 
-void WorkFloor::raise(const ledger::Work& work, const ledger::Hash& block) {
-  if (work > work_ && write(work, block)) std::tie(work_, block_) = std::tie(work, block);
+WorkFloor::Mark WorkFloor::mark() const {
+  const std::scoped_lock lock(mutex_);
+  return mark_;
 }
 
-void WorkFloor::reserve() { reserved_ = reserved_ || write(work_, block_); }
-
-bool WorkFloor::write(const ledger::Work& work, const ledger::Hash& block) const {
+std::error_code WorkFloor::raise(const ledger::Work& work, const ledger::Hash& block) {
+  const std::scoped_lock lock(mutex_);
+  if (durable_ && work <= mark_.work) return {};
+  if (work > mark_.work) mark_ = {work, block};
   Bytes bytes;
   append_plain(bytes, FormatTag{});
   append_plain(bytes, genesis_);
-  append_plain(bytes, work);
-  append_plain(bytes, block);
+  append_plain(bytes, mark_);
   append_plain(bytes, checksum(bytes));
+  durable_ = false;
   try {
-    Folder folder(absolute(path_).parent_path(), syncs_);
-    DurableFile file(folder, path_.filename());
+    DurableFile file(folder_, path_.filename());
     file.write(0, bytes);
     file.sync();
-    return true;
-  } catch (const std::system_error&) {
-    return false;
+  } catch (const std::system_error& error) {
+    return error.code();
   }
+  durable_ = true;
+  return {};
 }
 
 }  // namespace tessera::runner

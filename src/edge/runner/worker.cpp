@@ -10,6 +10,7 @@ struct Worker::Thread {
   const Task on_failure;
   std::exception_ptr failure;  // Only the thread uses it.
   bool closed = false;
+  std::future<void> awaited;
   boost::asio::thread_pool pool{1};
 };
 
@@ -26,6 +27,18 @@ void Worker::post(Task task) {
       thread.on_failure();
     }
   });
+}
+
+void Worker::post_and_wait(Task task, Duration patience) {
+  std::future<void>& awaited = thread_->awaited;
+  const bool stuck = awaited.valid() && awaited.wait_for(0s) != std::future_status::ready;
+  const auto done = std::make_shared<std::promise<void>>();
+  awaited = done->get_future();
+  post([task = std::move(task), done] {
+    task();
+    done->set_value();
+  });
+  if (!stuck) awaited.wait_for(patience);
 }
 
 void Worker::drain() {

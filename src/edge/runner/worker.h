@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 
+#include "base/time.h"
+
 namespace tessera::runner {
 
 class Worker {
@@ -15,6 +17,9 @@ class Worker {
   ~Worker();
 
   void post(Task task);
+  // Also waits for it, up to `patience`, and not at all while an earlier such task is stuck. One
+  // thread at a time may call it.
+  void post_and_wait(Task task, Duration patience);
   // Waits for every task posted so far, and throws what a failed one threw.
   void drain();
   // Runs what is queued, and ends the thread. Later tasks are never run.

@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "base/error.h"
 #include "client_cli/ordered/ordered_stream.h"
+#include "runner/stored.h"
 #include "support/scratch.h"
 
 namespace tessera::client_cli {
@@ -24,13 +26,32 @@ class Ordered : public testing::Test {
     }
     return *top;
   }
-  void start(std::optional<ledger::Height> from = std::nullopt) {
+  void start(std::optional<ledger::Height> from = std::nullopt,
+             std::optional<ledger::Hash> after = std::nullopt) {
     lines.clear();
-    stream.emplace(scratch / "", from, [&](const std::string& line) { lines.push_back(line); });
+    stream.emplace(OrderedStream::Options{
+        .state = scratch / "",
+        .blocks = blocks,
+        .place = {from, after},
+        .print = [&](const std::string& line) { lines.push_back(line); },
+        .fetch = [&](const ledger::Hash& block) { fetched.push_back(block); },
+        .reach_back = [&] { ++reaches; }});
+    needed = stream.value().open(earlier_tip);
     stream.value().resume();
   }
-  void settle(const Entry& top, ledger::Height clients_start = 1) {
-    stream.value().on_settled(top, clients_start, gaps, true);
+  ledger::Work commit() {
+    const runner::Keeper::Kept kept = stream.value().commit();
+    kept.tell();
+    return kept.work;
+  }
+  ledger::Work settle(const Entry& top, ledger::Height clients_start = 1) {
+    stream.value().on_settled(top, clients_start, gaps);
+    return commit();
+  }
+  // As the root of a tree that has no older headers.
+  const Entry& cut_at(const Entry& entry) {
+    entries.emplace_back(entry).parent = nullptr;
+    return entries.back();
   }
   // Writes so many of the lines, and returns them in short.
   std::string written(size_t most = SIZE_MAX) {
@@ -49,6 +70,11 @@ class Ordered : public testing::Test {
   const Entry genesis;
   std::deque<Entry> entries;
   transfer::RangeSet gaps;
+  std::filesystem::path blocks;
+  std::optional<ledger::Height> earlier_tip;
+  std::optional<ledger::Height> needed;
+  std::vector<ledger::Hash> fetched;
+  size_t reaches = 0;
   std::deque<std::string> lines;
   std::optional<OrderedStream> stream;
 };
@@ -86,14 +112,14 @@ TEST_F(Ordered, ARestartGoesOnBehindTheLastLineThatWasWritten) {
   start(1);
   start();
   EXPECT_EQ(lines, unwritten);
-  EXPECT_EQ(stream.value().next(), 5U);
+  EXPECT_EQ(needed, 5U);
   const Entry& top = grow(fork, 3);
   settle(top);
   EXPECT_EQ(written(7), "+2+3+4-4-3+3+4");
-  start(4);
+  start(3);
   settle(top);
   EXPECT_THAT(lines.front(), testing::EndsWith(R"("seq":10})"));
-  EXPECT_EQ(written(), "+4+5");
+  EXPECT_EQ(written(), "+3+4+5");
 }
 
 TEST_F(Ordered, ByDefaultItBeginsWhereTheClientDoes) {
@@ -102,6 +128,99 @@ TEST_F(Ordered, ByDefaultItBeginsWhereTheClientDoes) {
   settle(below, 7);
   settle(grow(below, 2), 7);
   EXPECT_EQ(written(), "+7+8");
+}
+
+TEST_F(Ordered, ItBeginsThereTooIfMuchSettlesAtOnce) {
+  start();
+  settle(grow(genesis, 5), 3);
+  EXPECT_EQ(written(), "+3+4+5");
+}
+
+TEST_F(Ordered, InAStateThatHadNoStreamItAsksForItsBlocks) {
+  earlier_tip = 5;
+  start();
+  EXPECT_EQ(needed, 5U);
+  settle(genesis);
+  settle(grow(genesis, 6));
+  EXPECT_EQ(written(), "+5+6");
+}
+
+TEST_F(Ordered, AMissingFileIsFetchedAgainOrElseIsAGap) {
+  blocks = scratch / "";
+  start(1);
+  const Entry& top = grow(genesis, 2);
+  EXPECT_LT(settle(top), top.work);
+  stream.value().on_unavailable(*top.parent);
+  EXPECT_LT(commit(), top.work);
+  EXPECT_THAT(fetched, testing::ElementsAre(top.hash, top.parent->hash));
+  EXPECT_EQ(written(), "");
+  write_file(runner::block_file(blocks, top.hash), {});
+  EXPECT_EQ(commit(), top.work);
+  EXPECT_EQ(written(), "(1..1)+2");
+}
+
+TEST_F(Ordered, ABlockThatWasReplacedJustBelowAGapIsDisconnected) {
+  start(1);
+  const Entry& fork = grow(genesis, 1);
+  settle(grow(fork, 1));
+  gaps.add({2, 4});
+  const Entry& root = cut_at(grow(fork, 1));
+  settle(grow(root, 2));
+  EXPECT_EQ(written(), "+1+2-2(2..3)+4");
+}
+
+TEST_F(Ordered, AGapThatHidesWhetherTheTopWasReplacedIsAnError) {
+  start(1);
+  const Entry& top = grow(genesis, 3);
+  settle(top);
+  gaps.add({2, 6});
+  for (const size_t height : {3, 4, 5})
+    EXPECT_THROW(settle(grow(cut_at(grow(genesis, height)), 3)), InputError) << height;
+  settle(grow(cut_at(grow(top, 1)), 2));
+  EXPECT_EQ(written(), "+1+2+3(4..5)+6");
+}
+
+TEST_F(Ordered, AForkBelowTheClientsHeadersWaitsForOlderOnes) {
+  start(1);
+  settle(grow(genesis, 3));
+  const Entry& rival = grow(genesis, 3);
+  settle(grow(cut_at(rival), 1));
+  commit();
+  EXPECT_EQ(written(), "+1+2+3");
+  EXPECT_EQ(reaches, 1U);
+  settle(grow(rival, 1));
+  EXPECT_EQ(written(), "-3-2-1+1+2+3+4");
+}
+
+TEST_F(Ordered, ABlockThatTheStateDoesNotKnowNeedsItsHeightAndMustBeOnTheBestChain) {
+  const Entry& top = grow(genesis, 3);
+  EXPECT_THROW(start(std::nullopt, top.hash), InputError);
+  start(4, top.hash);
+  settle(*top.parent);
+  EXPECT_THROW(settle(grow(*top.parent, 2)), InputError);
+  settle(grow(top, 2));
+  EXPECT_EQ(written(), "+4+5");
+}
+
+TEST_F(Ordered, AStreamOfTheFirstFormatGoesOn) {
+  const Entry& top = grow(genesis, 2);
+  const std::string line = fmt::format(
+      R"({{"event":"connect","hash":"{}","height":2,"parent":"{}","time_ms":1,"seq":8}})",
+      top.hash.hex(), top.parent->hash.hex());
+  Bytes bytes;
+  append_plain(bytes, runner::FormatTag{});
+  append_plain(bytes, std::array<ledger::Height, 2>{2, 0});
+  append_plain(bytes, top.work);
+  bytes.push_back(1);
+  append_plain(bytes, ConnectedChain::Link{top.hash, top.parent->hash, 2});
+  append_plain(bytes, uint64_t{7});
+  bytes.push_back(1);
+  ledger::append_sized(bytes, bytes_of_text(line));
+  append_plain(bytes, runner::checksum(bytes));
+  write_file(scratch / "ordered", bytes);
+  start(2);
+  settle(grow(top, 1));
+  EXPECT_THAT(lines, testing::ElementsAre(line, testing::EndsWith(R"("seq":9})")));
 }
 
 TEST_F(Ordered, AForkBelowAllThatIsRememberedIsAnError) {
@@ -121,6 +240,78 @@ TEST_F(Ordered, ADamagedFileIsRefused) {
   write_file(scratch / "ordered", bytes);
   EXPECT_THROW(start(), InputError);
 }
+
+// What a reader gives at each start, of the three ways in the manual.
+enum class Gives : uint8_t { a_fixed_height, its_next_height, its_top };
+
+class OrderedReader : public Ordered,
+                      public testing::WithParamInterface<std::tuple<Gives, uint32_t>> {
+ protected:
+  static constexpr ledger::Height kFirst = 2;
+
+  // Each tip in turn: the chain grows, or an earlier tip's branch overtakes it.
+  std::vector<const Entry*> draw_tips() {
+    std::minstd_rand dice(std::get<uint32_t>(GetParam()));
+    std::vector<const Entry*> tips{&grow(base, 1)};
+    while (tips.size() < 6) {
+      const Entry* fork = tips[dice() % tips.size()];
+      if (dice() % 2 == 0) fork = fork->parent;
+      tips.push_back(&grow(*fork, tips.back()->height + 1 - fork->height));
+    }
+    return tips;
+  }
+  void restart() {
+    const Gives gives = std::get<Gives>(GetParam());
+    if (gives == Gives::its_top) return start(kFirst, stack.back());
+    start(gives == Gives::a_fixed_height ? kFirst : kFirst + stack.size() - 1);
+  }
+  // All lines are written, but the reader is dead once it has taken `life` of them.
+  void read(size_t& life) {
+    for (const std::string& text : lines) {
+      const auto line = nlohmann::json::parse(text);
+      if (life == 0 || line["seq"] <= seq) continue;
+      --life;
+      seq = line["seq"];
+      const bool connects = line["event"] == "connect";
+      ASSERT_EQ(line[connects ? "parent" : "hash"], stack.back().hex()) << text;
+      connects ? stack.push_back(ledger::Hash::from_hex(line["hash"].get<std::string>()).value())
+               : stack.pop_back();
+    }
+    written();
+  }
+
+  const Entry& base = grow(genesis, kFirst - 1);
+  std::vector<ledger::Hash> stack;
+  uint64_t seq = 0;
+};
+
+TEST_P(OrderedReader, EndsWithTheBestChainThoughItDiesTwiceAtAnyLine) {
+  const std::vector<const Entry*> tips = draw_tips();
+  std::vector<ledger::Hash> best;
+  for (const Entry* at = tips.back(); at != &genesis; at = at->parent)
+    best.insert(best.begin(), at->hash);
+  for (size_t death = 0, life = 0; life == 0; ++death) {
+    SCOPED_TRACE(death);
+    remove(scratch / "ordered");
+    std::tie(stack, seq, life) = std::tuple(std::vector{base.hash}, 0, death);
+    for (const auto run : {std::span(tips).first(4), std::span(tips).subspan(4, 1)}) {
+      restart();
+      for (const Entry* tip : run) settle(*tip);
+      read(life);
+      // With a hash, the client need not have noticed.
+      if (std::get<Gives>(GetParam()) != Gives::its_top) stream.value().on_reader_gone();
+    }
+    restart();
+    settle(*tips.back());
+    size_t long_life = SIZE_MAX;
+    read(long_life);
+    ASSERT_EQ(stack, best);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, OrderedReader,
+                         testing::Combine(testing::Values(Gives::a_fixed_height,
+                                                          Gives::its_next_height, Gives::its_top),
+                                          testing::Range(1U, 7U)));
 
 }  // namespace
 }  // namespace tessera::client_cli

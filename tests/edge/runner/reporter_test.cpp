@@ -122,7 +122,7 @@ TEST_F(ReporterTest, BadNewsOvertakesASlowDiskAndFreshWaitsForItsTip) {
   turn(isolated);
   turn(fresh);
   EXPECT_THAT(wait_for_statuses(2), ElementsAre(fresh, isolated));
-  reporter.flush(now += Reporter::kOverdueAfter);
+  reporter.flush(now += UserStatus::kOverdueAfter);
   EXPECT_THAT(wait_for_statuses(3), ElementsAre(fresh, isolated, stale));
   EXPECT_EQ(tips, 0);
   EXPECT_EQ(reason, client::Reason::slow_disk);
@@ -181,6 +181,15 @@ TEST_F(ReporterTest, BlocksDoNotCountAsDeliveredWhileTheListenerHasThemQueued) {
   EXPECT_FALSE(exists(scratch / "state/memory"));
 }
 
+TEST_F(ReporterTest, BlocksDoNotCountAsDeliveredIfAListenerThatHearsAtOnceThrows) {
+  at_tip = [](const ledger::Entry&) { throw std::runtime_error("its database is down"); };
+  Reporter reporter(&state, options, *this, Runner::Delivery::at_once, [] {});
+  reporter.remember({.downlink_bytes_per_s = 1});
+  EXPECT_THROW(report(reporter, chain[0]), std::runtime_error);
+  reporter.finish();
+  EXPECT_FALSE(exists(scratch / "state/memory"));
+}
+
 TEST_F(ReporterTest, ADebtThatGoesAheadOfTheListenerCountsNoBlockAsDelivered) {
   options.listener_is_done = [] { return false; };
   Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
@@ -212,8 +221,8 @@ TEST_F(ReporterTest, ReceivingWaitsAtTheBacklogsLimitAndSaysStaleFirst) {
   for (size_t bytes = 0; bytes <= kMaxBacklogBytes; bytes += chain[0]->bytes().size()) {
     reporter.on_block(chain[0], *tree.best());
   }
-  const auto flushed =
-      std::async(std::launch::async, [&] { reporter.flush(now + Reporter::kOverdueAfter - 1ms); });
+  const auto flushed = std::async(std::launch::async,
+                                  [&] { reporter.flush(now + UserStatus::kOverdueAfter - 1ms); });
   EXPECT_THAT(wait_for_statuses(1), ElementsAre(stale));
   EXPECT_EQ(flushed.wait_for(20ms), std::future_status::timeout);
   stall.reset();

@@ -12,9 +12,9 @@ from contextlib import suppress
 from kit.harness import BIN, DIR, STARTED, settings
 from kit.meters import child
 from kit.operators import add_setting, home, keygen
+from kit.power import Disk
 from recorder import network
 from recorder.log import OVER, note, read_lines, thread
-from recorder.power import Disk
 
 FEED_PORT = 8403
 

@@ -1,4 +1,5 @@
 // The flags of `tessera-client follow`.
+#include "base/error.h"
 #include "client_cli/commands/addresses.h"
 #include "client_cli/commands/command.h"
 #include "client_cli/follow.h"
@@ -33,12 +34,14 @@ class FollowCommand : public ClientCommand {
     flags_.add_flag("--ordered", follow_.ordered,
                     "Also print `connect` and `disconnect` for each block, in the chain's order");
     flags_
-        .add_option("--from", follow_.from,
-                    "Begin at this height, unless the stream in --state began there")
+        .add_option("--from", follow_.place.from,
+                    "Begin at this height, unless the stream in --state was given it last")
         ->type_name("N")
         ->check(CLI::Range(0, INT32_MAX).description(""))
-        ->needs("--ordered")
-        ->excludes("--history");
+        ->needs("--ordered");
+    flags_.add_option("--after", after_, "Go on from this block, which is the reader's top one")
+        ->type_name("HASH")
+        ->needs("--ordered");
     flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
     add_notify_flags(flags_, follow_.notify);
   }
@@ -50,6 +53,10 @@ class FollowCommand : public ClientCommand {
     options.blocks = blocks_;
     options.history = history_.value_or(blocks_.empty() ? 0 : kDefaultHistory);
     if (metrics_) follow_.metrics = tcp_address("--metrics", *metrics_);
+    if (after_) follow_.place.after = ledger::Hash::from_hex(*after_);
+    if (after_ && !follow_.place.after)
+      throw InputError("--after needs a block's hash, of 64 hexadecimal digits, and not \"{}\"",
+                       *after_);
     follow(std::move(options), follow_);
     return 0;
   }
@@ -58,6 +65,7 @@ class FollowCommand : public ClientCommand {
   std::string blocks_;
   std::optional<uint32_t> history_;
   std::optional<std::string> metrics_;
+  std::optional<std::string> after_;
   FollowOptions follow_;
 };
 

@@ -6,12 +6,19 @@
 
 namespace tessera::client_cli {
 
-std::vector<ConnectedChain::Step> ConnectedChain::follow(const ledger::Entry& top,
-                                                         const transfer::RangeSet& gaps) {
-  // Where no relay has the headers any more, there is nothing to say against a block.
+ConnectedChain ConnectedChain::on_top_of(const ledger::Hash& block, ledger::Height height) {
+  ConnectedChain chain{.from = height + 1, .links = {{.hash = block, .height = height}}};
+  chain.work.words.back() = UINT64_MAX;  // No shorter chain is known to outweigh it.
+  return chain;
+}
+
+std::optional<size_t> ConnectedChain::shared_with(const ledger::Entry& top,
+                                                  const transfer::RangeSet& gaps) const {
+  const ledger::Entry* root = &top;
+  while (root->parent != nullptr) root = root->skip != nullptr ? root->skip : root->parent;
   const auto is_replaced = [&](ledger::Height height, const ledger::Hash& hash) {
-    const ledger::Entry* entry = ledger::HeaderTree::ancestor(&top, height);
-    return entry != nullptr && entry->hash != hash;
+    if (height + 1 == root->height) return root->header.parent != hash;
+    return height >= root->height && ledger::HeaderTree::ancestor(&top, height)->hash != hash;
   };
   // A shorter chain may have more work.
   auto kept = std::ranges::upper_bound(links, top.height, {}, &Link::height);
@@ -26,9 +33,39 @@ std::vector<ConnectedChain::Step> ConnectedChain::follow(const ledger::Entry& to
         "start it anew with a --from that is surely lower",
         kept->height);
   }
+  const size_t shared = kept - links.begin();
+  if (kept != links.end() && kept->height < from) {
+    throw InputError(
+        "block {} is not at height {} of the best chain; undo it, and name its parent by --after",
+        kept->hash.hex(), kept->height);
+  }
+  if (kept != links.end() && next_after(shared) <= root->height && !gaps.contains(root->height))
+    return std::nullopt;
+  if (shared > 0 && next_after(shared) < root->height) {
+    throw InputError(
+        "no relay has the headers below height {}, so nothing shows whether block {} is still on "
+        "the best chain; start the stream anew with --from {}",
+        root->height, kept[-1].hash.hex(), root->height + 1);
+  }
+  return shared;
+}
 
+void ConnectedChain::apply(const Step& step) {
+  if (step.kind == Step::Kind::connect) links.push_back(step.block);
+  if (step.kind != Step::Kind::disconnect) return;
+  if (!links.empty()) return links.pop_back();
+  forgotten = step.block.height > from ? step.block.height - 1 : 0;
+}
+
+void ConnectedChain::undo(const Step& step) {
+  using enum Step::Kind;
+  if (step.kind != gap) apply({step.kind == connect ? disconnect : connect, step.block});
+}
+
+std::vector<ConnectedChain::Step> ConnectedChain::follow(size_t shared, const ledger::Entry& top,
+                                                         const transfer::RangeSet& gaps) {
   std::vector<Step> steps;
-  for (const size_t size = kept - links.begin(); links.size() > size; links.pop_back())
+  for (; links.size() > shared; links.pop_back())
     steps.push_back({Step::Kind::disconnect, links.back()});
   std::vector<const ledger::Entry*> fresh;
   for (const ledger::Entry* at = &top; at->parent != nullptr && at->height >= next();

@@ -6,7 +6,8 @@
 //    ancestor. So word of an ancestor, as after a restart, undoes nothing.
 // 3. Nothing below `from` is told, whatever becomes of it.
 //
-// It remembers kDepth blocks. A reorganisation that undoes them all is an error.
+// It remembers kDepth blocks. A reorganisation that undoes them all is an error. So is a gap
+// without headers above the top block, since that block may have been replaced.
 #pragma once
 
 #include <deque>
@@ -32,12 +33,20 @@ struct ConnectedChain {
     ledger::Height first = 0;  // of a gap
   };
 
-  ledger::Height next() const {
-    return links.empty() ? std::max(from, forgotten + 1) : links.back().height + 1;
+  // Of a reader whose top block is all that is known. It cannot be disconnected.
+  static ConnectedChain on_top_of(const ledger::Hash& block, ledger::Height height);
+
+  ledger::Height next() const { return next_after(links.size()); }
+  ledger::Height next_after(size_t count) const {
+    return count == 0 ? std::max(from, forgotten + 1) : links[count - 1].height + 1;
   }
-  // The blocks up to `top` are at hand, but for those in `gaps`. Throws InputError, and changes
-  // nothing, if it cannot tell where the two chains part.
-  std::vector<Step> follow(const ledger::Entry& top, const transfer::RangeSet& gaps);
+  // How many of the links stay on the way to `top`. Nothing if that way needs older headers. Throws
+  // InputError if it cannot tell where the two chains part.
+  std::optional<size_t> shared_with(const ledger::Entry& top, const transfer::RangeSet& gaps) const;
+  // The blocks above those are at hand, but for those in `gaps`.
+  std::vector<Step> follow(size_t shared, const ledger::Entry& top, const transfer::RangeSet& gaps);
+  void apply(const Step& step);
+  void undo(const Step& step);
 
   ledger::Height from = 1;
   ledger::Height forgotten = 0;  // the highest that is connected, and no longer in `links`

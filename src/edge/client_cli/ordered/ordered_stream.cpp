@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "runner/stored.h"
 
 namespace tessera::client_cli {
@@ -14,8 +16,9 @@ constexpr std::string_view kFile = "ordered";
 constexpr std::string_view kNoteFile = "ordered-told";
 // A reader that stalls leaves 64 MB of lines, and one step may add those of a long catch-up.
 constexpr size_t kMostStoredBytes = size_t{1} << 30;
-// In a catch-up, saving takes a quarter of the listener's time at most.
-constexpr int kRestPerSave = 3;
+constexpr uint32_t kVersion = 2;
+// Even a write to the cache can wait for a stalled disk, and a status line may be next.
+constexpr Duration kNotePatience = 400ms;
 
 std::string line_of(const Step& step, uint64_t seq, WallTime time) {
   const auto& [hash, parent, height] = step.block;
@@ -29,29 +32,44 @@ std::string line_of(const Step& step, uint64_t seq, WallTime time) {
                      time.time_since_epoch() / 1ms, seq);
 }
 
-}  // namespace
-
-OrderedStream::OrderedStream(std::filesystem::path state, std::optional<ledger::Height> from,
-                             Print print)
-    : state_(std::move(state)), print_(std::move(print)) {
-  if (!state_.empty() && exists(state_ / kFile)) load();
-  if (!from) return;
-  const ledger::Height first = std::max<ledger::Height>(*from, 1);  // No relay serves the genesis.
-  if (chain_ && chain_->from == first) return;
-  chain_ = ConnectedChain{.from = first};
-  unwritten_.clear();
-  told_ = seq_;
+Step step_of(const std::string& text) {
+  const auto line = nlohmann::json::parse(text);
+  if (line.at("event") == "gap") return {Step::Kind::gap};
+  const auto hash = [&](const char* key) {
+    return ledger::Hash::from_hex(line.at(key).get<std::string>()).value_or(ledger::Hash{});
+  };
+  return {line.at("event") == "connect" ? Step::Kind::connect : Step::Kind::disconnect,
+          {hash("hash"), hash("parent"), line.at("height").get<ledger::Height>()}};
 }
 
-std::optional<ledger::Height> OrderedStream::next() const {
+}  // namespace
+
+std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> first) {
+  if (!options_.state.empty() && exists(options_.state / kFile)) load();
+  ReadersPlace place = options_.place;
+  if (place.from == 0U) place.from = 1;  // No relay serves the genesis.
+  if (place.after || place.from.value_or(named_) != named_) {
+    std::vector<Step> steps(lines_.size());
+    std::ranges::transform(lines_, steps.begin(), step_of);
+    begin_at(find_place(place, chain_.value_or(ConnectedChain{}), steps));
+    named_ = place.from.value_or(named_);
+  }
+  if (!chain_ && first) chain_ = ConnectedChain{.from = *first};
   return chain_ ? std::optional(chain_->next()) : std::nullopt;
 }
 
+void OrderedStream::begin_at(Resumption resumption) {
+  chain_ = std::move(resumption.chain);
+  told_ = dropped_ += lines_.size();  // So the old note is of none of the lines.
+  lines_.resize(resumption.repeated.end);
+  lines_.erase(lines_.begin(), lines_.begin() + resumption.repeated.begin);
+}
+
 void OrderedStream::load() {
-  const std::filesystem::path path = state_ / kFile;
+  const std::filesystem::path path = options_.state / kFile;
   const Bytes bytes = read_file(path, kMostStoredBytes);
   Reader in(bytes);
-  runner::read_format_tag(in, path);
+  const uint32_t version = runner::read_format_tag(in, path, kVersion);
   if (!runner::intact(bytes)) throw runner::damaged(path);
   ConnectedChain& chain = chain_.emplace();
   chain.from = in.get<ledger::Height>();
@@ -59,23 +77,25 @@ void OrderedStream::load() {
   chain.work = in.get<ledger::Work>();
   for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left)
     chain.links.push_back(in.get<ConnectedChain::Link>());
-  seq_ = told_ = in.get<uint64_t>();
-  for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left, ++seq_) {
+  dropped_ = in.get<uint64_t>();
+  for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left) {
     const ByteView line = in.take(in.compact_size());
-    unwritten_.emplace_back(line.begin(), line.end());
+    lines_.emplace_back(line.begin(), line.end());
   }
+  seq_ = version >= 2 ? in.get<uint64_t>() : dropped_ + lines_.size();
+  named_ = version >= 2 ? in.get<ledger::Height>() : chain.from;
   in.get<runner::Checksum>();
   if (!in.finished()) throw runner::damaged(path);
 
-  const Bytes note = try_read_file(state_ / kNoteFile).value_or(Bytes{});
+  const Bytes note = try_read_file(options_.state / kNoteFile).value_or(Bytes{});
   const uint64_t noted = runner::intact(note) ? Reader(note).get<uint64_t>() : 0;
-  for (; told_ < noted && noted <= seq_; ++told_) unwritten_.pop_front();
+  told_ = noted <= dropped_ + lines_.size() ? std::max(noted, dropped_) : dropped_;
 }
 
 void OrderedStream::save() {
-  if (state_.empty() || !chain_) return;
+  if (options_.state.empty() || !chain_) return;
   Bytes out;
-  append_plain(out, runner::FormatTag{});
+  append_plain(out, runner::FormatTag{.version = kVersion});
   append_plain(out, chain_->from);
   append_plain(out, chain_->forgotten);
   append_plain(out, chain_->work);
@@ -83,63 +103,107 @@ void OrderedStream::save() {
   for (const ConnectedChain::Link& link : chain_->links) append_plain(out, link);
   {
     const std::scoped_lock lock(mutex_);
-    append_plain(out, told_);
-    append_compact_size(out, unwritten_.size());
-    for (const std::string& line : unwritten_) {
+    append_plain(out, dropped_);
+    append_compact_size(out, lines_.size());
+    for (const std::string& line : lines_) {
       append_compact_size(out, line.size());
       append(out, bytes_of_text(line));
     }
   }
+  append_plain(out, seq_);
+  append_plain(out, named_);
   append_plain(out, runner::checksum(out));
-  write_file(state_ / kFile, out);
+  write_file(options_.state / kFile, out);
 }
 
 void OrderedStream::resume() {
-  if (state_.empty()) return;
+  if (options_.state.empty()) return;
+  const std::filesystem::path path = options_.state / kNoteFile;
   save();
-  const std::filesystem::path note = state_ / kNoteFile;
-  note_ = Descriptor(checked(open(note.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644),
-                             "cannot write " + note.string()));
-  for (const std::string& line : std::deque(unwritten_)) print_(line);
+  // The note may be left of a stream that was deleted, or restored from a backup.
+  if (told_ == dropped_) write_file(path, {});
+  note_ = Descriptor(
+      checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "cannot write " + path.string()));
+  const auto written = static_cast<ptrdiff_t>(told_ - dropped_);
+  for (const std::string& line : std::vector(lines_.begin() + written, lines_.end()))
+    options_.print(line);
 }
 
 void OrderedStream::on_settled(const ledger::Entry& top, ledger::Height start,
-                               const transfer::RangeSet& gaps, bool is_newest) {
-  if (!first_top_) first_top_ = top.height;
-  if (!chain_ && top.height >= start) chain_ = ConnectedChain{.from = std::max(start, *first_top_)};
+                               const transfer::RangeSet& gaps) {
+  if (!chain_ && top.height >= start) chain_ = ConnectedChain{.from = start};
   top_ = &top;
   gaps_ = gaps;
-  if (is_newest || monotonic_now() >= rested_) flush();
 }
 
-void OrderedStream::flush() {
-  const ledger::Entry* top = std::exchange(top_, nullptr);
-  if (top == nullptr || !chain_) return;
-  std::vector<std::string> lines;
-  for (const Step& step : chain_->follow(*top, gaps_))
-    lines.push_back(line_of(step, ++seq_, wall_now()));
-  if (lines.empty()) return;
-  {
-    const std::scoped_lock lock(mutex_);
-    unwritten_.insert(unwritten_.end(), lines.begin(), lines.end());
-    assert(told_ + unwritten_.size() == seq_);
+// The entries are about to go, and the new tree will settle again.
+void OrderedStream::on_root(const ledger::Entry& /*root*/, const ledger::Entry& /*tip*/) {
+  follow();
+  top_ = nullptr;
+  fetched_.clear();
+  reaches_back_ = false;
+}
+
+// Those that nobody has any more join the gaps.
+bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
+  if (options_.blocks.empty()) return true;
+  std::set<ledger::Hash> missing;
+  for (const ledger::Entry* at = &top; at->parent != nullptr && at->height >= from;
+       at = at->parent) {
+    if (gaps_.contains(at->height) || exists(runner::block_file(options_.blocks, at->hash)))
+      continue;
+    if (unavailable_.contains(at->hash)) {
+      gaps_.add({at->height, at->height + 1});
+      continue;
+    }
+    missing.insert(at->hash);
+    if (!fetched_.contains(at->hash)) options_.fetch(at->hash);
   }
-  const Instant began = monotonic_now();
-  save();
-  const Instant now = monotonic_now();
-  rested_ = now + kRestPerSave * (now - began);
-  for (const std::string& line : lines) print_(line);
+  fetched_ = std::move(missing);
+  return fetched_.empty();
+}
+
+void OrderedStream::follow() {
+  if (top_ == nullptr || !chain_) return;
+  ConnectedChain& chain = *chain_;
+  const std::optional<size_t> shared = chain.shared_with(*top_, gaps_);
+  if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
+  if (!shared || !has_files(*top_, chain.next_after(*shared))) return;
+  for (const Step& step : chain.follow(*shared, *top_, gaps_))
+    unsaved_.push_back(line_of(step, ++seq_, wall_now()));
+  reached_ = std::exchange(top_, nullptr)->work;
+  unavailable_.clear();
+}
+
+runner::Keeper::Kept OrderedStream::commit() {
+  follow();
+  if (!unsaved_.empty()) {
+    std::unique_lock lock(mutex_);
+    for (; dropped_ + kKeptLines < told_; ++dropped_) lines_.pop_front();
+    lines_.insert(lines_.end(), unsaved_.begin(), unsaved_.end());
+    lock.unlock();
+    save();
+  }
+  return {
+      [this, lines = std::exchange(unsaved_, {})] { std::ranges::for_each(lines, options_.print); },
+      reached_};
 }
 
 void OrderedStream::on_written(std::string_view line) {
-  const std::scoped_lock lock(mutex_);
-  if (unwritten_.empty() || line != unwritten_.front()) return;
-  unwritten_.pop_front();
-  ++told_;
-  if (state_.empty()) return;
-  const std::array note{told_, runner::checksum(bytes_of(told_))};
-  // If it fails, the next run repeats the line.
-  [[maybe_unused]] const ssize_t written = pwrite(note_.get(), note.data(), sizeof note, 0);
+  std::unique_lock lock(mutex_);
+  if (told_ - dropped_ == lines_.size() || line != lines_[told_ - dropped_]) return;
+  const uint64_t told = ++told_;
+  lock.unlock();
+  if (options_.state.empty()) return;
+  const auto write = [this, note = std::array{told, runner::checksum(bytes_of(told))}] {
+    // If it fails, the next run repeats the line.
+    [[maybe_unused]] const ssize_t written = pwrite(note_.get(), note.data(), sizeof note, 0);
+  };
+  noter_.post_and_wait(write, kNotePatience);
+}
+
+void OrderedStream::on_reader_gone() const {
+  if (!options_.state.empty()) Folder(options_.state).remove(std::string(kNoteFile));
 }
 
 }  // namespace tessera::client_cli

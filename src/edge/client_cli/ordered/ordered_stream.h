@@ -1,10 +1,12 @@
 // The lines of `follow --ordered`, numbered so that one stream goes on through any number of kills.
 //
 // 1. A line is on disk, with the chain that it leads to, before it is printed. So the next run
-// knows
-//    every block that the reader may have connected, and can disconnect it.
+//    knows every block that the reader may have connected, and can disconnect it.
 // 2. The next run first prints the lines that are not known to have been written. That is noted
-//    after each line, with no sync: a kill repeats one line at most, and a power cut a few.
+//    after each line, with no sync: a kill repeats one line at most, unless the disk has stalled.
+// 3. Only the reader knows what it has taken. So the last lines that were written are kept too, to
+//    be repeated if it has died, and to find the place that it names: see readers_place.h.
+// 4. A block is connected only while its file is there. One that is not is fetched again.
 //
 // The state directory has the chain and those lines in `ordered`, and the note in `ordered-told`.
 #pragma once
@@ -13,48 +15,71 @@
 #include <mutex>
 
 #include "base/files.h"
-#include "client_cli/ordered/connected_chain.h"
+#include "client_cli/ordered/readers_place.h"
+#include "runner/runner.h"
+#include "runner/worker.h"
 
 namespace tessera::client_cli {
 
-class OrderedStream {
+class OrderedStream final : public runner::Keeper {
  public:
-  using Print = std::function<void(const std::string& line)>;
+  // Three times what a pipe holds.
+  static constexpr size_t kKeptLines = 1024;
 
-  // It only reads. `state` may be empty. The stored stream goes on, unless it began at another
-  // height than `from`.
-  OrderedStream(std::filesystem::path state, std::optional<ledger::Height> from, Print print);
+  struct Options {
+    std::filesystem::path state;   // may be empty
+    std::filesystem::path blocks;  // likewise
+    // The stored stream goes on if this names nothing, or only the height that it named last.
+    ReadersPlace place;
+    std::function<void(const std::string& line)> print;
+    // As runner::Runner's.
+    std::function<void(const ledger::Hash& block)> fetch;
+    std::function<void()> reach_back;
+  };
 
-  // The client must deliver the blocks from here up. Nothing: it begins where the client does.
-  std::optional<ledger::Height> next() const;
-  // Call it once this process owns the state directory, and before the others below.
+  explicit OrderedStream(Options options) : options_(std::move(options)) {}
+
+  // It only reads.
+  std::optional<ledger::Height> open(std::optional<ledger::Height> first) override;
+  // Call it next, before all below.
   void resume();
 
-  // As client::Listener's. `top` must stay valid until the next flush(). While blocks come faster
-  // than the disk could record them singly, their lines wait for that, unless `is_newest`.
-  void on_settled(const ledger::Entry& top, ledger::Height start, const transfer::RangeSet& gaps,
-                  bool is_newest);
-  void flush();
-  // For any line, from any thread.
+  void on_settled(const ledger::Entry& top, ledger::Height start,
+                  const transfer::RangeSet& gaps) override;
+  void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
+  void on_unavailable(const ledger::Entry& entry) override { unavailable_.insert(entry.hash); }
+  Kept commit() override;
+
+  // For any line, from any one thread.
   void on_written(std::string_view line);
+  void on_reader_gone() const;
 
  private:
   void load();
   void save();
+  void begin_at(Resumption resumption);
+  bool has_files(const ledger::Entry& top, ledger::Height from);
+  void follow();
 
-  const std::filesystem::path state_;
-  const Print print_;
+  const Options options_;
   std::optional<ConnectedChain> chain_;
-  std::optional<ledger::Height> first_top_;
+  ledger::Height named_ = 0;            // by the last --from
   const ledger::Entry* top_ = nullptr;  // if it is still to be told
   transfer::RangeSet gaps_;
-  Instant rested_ = kLongAgo;
+  std::set<ledger::Hash> fetched_;
+  std::set<ledger::Hash> unavailable_;
+  bool reaches_back_ = false;
+  ledger::Work reached_;
   uint64_t seq_ = 0;  // of the last line
+  std::vector<std::string> unsaved_;
 
   std::mutex mutex_;
-  std::deque<std::string> unwritten_;
-  uint64_t told_ = 0;  // the `seq` before those
+  std::deque<std::string> lines_;
+  // These count lines, through all streams of the state.
+  uint64_t dropped_ = 0;  // from the front of `lines_`
+  uint64_t told_ = 0;
   Descriptor note_;
+  runner::Worker noter_{[] {}};
 };
 
 }  // namespace tessera::client_cli

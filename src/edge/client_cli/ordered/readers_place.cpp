@@ -1,0 +1,64 @@
+#include "client_cli/ordered/readers_place.h"
+
+#include <ranges>
+
+#include "base/error.h"
+
+namespace tessera::client_cli {
+namespace {
+
+using Link = ConnectedChain::Link;
+using Step = ConnectedChain::Step;
+
+bool names(const ReadersPlace& place, const ledger::Hash& top, ledger::Height height) {
+  return place.after ? place.after == top : place.from == height + 1;
+}
+
+ConnectedChain begin_anew(const ReadersPlace& place) {
+  if (!place.from) {
+    throw InputError(
+        "no stream in --state has lately told of the block in --after; give the next height too, "
+        "as --from");
+  }
+  return place.after ? ConnectedChain::on_top_of(*place.after, *place.from - 1)
+                     : ConnectedChain{.from = *place.from};
+}
+
+}  // namespace
+
+Resumption find_place(const ReadersPlace& place, ConnectedChain chain,
+                      std::span<const Step> steps) {
+  const auto is_top = [&](const Link& link) { return names(place, link.hash, link.height); };
+  const auto is_first = [&](const Link& link) {
+    return link.height == chain.from && names(place, link.parent, link.height - 1);
+  };
+  if (std::ranges::any_of(chain.links, is_first) ||
+      std::ranges::any_of(steps, is_first, &Step::block)) {
+    std::erase_if(chain.links, [&](const Link& link) { return link.height >= chain.from; });
+    chain.forgotten = 0;
+    return {std::move(chain)};
+  }
+
+  for (const Step& step : std::views::reverse(steps)) chain.undo(step);
+  // After so many steps, the top was a block that the place names.
+  std::vector<std::pair<uint32_t, ledger::Hash>> stops;
+  ConnectedChain walked = chain;
+  for (uint32_t count = 0; count <= steps.size(); ++count) {
+    if (count > 0) walked.apply(steps[count - 1]);
+    if (!walked.links.empty() && is_top(walked.links.back()))
+      stops.emplace_back(count, walked.links.back().hash);
+  }
+  if (stops.empty()) {
+    const auto top = std::ranges::find_if(chain.links, is_top);
+    if (top == chain.links.end()) return {begin_anew(place)};
+    chain.links.erase(top + 1, chain.links.end());
+    return {std::move(chain)};
+  }
+  const uint32_t last = stops.back().first;
+  for (const Step& step : steps.first(last)) chain.apply(step);
+  const bool is_one_block = std::ranges::all_of(
+      stops, [&](const auto& stop) { return stop.second == stops.back().second; });
+  return {std::move(chain), {is_one_block ? last : stops.front().first, last}};
+}
+
+}  // namespace tessera::client_cli

@@ -1,0 +1,27 @@
+// Finds where a reader stands in what it has been told, so that the stream goes on from there.
+//
+// A hash names one block. A height may name several, if the block below it has lately been
+// replaced. The steps between those are then repeated, with their old numbers, so each reader takes
+// just the ones that it lacks.
+#pragma once
+
+#include "client_cli/ordered/connected_chain.h"
+
+namespace tessera::client_cli {
+
+struct ReadersPlace {
+  std::optional<ledger::Height> from;  // its next height
+  std::optional<ledger::Hash> after;   // its top block
+};
+
+struct Resumption {
+  ConnectedChain chain;
+  wire::Range repeated{};  // These of the steps lead there.
+};
+
+// `steps` are the last that have led to `chain`. Throws InputError if the place is an unknown block
+// with no height.
+Resumption find_place(const ReadersPlace& place, ConnectedChain chain,
+                      std::span<const ConnectedChain::Step> steps);
+
+}  // namespace tessera::client_cli
