@@ -52,7 +52,8 @@ Folder::Folder(fs::path path, Syncs syncs) : path_(std::move(path)), syncs_(sync
   folder_ = Descriptor(checked(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), doing));
 }
 
-void Folder::replace(const std::string& name, ByteView content, mode_t mode) {
+void Folder::replace(const std::string& name, ByteView content, mode_t mode,
+                     const PrepareDraft& prepare) {
   std::optional<DurableFile> draft;
   // Another process may take it for a dead one's in the moment before it is locked.
   do {
@@ -60,6 +61,7 @@ void Folder::replace(const std::string& name, ByteView content, mode_t mode) {
     flock(draft->file_.get(), LOCK_EX);
   } while (faccessat(descriptor(), draft->name_.c_str(), F_OK, 0) != 0 && errno == ENOENT);
   try {
+    if (prepare) prepare(draft->file_.get());
     // It is given up at the first failure, so nothing need be remembered.
     if (!content.empty()) draft->apply(0, content);
     draft->sync_content();
@@ -192,6 +194,12 @@ void DurableFile::sync() {
 void write_file(const fs::path& path, ByteView content, mode_t mode) {
   writing(path,
           [&](Folder& folder, const std::string& name) { folder.replace(name, content, mode); });
+}
+
+void write_file(const fs::path& path, ByteView content, const PrepareDraft& prepare) {
+  writing(path, [&](Folder& folder, const std::string& name) {
+    folder.replace(name, content, 0600, prepare);
+  });
 }
 
 void keep_file(const fs::path& path, ByteView content) {

@@ -15,6 +15,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <vector>
 
 #include "base/files.h"
@@ -23,6 +24,9 @@ namespace tessera {
 
 // Skipping them is for filling a directory with test data, which a power cut may then spoil.
 enum class Syncs : uint8_t { real, skipped };
+
+// Is given a new file's descriptor, before that has content or its name.
+using PrepareDraft = std::function<void(int draft)>;
 
 // The names in a directory. Safe to use from several threads.
 class Folder {
@@ -33,7 +37,8 @@ class Folder {
   int descriptor() const { return folder_.get(); }
 
   // These are atomic, and durable on return. They may throw after taking effect.
-  void replace(const std::string& name, ByteView content, mode_t mode = 0644);
+  void replace(const std::string& name, ByteView content, mode_t mode = 0644,
+               const PrepareDraft& prepare = {});
   void rename(const std::string& from, const std::string& to);
   void remove(const std::string& name);
 
@@ -89,6 +94,9 @@ class DurableFile {
   bool failed_ = false;   // The cache may show what the device lacks.
   std::vector<Change> unsynced_;
 };
+
+// As in files.h. The file is private unless `prepare` changes that.
+void write_file(const std::filesystem::path& path, ByteView content, const PrepareDraft& prepare);
 
 // Like write_file(), but content that the file shows already is written again in place, which needs
 // no room. Nobody else may replace the file meanwhile.

@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <sstream>
 
+#include "base/save_file.h"
 #include "config/addresses.h"
 #include "config/key_file.h"
 #include "config/roster_diff.h"
@@ -269,12 +269,7 @@ void RosterEditor::save() {
     throw InputError("the roster was not changed, since the result would be wrong: {}",
                      error.what());
   }
-  const std::string doing = "cannot keep the permissions of " + file_.string();
-  struct stat before{};
-  checked(stat(file_.c_str(), &before), doing);
-  write_file(file_, bytes_of_text(edited));
-  checked(chmod(file_.c_str(), before.st_mode & ALLPERMS), doing);
-  if (geteuid() == 0) checked(chown(file_.c_str(), before.st_uid, before.st_gid), doing);
+  save_file(file_, bytes_of_text(edited));
 }
 
 }  // namespace tessera::config

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "base/files.h"
+#include "base/save_file.h"
 #include "config/addresses.h"
 #include "config/key_file.h"
 #include "config/roster_servers.h"
@@ -208,7 +208,7 @@ wire::Roster without_signing(const wire::Roster& roster) {
 void save_roster(const std::filesystem::path& file, const wire::Roster& roster) {
   const std::string text = to_text(roster);
   parse_roster(text, file);
-  write_file(file, bytes_of_text(text));
+  save_file(file, bytes_of_text(text));
 }
 
 }  // namespace tessera::config

@@ -3,7 +3,7 @@
 
 #include "base/command_line.h"
 #include "base/error.h"
-#include "base/files.h"
+#include "base/save_file.h"
 #include "config/toml.h"
 #include "lab_cli/compare.h"
 #include "lab_cli/hosts.h"
@@ -97,10 +97,10 @@ class CommandLine {
     namespace fs = std::filesystem;
     if (fs::exists(run_.out)) throw InputError("{} exists already", run_.out.string());
     const fs::path base = fs::relative(scenario_file_, fs::absolute(run_.out).parent_path());
-    write_file(run_.out, bytes_of_text(fmt::format(
-                             "# {} faults, drawn by `tessera-lab mix`.\nbase = {}\nseed = {}\n{}",
-                             mixed_events_, config::quoted(base.string()), scenario.seed,
-                             scenario::draw_mixture(scenario, mixed_events_, mix_floods_))));
+    save_file(run_.out, bytes_of_text(fmt::format(
+                            "# {} faults, drawn by `tessera-lab mix`.\nbase = {}\nseed = {}\n{}",
+                            mixed_events_, config::quoted(base.string()), scenario.seed,
+                            scenario::draw_mixture(scenario, mixed_events_, mix_floods_))));
     return 0;
   }
 

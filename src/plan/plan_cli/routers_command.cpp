@@ -7,7 +7,7 @@
 // only numbers and addresses from the sheet.
 #include <fmt/ranges.h>
 
-#include "base/files.h"
+#include "base/save_file.h"
 #include "plan_cli/commands.h"
 #include "plan_cli/front_routes.h"
 
@@ -116,9 +116,9 @@ Output RoutersCommand::run() const {
       prefixes += site.prefixes.size();
     }
     const auto path = std::filesystem::path(out) / fmt::format("AS{}.conf", asn);
-    write_file(path, bytes_of_text(fmt::format(kPreamble, fmt::arg("asn", asn),
-                                               fmt::arg("tests", fragment.tests)) +
-                                   fragment.sessions));
+    save_file(path, bytes_of_text(fmt::format(kPreamble, fmt::arg("asn", asn),
+                                              fmt::arg("tests", fragment.tests)) +
+                                  fragment.sessions));
     const std::vector pinned(fragment.pinned.begin(), fragment.pinned.end());
     output.json["files"].push_back(
         {{"asn", asn}, {"path", path.string()}, {"prefixes", prefixes}, {"pinned", pinned}});
@@ -129,7 +129,7 @@ Output RoutersCommand::run() const {
     for (const auto& [front, shared] : site.fronts) {
       const auto path = std::filesystem::path(out) /
                         fmt::format("AS{}-front-{}.conf", site.asn, front.to_string());
-      write_file(path, bytes_of_text(file_of_front(site, front)));
+      save_file(path, bytes_of_text(file_of_front(site, front)));
       output.json["front_files"].push_back(
           {{"asn", site.asn}, {"front", front.to_string()}, {"path", path.string()}});
       table.push_back({path.string(), std::to_string(shared.size()), "nobody"});

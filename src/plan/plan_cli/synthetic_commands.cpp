@@ -1,6 +1,6 @@
 // The commands that work on made-up networks and clients.
 #include "base/error.h"
-#include "base/files.h"
+#include "base/save_file.h"
 #include "plan_cli/commands.h"
 #include "routing/caida.h"
 
@@ -57,7 +57,7 @@ Output TopologyCommand::run() const {
   };
   add_column("synthetic", "Synthetic", synthetic);
   if (!inputs.topology.empty()) add_column("given", "Given", inputs.load_graph());
-  if (write) write_file(*write, bytes_of_text(to_caida(synthetic)));
+  if (write) save_file(*write, bytes_of_text(to_caida(synthetic)));
   output.text = render(table);
   return output;
 }

@@ -3,7 +3,7 @@
 #include <charconv>
 
 #include "base/error.h"
-#include "base/files.h"
+#include "base/save_file.h"
 #include "daemon/commands.h"
 #include "daemon/overview_desk.h"
 #include "overview/views/document.h"
@@ -70,7 +70,7 @@ int show_block(const Looking& looking, const std::string& hash) {
 int show_report(const Looking& looking, Duration span, const std::filesystem::path& page) {
   return with_record(looking.config_file, kFindingsPage, [&](const Record& record) {
     const Json report = report_of(record, span);
-    if (!page.empty()) write_file(page, bytes_of_text(overview::page_of(report)));
+    if (!page.empty()) save_file(page, bytes_of_text(overview::page_of(report)));
     print(looking, report, overview::describe_report(report));
   });
 }

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "base/files.h"
 #include "base/log.h"
+#include "base/save_file.h"
 #include "lab_cli/output/console.h"
 #include "lab_cli/output/report.h"
 
@@ -25,8 +25,8 @@ int publish_results(const fs::path& out, const scenario::Plan& plan, check::Hist
   if (operators != nullptr) verdict.summary["overview"] = operators->compare(verdict);
   const std::string summary =
       verdict.summary.dump(2, ' ', false, check::Json::error_handler_t::replace);
-  write_file(out / "summary.json", bytes_of_text(summary + "\n"));
-  write_file(out / "report.html", bytes_of_text(render_report(verdict)));
+  save_file(out / "summary.json", bytes_of_text(summary + "\n"));
+  save_file(out / "report.html", bytes_of_text(render_report(verdict)));
   writing.get();
   print_verdict(verdict);
   say(fmt::format("The report is {}", (out / "report.html").string()));
