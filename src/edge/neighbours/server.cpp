@@ -122,7 +122,9 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
     return channel.send(
         wire::ChainAnchor{request.from, setup_.tree.anchor_at(root), root->height, tip.height});
   }
-  transfer::send_chain(channel, setup_.tree, tip, tip.height, request);
+  // It can fetch what the relays hold. Only a survey asks for that.
+  const auto lowest = request.from == UINT32_MAX ? setup_.host.lowest_block() : std::nullopt;
+  transfer::send_chain(channel, setup_.tree, tip, lowest.value_or(tip.height), request);
 }
 
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {

@@ -82,6 +82,8 @@ class Host {
   virtual bool has_handed_on(const ledger::Hash& block) const = 0;
   // A neighbour needs headers below the tree's root: those above this height, if that is known.
   virtual void reach_back(std::optional<ledger::Height> height) = 0;
+  // Where the relays' blocks begin. The first call starts asking.
+  virtual std::optional<ledger::Height> lowest_block() = 0;
 };
 
 // Everything referred to must outlive what is set up with it.

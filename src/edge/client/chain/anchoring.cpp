@@ -205,6 +205,7 @@ void Anchoring::review(uint64_t turn, Instant now) {
   if (!certificate_.is_on(progress_.tip()) || transfer::takes_turn(turn, kReviewsPerRenewal))
     renew_certificate(now);
   older_.review(turn, now);
+  if (surveys_) older_.ask_neighbours(turn, now);
   if (transfer::takes_turn(turn, kReviewsPerGapQuestion))
     tracker_.ask_after(progress_.verdicts().given_up, now);
   if (turn % kReviewsPerTurn == 0) ++reader_;

@@ -23,6 +23,8 @@ constexpr uint64_t kMostReviewsInReach = transfer::Hearing::kMostIgnored;
 // In reviews. It doubles once as many turns have run out as there are neighbours, in case the link
 // is slow. So one that trickles holds up no other for long.
 constexpr uint64_t kLeastTurn = 6;
+// A node fetches no block at all from a bridge that says it has fewer (BIP 159).
+constexpr Height kLeastByHearsay = 288;
 
 }  // namespace
 
@@ -37,12 +39,21 @@ void OlderHeaders::on_neighbours_anchor(const wire::ChainAnchor& message) {
   if (helps) stretch_.emplace(tree_.params(), message.anchor.height, root);
 }
 
+// One that does not know names its tip.
+void OlderHeaders::on_hearsay(const wire::ChainAnchor& message) {
+  if (hearsay_.asked == 0 || message.lowest_block >= message.anchor.height) return;
+  if (!std::exchange(hearsay_.answered, true) || message.lowest_block < hearsay_.lowest_block)
+    hearsay_.lowest_block = message.lowest_block;
+}
+
 bool OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message) {
   if (!transfer::is_relay(id)) {
     if (stretch_ && id == reading_) on_neighbours_anchor(message);
+    if (message.from == UINT32_MAX) on_hearsay(message);
     return false;
   }
   const bool first = !relays_.contains(id) || !relays_[id].answered;
+  hearsay_ = {};
   Relay& relay = relays_[id];
   relay = {message.root_height, message.lowest_block, relay.failures};
   if (stretch_ && id == reading_) stretch_->on_anchor(message);
@@ -76,6 +87,7 @@ void OlderHeaders::survey(Instant now) {
   surveyed_at_ = tree_.best()->height;
   survey_began_ = now;
   reviews_waited_ = 0;
+  hearsay_ = {hearsay_.lowest_block};
   for (auto& [id, relay] : relays_) relay = {relay.root_height, relay.lowest_block, 0, false};
   ask_relays(now);
 }
@@ -96,7 +108,23 @@ void OlderHeaders::review(uint64_t turn, Instant now) {
   if (surveyed_at_ && (young || turn % kReviewsPerRecheck == 0)) ask_relays(now);
 }
 
+void OlderHeaders::ask_neighbours(uint64_t turn, Instant now) {
+  const bool is_due = hearsay_.asked < kReviewsPerRecheck || turn % kReviewsPerRecheck == 0;
+  if (!is_due || hearsay_.answered || any_in_reach(now)) return;
+  bool has_asked = false;
+  for (const auto& [id, holder] : holders_) {
+    if (holder.path(now) == nullptr) continue;
+    questions_.ask(id, wire::GetChain{UINT32_MAX, true}, now);
+    has_asked = true;
+  }
+  if (has_asked) ++hearsay_.asked;
+}
+
 std::optional<Height> OlderHeaders::lowest_block() const {
+  if (hearsay_.lowest_block) {
+    const Height most = std::max(tree_.best()->height, kLeastByHearsay + 1) + 1 - kLeastByHearsay;
+    return std::min(*hearsay_.lowest_block, most);
+  }
   std::optional<Height> lowest;
   for (const auto& [id, relay] : relays_) {
     lowest = std::min(lowest.value_or(UINT32_MAX), relay.lowest_block);

@@ -9,6 +9,9 @@
 // reach for kSilenceLimit, or have defaulted, and the neighbours, which fetch what they are asked
 // for, must have had that long and two turns each. Time in which no relay is in reach counts
 // against nobody.
+//
+// With no relay in reach, neighbours pass on where the relays' blocks begin. The lowest claim of a
+// survey counts, and none may deny the newest blocks.
 #pragma once
 
 #include "transfer/tracking/stretch.h"
@@ -39,6 +42,8 @@ class OlderHeaders {
   void survey(Instant now);
   // Asks again those that have not answered: in every review at first, and then in few.
   void review(uint64_t turn, Instant now);
+  // In each review, for a client that wants lowest_block().
+  void ask_neighbours(uint64_t turn, Instant now);
   std::optional<ledger::Height> lowest_block() const;
 
  private:
@@ -56,6 +61,7 @@ class OlderHeaders {
   bool any_in_reach(Instant now) const;
   bool start_with_neighbour(ledger::Height wanted, Instant now);
   void on_neighbours_anchor(const wire::ChainAnchor& message);
+  void on_hearsay(const wire::ChainAnchor& message);
   Outcome read(ledger::Height wanted, Instant now, WallTime wall);
 
   const ledger::HeaderTree& tree_;
@@ -65,6 +71,11 @@ class OlderHeaders {
   std::optional<ledger::Height> surveyed_at_;   // the best height then
   Instant survey_began_ = kLongAgo;
   uint64_t reviews_waited_ = 0;  // since then, or since no relay was in reach
+  struct Hearsay {
+    std::optional<ledger::Height> lowest_block;
+    uint64_t asked = 0;  // in this survey
+    bool answered = false;
+  } hearsay_;
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
   std::map<transfer::HolderId, uint32_t> turns_;  // that each neighbour has had
