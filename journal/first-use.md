@@ -49,8 +49,7 @@ with other inputs.
 - A hook writes to the client's standard error, so one that prints waits while that is unread. Passing its output
   through the log would break a hook that outlives the client.
 - Chunk lines that end in a bare line feed are not taken. No caller was found that sends them.
-- Python's requests and Java send a password outside ASCII as Latin-1, and are refused. Java 17 hangs when a request
-  with `Expect` is answered 401; that was not traced.
+- Python's requests and Java send a password outside ASCII as Latin-1, and are refused.
 - An answer of the validator that starts with `bad-` counts as a fault even if it is unknown. That prefix is how
   Bitcoin Core and bcoin name broken rules.
 

@@ -27,4 +27,5 @@ It costs the node two reorganisations for each race.
 |---|---|
 | `getblocktemplate` in `proposal` mode, and bcoin's `verifyblock` | They judge only a child of the tip. |
 | `invalidateblock` on the winner, then `reconsiderblock` | If the relay dies in between, the operator's node holds the best chain for invalid. |
+| One batch that outlives the relay: `invalidateblock` and `reconsiderblock` on the winner, `verifyblock` on the loser, and both submitted again | Tried on bcoin 1.0.2, where it judged two valid losers and an invalid one rightly. But each time bcoin dropped all its side blocks, and then refused the child of an earlier loser as `bad-prevblk`, so a relay would miss the best chain. By its code it also empties its mempool, and refuses when pruned. |
 | The word of a peer whose node saw the loser first | One stolen key could then make every relay serve an invalid block. |

@@ -13,6 +13,7 @@
 #include "bridge/gain_log.h"
 #include "bridge/peer.h"
 #include "bridge/quota.h"
+#include "bridge/rpc_collector.h"
 #include "monitor/metrics.h"
 
 namespace tessera::bridge {
@@ -70,6 +71,8 @@ class Coordinator : private client::Listener {
   void note_new_tip(const ledger::Entry& entry);
   void record_tip(const ledger::Hash& tip, ledger::Height height, Instant heard);
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
+  bool needs_blocks_by_rpc() const;
+  void submit_from_rpc(ledger::BlockPtr block);
   void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
   void on_loan_ended(const Handover::EndedLoan& loan);
@@ -144,6 +147,8 @@ class Coordinator : private client::Listener {
   ledger::Work early_work_;  // of the last block that a relay told of before it had stored it
   RpcNodes rpc_nodes_;
   CallRouter router_;
+  const uint64_t rpc_lane_ = ++last_id_;
+  RpcCollector collector_;
   AheadSender ahead_;
   GainLog gains_;
   boost::circular_buffer<ledger::Hash> recorded_{Arrivals::kKept};

@@ -80,6 +80,20 @@ void Coordinator::on_template(const NodeTemplate& passed) {
   if (sends_templates_) ahead_.send(std::move(transactions), false);
 }
 
+bool Coordinator::needs_blocks_by_rpc() const {
+  return in_step_ && count_nodes(&Peer::is_node) == 0 && pools_block_ == ledger::Hash{} &&
+         submitted_.has_room();
+}
+
+void Coordinator::submit_from_rpc(ledger::BlockPtr block) {
+  const auto done = [this, share = submitted_.take(block->bytes().size())](const auto& result) {
+    collector_.on_submitted(result);
+    return true;
+  };
+  // If the pool has mined it, it has had its turn at the hidden addresses.
+  submit_in(rpc_lane_, std::move(block), Way::node, "a node's RPC", done, {.foreign = true});
+}
+
 // A second run of the hook for the same tip would put off DATUM's full template.
 void Coordinator::remind(const ledger::Hash& tip, Reminder::Due due) {
   notifier_.repeat_hash(tip);
@@ -95,8 +109,8 @@ void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {
 boost::asio::awaitable<void> Coordinator::record_loan(Handover::EndedLoan loan) {
   RpcNodes::Node* node = rpc_nodes_.choose({});
   if (!loan.confirmed && loan.overtaken && node != nullptr) {
-    loan.confirmed =
-        co_await node->rpc.has_on_chain(loan.tip.hash, loan.tip.height, NodeFeed::kTurnTime);
+    const auto on_chain = co_await node->rpc.hash_at(loan.tip.height, NodeFeed::kTurnTime);
+    loan.confirmed = on_chain == loan.tip.hash;
   }
   ++loans_[loan.confirmed ? 1 : 0];
   // With its height, since the relays may never announce it.

@@ -39,6 +39,10 @@ bool is_bare(const nlohmann::json& header) {
          header.value("confirmations", nlohmann::json()) == -1;
 }
 
+std::string_view text_in(const rpc::Answer& answer) {
+  return answer.result.is_string() ? answer.result.get<std::string_view>() : "";
+}
+
 std::string quoted(const ledger::Hash& block) { return fmt::format("{:?}", block.hex()); }
 
 }  // namespace
@@ -143,16 +147,20 @@ asio::awaitable<std::optional<bool>> NodeRpc::has_block(ledger::Hash block, Dura
   co_return std::nullopt;
 }
 
-asio::awaitable<bool> NodeRpc::has_on_chain(ledger::Hash block, ledger::Height height,
-                                            Duration timeout) {
+asio::awaitable<Bytes> NodeRpc::bytes_of_block(ledger::Hash block, Duration timeout) {
+  const rpc::Answer answer = co_await look_up("getblock", quoted(block) + ",0", timeout);
+  co_return from_hex(text_in(answer)).value_or(Bytes{});
+}
+
+asio::awaitable<std::optional<ledger::Hash>> NodeRpc::hash_at(ledger::Height height,
+                                                              Duration timeout) {
   const rpc::Answer answer = co_await look_up("getblockhash", std::to_string(height), timeout);
-  co_return answer.result == block.hex();
+  co_return ledger::Hash::from_hex(text_in(answer));
 }
 
 asio::awaitable<std::optional<ledger::Hash>> NodeRpc::best_block(Duration timeout) {
   const rpc::Answer answer = co_await look_up("getbestblockhash", "", timeout);
-  if (!answer.result.is_string()) co_return std::nullopt;
-  co_return ledger::Hash::from_hex(answer.result.get<std::string_view>());
+  co_return ledger::Hash::from_hex(text_in(answer));
 }
 
 asio::awaitable<std::optional<ledger::Height>> NodeRpc::height_of(ledger::Hash block,

@@ -52,10 +52,10 @@ class NodeRpc {
   // Whether the node says that it has had the block, and not as an orphan or a bare header. Nothing
   // if it does not say.
   boost::asio::awaitable<std::optional<bool>> has_block(ledger::Hash block, Duration timeout);
-  // Whether it says that its best chain has the block.
-  boost::asio::awaitable<bool> has_on_chain(ledger::Hash block, ledger::Height height,
-                                            Duration timeout);
-  // Both nothing if it does not say.
+  // Each of these is empty if it does not say.
+  boost::asio::awaitable<Bytes> bytes_of_block(ledger::Hash block, Duration timeout);
+  boost::asio::awaitable<std::optional<ledger::Hash>> hash_at(ledger::Height height,
+                                                              Duration timeout);
   boost::asio::awaitable<std::optional<ledger::Hash>> best_block(Duration timeout);
   boost::asio::awaitable<std::optional<ledger::Height>> height_of(ledger::Hash block,
                                                                   Duration timeout);

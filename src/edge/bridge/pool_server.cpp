@@ -248,9 +248,9 @@ asio::awaitable<void> PoolServer::give_block(Exchange& exchange, size_t index, G
   // The relays have it from this call, so the node may have had it from them, ahead of the call.
   const ledger::Entry* entry = coordinator_.chain().find(own->hash());
   if (verdict.had_block() && entry != nullptr && !exchange.blocks.at(index).is_duplicate) {
-    const bool accepted =
-        co_await gift.node.rpc.has_on_chain(entry->hash, entry->height, NodeFeed::kTurnTime);
-    verdict = accepted ? NodeVerdict{Kind::accepted} : NodeVerdict{Kind::known, "inconclusive"};
+    const auto on_chain = co_await gift.node.rpc.hash_at(entry->height, NodeFeed::kTurnTime);
+    verdict = on_chain == own->hash() ? NodeVerdict{Kind::accepted}
+                                      : NodeVerdict{Kind::known, "inconclusive"};
   }
   gift.verdict = std::move(verdict);
   exchange.news.cancel();
