@@ -46,7 +46,9 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   sigset_t all;
   sigfillset(&all);
   posix_spawnattr_setsigdefault(&attributes, &all);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  // In a group of its own, so that the Ctrl-C which stops the program lets it finish.
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETPGROUP);
   const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
   pid_t child = 0;
   const int error = posix_spawn(&child, "/bin/sh", &files, &attributes,

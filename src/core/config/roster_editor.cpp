@@ -37,6 +37,19 @@ std::string name_of(const Member& member) {
   return "pool " + config::quoted(std::get<std::string>(member));
 }
 
+// The reader takes more, since an edition that has been signed must open for good.
+void refuse_too_many(const std::vector<wire::Endpoint>& addresses) {
+  if (addresses.size() > kMaxAddresses) {
+    throw InputError("a relay can have {} addresses of each kind, and these are {}: {}",
+                     kMaxAddresses, addresses.size(), to_text(addresses));
+  }
+}
+
+void refuse_too_many(const wire::RosterRelay& relay) {
+  refuse_too_many(relay.addresses);
+  refuse_too_many(relay.mesh_addresses);
+}
+
 }  // namespace
 
 RosterEditor::RosterEditor(const fs::path& file) : file_(fs::weakly_canonical(absolute(file))) {
@@ -56,6 +69,7 @@ std::vector<std::string> RosterEditor::unsigned_changes() const {
 }
 
 void RosterEditor::add(const wire::RosterRelay& relay) {
+  refuse_too_many(relay);
   roster_.relays.push_back(relay);
   std::ranges::sort(roster_.relays, {}, &wire::RosterRelay::id);
   append(to_text(relay));
@@ -121,6 +135,7 @@ void RosterEditor::move(wire::RelayId relay, const std::vector<wire::Endpoint>& 
                         const std::vector<wire::Endpoint>& mesh_addresses) {
   const auto set = [&](std::string_view key, auto member, const std::vector<wire::Endpoint>& to) {
     if (to.empty()) return;
+    refuse_too_many(to);
     rewrite(table_of(relay).table().at(key), key, to_text(to));
     (*std::ranges::find(roster_.relays, relay, &wire::RosterRelay::id)).*member = to;
   };
@@ -157,6 +172,11 @@ void RosterEditor::set_quorum(uint32_t signers) {
 }
 
 void RosterEditor::sign(const wire::SecretKey& key) {
+  for (const wire::RosterRelay& relay : roster_.relays) {
+    if (roster_.editions.empty() ||
+        std::ranges::count(wire::Edition::last_of(roster_).relays(), relay) == 0)
+      refuse_too_many(relay);
+  }
   // Only the last edition and the draft can change.
   const size_t settled = std::max(roster_.serial(), 1U) - 1;
   sign_roster(roster_, key);
@@ -192,7 +212,11 @@ Value RosterEditor::table_of(const Member& member) const {
         is_relay ? Member(table.get<wire::RelayId>("id")) : Member(table.get<std::string>("name"));
     if (named == member) return value;
   }
-  throw InputError("{} lists no {}", file_.string(), name_of(member));
+  throw InputError(
+      "{} lists no {}{}", file_.string(), name_of(member),
+      roster_.editions.empty()
+          ? ""
+          : ". A later edition may: start from what `tessera-relay roster export` prints");
 }
 
 wire::KeyPair& RosterEditor::keys_of(const Member& member) {

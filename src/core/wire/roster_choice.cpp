@@ -10,6 +10,8 @@
 namespace tessera::wire {
 namespace {
 
+constexpr std::string_view kSigners = "the signers";
+
 std::string name_of(const RosterRelay& relay) { return fmt::format("relay {}", relay.id); }
 std::string name_of(const RosterPool& pool) { return fmt::format("pool {:?}", pool.name); }
 
@@ -178,7 +180,7 @@ void explain(const Roster& roster, const Roster& file, RosterChoice& choice) {
     const Roster base = as_signed(file);
     add_lapsed(base.relays, file.relays, roster.relays, choice.lapsed);
     if (file.signers != base.signers && file.signers != roster.signers) {
-      choice.lapsed.emplace_back("the signers");
+      choice.lapsed.emplace_back(kSigners);
     }
   }
   if (!choice.lapsed.empty()) {
@@ -278,6 +280,14 @@ void note_dismissals(Roster& in_force, const Roster& file) {
     std::ranges::for_each(edition.relays, note);
     std::ranges::for_each(edition.pools, note);
   }
+}
+
+std::vector<std::string> edited_members(const Roster& old, const Roster& edited) {
+  std::vector<std::string> names;
+  add_lapsed(old.relays, edited.relays, {}, names);
+  add_lapsed(old.pools, edited.pools, {}, names);
+  if (old.signers != edited.signers) names.emplace_back(kSigners);
+  return names;
 }
 
 std::map<PublicKey, std::string> owners_of(const Roster& roster) {

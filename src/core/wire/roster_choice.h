@@ -37,6 +37,8 @@ RosterChoice choose_roster(const Roster& file, const Roster& held, bool needs_po
 // newest: one that is still catching up would note keys that are older than the stolen one.
 void note_dismissals(Roster& in_force, const Roster& file);
 
+// The members that `edited` has added or changed, named as in RosterChoice::lapsed.
+std::vector<std::string> edited_members(const Roster& old, const Roster& edited);
 // Each key of a roster's members and signers, with a name for its owner.
 std::map<PublicKey, std::string> owners_of(const Roster& roster);
 // Those of its last edition's that it does not have.

@@ -21,15 +21,28 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A wildcard collides with each address of its port.
-bool collide(const wire::Endpoint& a, const wire::Endpoint& b) {
-  return a == b || (a.port == b.port && (is_wildcard(a) || is_wildcard(b)));
+bool somebody_listens(const std::system_error& error) {
+  return error.code() != std::errc::no_such_file_or_directory &&
+         error.code() != std::errc::connection_refused;
+}
+
+Status status_at(const fs::path& socket) {
+  return Status::parse(monitor::ask(socket, {.target = "/status"}, 2s).body, {}, false);
+}
+
+// Throws if another answers, whose relay.toml may have been copied.
+bool answers_at_own_socket(const settings::RelayConfig& config) try {
+  const Status status = status_at(config.control_socket);
+  if (!status.contains("relay") || status["relay"] == config.id) return true;
+  throw InputError("{}: {} is in use by relay {}; give each its own data_dir and control_socket",
+                   config.file.string(), config.control_socket.string(), status["relay"].dump());
+} catch (const std::system_error& error) {
+  return somebody_listens(error);
 }
 
 // A relay that is starting, or busy, or of an earlier release, does not say which it holds.
 MayHold addresses_held(const fs::path& socket) try {
-  const Status status =
-      Status::parse(monitor::ask(socket, {.target = "/status"}, 2s).body, {}, false);
+  const Status status = status_at(socket);
   if (!status.contains("addresses")) return [](const wire::Endpoint&) { return true; };
   return [held = status["addresses"].get<std::set<std::string>>()](const wire::Endpoint& address) {
     return std::ranges::any_of(held, [&](const std::string& text) {
@@ -37,9 +50,7 @@ MayHold addresses_held(const fs::path& socket) try {
     });
   };
 } catch (const std::system_error& error) {
-  const bool runs = error.code() != std::errc::no_such_file_or_directory &&
-                    error.code() != std::errc::connection_refused;
-  return [runs](const wire::Endpoint&) { return runs; };
+  return [runs = somebody_listens(error)](const wire::Endpoint&) { return runs; };
 }
 
 int print(const std::string& body) {
@@ -61,6 +72,7 @@ std::string_view role_of(const wire::PublicKey& key, const wire::KeyPair& listed
 void judge(const settings::RelayConfig& config, const settings::RelayConfig* running) {
   // At a reload, the supervisor goes on to bind whichever are new.
   check_host(config, [running](const wire::Endpoint&) { return running != nullptr; });
+  if (running == nullptr) answers_at_own_socket(config);
   if (running == nullptr || running->feed.listen == config.feed.listen) return;
   check_feed_port(config,
                   std::bind_front(collide, running->feed.listen.value_or(wire::Endpoint{})));
@@ -124,6 +136,7 @@ int check(const fs::path& config_file) {
   const MayHold held = addresses_held(config.control_socket);
   auto [ports, prefixes, remarks] = check_host(config, held);
   check_feed_port(config, held);
+  if (!answers_at_own_socket(config)) refuse_claimed_data(config);
   if (const auto remark = check_stored_data(config)) remarks.push_back(*remark);
   refuse_twin(config, ports.mesh);
 

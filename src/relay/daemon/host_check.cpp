@@ -1,6 +1,8 @@
 #include "daemon/host_check.h"
 
 #include <net/if.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -95,8 +97,10 @@ class HostCheck {
         relay.floor_dir.string(), std::strerror(errno)));
   }
 
-  void xdp_interface(const std::string& name) const {
+  // To try the driver would reset the interface.
+  void xdp_interface(const std::string& name) {
     if (if_nametoindex(name.c_str()) == 0) refuse("xdp_interfaces", name, std::strerror(errno));
+    remarks.push_back(fmt::format("only a start shows whether the driver of {} has XDP", name));
   }
 
   void new_file(std::string_view key, const fs::path& file) const {
@@ -145,6 +149,10 @@ class HostCheck {
 
 }  // namespace
 
+bool collide(const wire::Endpoint& a, const wire::Endpoint& b) {
+  return a == b || (a.port == b.port && (is_wildcard(a) || is_wildcard(b)));
+}
+
 Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hold) {
   if (config.validator)
     validator::RpcValidator{*config.validator, config.roster->chain.witness_time};
@@ -158,6 +166,8 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
   check.data_dir();
   check.floor_dir(config);
   check.machine(ports);
+  if (config.feed.listen && config.monitor && collide(*config.feed.listen, *config.monitor))
+    throw InputError("{}: feed_listen and monitor cannot share a port", config.file.string());
   if (!config.feed.fronts.empty() &&
       !has_several_of_each_family(config.roster->find(config.id)->addresses)) {
     check.remarks.emplace_back(
@@ -177,6 +187,18 @@ Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hol
 void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hold) {
   if (config.feed.listen)
     HostCheck(config, {}, may_hold).address("feed_listen", *config.feed.listen, SOCK_STREAM);
+}
+
+// Trying the lock could end a relay that starts at that moment.
+void refuse_claimed_data(const settings::RelayConfig& config) {
+  struct stat folder{};
+  if (stat(config.data_dir.c_str(), &folder) != 0) return;
+  const std::string name =
+      fmt::format(" {:02x}:{:02x}:{} ", major(folder.st_dev), minor(folder.st_dev), folder.st_ino);
+  if (read_text("/proc/locks").find(name) != std::string::npos) {
+    throw InputError("{}: another process uses the data_dir {}", config.file.string(),
+                     config.data_dir.string());
+  }
 }
 
 std::optional<std::string> check_stored_data(const settings::RelayConfig& config) {

@@ -16,6 +16,9 @@ struct Judgement {
   std::vector<std::string> remarks;
 };
 
+// Whether both cannot be bound. A wildcard collides with each address of its port.
+bool collide(const wire::Endpoint& a, const wire::Endpoint& b);
+
 // Reads every file that the settings name, and tries their addresses and folders. Throws
 // InputError for what would keep the relay from working. An address in use is no fault if the
 // running relay `may_hold` it.
@@ -25,6 +28,8 @@ Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hol
 // The same for feed_listen. That is not asked at a start, nor at a reload that leaves it as it is,
 // since a relay runs on without its further fronts.
 void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hold);
+// Throws InputError if some process has the data directory.
+void refuse_claimed_data(const settings::RelayConfig& config);
 
 // What the slow path would refuse as it opens the store: data of another version, chain or kind of
 // validator. No reload can change any of these. A disk error that the slow path would outlast is

@@ -1,12 +1,13 @@
 // What a relay's settings come to on this server: the sockets to open, and the rate to pace to.
 #pragma once
 
+#include "config/addresses.h"
 #include "settings/front_config.h"
 #include "settings/relay_config.h"
 
 namespace tessera::settings {
 
-inline constexpr size_t kMaxAddresses = 8;
+using config::kMaxAddresses;
 
 // Each address is for one socket of one family, and no two overlap:
 // - [::] stands for both wildcards, and a wildcard for the other addresses on its port.

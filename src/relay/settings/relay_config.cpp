@@ -304,15 +304,18 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   keep("floor_dir", before.get("floor_dir", fs::path()), after.get("floor_dir", fs::path()));
   for (const std::string_view count : {"expected_clients", "serving_threads", "validation_threads"})
     keep(count, before.get(count, 0U), after.get(count, 0U));
-  const auto text_of = [](const RelayConfig& config) {
-    return config.sources.at(config.roster_file);
+  const auto file_of = [](const RelayConfig& config) {
+    return config::parse_roster(config.sources.at(config.roster_file), config.roster_file);
   };
-  if (!fresh.lapsed.empty() && text_of(fresh) != text_of(running)) {
+  std::vector<std::string> ignored = wire::edited_members(file_of(running), file_of(fresh));
+  std::erase_if(ignored,
+                [&](const auto& name) { return std::ranges::count(fresh.lapsed, name) == 0; });
+  if (!ignored.empty()) {
     throw InputError(
         "{} has serial {}, and serial {} is in force, so its changes to {} would be ignored. Make "
         "them in the newest roster, which `tessera-relay roster export` prints",
         fresh.roster_file.string(), fresh.file_serial, fresh.roster->serial(),
-        fmt::join(fresh.lapsed, ", "));
+        fmt::join(ignored, ", "));
   }
   const auto removed = wire::removed_unsigned(*running.roster);
   for (const auto& [key, owner] : wire::owners_of(*fresh.roster)) {

@@ -163,6 +163,19 @@ TEST(SignedRoster, TheDefaultQuorumIsAMajority) {
   EXPECT_EQ(parse_roster(by_hand, "r").signers.quorum, 2);
 }
 
+TEST(SignedRoster, MoreAddressesThanARelayCanBindAreNeitherWrittenNorSigned) {
+  const Scratch scratch;
+  wire::Roster roster = with_signers({1}, 1);
+  const auto file = scratch.write("r.toml", to_text(roster));
+  std::vector<wire::Endpoint>& nine = roster.relays[0].addresses;
+  while (nine.size() < 9)
+    nine.push_back(wire::parse_endpoint(fmt::format("192.0.2.{}:7000", nine.size())).value());
+  EXPECT_THAT([&] { RosterEditor(file).move(roster.relays[0].id, nine, {}); },
+              Refuses("8 addresses"));
+  scratch.write("r.toml", to_text(roster));
+  EXPECT_THAT([&] { RosterEditor(file).sign(signer(1)); }, Refuses("8 addresses"));
+}
+
 TEST(SignedRoster, ReplacingASignerLowersNoQuorum) {
   const Scratch scratch;
   for (uint8_t signers = 3; signers <= 6; ++signers) {
