@@ -413,6 +413,20 @@ TEST_F(Anchors, AForkBelowTheCheckpointIsTakenAtOnceWithTheNewCertificate) {
   expect_delivered(root, kLength + 1);
 }
 
+TEST_F(Anchors, ANeighboursOlderWordDoesNotHideAForkBelowTheCheckpoint) {
+  constexpr HolderId kNeighbour = wire::kMaxRelays;
+  start();
+  join(kNeighbour, truth);
+  ASSERT_TRUE(reaches(truth.best(), 5s));
+  grow(truth, at(kLength - 200), 201, 1, kSpacing);
+  for (int round = 0; round < 12; ++round) {
+    join(kNeighbour, truth);
+    client->announce(kNeighbour, transfer::holdings_at(*truth.best()->parent));
+    run_for(400ms);
+  }
+  EXPECT_EQ(client->tree.best()->hash, truth.best()->hash);
+}
+
 // The relay is cut off from the majority, and has never seen the branch of the client's root.
 TEST_F(Anchors, AForkBelowTheCheckpointIsTakenFromOneRelayWithoutACertificate) {
   start();

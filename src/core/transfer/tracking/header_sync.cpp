@@ -40,7 +40,9 @@ void HeaderSync::on_tree_replaced() {
   spent_by_departed_ = 0;
   leads_until_ = kLongAgo;
   for (auto& [id, task] : tasks_)
-    task = {.holdings = task.holdings, .formerly_named = task.formerly_named};
+    task = {.holdings = task.holdings,
+            .formerly_named = task.formerly_named,
+            .former_claim = task.former_claim};
 }
 
 // A header that the holder cannot afford counts as one without work.
@@ -73,6 +75,7 @@ void HeaderSync::remember_unknown(Task& task, Instant now) const {
   auto& former = task.formerly_named;
   std::erase_if(former, [&](const auto& each) { return now >= each.second + kSilenceLimit; });
   if (!task.holdings) return;
+  if (task.holdings->work > tree_.best()->work) task.former_claim = task.holdings;
   std::vector<ledger::Hash> named(task.holdings->sides.begin(), task.holdings->sides.end());
   named.push_back(task.holdings->tip.header.hash());
   for (const ledger::Hash& block : named) {
@@ -81,6 +84,15 @@ void HeaderSync::remember_unknown(Task& task, Instant now) const {
     if (former.size() == kMostSought) former.erase(former.begin());
     former.emplace_back(block, now);
   }
+}
+
+const wire::Holdings& HeaderSync::claim_of(const Task& task) const {
+  const auto is_its_tip = [&](const auto& named) {
+    return named.first == task.former_claim->tip.header.hash();
+  };
+  const bool stands = task.former_claim && task.holdings->work <= tree_.best()->work &&
+                      std::ranges::any_of(task.formerly_named, is_its_tip);
+  return stands ? *task.former_claim : *task.holdings;
 }
 
 bool HeaderSync::on_holdings(HolderId id, const wire::Holdings& holdings, Instant now) {
@@ -274,7 +286,7 @@ void HeaderSync::read_deeper(HolderId id, Task& task, Instant now) {
   const ledger::Height known = top - std::min(top, tree_.root()->height + 1);
   if (task.saw_early || task.depth >= (rationed_ ? std::min(known, kMostSideHeaders) : known)) {
     task.stranded = !std::exchange(task.saw_early, false);
-    if (task.stranded) owner_.on_unexplained(id, *task.holdings, true, now);
+    if (task.stranded) owner_.on_unexplained(id, claim_of(task), true, now);
     task.depth.reset();
     task.exhausted = task.resting = true;
   }

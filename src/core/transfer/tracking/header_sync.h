@@ -5,7 +5,8 @@
 // timeout (retry.h), and no others while one extends the chain at full speed.
 //
 // A neighbour passes on the holdings of several relays, in any order. So the unknown blocks that it
-// has named stay sought when other holdings come, until some come after kSilenceLimit.
+// has named stay sought when other holdings come, until some come after kSilenceLimit. For as long,
+// holdings that cannot beat the tree hide no claim that can.
 //
 // A scan, which the owner orders, may be of a whole chain. It pauses while the holder is read for
 // its holdings, and nothing else cuts it short.
@@ -81,6 +82,8 @@ class HeaderSync {
     std::optional<wire::Holdings> holdings;
     // Unknown blocks of its former holdings, with the time at which those were replaced.
     std::vector<std::pair<ledger::Hash, Instant>> formerly_named;
+    // The last of them that claimed more work than the tree had.
+    std::optional<wire::Holdings> former_claim;
     std::optional<Orphan> orphan;
     std::optional<HeaderReader> reader;
     // Its one timer. A round asks about side blocks, or does what is next for the orphan.
@@ -115,6 +118,7 @@ class HeaderSync {
   uint64_t earned();
   Account& account(HolderId id);
   void remember_unknown(Task& task, Instant now) const;
+  const wire::Holdings& claim_of(const Task& task) const;
   void connect(HolderId id, Task& task, Instant now);
   void seek_sides(HolderId id, const Task& task, Instant now);
   HeaderReader reader_from(ledger::Height from, ledger::Height expected_end) const;

@@ -164,6 +164,10 @@ Anchoring::Claimant* Anchoring::long_reader(Instant now) {
 Instant Anchoring::advance_older(Instant now, WallTime wall) {
   const Height root = tree_.root()->height;
   const Height tip = progress_.tip().height;
+  // A shorter branch has won, and blocks that fork below the root may be owed now.
+  if (tip < std::exchange(tip_height_, tip) && progress_.has_tip() &&
+      tip < root + wire::kForkWindow)
+    reach_back_for_others(tip - std::min(tip, wire::kCheckpointDepth));
   const Height kept = options_.kept_heights > 0 ? options_.kept_heights : kWeekOfHeights;
   const Height for_others =
       others_want_ ? std::min({*others_want_, tip - std::min(tip, kept), root}) : root;

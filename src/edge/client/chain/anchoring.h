@@ -96,6 +96,7 @@ class Anchoring {
   uint64_t renewals_ = 0;
   transfer::HolderId reader_ = 0;  // It has the long reads' turn, or else the next that wants it.
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
+  ledger::Height tip_height_ = 0;
   bool wants_all_ = false;
   std::optional<ledger::Height> others_want_;
   bool surveys_ = false;
