@@ -202,15 +202,19 @@ void BlockLog::report_damage() {
   needs_new_segment_ = true;
 }
 
-void BlockLog::prepare_to_write() {
+void BlockLog::prepare_to_append() {
   if (end_ > 0 && records_.disk().size(log_name(active_)) < end_) {
     suspects_ = unindexed_[active_];
     broken_ = active_;
   }
   // One that has nothing yet is kept, or an error that lasts would make segments without end.
   needs_new_segment_ |= is_broken() || (refuses_writes_ && entries_ > 1);
-  if (!needs_new_segment_) drop_tail();
-  if (needs_new_segment_ || end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment)
+  needs_new_segment_ ? start_segment() : drop_tail();
+}
+
+void BlockLog::prepare_to_write() {
+  prepare_to_append();
+  if (entries_ > 1 && (end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment))
     start_segment();
   while (unindexed_.size() > 1) {
     const auto& [segment, commits] = *unindexed_.begin();
@@ -221,11 +225,16 @@ void BlockLog::prepare_to_write() {
 
 void BlockLog::start_segment() {
   // If the file appears but the call fails, nothing more may go into the old segment.
-  needs_new_segment_ = true;
+  const bool was_needed = std::exchange(needs_new_segment_, true);
   const Bytes status = encode_status(first_, state_);
   const uint64_t end = kMarks * kMarkBytes + sizeof(Frame) + status.size();
   const RecordView mark{RecordKind::mark, bytes_of(end)};
-  records_.replace(log_name(active_ + 1), {mark, mark, {RecordKind::status, status}});
+  try {
+    records_.replace(log_name(active_ + 1), {mark, mark, {RecordKind::status, status}});
+  } catch (const DiskFull&) {
+    if (records_.disk().size(log_name(active_ + 1)) == 0) needs_new_segment_ = was_needed;
+    throw;
+  }
   records_.disk().release(log_name(active_));
   unindexed_[++active_] = {};
   set_end(end);
@@ -344,7 +353,7 @@ void BlockLog::remove_indexes_before(uint32_t segment) {
 
 std::vector<std::string> BlockLog::release_before(uint32_t segment) {
   if (segment != first_) {
-    prepare_to_write();
+    prepare_to_append();  // A new segment and an index may need the very room that this frees.
     finish_group({RecordKind::status, encode_status(segment, state_)});
     first_ = segment;
   }

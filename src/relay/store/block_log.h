@@ -97,6 +97,7 @@ class BlockLog {
   bool note_soundness(uint32_t segment, bool sound) const;
   void set_end(uint64_t end);
   void read_status(ByteView payload);
+  void prepare_to_append();
   void start_segment();
   void change(const std::function<void()>& action);
   void drop_tail();

@@ -127,6 +127,21 @@ TEST(Retention, OnAFullDiskIsTriedAgainThoughNoBlockFits) {
   EXPECT_GT(rig.chain->base().height, 30);
 }
 
+TEST(Retention, NeedsNoFreeByteWhereverTheNewestLogEnds) {
+  for (int blocks = 40; blocks < 46; ++blocks) {
+    Options options = small_files();
+    options.checkpoint_blocks = 1000;
+    Rig rig(options);
+    rig.grow(blocks);
+    rig.options.retain_blocks = 5;
+    rig.reopen();
+    const BlockPtr next = rig.miner.mine({.bytes = Rig::kBlockBytes}).block;
+    rig.disk.set_capacity(rig.disk.used());
+    for (int refusals = 0; !rig.chain->accept(next).block; ++refusals)
+      ASSERT_LT(refusals, 30) << blocks;
+  }
+}
+
 TEST(Retention, NeedsNoFreeByteAndSurvivesAPowerCutAtEachStep) {
   for (const ledger::Height checkpoint_blocks : {6, 1000}) {
     Options options = small_files();
