@@ -110,7 +110,13 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
   }
   const HeaderVerdict verdict = inventory_.tree().check(info.header, context_.block_clock);
   if (verdict == HeaderVerdict::too_early || verdict == HeaderVerdict::parent_unknown) {
-    if (ledger::comparable_work(info.header, inventory_.tip().header)) return std::nullopt;
+    const auto is_parent_with_its_target = [&](const Job& job) {
+      return job.download->hash() == info.header.parent &&
+             job.download->info().header.bits == info.header.bits;
+    };
+    if (ledger::comparable_work(info.header, inventory_.tip().header) ||
+        std::ranges::any_of(fetcher_.jobs(), is_parent_with_its_target))
+      return std::nullopt;
     return Answer{State::deferred, std::string(to_string(verdict))};
   }
   if (verdict != HeaderVerdict::ok && verdict != HeaderVerdict::known) {
