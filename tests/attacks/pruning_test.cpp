@@ -115,6 +115,23 @@ TEST_F(Pruning, WaitsOnlySoLongForAPeerThatNeverCatchesUp) {
   EXPECT_TRUE(is_pruned_within(first, 3s));
 }
 
+TEST_F(Holding, ARelayThatIsStuckDoesNotReadAllHeadersForEachNewBlock) {
+  grow(size_t{3} * wire::kForkWindow);
+  last.fill_disk(0);
+  grow(1);
+  world.run_for(3s);
+  const Recording sent = record(world, relays(), relays());
+  grow(1);
+  world.run_for(3s);
+  std::vector<ledger::Height> starts;
+  for (const Packet& packet : *sent) {
+    if (const auto ask = sealed_message<wire::GetHeaders>(packet))
+      starts.push_back(ask->from.height);
+  }
+  EXPECT_THAT(starts,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Gt(1))));
+}
+
 class Refill : public Holding {
  protected:
   const Block& save_old_loser() {

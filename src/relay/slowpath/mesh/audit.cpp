@@ -41,6 +41,7 @@ void Audit::on_holdings(Peer& peer, Instant now) {
     comparison.audits = 0;
   }
   if (difference == 0 || was_away) comparison.audited_difference = 0;
+  if (was_away) comparison.audited_laggard.reset();
   if (difference == 0) comparison.headers = Comparison::Headers::known;
   if (difference == comparison.audited_difference || tracker_.scanning(peer.id)) return;
   if (now >= comparison.audit_at || (!complete() && !comparison.lowest_block))
@@ -48,8 +49,14 @@ void Audit::on_holdings(Peer& peer, Instant now) {
   if (now < comparison.audit_at) return;
   comparison.audit_at = now + kAuditAfter;
   const ledger::Height top = std::min(peer.holdings.height, inventory_.tip().height);
-  if (comparison.audits++ > 0) return scan_all(peer, comparison);
-  scan(peer, top - std::min(top, 2 * wire::kForkWindow));
+  if (comparison.audits++ == 0) return scan(peer, top - std::min(top, 2 * wire::kForkWindow));
+  // While one of the two stands still, each block of the other makes a new difference.
+  const wire::Holdings& own = inventory_.holdings();
+  const uint64_t laggard = (own.work < peer.holdings.work ? own : peer.holdings).inventory;
+  const bool is_stuck = std::exchange(comparison.audited_laggard, laggard) == laggard &&
+                        own.work != peer.holdings.work;
+  if (!is_stuck) return scan_all(peer, comparison);
+  comparison.audited_difference = difference;
 }
 
 void Audit::on_anchor(const Peer& peer, const wire::ChainAnchor& anchor) {

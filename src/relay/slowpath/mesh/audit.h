@@ -42,6 +42,7 @@ class Audit {
     // What the peer's inventory differs by, and how far that has been looked into.
     uint64_t difference = 0;
     uint64_t audited_difference = 0;
+    std::optional<uint64_t> audited_laggard;  // The inventory of the one with less work, then.
     Instant audit_at = kNever;
     uint32_t audits = 0;
     Instant heard = kLongAgo;
