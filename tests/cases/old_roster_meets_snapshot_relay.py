@@ -40,7 +40,7 @@ if not CONTROL:
     shutil.copy(own(1), own(0))
 stop(relays[0])
 make_new(0)
-relay(0)
+relays[0] = relay(0)
 assert ready(30)
 
 public = keygen(home(1) / "new.key")

@@ -12,19 +12,11 @@ std::optional<PeerChannels::Received> PeerChannels::open(const wire::Path& path,
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   const auto sender = sealed ? keyring_.open(*sealed, path.remote, now) : std::nullopt;
   if (!sender || sender->kind != fastpath::Sender::Kind::peer) return std::nullopt;
-  return Received{*sealed, static_cast<wire::RelayId>(sender->member), path.remote};
+  return Received{*sealed, static_cast<wire::RelayId>(sender->member), path};
 }
 
-std::optional<wire::Channel> PeerChannels::channel(const wire::Endpoint& address,
-                                                   const wire::Session& session) const {
-  const std::vector<wire::Endpoint>& sources = config_.mesh_sources;
-  const auto local = std::ranges::find(sources, wire::is_ipv4(address), wire::is_ipv4);
-  if (local == sources.end()) return std::nullopt;
-  return wire::Channel{
-      .outbox = &mesh_,
-      .path = {address, static_cast<uint16_t>(local - sources.begin()), host_of(*local)},
-      .session = session,
-      .counter = std::random_device()()};
+wire::Channel PeerChannels::channel(const wire::Path& path, const wire::Session& session) const {
+  return {.outbox = &mesh_, .path = path, .session = session, .counter = std::random_device()()};
 }
 
 std::vector<wire::Channel> PeerChannels::to(const wire::RosterRelay& peer) const {
@@ -32,9 +24,8 @@ std::vector<wire::Channel> PeerChannels::to(const wire::RosterRelay& peer) const
   if (peer.id == config_.id) return channels;
   for (const wire::SecretKey& key : config_.keys) {
     const wire::Session session = slowpath::session_to(peer, key);
-    for (const wire::Endpoint& address : peer.mesh_addresses) {
-      if (const auto each = channel(address, session)) channels.push_back(*each);
-    }
+    for (const wire::Path& path : wire::mesh_paths(config_.mesh_sources, peer.mesh_addresses))
+      channels.push_back(channel(path, session));
   }
   return channels;
 }
@@ -43,13 +34,14 @@ std::optional<wire::Channel> PeerChannels::back(const Received& question) const 
   const wire::RosterRelay* asker = config_.roster->find(question.peer);
   if (asker == nullptr) return std::nullopt;
   const std::vector<wire::Endpoint>& addresses = asker->mesh_addresses;
-  auto address = std::ranges::find(addresses, question.from);
+  auto address = std::ranges::find(addresses, question.path.remote);
   if (address == addresses.end()) {
-    address = std::ranges::find(addresses, wire::is_ipv4(question.from), wire::is_ipv4);
+    address = std::ranges::find(addresses, wire::is_ipv4(question.path.remote), wire::is_ipv4);
   }
   const auto session =
       slowpath::answering_session(*asker, config_.keys, question.sealed.envelope.id);
-  return address != addresses.end() && session ? channel(*address, *session) : std::nullopt;
+  if (address == addresses.end() || !session) return std::nullopt;
+  return channel({*address, question.path.local, question.path.source}, *session);
 }
 
 }  // namespace tessera::daemon

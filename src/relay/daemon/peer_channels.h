@@ -12,7 +12,7 @@ class PeerChannels {
   struct Received {
     wire::Sealed sealed;
     wire::RelayId peer = 0;
-    wire::Endpoint from;
+    wire::Path path;
   };
 
   // Everything must outlive it. `config` may be replaced by a reload.
@@ -22,14 +22,13 @@ class PeerChannels {
 
   // Nothing unless a peer has sealed it.
   std::optional<Received> open(const wire::Path& path, ByteView datagram, Instant now) const;
-  // One for each of its addresses and each key that this relay holds, of which it may accept any.
+  // One for each path to it and each key that this relay holds, of which it may accept any.
   std::vector<wire::Channel> to(const wire::RosterRelay& peer) const;
   // Only ever to a roster address, so that a replayed question cannot aim data at a stranger.
   std::optional<wire::Channel> back(const Received& question) const;
 
  private:
-  std::optional<wire::Channel> channel(const wire::Endpoint& address,
-                                       const wire::Session& session) const;
+  wire::Channel channel(const wire::Path& path, const wire::Session& session) const;
 
   const settings::RelayConfig& config_;
   const fastpath::Keyring& keyring_;

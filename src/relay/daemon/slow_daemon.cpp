@@ -118,7 +118,7 @@ class SlowDaemon {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
       if (TwinSearch::takes(datagram)) return twins_.receive(path, datagram, arrived);
       editions_.overhear(path, datagram, arrived);
-      if (Snapshots::takes(datagram)) {
+      if (snapshots_.takes(datagram)) {
         snapshots_.receive(path, datagram, arrived);
       } else if (logic_) {
         logic_->receive_from_peer(path, datagram, arrived);
@@ -157,7 +157,7 @@ class SlowDaemon {
     settings::RelayConfig config = settings::read_shared_config(resources_.config_file());
     std::vector<wire::Endpoint> bound;
     for (const int socket : resources_.mesh_sockets()) bound.push_back(net::local_address(socket));
-    config.mesh_sources = settings::mesh_sources(config, std::move(bound));
+    config.mesh_sources = settings::mesh_sources(config, bound);
     return config;
   }
 

@@ -18,6 +18,7 @@ constexpr size_t kMaxReadsWaiting = 64;
 constexpr Duration kBusyPort = 20ms;
 // After a failed fetch a stranded relay waits this long, and four times as long as that took.
 constexpr Duration kLeastRest = 3s;
+constexpr Duration kAnswerTurn = 100ms;
 
 // Its coins are stored three times: as the snapshot, as the base and in the database.
 constexpr uint64_t kCopiesOfCoins = 3;
@@ -27,6 +28,7 @@ constexpr uint64_t kCopiesOfCoins = 3;
 Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
+      past_(std::random_device()()),
       refilling_(slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.below_best(0))),
       starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ &&
                 setup.chain.below_best(0).height == 0),
@@ -39,10 +41,11 @@ const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
   return usable ? &*named : nullptr;
 }
 
-bool Snapshots::takes(ByteView mesh_datagram) {
+bool Snapshots::takes(ByteView mesh_datagram) const {
   const std::optional<wire::Type> type = wire::type_of(mesh_datagram);
   return type == snapshot::Ask::kType || type == snapshot::Piece::kType ||
-         type == snapshot::AskHistory::kType || type == snapshot::History::kType;
+         type == snapshot::AskHistory::kType || type == snapshot::History::kType ||
+         (starting_ && type == wire::Testimony::kType);
 }
 
 std::vector<SnapshotFetch::Source> Snapshots::sources() const {
@@ -67,6 +70,11 @@ void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) 
       },
       [&](const snapshot::AskHistory& ask) {
         if (auto back = setup_.peers.back(*received)) back->send(history_for(ask));
+      },
+      [&](const wire::Testimony& testimony) {
+        if (fetch_ || !past_.receive(received->peer, testimony, now)) return;
+        starting_ = false;
+        refilling_ = true;
       },
       [&](const snapshot::History& history) { on_history(received->peer, history); });
 }
@@ -199,6 +207,12 @@ Instant Snapshots::advance(Instant now) {
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
     if (wanted == nullptr) return kNever;
+    if (starting_ && !past_.has_ended(setup_.config.roster->relays.size() - 1, now)) {
+      if (const std::optional<wire::Inquiry> inquiry = past_.question(now)) {
+        for (SnapshotFetch::Source& source : sources()) source.channel.send(*inquiry);
+      }
+      return now + kAnswerTurn;
+    }
     std::error_code error;
     const uint64_t room = std::filesystem::space(setup_.config.data_dir, error).available;
     if (error) return now + kLeastRest;
@@ -213,6 +227,8 @@ Instant Snapshots::advance(Instant now) {
 }
 
 std::string Snapshots::progress() const {
+  if (starting_ && !fetch_)
+    return "it is asking its peers whether to start from the roster's coin snapshot";
   std::string fetching = fetch_ ? fetch_->progress() : "";
   const auto stranded = history_.stranded();
   if (!stranded) return fetching;

@@ -5,10 +5,11 @@
 // again.
 //
 // A relay that prunes does the same, but waits for peers that it does not hear only while it
-// refills an empty disk, or if it would give up blocks that it is to retain. If it is new, it asks
-// for the snapshot before its slow path starts. If some answer and none has the right bytes, it
-// replays the chain instead. While none answers it keeps asking. One that has lost its blocks is
-// owed them back, so it cuts its replay short only by a snapshot below all that it is to retain.
+// refills an empty disk, or if it would give up blocks that it is to retain. If it is new, by its
+// own disks and by its peers' word, it asks for the snapshot before its slow path starts. If some
+// answer and none has the right bytes, it replays the chain instead. While none answers it keeps
+// asking. One that has lost its blocks is owed them back, so it cuts its replay short only by a
+// snapshot below all that it is to retain.
 #pragma once
 
 #include <set>
@@ -18,6 +19,7 @@
 #include "daemon/snapshot_fetch.h"
 #include "snapshot/history_check.h"
 #include "snapshot/lasting_damage.h"
+#include "snapshot/past_check.h"
 
 namespace tessera::daemon {
 
@@ -35,7 +37,7 @@ class Snapshots {
   };
   explicit Snapshots(const Setup& setup);
 
-  static bool takes(ByteView mesh_datagram);
+  bool takes(ByteView mesh_datagram) const;
   void receive(const wire::Path& path, ByteView datagram, Instant now);
   // Of the running slow path, a few times a second.
   void observe(const slowpath::Report& report, Instant now);
@@ -70,6 +72,7 @@ class Snapshots {
   Setup setup_;
   size_t reads_waiting_ = 0;
   snapshot::HistoryCheck history_;
+  snapshot::PastCheck past_;
   snapshot::LastingDamage damage_;
   std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;

@@ -50,15 +50,13 @@ wire::Session own_session(const settings::RelayConfig& config) {
 
 // With no outbox yet.
 std::vector<wire::Channel> ways_to_twins(const settings::RelayConfig& config,
-                                         const std::vector<wire::Endpoint>& own) {
+                                         std::span<const wire::MeshSource> own) {
   const wire::RosterRelay& self = *config.roster->find(config.id);
   std::vector<wire::Channel> ways;
   if (config.awaits_key()) return ways;
-  for (const wire::Endpoint& address : self.mesh_addresses) {
-    const auto local = std::ranges::find(own, is_ipv4(address), wire::is_ipv4);
-    if (local == own.end() || std::ranges::count(own, address) > 0) continue;
-    ways.push_back({.path = {address, static_cast<uint16_t>(local - own.begin()), host_of(*local)},
-                    .session = own_session(config)});
+  for (const wire::Path& path : wire::mesh_paths(own, self.mesh_addresses)) {
+    if (std::ranges::count(own, path.remote, &wire::MeshSource::address) == 0)
+      ways.push_back({.path = path, .session = own_session(config)});
   }
   return ways;
 }
@@ -142,16 +140,17 @@ void TwinSearch::advance(Instant now) {
   }
   maybe_own_ = config_.roster->find(config_.id)->mesh_addresses;
   std::erase_if(maybe_own_, [&](const wire::Endpoint& address) {
-    return std::ranges::count(config_.mesh_sources, is_ipv4(address), wire::is_ipv4) == 0;
+    return wire::mesh_paths(config_.mesh_sources, {&address, 1}).empty();
   });
   if (now < ask_peers_at_) return;
   ask_peers_at_ = now + std::min((now - started_) / 4, kLongestPause);
   send_by_peers(AskTwin{nonce_, home_});
 }
 
-void refuse_twin(const settings::RelayConfig& config, std::vector<wire::Endpoint> mesh_ports) {
+void refuse_twin(const settings::RelayConfig& config,
+                 const std::vector<wire::Endpoint>& mesh_ports) {
   std::vector<wire::Channel> ways =
-      ways_to_twins(config, settings::mesh_sources(config, std::move(mesh_ports)));
+      ways_to_twins(config, settings::mesh_sources(config, mesh_ports));
   if (ways.empty()) return;
   const AskTwin ask{new_nonce(), home_of(config)};
   const std::array sockets{net::open_udp(false), net::open_udp(true)};

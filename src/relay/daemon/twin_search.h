@@ -41,6 +41,7 @@ class TwinSearch {
 };
 
 // The same once, for a relay that need not run. It waits half a second if it has anywhere to ask.
-void refuse_twin(const settings::RelayConfig& config, std::vector<wire::Endpoint> mesh_ports);
+void refuse_twin(const settings::RelayConfig& config,
+                 const std::vector<wire::Endpoint>& mesh_ports);
 
 }  // namespace tessera::daemon

@@ -105,15 +105,20 @@ Ports choose_ports(const FrontConfig& config) {
   return ports;
 }
 
-Addresses mesh_sources(const RelayConfig& config, Addresses bound) {
-  for (Endpoint& address : bound) {
-    for (const Endpoint& listed : config.roster->find(config.id)->mesh_addresses) {
-      if (is_wildcard(address) && overlap(address, listed) && net::is_own_address(listed)) {
-        address = listed;
-      }
-    }
+std::vector<wire::MeshSource> mesh_sources(const RelayConfig& config, const Addresses& bound) {
+  std::vector<wire::MeshSource> sources;
+  for (uint16_t socket = 0; const Endpoint& address : bound) {
+    Addresses listed = config.roster->find(config.id)->mesh_addresses;
+    std::erase_if(listed, [&](const Endpoint& each) {
+      return !is_wildcard(address) || !overlap(address, each);
+    });
+    // One that the server lacks is translated or comes later. The kernel's choice stands for it.
+    if (std::erase_if(listed, std::not_fn(net::is_own_address)) > 0 || listed.empty())
+      listed.push_back(address);
+    for (const Endpoint& source : listed) sources.push_back({source, socket});
+    ++socket;
   }
-  return bound;
+  return sources;
 }
 
 }  // namespace tessera::settings

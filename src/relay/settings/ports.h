@@ -30,8 +30,8 @@ Ports choose_ports(const FrontConfig& config);
 // They lie in far networks, as clients do. The mesh's may be on a private link.
 std::vector<wire::Endpoint> public_addresses_of_peers(const RelayConfig& config);
 
-// For each bound mesh address, the one to send from. A peer's firewall may admit only the roster's.
-std::vector<wire::Endpoint> mesh_sources(const RelayConfig& config,
-                                         std::vector<wire::Endpoint> bound);
+// For each bound mesh address, those to send from. A peer's firewall may admit only the roster's.
+std::vector<wire::MeshSource> mesh_sources(const RelayConfig& config,
+                                           const std::vector<wire::Endpoint>& bound);
 
 }  // namespace tessera::settings

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "settings/machine_config.h"
+#include "wire/mesh_paths.h"
 #include "wire/roster.h"
 
 namespace tessera::settings {
@@ -47,7 +48,7 @@ struct RelayConfig : MachineConfig {
 
   // As `listen`, the roster's addresses unless the file names others.
   std::vector<wire::Endpoint> mesh_listen;
-  std::vector<wire::Endpoint> mesh_sources;  // Only in a running slow path: one for each socket.
+  std::vector<wire::MeshSource> mesh_sources;  // Only in a running slow path.
   FeedSettings feed;
 
   unsigned validation_threads = 1;  // At least 1. The default is the machine's cores.

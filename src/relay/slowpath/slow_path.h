@@ -17,6 +17,7 @@
 #include "transfer/serve/port.h"
 #include "wire/about.h"
 #include "wire/channel.h"
+#include "wire/mesh_paths.h"
 
 namespace tessera::overview {
 class Overview;
@@ -100,7 +101,7 @@ struct Identity {
   // Every key that the relay holds. One is the roster's current key for it, and signs.
   std::vector<wire::SecretKey> keys;
   // What each mesh socket sends from. Empty: one socket for each of its addresses on the roster.
-  std::vector<wire::Endpoint> mesh_sources;
+  std::vector<wire::MeshSource> mesh_sources;
   std::optional<wire::About> about;
 };
 

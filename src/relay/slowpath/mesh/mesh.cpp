@@ -35,8 +35,11 @@ Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& trac
 void Mesh::reload() {
   const wire::Roster& roster = context_.roster();
   const wire::SecretKey& key = context_.signing_key();
-  std::vector<wire::Endpoint> locals = context_.identity.mesh_sources;
-  if (locals.empty()) locals = roster.find(context_.identity.id)->mesh_addresses;
+  std::vector<wire::MeshSource> locals = context_.identity.mesh_sources;
+  if (locals.empty()) {
+    for (const wire::Endpoint& address : roster.find(context_.identity.id)->mesh_addresses)
+      locals.push_back({address, static_cast<uint16_t>(locals.size())});
+  }
   for (auto& [id, peer] : peers_) peer.source->usable &= roster.find(id) != nullptr;
   std::erase_if(peers_, [&](const auto& peer) { return roster.find(peer.first) == nullptr; });
   std::map<wire::RelayId, std::vector<transfer::SourcePtr>> sources;
@@ -45,15 +48,8 @@ void Mesh::reload() {
     Peer& peer = peers_[relay.id];
     peer.id = relay.id;
     peer.about_due = kLongAgo;
-    peer.paths.clear();
+    peer.paths = wire::mesh_paths(locals, relay.mesh_addresses);
     peer.race = {};
-    for (size_t local = 0; local < locals.size(); ++local) {
-      for (const wire::Endpoint& remote : relay.mesh_addresses) {
-        if (is_ipv4(remote) == is_ipv4(locals[local])) {
-          peer.paths.push_back({remote, static_cast<uint16_t>(local), host_of(locals[local])});
-        }
-      }
-    }
     if (!peer.source) {
       peer.source = std::make_shared<transfer::Source>(transfer::Source{
           .channel = {.outbox = &meter_, .counter = static_cast<uint32_t>(context_.random())},
@@ -94,15 +90,11 @@ void Mesh::beat(Peer& peer, Instant now) {
                             .held_us = static_cast<uint32_t>(held / 1us),
                             .edition = peer.edition,
                             .holdings = inventory_.holdings()};
-  // When the path in use falters, all are tried, and the echo tells which one works.
-  const wire::Path in_use = peer.channel().path;
-  for (size_t i = 0; i < peer.paths.size(); ++i) {
-    if (!peer.falters(now) && peer.paths[i] != in_use) continue;
-    heartbeat.stamp = stamps_.make(now, static_cast<uint8_t>(i));
-    peer.channel().path = peer.paths[i];
+  // The echo tells which path works.
+  peer.on_likely_paths(now, [&](size_t path) {
+    heartbeat.stamp = stamps_.make(now, static_cast<uint8_t>(path));
     peer.channel().send(heartbeat);
-  }
-  peer.channel().path = in_use;
+  });
   peer.beat_sent = now;
   if (peer.heard()) meter_.tally(peer.id, peer.channel(), peer.paths.size() > 1);
 }

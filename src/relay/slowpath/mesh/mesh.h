@@ -49,6 +49,16 @@ struct Peer {
   // Whether its echoes have stopped, though it may still count as heard.
   bool falters(Instant now) const;
   wire::Channel& channel() const { return source->channel; }
+  // Calls `send` with the channel on the path in use or, if that falters, on each in turn.
+  void on_likely_paths(Instant now, const auto& send) const {
+    const wire::Path in_use = channel().path;
+    for (size_t i = 0; i < paths.size(); ++i) {
+      if (!falters(now) && paths[i] != in_use) continue;
+      channel().path = paths[i];
+      send(i);
+    }
+    channel().path = in_use;
+  }
 };
 
 class Mesh {

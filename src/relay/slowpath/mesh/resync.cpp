@@ -66,7 +66,8 @@ void Resync::on_witness(ByteView signed_announcement, Instant now) {
 void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour, Instant now) {
   const wire::Testimony testimony{inquiry.nonce, done(), inventory_.tip().hash,
                                   inventory_.tip().work, peer.announcement};
-  if (!peer.paths.empty()) peer.channel().send(testimony);
+  // One that asks before its slow path runs sends no heartbeats, which would show a working path.
+  peer.on_likely_paths(now, [&](size_t /*path*/) { peer.channel().send(testimony); });
   if (by_detour) detours_.send(peer, testimony, now);
 }
 

@@ -1,0 +1,46 @@
+// Finds out from its peers whether a relay with empty disks is new, or has lost what it held.
+//
+// Each peer keeps the relay's highest announcement. One may have lost its own disk, so the others
+// get a moment after the first answer. It does no I/O and reads no clock.
+#pragma once
+
+#include <set>
+
+#include "base/time.h"
+#include "wire/messages.h"
+
+namespace tessera::snapshot {
+
+class PastCheck {
+ public:
+  explicit PastCheck(uint64_t nonce) : nonce_(nonce) {}
+
+  // What to send to every peer now, if anything.
+  std::optional<wire::Inquiry> question(Instant now) {
+    if (now < ask_at_) return std::nullopt;
+    ask_at_ = now + kAskPeriod;
+    return wire::Inquiry{nonce_};
+  }
+  // Returns whether it shows that the relay has held blocks.
+  bool receive(wire::RelayId peer, const wire::Testimony& testimony, Instant now) {
+    if (testimony.nonce != nonce_) return false;
+    answered_.insert(peer);
+    gives_up_at_ = std::min(gives_up_at_, now + kPatience);
+    const auto announcement = wire::peek<wire::Announcement>(testimony.announcement);
+    return announcement && announcement->holdings.height > 0;
+  }
+  bool has_ended(size_t peers, Instant now) const {
+    return answered_.size() >= peers || now >= gives_up_at_;
+  }
+
+ private:
+  static constexpr Duration kAskPeriod = 200ms;
+  static constexpr Duration kPatience = 2s;
+
+  uint64_t nonce_;
+  Instant ask_at_ = kLongAgo;
+  Instant gives_up_at_ = kNever;
+  std::set<wire::RelayId> answered_;
+};
+
+}  // namespace tessera::snapshot
