@@ -11,7 +11,7 @@ import sys
 import time
 
 from kit.fronts import Site
-from kit.harness import CONTROL, output, until, verdict
+from kit.harness import BIN, CONTROL, output, until, verdict
 from kit.meters import child
 
 site = Site(2)
@@ -19,6 +19,7 @@ site.use_private_link()
 if not CONTROL:
     site.on(0, "ip addr flush dev eth1")
 if "--restart" in sys.argv:
+    site.on(0, f"{BIN}/tessera-relay check --config {site.file(0)}")  # As the unit does.
     site.restart(0)
 else:
     os.kill(child(site.processes[0], "tessera-slow"), signal.SIGKILL)

@@ -24,9 +24,13 @@ void copy_access(const fs::path& from, int to) {
   Bytes acl(XATTR_SIZE_MAX);
   const ssize_t acl_bytes = getxattr(from.c_str(), kAcl, acl.data(), acl.size());
   if (acl_bytes < 0 && errno != ENODATA && errno != ENOTSUP) throw_errno(doing);
-  const bool group_matters = (old.st_mode >> 3 & S_IRWXO) != (old.st_mode & S_IRWXO);
-  const uid_t owner = geteuid() == 0 ? old.st_uid : geteuid();
-  if (fchown(to, owner, old.st_gid) != 0 && group_matters) throw_errno(doing);
+  // Root reads a file whoever owns it.
+  const uid_t owner = old.st_uid == 0 ? geteuid() : old.st_uid;
+  const bool kept = fchown(to, -1, old.st_gid) == 0 && fchown(to, owner, -1) == 0;
+  if (!kept && (old.st_mode & S_IROTH) == 0) {
+    throw InputError("{} was not changed: its owner or group would lose it. Do this as root",
+                     from.string());
+  }
   fremovexattr(to, kAcl);  // It may have its folder's.
   checked(fchmod(to, old.st_mode & ALLPERMS), doing);
   if (acl_bytes > 0) checked(fsetxattr(to, kAcl, acl.data(), acl_bytes, 0), doing);

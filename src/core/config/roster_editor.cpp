@@ -161,7 +161,10 @@ void RosterEditor::remove_signer(const wire::PublicKey& key) {
     throw InputError("{} lists no signer {}", file_.string(), to_text(key));
   }
   if (roster_.signers.keys.empty()) throw InputError("that is the last signer; add another first");
-  roster_.signers.quorum = std::min<size_t>(roster_.signers.quorum, roster_.signers.keys.size());
+  auto& [keys, quorum] = roster_.signers;
+  // The next add_signer() must know to raise it again. Otherwise the result is refused.
+  if (quorum > keys.size() && (keys.size() == 1 || quorum <= signers_in_office(roster_).quorum))
+    --quorum;
   save_signing();
 }
 

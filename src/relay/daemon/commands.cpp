@@ -13,6 +13,7 @@
 #include "daemon/status.h"
 #include "daemon/twin_search.h"
 #include "monitor/logging.h"
+#include "net/interfaces.h"
 #include "overview/views/document.h"
 #include "supervisor/supervisor.h"
 
@@ -135,7 +136,13 @@ int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
   const MayHold held = addresses_held(config.control_socket);
   auto [ports, prefixes, remarks] = check_host(config, held);
-  check_feed_port(config, held);
+  // The unit checks before each start, which must not wait for the feeds' link.
+  if (!config.feed.listen || net::is_own_address(*config.feed.listen)) {
+    check_feed_port(config, held);
+  } else {
+    remarks.push_back(fmt::format("{} is not an address of this host now, so no front can connect",
+                                  to_string(*config.feed.listen)));
+  }
   if (!answers_at_own_socket(config)) refuse_claimed_data(config);
   if (const auto remark = check_stored_data(config)) remarks.push_back(*remark);
   refuse_twin(config, ports.mesh);

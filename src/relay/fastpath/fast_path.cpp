@@ -124,7 +124,6 @@ class FastPath::Impl {
     if (delivery.voucher && type == Type::hello) return Verdict::misdirected;
     if ((type == Type::hello || type == Type::poll) && visit.now >= state_.answers_until.load())
       return Verdict::misdirected;
-    if (type == Type::hello && state_.sends_away) return Verdict::misdirected;
     if (type == Type::hello) return on_hello(wire::unsealed_payload(datagram), visit);
     if (type != Type::poll && type != Type::request) return Verdict::misdirected;
 

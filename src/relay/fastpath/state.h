@@ -120,7 +120,7 @@ struct State {
   std::atomic<bool> drains{false};
   // From then on hellos and polls get no answer: see front/standing.h.
   std::atomic<Instant> answers_until{kNever};
-  // Hellos get none, and polls only from clients that have nowhere else to go.
+  // Polls are answered only for clients that have nowhere else to go.
   std::atomic<bool> sends_away{false};
   // The cache has all that any other front had then.
   std::atomic<Instant> up_to_date_at{kNever};

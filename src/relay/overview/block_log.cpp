@@ -3,6 +3,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "wire/statements.h"
+
 namespace tessera::overview {
 namespace {
 
@@ -249,7 +251,10 @@ std::map<std::string, uint32_t> BlockLog::shares(const wire::Roster& roster,
   for (const Block& block : history_.blocks) {
     if (block.began > until) continue;
     if (!block.pool.empty()) ++blocks[block.pool];
-    ++seen;
+    // What comes in bulk before any pool's block is the chain's past, given to a new network.
+    const double mined = to_seconds(block.began - history_.blocks.front().began) /
+                         std::max<double>(roster.chain.block_interval_s, 1);
+    if (!blocks.empty() || seen < wire::kForkWindow + mined) ++seen;
   }
   double all_percent = 0;
   for (const auto& [pool, percent] : stated) all_percent += percent;

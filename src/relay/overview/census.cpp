@@ -153,8 +153,10 @@ void Census::adopt(const Client& client, const Site* site) {
   const bool same_absence = own.direct < client.direct + kOverdue;
   const bool never_direct = own.direct == own.first && own.route != Route::relay;
   const bool was_back = client.direct >= own.direct + kOverdue;
-  if (was_back || (own.incident == 0 && (same_absence || never_direct)))
+  if (was_back || (own.incident == 0 && (same_absence || never_direct))) {
     own.incident = client.incident;
+    if (own.is_pool && site != nullptr) site_of(own).mining_ppm = site->mining_ppm;
+  }
   if (never_direct || client.direct > own.direct) {
     own.direct = client.direct;
     own.witnesses = client.witnesses;
@@ -181,15 +183,22 @@ std::vector<Census::Succession> Census::find_heirs(Instant now) {
     newcomers.try_emplace(estate_of(client));
   }
   if (silent.empty()) return {};
+  const auto is_new = [&](const Client& client) {
+    return !client.is_heir && now < client.first + kNewcomer;
+  };
   for (Client& client : clients()) {
-    if (client.is_heir || client.has_left || now >= client.first + kNewcomer) continue;
+    if (client.has_left || !(client.is_pool || is_new(client))) continue;
     if (const auto estate = newcomers.find(estate_of(client)); estate != newcomers.end())
       estate->second.push_back(&client);
   }
   std::vector<Succession> replaced;
   for (const Client* gone : silent) {
     const auto succeeds = [&](const Client* heir) {
-      if (heir->is_heir || heir->first <= gone->heard ||
+      if (gone->is_pool && heir->is_pool && heir->network == gone->network &&
+          heir->route == Route::relay && heir->direct >= gone->heard + kOverdue &&
+          site_of(*heir).name == site_of(*gone).name)
+        return true;
+      if (!is_new(*heir) || heir->first <= gone->heard ||
           heir->heard < gone->heard + wire::kReportPeriod)
         return false;
       // It ran beside the other. An uptime that has leapt says nothing.

@@ -4,7 +4,8 @@
 //    only relays ever see its tag.
 // 2. A newcomer is the *heir* of a client that fell silent in the same network, or under the same
 //    pool's key and site, and replaces it once it has outlived it.
-//    So a restart is no loss, and ends none.
+//    So a restart is no loss, and ends none. A pool's standby in that network and site is an heir
+//    too.
 // 3. A network counts for kMostPerNetwork nodes, and an AS for a quarter of the table. Nobody is
 //    pushed out to make room, so a crowd cannot make the relays forget others.
 //

@@ -75,7 +75,7 @@ void Incidents::release(const Incident& incident, Clients& members, Instant now)
   const Grounds grounds(census_, members, incident.worst.clients() / 5, now);
   std::erase_if(members, [&](Client* client) {
     if (client->has_left || route_of(*client, now) != Route::none) return false;
-    if (grounds.cover(*client) && (client->is_pool || now < client->heard + kGone)) return false;
+    if (grounds.cover(*client) && now < client->heard + kGone) return false;
     client->incident = 0;
     client->local.released = now;
     return true;
@@ -88,6 +88,7 @@ std::vector<Incident> Incidents::review(Instant now) {
   std::vector<uint64_t> gone;
   for (Client& client : census_.clients()) {
     if (client.has_left && now >= client.heard + kRestart) client.incident = 0;
+    if (witnesses_.watch(client)) client.local.vouched = now;
     if (now < client.direct + kOverdue) continue;
     // It may be only the last to come back.
     if (client.is_released()) {

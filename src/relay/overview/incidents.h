@@ -6,7 +6,7 @@
 // 2. Whoever is lost within a minute of its beginning joins it. Later losses are another incident,
 //    so one that lasts hides no new one.
 // 3. A client leaves it when it is heard directly, or when those that remain give no grounds for
-//    it. Those that went away meanwhile so do not keep it open. After a day of silence a node is
+//    it. Those that went away meanwhile so do not keep it open. After a day of silence it is
 //    taken to have gone. A client that stops keeps its place for a minute, for its heir.
 // 4. It ends with its last client.
 //

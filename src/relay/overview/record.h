@@ -58,7 +58,7 @@ struct Client {
   uint32_t blocks = 0;      // Bit I: it has reported the one I below that.
   // This is left out of a record's bytes.
   struct Local {
-    Instant vouched = kLongAgo;   // A peer had watched it until then.
+    Instant vouched = kLongAgo;   // It was watched until then, here or by a peer.
     Instant started = kNever;     // by its first report
     Instant released = kLongAgo;  // from an incident, while it was silent
   } local;

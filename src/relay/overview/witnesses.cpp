@@ -21,8 +21,9 @@ bool Witnesses::on_news(wire::RelayId from, const News& news, Instant now) {
   Relay& relay = found->second;
   const bool same_run = news.run == relay.run;
   if (same_run && news.serial <= relay.serial) return false;
+  review(now);
   relay.lost = relay.lost * kFading + (news.serial - relay.serial - 1);
-  if (!same_run || now > relay.heard + kBreak || relay.lost > kMostLost) {
+  if (!same_run || relay.lost > kMostLost) {
     relay.watching_since = kNever;
     relay.lost = 0;
   }
@@ -32,6 +33,7 @@ bool Witnesses::on_news(wire::RelayId from, const News& news, Instant now) {
   relay.heard = now;
   relay.run = news.run;
   relay.serial = news.serial;
+  review(now);
   return true;
 }
 

@@ -1,8 +1,8 @@
-// Whether a client's silence means anything. It does only if a relay that the client reports to has
-// served, and been heard here, ever since: in any break the client may have said that it leaves.
-// And this relay must have heard most of the roster, or the client may just have moved to the
-// others. So a relay that stops, or is cut off, or is of a release that sends no news, makes nobody
-// seem lost.
+// Whether a client's silence means anything. It does only if the relays that the client reports to
+// have served by turns, and been heard, ever since: in any break the client may have said that it
+// leaves. And this relay must have heard most of the roster, or the client may just have moved to
+// the others. So a relay that stops, or is cut off, or is of a release that sends no news, makes
+// nobody seem lost.
 //
 // A relay's *watch* is the time for which it has advertised and its news have come without a break.
 #pragma once

@@ -177,6 +177,7 @@ TEST(SignedRoster, MoreAddressesThanARelayCanBindAreNeitherWrittenNorSigned) {
 }
 
 TEST(SignedRoster, ReplacingASignerLowersNoQuorum) {
+  const Scratch other;
   const Scratch scratch;
   for (uint8_t signers = 3; signers <= 6; ++signers) {
     for (uint32_t choice = 0; choice < 2U * signers; ++choice) {
@@ -185,6 +186,14 @@ TEST(SignedRoster, ReplacingASignerLowersNoQuorum) {
       RosterEditor editor(scratch.write("r.toml", to_text(sample())));
       for (uint8_t i = 1; i <= signers; ++i) editor.add_signer(signer(i).public_key());
       editor.set_quorum(quorum);
+      if (quorum == signers) {
+        EXPECT_THAT(
+            [&] {
+              RosterEditor(other.write("r.toml", to_text(editor.roster())))
+                  .remove_signer(signer(1).public_key());
+            },
+            Refuses("more than the number of signers"));
+      }
       for (uint32_t i = 1; i <= quorum; ++i) editor.sign(signer(i));
       if (adds_first) editor.add_signer(signer(9).public_key());
       editor.remove_signer(signer(1).public_key());

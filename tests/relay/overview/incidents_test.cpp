@@ -165,6 +165,37 @@ TEST_F(Incidence, ARelayThatRestartsAsAHijackBeginsTakesItsPeersWord) {
   EXPECT_EQ(incidents(1)[0]["nodes"], 400);
 }
 
+TEST_F(Incidence, ARollingRestartHidesNoHijack) {
+  set_route(0, 400, std::nullopt);
+  for (wire::RelayId id = 0; id < kRelays; ++id) {
+    start(id);
+    run(2s);
+    relays.at(id)->merge(record((id + 1) % kRelays, Overview::Part::all));
+    run(1s);
+  }
+  run(10s);
+  for (wire::RelayId id = 0; id < kRelays; ++id) EXPECT_EQ(incidents(id).at(0)["nodes"], 400);
+}
+
+TEST_F(Incidence, APoolWhoseStandbyGoesOnIsNoVictim) {
+  Member& old = add(network(52), "south");
+  add(network(52), "south");
+  run(2min);
+  old.route.reset();
+  run(1min);
+  EXPECT_THAT(incidents(), IsEmpty());
+}
+
+TEST_F(Incidence, TheChainsPastHidesNoLargePool) {
+  relays[0]->set_pool_percent({{"south", 40}});
+  Member& south = add(network(52), "south");
+  for (int i = 0; i < 3000; ++i) mine("");
+  run(10s);
+  south.route.reset();
+  run(30s);
+  EXPECT_NEAR(incidents().at(0)["mining_percent"], 40, 2);
+}
+
 TEST_F(Incidence, ARestartOfItsVictimDoesNotEndItButAStopDoes) {
   Member& pool = add(network(52), "south");
   run(10s);
