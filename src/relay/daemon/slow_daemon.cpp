@@ -62,7 +62,9 @@ store::Options chain_options(const settings::RelayConfig& config) {
   options.on_rebuild = [](std::string_view why) { spdlog::warn("{}; it is built again", why); };
   if (config.validator) {
     options.validator = std::make_shared<validator::RpcValidator>(
-        *config.validator, config.roster->chain.witness_time);
+        *config.validator, config.roster->chain.witness_time,
+        validator::RpcValidator::kDefaultTimeout,
+        config.copy_of("validated", config.roster->chain));
   }
   return options;
 }

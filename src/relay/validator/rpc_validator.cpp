@@ -58,17 +58,21 @@ std::string status_as_tip(const rpc::JsonRpc& node, const std::string& hash) try
 }  // namespace
 
 RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, uint32_t witness_time,
-                           Duration timeout)
-    : node_(settings.url, settings.credentials_file, timeout), witness_time_(witness_time) {}
+                           Duration timeout, std::filesystem::path log)
+    : node_(settings.url, settings.credentials_file, timeout),
+      witness_time_(witness_time),
+      validated_(std::move(log)) {}
 
 Verdict RpcValidator::verdict(const ledger::Block& block) try {
   const auto side = on_side_branches_.find(block.hash());
-  Place place = side != on_side_branches_.end() ? place_of(block.hash()) : Place::unknown;
+  ledger::Height active_at = 0;
+  Place place =
+      side != on_side_branches_.end() ? place_of(block.hash(), &active_at) : Place::unknown;
   if (place == Place::side_branch && side->second.validated) place = Place::validated;
   std::string words = "duplicate";
   if (place == Place::unknown) {
     words = submit(block);
-    place = place_of(block.hash());
+    place = place_of(block.hash(), &active_at);
     if (place == Place::side_branch) place = try_as_tip(block);
   }
   for (auto below = on_side_branches_.find(block.header().parent);
@@ -77,6 +81,9 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
     below->second.validated = true;
   }
   Verdict verdict = judge(block, words, place);
+  if (verdict.kind == Kind::valid && active_at > 0) validated_.add(block, active_at);
+  if (verdict.kind == Kind::inconclusive && place == Place::side_branch && validated_.has(block))
+    verdict = {Kind::valid};
   on_side_branches_.erase(block.hash());
   if (verdict.kind == Kind::inconclusive && place == Place::side_branch) {
     if (on_side_branches_.size() == kMaxRemembered) on_side_branches_.clear();
@@ -97,7 +104,8 @@ std::string RpcValidator::submit(const ledger::Block& block) const {
   throw rpc::NoAnswer("the validating node fails submitblock: " + printable(answer.error->message));
 }
 
-RpcValidator::Place RpcValidator::place_of(const ledger::Hash& block) const {
+RpcValidator::Place RpcValidator::place_of(const ledger::Hash& block,
+                                           ledger::Height* active_at) const {
   const std::string hash = block.hex();
   rpc::Answer answer = node_.call("getblockheader", json::array({hash}));
   bool reports_validation = false;
@@ -106,8 +114,10 @@ RpcValidator::Place RpcValidator::place_of(const ledger::Hash& block) const {
     if (!header) return Place::unknown;
     // Not by "confirmations": bcoin counts them for side blocks too.
     const auto height = header->at("height").get<ledger::Height>();
-    if (look_up(node_, "getblockhash", json::array({height})) == json(hash))
+    if (look_up(node_, "getblockhash", json::array({height})) == json(hash)) {
+      if (active_at != nullptr) *active_at = height;
       return Place::validated;
+    }
     // Only Core answers so. btcd calls any side block that it has stored a "valid-fork".
     reports_validation = header->value("confirmations", 0) == -1;
   }

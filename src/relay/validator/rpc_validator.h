@@ -3,7 +3,8 @@
 //
 // Valid: the node shows the block on its active chain, or as the end of a "valid-fork" in Bitcoin
 // Core's sense. What it says to `submitblock` never proves that: on a side branch one node answers
-// "inconclusive" and another null, with no signature checked.
+// "inconclusive" and another null, with no signature checked. A side block is also valid if
+// ValidatedLog says that the node once showed these very bytes so.
 //
 // The loser of a race: Bitcoin Core validates it when told to prefer it (`preciousblock`), and is
 // then told to prefer its tip again. Other nodes have no such call, and none judges a branch with
@@ -24,6 +25,7 @@
 #include "settings/relay_config.h"
 #include "store/validator.h"
 #include "validator/node_words.h"
+#include "validator/validated_log.h"
 
 namespace tessera::validator {
 
@@ -34,9 +36,9 @@ class RpcValidator : public store::Validator {
   static constexpr Duration kDefaultTimeout = 10s;
 
   // `witness_time` is the chain's. Throws InputError for a malformed URL. The node need not be
-  // running.
+  // running. `log` is the file of ValidatedLog.
   RpcValidator(const settings::ValidatorSettings& settings, uint32_t witness_time,
-               Duration timeout = kDefaultTimeout);
+               Duration timeout = kDefaultTimeout, std::filesystem::path log = {});
 
   // May also be called for the descendants of an inconclusive block, parents first: the node
   // validates a branch only once it has more work than its own.
@@ -52,7 +54,8 @@ class RpcValidator : public store::Validator {
 
   // Returns the node's words, which are empty for null.
   std::string submit(const ledger::Block& block) const;
-  Place place_of(const ledger::Hash& block) const;
+  // Sets `active_at` to its height, if it is on the active chain.
+  Place place_of(const ledger::Hash& block, ledger::Height* active_at = nullptr) const;
   Place try_as_tip(const ledger::Block& block);
   // Nothing unless the block is on the node's active chain.
   std::optional<bool> is_tip(const ledger::Hash& block) const;
@@ -65,6 +68,7 @@ class RpcValidator : public store::Validator {
 
   rpc::JsonRpc node_;
   uint32_t witness_time_;
+  ValidatedLog validated_;
   // The node has these, so they are not sent again.
   std::unordered_map<ledger::Hash, SideBlock> on_side_branches_;
 };
