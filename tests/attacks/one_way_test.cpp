@@ -171,18 +171,29 @@ TEST_F(OneWay, ANodeLeavesItsCarrierOnceAChainAnswers) {
   world.run_for(10s);
   ASSERT_EQ(node.client().route(), client::Route::one_way);
   unheard.lift();
-  EXPECT_FALSE(becomes(node, Status::stale, 25s));  // A silent neighbour is greeted every 21 s.
+  EXPECT_FALSE(becomes(node, Status::stale, 15s));
   EXPECT_EQ(node.client().route(), client::Route::neighbours);
-  size_t carried = 0;  // but for its reports, which its guide carries
-  const auto count =
-      apply({{only(node.host()), carrier(), Harm::none, [&](Packet& packet) {
-                const auto inner = wire::Carried::split(packet.bytes);
-                carried += inner && wire::type_of(inner->rest) != wire::Report::kType ? 1 : 0;
-                return true;
-              }}});
+  size_t carried = 0;
+  const auto count = apply({counting(only(node.host()), carrier(), wire::Type::carried, carried)});
+  // Its guide carries its reports, so the count is taken between two of those.
+  ASSERT_TRUE(world.run_until([&] { return carried > 0; }, wire::kReportPeriod));
+  carried = 0;
   publish(mine());
   world.run_for(5s);
   EXPECT_EQ(carried, 0U);
+}
+
+TEST_F(OneWay, ItDoesSoSoonAlsoIfItsSessionHasRunOut) {
+  world.run_for(5s);
+  const auto attack = apply({cut(stranded(), relays())});
+  for (const Duration phase : {0s, 7s, 14s}) {
+    auto unheard = apply({cut(carrier(), stranded())});
+    world.run_for(wire::kGreetingLife + phase);
+    ASSERT_EQ(node.client().route(), client::Route::one_way);
+    unheard.lift();
+    EXPECT_TRUE(
+        world.run_until([&] { return node.client().route() == client::Route::neighbours; }, 7s));
+  }
 }
 
 TEST_F(OneWay, ARelayThatIsNotHeardIsSoughtCalmly) {
@@ -344,6 +355,8 @@ class OneWayInMany : public Story, public testing::WithParamInterface<size_t> {
     std::erase_if(servers, std::not_fn(known));
   }
   void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_EQ(violation.promise, "P8") << violation;
     open_bug.empty() ? Story::TearDown() : known_bug(open_bug, [this] { Story::TearDown(); });
   }
   ClientHost& gateway() const { return *servers[GetParam()]; }
@@ -440,9 +453,9 @@ TEST_F(OneWayInMany, IsFoundBehindALinkThatAlsoWorksOnlyOutward) {
       apply({cut(victim, ~first), cut(~heard, victim), cut(world.client_hosts() & ~last, heard),
              cut(last, world.client_hosts())});
   world.run_for(wire::kSubscriptionLife);
-  pool.submit(mine());
-  world.run_for(6s);
-  open_bug = "deadline-52";
+  EXPECT_EQ(node.status(), Status::fresh);
+  EXPECT_TRUE(a_block_is_in_time());
+  open_bug = "deadline-53";
 }
 
 TEST_F(OneWayInMany, IsFoundBeforeTheClientGoesStale) {

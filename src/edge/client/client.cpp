@@ -538,7 +538,10 @@ Instant Client::Impl::advance_contacts(Instant now) {
                           : submitter_.stuck(now)      ? Trouble::stalled
                           : neighbours_.way_fails(now) ? Trouble::overdue
                                                        : Trouble::none;
-  for (Contact& contact : contacts_) contact.set_carriers(carriers_, trouble, now);
+  for (Contact& contact : contacts_) {
+    const std::vector<wire::Path> leads = neighbours_.next_hops().leads_to(contact, now);
+    contact.set_carriers(carriers_.empty() ? leads : carriers_, trouble, now);
+  }
   if (carriers_.empty() && neighbours_.one_way() && !neighbours_.is_islanded()) {
     for (Contact& contact : contacts_) contact.leave_carriers();
   }
@@ -759,6 +762,13 @@ std::vector<std::string> Client::set_roster(const wire::RosterPtr& roster, Insta
   change().set_roster(std::move(choice.roster), now);
   impl_->roster_watch_.restart();
   return std::move(choice.warnings);
+}
+
+const wire::RosterPtr& Client::roster() const { return impl_->options_.roster; }
+
+void Client::take_roster_of(const Client& other, Instant now) {
+  change().set_roster(other.roster(), now);
+  impl_->roster_watch_.restart();
 }
 
 void Client::add_neighbour(const wire::Endpoint& address, Instant now, bool by_ipv4) {

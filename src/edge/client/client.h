@@ -297,6 +297,10 @@ class Client {
   // follow from it. Returns warnings for the operator. Throws InputError, and changes nothing, if
   // the client could not start with it, or it has another chain.
   std::vector<std::string> set_roster(const wire::RosterPtr& roster, Instant now);
+  // The one in force.
+  const wire::RosterPtr& roster() const;
+  // The other was given the same file, and has since taken a later edition.
+  void take_roster_of(const Client& other, Instant now);
 
   // Uses this serving port too, if fewer than 16 are named. A stand-in (wire/by_stream.h) is not
   // counted, and takes the place of its tunnel's last. `by_ipv4` is the family of its connection.

@@ -82,6 +82,7 @@ class NeighbourSide final : neighbours::Host {
   bool way_fails(Instant now) const;
   // The neighbours that are to be tried as carriers. None while a relay or a chain serves.
   std::vector<wire::Path> carriers(Instant now) const;
+  const NextHops& next_hops() const { return next_hops_; }
   void save(Memory& memory) const;
 
  private:

@@ -33,6 +33,23 @@ wire::Ways NextHops::ways() const {
   return ways;
 }
 
+std::vector<wire::Path> NextHops::leads_to(const Contact& contact, Instant now) const {
+  std::vector<wire::Path> leads;
+  const auto asked = asked_.find(contact.id());
+  const auto is_direct = [&](const transfer::SourcePtr& each) {
+    return works(*each) && !contact.carrier_of(*each);
+  };
+  if (asked == asked_.end() || now >= asked->second + 2 * kWaysLife ||
+      std::ranges::any_of(contact.sources(), is_direct))
+    return leads;
+  for (const auto& member : neighbours_.neighbourhood().members()) {
+    if (works(*member->source) && member->ways.nearness(contact.id()) == kDirect) return {};
+    if (!works(*member->source) && !is_stand_in(member->address()))
+      leads.push_back(member->source->channel.path);
+  }
+  return leads;
+}
+
 Neighbour* NextHops::nearest_to(const wire::Way& way, const wire::Endpoint& sender) const {
   const uint32_t least = std::clamp<uint32_t>(way.carriers, 1, kDirect);
   const auto merit = [&](const Neighbour& each) {
@@ -53,6 +70,7 @@ std::optional<Hop> NextHops::toward(const wire::CarriedHead& head, const wire::E
                                     Instant now) {
   const auto contact = std::ranges::find(contacts_, head.way.relay, &Contact::id);
   if (contact == contacts_.end()) return std::nullopt;
+  asked_[contact->id()] = now;
   const auto cost = [&](const transfer::SourcePtr& source) {
     return std::tuple(is_ipv4(source->channel.path.remote) != is_ipv4(head.from), !source->usable,
                       source.get() != contact->best_source(now));

@@ -8,6 +8,8 @@
 // 4. If none knows a way, to the guide. With no guide it goes to the relay all the same, which may
 //    be reached though it is not heard.
 // 5. No answer comes back by a carrier, so it polls a hop that it uses and has not heard lately.
+// 6. A neighbour that it does not hear may yet have a way. So while it is asked to carry toward a
+//    relay that neither it nor another neighbour reaches, it tries those as its own carriers.
 //
 // A neighbour can lie, and draw what it then drops. The sender gets past it by a sidestep, or by
 // another first carrier.
@@ -28,6 +30,8 @@ class NextHops {
   std::optional<neighbours::Hop> toward(const wire::CarriedHead& head, const wire::Endpoint& sender,
                                         Instant now);
   wire::Ways ways() const;
+  // The neighbours that rule 6 tries for this relay. Mostly none.
+  std::vector<wire::Path> leads_to(const Contact& contact, Instant now) const;
 
  private:
   neighbours::Neighbour* nearest_to(const wire::Way& way, const wire::Endpoint& sender) const;
@@ -35,6 +39,7 @@ class NextHops {
   std::deque<Contact>& contacts_;
   neighbours::Neighbours& neighbours_;
   Instant& contacts_due_;
+  std::map<wire::RelayId, Instant> asked_;  // to carry toward each, when it last was
 };
 
 }  // namespace tessera::client

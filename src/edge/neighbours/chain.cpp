@@ -176,7 +176,7 @@ Neighbour* Chain::last_to_answer(Instant now) const {
 void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Instant now) {
   asked_[&neighbour] = now;
   if (neighbour.has_session(now)) neighbour.source->channel.send(wire::AskAttestation{root});
-  if (!overdue) return;
+  if (!overdue && (guide_ != nullptr || neighbour.has_session(now))) return;
   // A restart there, or a new port here, may have ended the session.
   neighbour.doubt_session();
   neighbourhood_.poll_within(neighbour, &neighbour == guide_ ? kRoundPeriod : kRegreeting);

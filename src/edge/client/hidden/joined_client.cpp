@@ -192,6 +192,7 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
     return next;
   };
   advance_members();
+  share_editions(now);
   hand_over(now);
   share_start();
   run_errands(now);
@@ -244,6 +245,14 @@ void JoinedClient::hand_over(Instant now) {
     member.exposed = true;
     listener_.on_exposed(member.address, step->block->hash());
     member.wake().submit(std::move(step->block), std::move(step->options), now);
+  }
+}
+
+void JoinedClient::share_editions(Instant now) {
+  const auto serial = [](const auto& member) { return member->client->roster()->serial(); };
+  const auto& newest = *std::ranges::max_element(members_, {}, serial);
+  for (const auto& member : members_) {
+    if (serial(member) < serial(newest)) member->wake().take_roster_of(*newest->client, now);
   }
 }
 

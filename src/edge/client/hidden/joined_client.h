@@ -10,6 +10,7 @@
 // - It starts a random time later, and runs only for its own datagrams and deadlines, so a datagram
 //   to one address hastens nothing at another.
 // - It fetches for the user only while nothing else works: see Errands.
+// A signed edition of the roster does pass to all, or one that is cut off would trust a stolen key.
 // Only the user hears them all: see JointChain. The status is the best of theirs. Handover says
 // when a block leaves from a hidden address.
 //
@@ -87,6 +88,7 @@ class JoinedClient {
   void review_route();
   void hand_over(Instant now);
   void share_start();
+  void share_editions(Instant now);
 
   Listener& listener_;
   size_t public_locals_;
