@@ -127,8 +127,9 @@ class Coordinator::Node : public RelayPort {
     // One that builds on a known block has nothing to wait for, least of all a withheld rival.
     if (!in_order || chain().find(block->header().parent) != nullptr)
       lane_ = ++coordinator_.last_id_;
+    const bool foreign = coordinator_.is_anothers(*block);
     coordinator_.submit_in(lane_, std::move(block), Way::node, name, done,
-                           {.branch = std::move(branch)});
+                           {.branch = std::move(branch), .foreign = foreign});
   }
 
   void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
@@ -141,6 +142,7 @@ class Coordinator::Node : public RelayPort {
         coordinator.drive(id, [&](Peer& each) { each.on_refilled(result); });
       });
     };
+    options.foreign = coordinator_.is_anothers(*block);
     // It may still be under way as news, for relays that have gone, and with too short a branch.
     coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_, true);
   }

@@ -5,6 +5,8 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include <boost/circular_buffer.hpp>
+
 #include "bridge/ahead_sender.h"
 #include "bridge/bridge.h"
 #include "bridge/call_router.h"
@@ -75,6 +77,8 @@ class Coordinator : private client::Listener {
   void submit_from_rpc(ledger::BlockPtr block);
   void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
+  bool is_anothers(const ledger::Block& from_node);
+  void note_mined_on(const ledger::Hash& parent);
   void on_loan_ended(const Handover::EndedLoan& loan);
   boost::asio::awaitable<void> record_loan(Handover::EndedLoan loan);
   std::vector<runner::Trouble> node_troubles() const;
@@ -127,7 +131,10 @@ class Coordinator : private client::Listener {
   Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
   Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
   RecentHashes claimed_;  // txids
-  RecentHashes seen_;     // wtxids that need not be taken from a template
+  // Pool software would submit its blocks on these by way of the bridge.
+  boost::circular_buffer<ledger::Hash> mined_on_{wire::kForkWindow};
+  std::pair<ledger::Hash, Instant> last_foreign_{{}, kLongAgo};
+  RecentHashes seen_;  // wtxids that need not be taken from a template
 
   prometheus::Registry registry_;
   prometheus::Histogram& node_delay_;

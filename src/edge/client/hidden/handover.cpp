@@ -274,8 +274,10 @@ bool Handover::is_for_the_pool(const Open& open, const Client& hidden) const {
     const auto is_its_parent = [&](const Open& each) {
       return !each.ended && each.block->hash() == own.block->header().parent;
     };
+    const ledger::Entry* parent = hidden.headers().find(own.block->header().parent);
     return !own.options.foreign && !own.ended &&
-           (!knows_parent(hidden, *own.block) || std::ranges::any_of(open_, is_its_parent));
+           (parent == nullptr || parent->work > hidden.relays_work() ||
+            std::ranges::any_of(open_, is_its_parent));
   };
   return !open.options.foreign || std::ranges::any_of(open_, awaits_a_parent);
 }
