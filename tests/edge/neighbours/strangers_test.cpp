@@ -238,6 +238,19 @@ class SpentBeforeARestart : public Budget {
                 .served_bytes = kBudget}) {}
 };
 
+TEST_F(SpentBeforeARestart, AClockThatStepsBackOverMidnightBeginsNoDay) {
+  for (const WallTime time : {kWall, kWall - 1s, kWall}) {
+    wall = time;
+    run_for(1ms);
+    EXPECT_EQ(node->serving(now)->sent_bytes_today, kBudget);
+  }
+}
+
+TEST_F(Serving, TheStoredTotalDoesNotGrowWithTheBudget) {
+  greet(asker);
+  EXPECT_THAT(node->memory().served_bytes, testing::AllOf(testing::Gt(0), testing::Le(1024)));
+}
+
 TEST_F(SpentBeforeARestart, NothingLeavesUntilMidnight) {
   hold_block();
   wire::DatagramBuffer buffer;
