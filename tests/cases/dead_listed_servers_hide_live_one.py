@@ -2,7 +2,7 @@
 """A new client with no UDP is owed the tip in 5 s if its roster lists a server that works.
 
 The roster lists eight servers, of which six are silent, as in a hijack or when volunteers have
-left. Eight clients start in turn, since each tries the list in an order of its own. With --control only
+left. Eight clients start in turn, since each tries the list in its own order. With --control only
 the two that work are listed. With --proxy the clients use a SOCKS5 proxy.
 """
 # Variant: --proxy

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """While a pool takes its work from the bridge, only its own block may expose its hidden address.
 
-The public address is hijacked. The node gets two blocks from another peer, and the relays lack them.
+The public address is hijacked. The node gets two blocks from another peer, which the relays lack.
 They must leave once the pool has built on them. --own has the node show the pool's own block first.
 """
 # Variant: --own

@@ -11,7 +11,7 @@ import time
 
 from kit.bridges import save
 from kit.chain import empty_chain
-from kit.harness import CONTROL, output, sh, state, until, verdict
+from kit.harness import CONTROL, sh, state, until, verdict
 from kit.neighbours import RELAYS, cut, relays, tip_of
 from kit.tcp import PORT, follower, volunteer
 

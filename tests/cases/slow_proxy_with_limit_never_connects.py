@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A client connects through a proxy that is slow, but works. This one takes 6 s to reach the server,
+"""A client connects through a proxy that is slow but works. This one takes 6 s to reach the server,
 and refuses a user's second connection meanwhile. With --control it allows any number.
 """
 import socket

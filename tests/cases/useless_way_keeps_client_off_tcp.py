@@ -11,7 +11,7 @@ import time
 
 from kit.bridges import save
 from kit.followers import padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, events, other_host, output, sh, state, until, verdict
+from kit.harness import CONTROL, events, other_host, sh, state, until, verdict
 from kit.neighbours import tip_of
 from kit.tcp import block_udp, follower, list_servers, route, volunteer
 
