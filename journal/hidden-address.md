@@ -72,4 +72,4 @@ and 1,557 addresses were taken where 1,635 had been. The two builds also differe
 ## A gap that a review found
 
 A block no longer leaves from a hidden address only to collect receipts. So a lying relay that alone got a pool's block can serve it back to the hidden
-address and withhold it from the mesh, and no unexposed address then sends it. This was found by reading, and is not mended.
+address and withhold it from the mesh, and no unexposed address then sends it. This was found by reading, and is [hidden-173](bugs/hidden-173-block-stays-at-one-relay.md).

@@ -78,7 +78,7 @@ The new one is `--neighbours --seed 910000062`, in which a block of a long branc
 
 ## Not solved
 
-- [deadline-52](bugs/deadline-52-two-outward-links-in-a-row.md) and [deadline-53](bugs/deadline-53-stale-while-carriers-learn.md).
+- [deadline-53](bugs/deadline-53-stale-while-carriers-learn.md).
 - Relays whose ids differ by 16 share their two bits.
 - For a hijack's first block, a one-way client was seen to wait up to 0.7 s between the sketch and its first request, probably for lanes whose parents it no longer hears.
 - One with an empty mempool still fetches the sketch first, which costs a round trip.

@@ -1,12 +1,19 @@
-# deadline-52: a way with two outward links in a row is not found
+# deadline-52: a way with two outward links in a row was not found
 
-**Open. Found by** a model that compared the checker's ways with [what carriers know](../next-hops.md). No run of a scenario has shown it.
+**Found by** a model that compared the checker's ways with [what carriers know](../next-hops.md).
 
-**How it shows.** A node hears one relay, and can send only to a server that has other relays. That server hears the same relay, and can send to a second server that reaches it, but does not hear that server.
-The node stays `stale`, and gets no block.
+**How it showed.** A node heard one relay, and could send only to a server that had other relays.
+That server heard the same relay, and could send to a second server that reached it, but did not
+hear that server. The node stayed `stale`, and got no block.
 
-**Cause.** A carrier knows only the ways of neighbours that it hears, and seeks a one-way path of its own only if it has no relay and no chain.
+**Cause.** A carrier knew only the ways of neighbours that it heard, and sought a one-way path of
+its own only if it had no relay and no chain.
 
-**Why it is open.** Servers would have to seek one-way paths to every relay that they are asked to carry to. With one relay dead, nearly all of them would search for as long as that lasts.
+**Fix.** While it is asked to carry toward a relay that neither it nor a neighbour reaches, it seeks
+one among the neighbours that it does not hear. With all of them heard, a dead relay costs nothing.
 
-**Test.** `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, expected to fail.
+**What is left.** The search takes up to 10 s from the hijack's start, which is
+[deadline-53](deadline-53-stale-while-carriers-learn.md). A first carrier that does not hear that
+relay cannot learn the way, and no test has that.
+
+**Test.** `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`.

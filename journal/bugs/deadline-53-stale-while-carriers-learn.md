@@ -9,4 +9,13 @@ until 0.8 s past the checker's bound. That happened with the server at 5 of 12 p
 
 **Why it is open.** The answer errs on the safe side. To know sooner, servers would poll every relay three times as often, or watch all neighbours in peace.
 
-**Test.** `OneWayInMany.IsFoundBeforeTheClientGoesStale`, expected to fail.
+Behind [two outward links](deadline-52-two-outward-links-in-a-row.md) it lasts up to 6.2 s past the bound, and no block comes meanwhile.
+
+| Tried | Places of 12 that were still late |
+|---|---|
+| The client tries each carrier again after 0.7 s | 5 |
+| A server polls a relay as soon as a neighbour says that it has lost it | 2. It was not kept, since it adds polls just when relays are overloaded. |
+
+Each server needs a second to miss a relay, and until the last has done so its old word draws the datagrams.
+
+**Tests.** `OneWayInMany.IsFoundBeforeTheClientGoesStale`, and P8 in `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, are expected to fail.

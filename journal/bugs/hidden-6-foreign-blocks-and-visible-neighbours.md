@@ -1,6 +1,6 @@
 # hidden-6: another's block exposes the hidden address, and a hijacker sees a pool's neighbours
 
-**Open.** Neither half can be mended without breaking another promise.
+**Open** for a pool that does not take its work from the bridge, and for the neighbours. Neither can be mended without breaking another promise.
 
 **Found by** the project's journal ([pools-under-attack.md](../pools-under-attack.md), [one-way-model.md](../one-way-model.md)).
 
@@ -16,7 +16,11 @@ the second requires it.
 |---|---|
 | Only blocks that came by `--rpc` may leave | It strands a block that pool software gave its fallback, the node, as while the bridge restarts. A lost block is worse than a known address. |
 | Only blocks that pay the pool | A pool may pay another address in each block, and the bridge knows none before the first. |
-| Another's block waits until the pool has built on it | The pool mines on its node's tip. While that is kept from the relays, the other miners build a rival, and the pool's work is likely lost. |
+
+**Fix, where it can be known.** Pool software that got a template from the bridge submits there. So a block on that template's parent that only the node
+shows is another's. It leaves from an unexposed address only once the pool has built on it. Test: `Cases.hidden_kept_from_foreign_block`.
+
+**Cost.** If a part of such a pool submits only to the node, its block waits in a hijack until the pool builds on it.
 
 A block that the relays have is another matter, and is mended (hidden-3).
 
