@@ -44,11 +44,19 @@ void refuse_spare_numbers(const Sheet& sheet, const std::vector<size_t>& spare,
       return row.cells[column].find_first_of("0123456789.") == 0;
     };
     if (std::ranges::none_of(sheet.rows(), is_number)) continue;
+    if (sheet.headings()[column].empty())
+      sheet.fail(
+          fmt::format("column {} holds numbers; give it a heading, or delete it", column + 1));
     throw InputError(
         "{}: if the column {:?} holds the weights, name it with --weight; to count each row once, "
         "delete it",
         path.string(), sheet.headings()[column]);
   }
+}
+
+bool names_a_sum(const std::string& name) {
+  return std::ranges::any_of(std::array{"total", "totals", "grand total", "subtotal", "sum"},
+                             [&](const char* word) { return boost::iequals(name, word); });
 }
 
 }  // namespace
@@ -69,7 +77,7 @@ Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& 
   Clients clients{.weighted_by = weights ? sheet.headings()[*weights] : "rows"};
   for (const Sheet::Row& row : sheet.rows()) {
     // A spreadsheet adds up the AS numbers too, which gives what looks like one.
-    if (columns.name && boost::iequals(row.cells[*columns.name], "total")) {
+    if (columns.name && names_a_sum(row.cells[*columns.name])) {
       sheet.fail(row, "this looks like the sum of the other rows; delete it");
     }
     const routing::Asn asn = sheet.asn(row);

@@ -192,6 +192,8 @@ std::vector<size_t> Sheet::name_unused_columns() const {
   std::vector<std::string> unused;
   for (size_t column = 0; column < headings().size(); ++column) {
     const std::string heading = headings()[column].substr(0, kShownBytes);
+    // Some programs number the rows in a first column that has no heading.
+    if (heading.empty() && column > 0) columns.push_back(column);
     if (heading.empty() || column == asn_column_ || found_.contains(column)) continue;
     for (const std::string& name : missed_) {
       if (looks_like(heading, name)) {

@@ -84,6 +84,15 @@ TEST_F(Plan, NamesTheLineItCannotRead) {
   expect_refusal(score_, "no row has both");
 }
 
+TEST_F(Plan, CountsNoGrandTotalAndOverlooksNoUnheadedWeights) {
+  folder_.write("clients.csv", "name,asn,nodes\nA,20,1\nB,21,1\nGrand Total,41,2\n");
+  expect_refusal(score_, "line 4: this looks like the sum");
+  folder_.write("clients.csv", "asn,\n20,9\n21,1\n");
+  expect_refusal(score_, "column 2 holds numbers");
+  folder_.write("clients.csv", ",asn\n0,20\n1,21\n");
+  EXPECT_EQ(json(score_)["direct_percent"], 50);
+}
+
 TEST_F(Plan, WeighsByTheChosenColumn) {
   folder_.write("clients.csv", "asn,nodes,Hash power (%)\n20,1,90%\n21,1,10%\n");
   EXPECT_EQ(json(score_)["direct_percent"], 50);
