@@ -7,9 +7,7 @@
 
 **Cause.** `Notifier` compared only work, in the order of arrival.
 
-**Fix.** A rival with equal work is news until one of the two is the tip. Whole blocks above the tip are kept, and each is published when it
-becomes the tip.
-
-**Cost.** `rawblock` comes with the tip, and so waits for whatever that waits for.
+**Fix.** A rival with equal work is news until one of the two is the tip. A block that does not build on the last one published is kept, and
+published if it becomes the tip.
 
 **Test.** `NotifierTest.ARivalIsNewsUntilOneOfThemIsTheTip`, `NotifierTest.EachTipsBodyIsPublishedThoughItsChildCameFirst`.

@@ -5,6 +5,8 @@ for that. They then reach the relays once, and as private.
 # Variant: --send-templates
 # Variant: --send-all-transactions
 # Variant: --send-all-transactions --no-send-templates
+# Variant: --send-all-transactions --send-templates=false
+# Variant: --send-all-transactions --config
 import re
 import sys
 import time
@@ -16,7 +18,10 @@ from kit.harness import DIR, bridge, settings, until, verdict
 from kit.pools import FEE, MiningNode, template
 
 COUNT, FLAGS = 50, sys.argv[1:]
-OFF = not FLAGS or "--no-send-templates" in FLAGS
+OFF = len(FLAGS) != 1
+if "--config" in FLAGS:
+    (DIR / "flags.toml").write_text("send_templates = false")
+    FLAGS.append(str(DIR / "flags.toml"))
 node = MiningNode(9000)
 bridge("--key", DIR / "net/pool.key", "--metrics", 8406, *node.flags, *FLAGS)
 blocks = chain.empty_chain(101)

@@ -71,7 +71,8 @@ void CallRouter::review() {
   const std::optional<NodeTip> best = nodes_.best_tip();
   if (best) best_tip_ = best->hash;
   if (!handover_.lent()) {
-    const Reminder::Due due = reminder_.advance(best, best && handover_.is_behind(*best));
+    const Reminder::Due due =
+        reminder_.advance(best, best && handover_.is_behind(*best), monotonic_now());
     if (due != Reminder::Due::nothing) handlers_.remind(best_tip_, due);
   }
   news_.cancel();
@@ -127,9 +128,10 @@ asio::awaitable<void> CallRouter::await_news() {
 
 // A long call for anything but work would start anew with each block, so it stays while it can.
 asio::awaitable<void> CallRouter::await_better(Errand& errand, const RpcNodes::Node& node) {
-  while (!node.is_down() || !nodes_.is_outdone(node)) {
+  while (!node.has_failed() || !nodes_.is_any_up()) {
     update(errand);
-    if (errand.call.asks_for_work() && nodes_.is_outdone(node, errand.tried)) co_return;
+    if ((errand.call.asks_for_work() || node.is_down()) && nodes_.is_outdone(node, errand.tried))
+      co_return;
     if (lend(errand.call)) co_return;
     co_await await_news();
   }

@@ -73,8 +73,8 @@ class Coordinator : private client::Listener {
   void note_new_tip(const ledger::Entry& entry);
   void record_tip(const ledger::Hash& tip, ledger::Height height, Instant heard);
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
-  bool needs_blocks_by_rpc() const;
-  void submit_from_rpc(ledger::BlockPtr block);
+  const ledger::Entry* settled_relays_tip() const;
+  bool submit_from_rpc(ledger::BlockPtr block);
   void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
   bool is_anothers(const ledger::Block& from_node);

@@ -99,18 +99,23 @@ void Coordinator::on_template(const NodeTemplate& passed) {
   if (sends_templates_) ahead_.send(std::move(transactions), false);
 }
 
-bool Coordinator::needs_blocks_by_rpc() const {
-  return in_step_ && count_nodes(&Peer::is_node) == 0 && pools_block_ == ledger::Hash{} &&
-         submitted_.has_room();
+// It is below the bridge's own if the only relay that had that has gone.
+const ledger::Entry* Coordinator::settled_relays_tip() const {
+  if (!in_step_ || !submitted_.is_unused() || !refilled_.is_unused()) return nullptr;
+  const ledger::Entry* best = nullptr;
+  for (const RelayTip& relay : relay_tips_) {
+    const ledger::Entry* held = chain_.find(relay.tip);
+    if (held != nullptr && (best == nullptr || held->work > best->work)) best = held;
+  }
+  return best != nullptr ? best : &chain_.tip();
 }
 
-void Coordinator::submit_from_rpc(ledger::BlockPtr block) {
-  const auto done = [this, share = submitted_.take(block->bytes().size())](const auto& result) {
-    collector_.on_submitted(result);
-    return true;
-  };
+bool Coordinator::submit_from_rpc(ledger::BlockPtr block) {
+  if (block->hash() == pools_block_) return false;
+  const auto done = [share = submitted_.take(block->bytes().size())](const auto&) { return true; };
   // If the pool has mined it, it has had its turn at the hidden addresses.
   submit_in(rpc_lane_, std::move(block), Way::node, "a node's RPC", done, {.foreign = true});
+  return submitted_.has_room();
 }
 
 // A second run of the hook for the same tip would put off DATUM's full template.

@@ -42,10 +42,11 @@ void NodeFeed::on_tip(const ledger::Entry& entry, Instant from) {
   start();
 }
 
-void NodeFeed::on_behind(const ledger::Entry& tip, ledger::Height first) {
+void NodeFeed::on_behind(const ledger::Entry& tip, ledger::Height first, ledger::Height enough) {
   const Instant now = monotonic_now();
   lag_.tip = tip.hash;
   lag_.height = tip.height;
+  lag_.enough = enough;
   if (std::exchange(lag_.first, first) != first) {
     lag_.backoff = kRetryAfter;
     lag_.not_before = now + kRetryAfter;
@@ -63,10 +64,12 @@ void NodeFeed::fetch_lacking() {
   if (!lag_.next || is_fetching()) return;
   const ledger::Height from = std::max(*lag_.next, lag_.first);
   lag_.next.reset();
+  if (from > lag_.enough) return;  // More blocks would not move it either.
   for (ledger::Height height = from; height < from + kMostFetched; ++height) {
     if (height > lag_.height) return;
     const std::optional<ledger::Hash> block = handlers_.ancestor(lag_.tip, lag_.height - height);
     if (!block || is_waiting(*block) || !fetch(*block)) return;
+    given_again_.push_back(*block);
   }
   lag_.next = from + kMostFetched;
 }
@@ -120,6 +123,11 @@ asio::awaitable<NodeVerdict> NodeFeed::doubt(NodeVerdict verdict, ledger::BlockP
   if (verdict.kind == Kind::known && !is_taken(parent)) {
     const std::optional<bool> has_parent = co_await node_.has_block(parent, kTurnTime);
     if (!has_parent.value_or(!was_orphan || trusts_silence)) verdict.kind = Kind::orphan;
+  }
+  // bcoin also calls a block that it has refused a duplicate.
+  if (verdict.had_block() && std::ranges::count(given_again_, block->hash()) > 0) {
+    const std::optional<bool> has_it = co_await node_.has_block(block->hash(), kTurnTime);
+    if (has_it == false) verdict = {Kind::refused, "it has discarded the block before"};
   }
   co_return verdict;
 }
@@ -255,7 +263,8 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
     failure_.clear();
     if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, true);
     if (verdict.had_block()) arrivals_.on_needless_call(hash);
-    if (verdict.had_block() && !waiting.was_sent) arrivals_.on_had_before(hash, monotonic_now());
+    if (verdict.had_block() && !waiting.was_sent && std::ranges::count(given_again_, hash) == 0)
+      arrivals_.on_had_before(hash, monotonic_now());
     note_taken(hash, verdict);
   } else {
     const std::string failure =

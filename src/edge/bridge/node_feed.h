@@ -56,8 +56,9 @@ class NodeFeed {
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry);
   // No block goes before `from`.
   void on_tip(const ledger::Entry& entry, Instant from = kLongAgo);
-  // The node's chain lacks that of `tip`, the relays', from the height `first` up.
-  void on_behind(const ledger::Entry& tip, ledger::Height first);
+  // The node's chain lacks that of `tip`, the relays', from the height `first` up. At `enough` that
+  // has more work than the node's.
+  void on_behind(const ledger::Entry& tip, ledger::Height first, ledger::Height enough);
   // It is not, or is down.
   void on_not_behind() { lag_ = {}; }
   // A pool's block, at once. Those that build on it wait for the answer. If the node does not
@@ -92,6 +93,7 @@ class NodeFeed {
     ledger::Hash tip;
     ledger::Height height = 0;  // of that
     ledger::Height first = 0;
+    ledger::Height enough = 0;
     std::optional<ledger::Height> next;  // to be given again, while that goes on
     Instant not_before = kLongAgo;
     Duration backoff{};
@@ -135,6 +137,7 @@ class NodeFeed {
   boost::circular_buffer<ledger::Hash> orphans_{256};
   std::multimap<ledger::Hash, std::weak_ptr<boost::asio::steady_timer>> awaited_;
   Lag lag_;
+  boost::circular_buffer<ledger::Hash> given_again_{256};
   bool feeding_ = false;
   std::string failure_;
 };

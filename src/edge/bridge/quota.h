@@ -16,6 +16,7 @@ class Quota {
 
   // The last share may go over the bound, so no piece of work is too large.
   bool has_room() const { return *taken_ < most_; }
+  bool is_unused() const { return *taken_ == 0; }
   Share take(size_t bytes) {
     bytes = std::max(bytes, least_);
     *taken_ += bytes;

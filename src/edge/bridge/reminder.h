@@ -8,7 +8,7 @@
 // - The nodes have reached a tip that no notice has told of, and are not behind the relays.
 //
 // Nodes that fall back bring none, since the pool is better off with what it has. A pool that gets
-// nothing better at a notice has one more, and then none until the nodes' tip changes.
+// nothing better at a notice has more, with backoff.
 //
 // It does no I/O, and reads no clock.
 #pragma once
@@ -27,12 +27,13 @@ class Reminder {
   void on_failure() { failed_ = true; }
   void on_loan_ended(const ledger::Hash& tip) { loan_ = tip; }
   // `best` is nothing while no node is up. The caller must send what is due.
-  Due advance(const std::optional<NodeTip>& best, bool is_behind);
+  Due advance(const std::optional<NodeTip>& best, bool is_behind, Instant now);
 
  private:
   std::optional<NodeTip> best_;
   std::optional<ledger::Hash> told_;
-  bool repeated_ = false;  // with no change of best_
+  Instant repeat_at_ = kLongAgo;  // with no change of best_
+  Duration backoff_{};
   // These are since the last notice.
   std::optional<NodeTip> lowest_given_;
   bool failed_ = false;

@@ -1,8 +1,12 @@
 #include "bridge/rpc_collector.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
+
+#include "client/client.h"
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
@@ -13,6 +17,7 @@ namespace asio = boost::asio;
 
 // Enough for any such branch to overtake.
 constexpr ledger::Height kMostInRound = wire::kForkWindow + 1;
+constexpr Duration kLongestBackoff = 30s;
 
 }  // namespace
 
@@ -26,47 +31,60 @@ RpcCollector::RpcCollector(const asio::any_io_executor& executor, RpcNodes& node
   co_spawn(executor, watch(), asio::detached);
 }
 
-void RpcCollector::on_submitted(const client::SubmitResult& result) {
-  --under_way_;
-  if (result.state == client::SubmitResult::State::rejected) rejected_.push_back(result.block);
-}
-
 asio::awaitable<void> RpcCollector::watch() {
+  NodeTip last_start;
+  Duration backoff{};
   for (bool was_lacking = false;;) {
-    pause_.expires_after(RpcNodes::kWatchPeriod);
+    pause_.expires_after(RpcNodes::kWatchPeriod + (was_lacking ? backoff : 0s));
     co_await pause_.async_wait(asio::use_awaitable);
     RpcNodes::Node* node = nodes_.choose({});
     const std::optional<NodeTip> tip = nodes_.best_tip();
-    const bool is_lacking = tip && chain_.find(tip->hash) == nullptr && handlers_.is_needed();
-    // A block that the node has only just got is most likely on its way from the relays.
-    if (std::exchange(was_lacking, is_lacking) && is_lacking && under_way_ == 0)
-      co_await collect(node->rpc, tip->height);
+    const ledger::Entry* held = handlers_.relays_tip();
+    const ledger::Entry* known = tip ? chain_.find(tip->hash) : nullptr;
+    const bool is_lacking =
+        tip && held != nullptr &&
+        (known != nullptr ? known->work > held->work : tip->height > chain_.root().height);
+    // A block that the node has only just got is most likely on its way already.
+    if (!std::exchange(was_lacking, is_lacking) || !is_lacking) continue;
+    const NodeTip theirs{held->hash, held->height};
+    const bool is_stuck = std::exchange(last_start, theirs) == theirs;
+    backoff = is_stuck ? std::clamp(2 * backoff, RpcNodes::kWatchPeriod, kLongestBackoff) : 0s;
+    const bool shown = co_await collect(node->rpc, tip->height, theirs);
+    if (!shown && !is_stuck) {
+      spdlog::warn(
+          "the node at {} is ahead of the relays, but forks too far back, or fails getblockhash or "
+          "getblock; it must be a peer of the bridge to give them its blocks",
+          node->rpc.name());
+    }
   }
 }
 
 asio::awaitable<std::optional<ledger::Height>> RpcCollector::find_fork(NodeRpc& node,
-                                                                       ledger::Height top) {
-  for (ledger::Height height = std::min(top, chain_.tip().height);
-       height + wire::kForkWindow >= chain_.tip().height; --height) {
-    const std::optional<ledger::Hash> hash = co_await node.hash_at(height, NodeFeed::kTurnTime);
-    if (hash && chain_.find(*hash) != nullptr) co_return height;
-    if (!hash || height <= chain_.root().height) break;
+                                                                       ledger::Height top,
+                                                                       NodeTip theirs) {
+  for (uint32_t depth = theirs.height - std::min(top, theirs.height); depth <= wire::kForkWindow;
+       ++depth) {
+    const std::optional<ledger::Hash> held = chain_.ancestor(theirs.hash, depth);
+    if (!held) break;
+    const auto hash = co_await node.hash_at(theirs.height - depth, NodeFeed::kTurnTime);
+    if (!hash) break;
+    if (hash == held) co_return theirs.height - depth;
   }
   co_return std::nullopt;
 }
 
-asio::awaitable<void> RpcCollector::collect(NodeRpc& node, ledger::Height top) {
-  const std::optional<ledger::Height> fork = co_await find_fork(node, top);
-  if (!fork) co_return;
+asio::awaitable<bool> RpcCollector::collect(NodeRpc& node, ledger::Height top, NodeTip theirs) {
+  const std::optional<ledger::Height> fork = co_await find_fork(node, top, theirs);
+  if (!fork) co_return false;
   for (ledger::Height height = *fork + 1; height <= std::min(top, *fork + kMostInRound); ++height) {
     const std::optional<ledger::Hash> hash = co_await node.hash_at(height, NodeFeed::kTurnTime);
-    if (!hash || std::ranges::count(rejected_, *hash) > 0) co_return;
+    if (!hash) co_return false;
     Bytes bytes = co_await node.bytes_of_block(*hash, NodeFeed::kTurnTime);
     ledger::BlockPtr block = ledger::parse_block(std::move(bytes), {}, witness_time_).block;
-    if (!block || block->hash() != *hash || !handlers_.is_needed()) co_return;
-    ++under_way_;
-    handlers_.submit(std::move(block));
+    if (!block || block->hash() != *hash) co_return false;
+    if (!handlers_.submit(std::move(block))) break;
   }
+  co_return true;
 }
 
 }  // namespace tessera::bridge

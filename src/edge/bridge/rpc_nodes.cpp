@@ -32,17 +32,21 @@ RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAc
   for (const rpc::NodeAccess& access : nodes)
     nodes_.emplace_back(*this, access, arrivals, for_feeds);
   for (Node& node : nodes_) {
-    if (watched || nodes.size() > 1) ask_now(node);
+    node.ask_at_ = watched || nodes.size() > 1 ? kLongAgo : monotonic_now() + NodeFeed::kTurnTime;
     co_spawn(executor_, watch(node), asio::detached);
   }
 }
 
 // A tip that the relays do not know is placed by its height.
-RpcNodes::Rank RpcNodes::rank_of(const Node& node, Instant now) const {
-  if (node.is_down(now)) return {};
+RpcNodes::Rank RpcNodes::rank_of(const Node& node) const {
+  if (node.failed_) return {};
   const auto& [hash, height] = node.tip_;
   if (const ledger::Entry* entry = chain_.find(hash)) return {true, entry->work, height};
   return {true, height >= chain_.tip().height ? chain_.tip().work : ledger::Work{}, height};
+}
+
+std::pair<RpcNodes::Rank, bool> RpcNodes::rank_of(const Node& node, Instant now) const {
+  return {rank_of(node), !node.is_down(now)};
 }
 
 bool RpcNodes::is_outdone(const Node& node, const Tried& tried) const {
@@ -51,13 +55,20 @@ bool RpcNodes::is_outdone(const Node& node, const Tried& tried) const {
   });
 }
 
+bool RpcNodes::is_any_up(Instant now) const {
+  return std::ranges::any_of(nodes_, [&](const Node& node) { return !node.is_down(now); });
+}
+
 RpcNodes::Node* RpcNodes::choose(const Tried& tried) {
   const Instant now = monotonic_now();
-  const bool all_down =
-      std::ranges::all_of(nodes_, [&](const Node& node) { return node.is_down(now); });
+  const bool all_down = !is_any_up(now);
+  // This one may only be busy, and is worth waiting for if the others cannot answer.
+  const auto favourite =
+      std::ranges::max_element(nodes_, {}, [&](const Node& node) { return rank_of(node); });
   Node* best = nullptr;
   for (Node& node : nodes_) {
-    if (std::ranges::count(tried, &node) > 0 || (node.is_down(now) && !all_down)) continue;
+    const bool may_answer = !node.is_down(now) || (&node == &*favourite && !node.failed_);
+    if (std::ranges::count(tried, &node) > 0 || !(may_answer || all_down)) continue;
     if (best == nullptr || rank_of(node, now) > rank_of(*best, now)) best = &node;
   }
   return best;
@@ -65,8 +76,8 @@ RpcNodes::Node* RpcNodes::choose(const Tried& tried) {
 
 RpcNodes::Node& RpcNodes::choose_only() {
   const Instant now = monotonic_now();
-  const auto best =
-      std::ranges::max_element(nodes_, {}, [&](const Node& node) { return rank_of(node, now); });
+  const auto best = std::ranges::max_element(
+      nodes_, {}, [&](const Node& node) { return std::pair(!node.is_down(now), rank_of(node)); });
   return *std::find_if(nodes_.begin(), best, [&](const Node& node) {
     return !node.is_down(now) && node.behind_since_ > now - Handover::kTimeForNode;
   });
@@ -124,10 +135,14 @@ void RpcNodes::tell_feed(Node& node) const {
   const ledger::Entry* own = chain_.find(node.tip_.hash);
   if (node.failed_ || (own != nullptr ? own->work >= tip.work : node.tip_.height >= tip.height))
     return node.feed.on_not_behind();
-  // A tip that is not known lies below the root, or is a rival of the relays' block.
-  node.feed.on_behind(
-      tip, own != nullptr ? ledger::HeaderTree::fork_point(own, &tip)->height + 1
-                          : std::max({node.tip_.height, chain_.root().height, ledger::Height{1}}));
+  if (own == nullptr) {  // It lies below the root, or is a rival of the relays' block.
+    const auto first = std::max({node.tip_.height, chain_.root().height, ledger::Height{1}});
+    return node.feed.on_behind(tip, first, first + 1);
+  }
+  const ledger::Height first = ledger::HeaderTree::fork_point(own, &tip)->height + 1;
+  ledger::Height enough = first;
+  while (ledger::HeaderTree::ancestor(&tip, enough)->work <= own->work) ++enough;
+  node.feed.on_behind(tip, first, enough);
 }
 
 void RpcNodes::set_tip(Node& node, const std::optional<NodeTip>& tip) {

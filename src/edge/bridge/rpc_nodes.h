@@ -2,7 +2,8 @@
 //
 // Each is given every block. A call goes to the first that is up and has the best tip. A call that
 // is not safe to repeat may be about one node's wallet, so it stays with a node that is merely a
-// moment behind.
+// moment behind. A node that has fallen silent gives way to one with a worse tip only once its
+// question has timed out: old work is worse than late work.
 //
 // Each is asked for its tip every second, since it may lose blocks, or get them elsewhere.
 // Everything happens on the executor's thread.
@@ -30,6 +31,8 @@ class RpcNodes {
       return failed_ || asked_ <= now - kLongestSilence;
     }
 
+    bool has_failed() const { return failed_; }
+
     NodeRpc rpc;
     NodeFeed feed;
 
@@ -51,7 +54,8 @@ class RpcNodes {
     std::function<void(const ledger::Hash&, bool by_all)> on_refused;
   };
 
-  // A single node is first asked when it has been given a block or a call, unless it is `watched`.
+  // A single node is first asked when it has been given a block or a call, or has had none for a
+  // while, unless it is `watched`.
   RpcNodes(boost::asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
            bool watched, const ChainView& chain, Arrivals& arrivals,
            const NodeFeed::Handlers& for_feeds, Handlers handlers);
@@ -63,11 +67,12 @@ class RpcNodes {
   auto begin() const { return nodes_.begin(); }
   auto end() const { return nodes_.end(); }
 
-  // Null if all that are up have been tried. While none is up, each gets its turn.
+  bool is_any_up(Instant now = monotonic_now()) const;
+  // Null if all that may answer have been tried. While none is up, each gets its turn.
   Node* choose(const Tried& tried);
   // For a call that is not safe to repeat. There must be a node.
   Node& choose_only();
-  // Whether one that has not been tried is up while this is down, or has a better tip.
+  // Whether one that has not been tried has a better tip, or as good a one and is up unlike this.
   bool is_outdone(const Node& node, const Tried& tried = {}) const;
   // That of the node which a call would go to. Nothing if none is up and has named one.
   std::optional<NodeTip> best_tip();
@@ -83,7 +88,9 @@ class RpcNodes {
  private:
   using Rank = std::tuple<bool, ledger::Work, ledger::Height>;
 
-  Rank rank_of(const Node& node, Instant now) const;
+  // By its last tip, and then also by whether it is up.
+  Rank rank_of(const Node& node) const;
+  std::pair<Rank, bool> rank_of(const Node& node, Instant now) const;
   void on_refused(Node& node, const ledger::Hash& block);
   void on_judged(Node& node, const ledger::BlockPtr& block, const NodeVerdict& verdict);
   void tell_feed(Node& node) const;

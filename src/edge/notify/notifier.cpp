@@ -48,6 +48,10 @@ void Notifier::publish_hash(const ledger::Hash& block) {
   publisher_->publish("hashblock", Bytes(block.bytes.rbegin(), block.bytes.rend()));
 }
 
+void Notifier::publish_body(const ledger::BlockPtr& block) {
+  publisher_->publish("rawblock", block->bytes(), block);
+}
+
 void Notifier::on_tip_announced(const ledger::Entry& entry) {
   const std::scoped_lock lock(publishing_);
   if (!is_news(entry)) return;
@@ -66,7 +70,19 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   const std::scoped_lock lock(publishing_);
   // A block can come by another way than an announcement.
   if (!newest_ || entry.work > newest_->work) on_tip_announced(entry);
-  if (publisher_ && entry.work > tip_work_) ahead_.emplace(entry.work, block);
+  if (!publisher_ || entry.work <= tip_work_ ||
+      (newest_whole_ && newest_whole_->hash == entry.hash))
+    return;
+  // What comes before a new client's first tip may be an old race's loser.
+  const bool is_next = newest_whole_ ? entry.header.parent == newest_whole_->hash
+                                     : tip_work_ == ledger::Work{} && entry.hash == newest_->hash;
+  if (is_next) {
+    newest_whole_ = entry;
+    on_tip_announced(entry);
+    publish_body(block);
+  } else {
+    ahead_.emplace(entry.work, block);
+  }
   // No tip is told while the disk is stalled.
   size_t bytes = 0;
   const auto lowest = std::find_if(ahead_.rbegin(), ahead_.rend(), [&](const auto& each) {
@@ -92,10 +108,11 @@ void Notifier::on_tip(const ledger::Entry& entry) {
   if (!newest_) newest_ = entry;  // The last run's tip is no news.
   for (auto [each, end] = ahead_.equal_range(entry.work); each != end; ++each) {
     const ledger::BlockPtr& block = each->second;
-    if (block->hash() == entry.hash) publisher_->publish("rawblock", block->bytes(), block);
+    if (block->hash() == entry.hash) publish_body(block);
   }
   ahead_.erase(ahead_.begin(), ahead_.upper_bound(entry.work));
   tip_work_ = std::max(tip_work_, entry.work);
+  if (!newest_whole_ || newest_whole_->work <= entry.work) newest_whole_ = entry;
   tip_ = entry;
   const Hook::Variables variables = tip_variables();
   on_newest_tip_.trigger(variables);

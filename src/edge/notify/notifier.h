@@ -48,6 +48,7 @@ class Notifier : public client::Listener {
   void repeat_header_hook();
 
  private:
+  void publish_body(const ledger::BlockPtr& block);
   void publish_hash(const ledger::Hash& block);
   Hook::Variables tip_variables() const;
 
@@ -65,7 +66,8 @@ class Notifier : public client::Listener {
   std::unique_ptr<Publisher> publisher_;
   std::optional<ledger::Entry> newest_;  // that has been told of
   ledger::Work tip_work_;                // of earlier runs too
-  // Whole blocks that may yet become the tip. A child can come before its parent.
+  std::optional<ledger::Entry> newest_whole_;
+  // Whole blocks that have come out of turn. Each is published if it becomes the tip.
   std::multimap<ledger::Work, ledger::BlockPtr> ahead_;
 };
 

@@ -13,10 +13,11 @@ class Reminders : public testing::Test {
 
   static NodeTip tip(uint8_t height) { return {{{height}}, height}; }
   void announce(uint8_t height) { reminder.on_notice(tip(relays = height).hash); }
-  Due node_at(uint8_t height) { return reminder.advance(tip(height), height < relays); }
-  Due node_is_down() { return reminder.advance(std::nullopt, false); }
+  Due node_at(uint8_t height) { return reminder.advance(tip(height), height < relays, now); }
+  Due node_is_down() { return reminder.advance(std::nullopt, false, now); }
 
   uint8_t relays = 10;
+  Instant now{1h};
   Reminder reminder;
 };
 
@@ -61,10 +62,14 @@ TEST_F(Reminders, EachLoanEndsWithOne) {
   EXPECT_EQ(node_at(11), Due::other_tip);
 }
 
-TEST_F(Reminders, CallsThatKeepFailingDoNotKeepThemComing) {
-  for (const Due due : {Due::other_tip, Due::nothing, Due::nothing}) {
+TEST_F(Reminders, CallsThatKeepFailingBringThemWithBackoff) {
+  reminder.on_failure();
+  for (const Duration pause : {500ms, 1000ms, 2000ms, 4000ms, 8000ms, 8000ms}) {
+    EXPECT_EQ(node_at(10), Due::other_tip);
     reminder.on_failure();
-    EXPECT_EQ(node_at(10), due);
+    now += pause - 1ms;
+    EXPECT_EQ(node_at(10), Due::nothing);
+    now += 1ms;
   }
 }
 

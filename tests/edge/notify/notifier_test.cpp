@@ -71,8 +71,8 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
                           to_hex(bytes_of(count))));
   notifier.on_block(chain[0], add(chain[0]));  // An old one that comes first is no news.
   notifier.on_block(block, entry);
-  notifier.on_tip(entry);
   EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
+  notifier.on_tip(entry);
   notifier.on_block(chain[0], add(chain[0]));
   notifier.on_block(chain[count + 1], add(chain[count + 1]));
   EXPECT_THAT(receive(), ElementsAre("hashblock", chain[count + 1]->hash().hex(), testing::_));
@@ -81,6 +81,7 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
 TEST_F(NotifierTest, EachTipsBodyIsPublishedThoughItsChildCameFirst) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);
+  notifier.on_tip(add(chain[count - 1]));
   const std::array blocks{chain[count], chain[count + 1]};
   const std::array entries{&add(blocks[0]), &add(blocks[1])};
   for (const size_t i : {1, 0}) notifier.on_block(blocks.at(i), *entries.at(i));

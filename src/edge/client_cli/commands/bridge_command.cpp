@@ -74,9 +74,10 @@ class BridgeCommand : public ClientCommand {
                   "meanwhile, and for no fees")
         ->needs("--rpc", "--node-rpc");
     flags_
-        .add_flag("--send-templates", bridge_.send_templates,
-                  "Send ahead each template's transactions, also those that no node has announced. "
-                  "The relays' operators can read them")
+        .add_flag_function(
+            "--send-templates", [this](int64_t on) { send_templates_ = on > 0; },
+            "Send ahead each template's transactions, also those that no node has announced. "
+            "The relays' operators can read them")
         ->needs("--key");
     flags_
         .add_flag("--no-send-templates", no_send_templates_,
@@ -104,7 +105,8 @@ class BridgeCommand : public ClientCommand {
     if (compare_peer_) bridge_.compare_peer = node_address("--compare-peer", *compare_peer_);
     if (!rpc_.empty()) bridge_.rpc = tcp_address("--rpc", rpc_);
     bridge_.node_rpc = rpc_nodes(node_rpc_, node_credentials_);
-    bridge_.send_templates |= bridge_.send_all_transactions && !no_send_templates_;
+    bridge_.send_templates =
+        send_templates_.value_or(bridge_.send_all_transactions && !no_send_templates_);
     if (!metrics_.empty()) bridge_.metrics = tcp_address("--metrics", metrics_);
     if (!magic_.empty()) {
       const Bytes bytes = from_hex(magic_).value_or(Bytes{});
@@ -139,6 +141,7 @@ class BridgeCommand : public ClientCommand {
   std::vector<std::string> node_rpc_;
   std::vector<std::string> node_credentials_;
   std::string metrics_;
+  std::optional<bool> send_templates_;
   bool no_send_templates_ = false;
   bridge::Options bridge_;
 };

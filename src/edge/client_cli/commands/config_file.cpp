@@ -16,16 +16,14 @@ std::string text_for(const CLI::Option& flag, const config::Value& value) {
 
 void set(CLI::Option& flag, const config::Value& value) {
   if (value.is_list() && flag.get_expected_max() <= 1) value.fail("must be one value, not a list");
-  for (const config::Value& each : value.list()) {
-    const std::string text = text_for(flag, each);
-    // A flag that is off must not count as given, for what it needs or excludes.
-    if (flag.get_expected_min() > 0 || text == "true") flag.add_result(text);
-  }
+  for (const config::Value& each : value.list()) flag.add_result(text_for(flag, each));
   try {
     if (!flag.empty()) flag.run_callback();
   } catch (const CLI::ParseError& error) {
     value.fail(fmt::format("is wrong: {}", error.what()));
   }
+  // A flag that is off must not count as given, for what it needs or excludes.
+  if (flag.get_expected_min() == 0 && !value.as<bool>()) flag.clear();
 }
 
 // Each of these and a flag that it excludes are two ways to set one thing. Any other conflict stays
