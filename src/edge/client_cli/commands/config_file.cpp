@@ -26,11 +26,9 @@ void set(CLI::Option& flag, const config::Value& value) {
   if (flag.get_expected_min() == 0 && !value.as<bool>()) flag.clear();
 }
 
-// Each of these and a flag that it excludes are two ways to set one thing. Any other conflict stays
+// This one and a flag that it excludes are two ways to set one thing. Any other conflict stays
 // an error: `--bind` must not silently turn off a file's proxy.
-bool has_alternatives(const CLI::Option& flag) {
-  return flag.check_lname("history") || flag.check_lname("send-templates");
-}
+bool has_alternatives(const CLI::Option& flag) { return flag.check_lname("send-templates"); }
 
 bool is_given(const CLI::Option& flag) {
   return !flag.empty() || std::ranges::any_of(flag.get_excludes(), [&](const CLI::Option* other) {
