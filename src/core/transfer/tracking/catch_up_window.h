@@ -14,7 +14,11 @@ namespace tessera::transfer {
 
 class CatchUpWindow {
  public:
-  size_t blocks() const { return blocks_; }
+  // Among relays the pacing alone limits those. Their links are fast, and one that loses 3% each
+  // way would keep the window at its least.
+  explicit CatchUpWindow(bool among_relays) : among_relays_(among_relays) {}
+
+  size_t blocks() const { return among_relays_ && small() ? std::max(blocks_, kMost) : blocks_; }
   // Recent blocks were small enough to be asked for whole.
   bool small() const { return mean_bytes_ <= wire::kSmallBlockBytes; }
   // If so: when the link is free, and how many make one request's worth.
@@ -49,6 +53,7 @@ class CatchUpWindow {
   // A description, a status, and the framing of those and of the body's last datagram.
   static constexpr uint32_t kOverheadBytes = 600;
 
+  bool among_relays_;
   std::shared_ptr<Link> link_;  // of the last answer
   Instant next_batch_ = kLongAgo;
   size_t blocks_ = kLeast;

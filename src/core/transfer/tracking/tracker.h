@@ -197,7 +197,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;
-  CatchUpWindow window_;
+  CatchUpWindow window_{all_sides_};
   Link::Train answer_;
   HolderId answerer_ = 0;
   wire::Cursor next_page_;  // of that answer
