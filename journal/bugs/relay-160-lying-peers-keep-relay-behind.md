@@ -11,3 +11,6 @@ it. The relay kept no client `fresh`, however far its own chain grew.
 tell them from honest peers whose headers do not get through.
 
 **Test.** `Lagging.ByOneUnlinkedTipOnlyForSixBlocks*`.
+
+**A fault of the first fix,** found by another model tester: one true tip with a late date kept its peer's next tips
+from counting. Tips are now told apart by their hashes (`Cases.early_dated_tip_blinds_lag`).

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPeriod = 100ms;
 // With more, the last one grows.
 constexpr size_t kMostDebts = 32;
+// The credit of so many tips outlasts a day.
+constexpr size_t kMostCounted = 4096;
 // Honest peers show a new tip long before a branch that has lost gains so many blocks.
 constexpr int kSharedCreditBlocks = 5;
 
@@ -86,12 +88,15 @@ bool Lag::is_linked(const Tip& tip) const {
 
 const Lag::Credit& Lag::credit_for(const Tip& tip, const ledger::Work& own) {
   Credit& credit = credits_[tip.holder];
-  if (tip.header.time <= credit.time) return credit;
+  const uint32_t too_old = inventory_.tree().median_time(&inventory_.tip());
+  credit.counted.erase(credit.counted.begin(), credit.counted.lower_bound({too_old, {}}));
+  if (credit.counted.size() == kMostCounted ||
+      !credit.counted.emplace(tip.header.time, tip.header.hash()).second)
+    return credit;
   const ledger::Work shown = ledger::work_of(tip.header.bits);
   credit.shared_work = credit.work = std::max(credit.work, own) + shown;
   for (int more = 0; more < kSharedCreditBlocks; ++more)
     credit.shared_work = credit.shared_work + shown;
-  credit.time = tip.header.time;
   credit.shown = std::min(time_of(tip.header), context_.block_clock);
   return credit;
 }

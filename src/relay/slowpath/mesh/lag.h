@@ -64,9 +64,9 @@ class Lag {
   // How far a peer's tips that could not be judged have borne out its claim.
   struct Credit {
     ledger::Work work{};
-    ledger::Work shared_work{};  // for when other peers are ahead too
-    uint32_t time = 0;           // Of the last that counted. Times must rise, so none counts twice.
-    WallTime shown{};            // When that came, or its time if that is earlier.
+    ledger::Work shared_work{};                           // for when other peers are ahead too
+    std::set<std::pair<uint32_t, ledger::Hash>> counted;  // by their times, so none counts twice
+    WallTime shown{};  // When the last came, or its time if that is earlier.
   };
   bool has_real_work(const ledger::Header& header, const ledger::Entry* parent) const;
   std::optional<Tip> proven_tip(const Peer& peer) const;
