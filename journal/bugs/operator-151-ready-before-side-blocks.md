@@ -16,3 +16,6 @@ block. A peer that was away for 10 s is compared again. Announcing waits for non
 removed.
 
 **Tests.** `Refill.*`.
+
+**A fault of the first fix,** found by another model tester: a restart ended the wait. The awaited peers are now stored
+(`Cases.restart_in_refill_loses_side_blocks`).

@@ -10,3 +10,6 @@ where they had announced 5.
 **Fix.** Each write goes to the folder in force, and a reload writes the copy at once.
 
 **Test.** `Cases.key_change_strands_floor`.
+
+**A fault of the first fix,** found by another model tester: a reload to a read-only folder passed, and stopped the
+announcements. It is now refused (`Cases.reload_to_unwritable_key_folder`).

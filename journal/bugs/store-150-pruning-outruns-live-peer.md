@@ -15,3 +15,6 @@ Pruning goes on afterwards without a further block.
 **Cost.** Beside a peer that lies or is stuck, a pruning relay keeps up to an hour's more blocks.
 
 **Tests.** `Pruning.*`.
+
+**A fault of the first fix,** found by another model tester: a holder that restarted forgot who was catching up. That is
+now stored (`Cases.restart_prunes_what_peer_fetches`).

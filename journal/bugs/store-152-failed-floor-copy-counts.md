@@ -13,6 +13,10 @@ durable. Work is announced only once its copy is. The copy has left the validati
 delays validation by a second at most.
 
 **Cost.** A relay that cannot write to `floor_dir` announces nothing new, and after a start nothing at all. Its status
-says so. Two cases had expected such a relay to be ready.
+says so. One case had expected such a relay to be ready.
 
 **Test.** `Cases.failed_floor_copy_counts_as_written`.
+
+**A fault of the first fix,** found by another model tester: the copy on a disk that was mounted late was replaced
+unread. The slow path now starts again and heeds it. A relay whose default folder is read-only and never had a copy runs
+without one, as earlier releases did (`Cases.late_floor_dir_is_overwritten`).

@@ -8,7 +8,7 @@ B: the floor's copy belongs to root, as after one run by hand. `check` and `run`
 import subprocess
 
 from kit.harness import BIN, CONTROL, DIR, ready, relay, settings, sh, until, verdict
-from kit.operators import headline, home, is_ready, network, said, set_keys, stop
+from kit.operators import home, is_ready, network, said, set_keys, stop
 
 network(1)
 USER = ["setpriv", "--reuid", "65534", "--regid", "65534", "--clear-groups"]
@@ -28,7 +28,7 @@ if not CONTROL:
     sh(f"mount --bind {keys} {keys} && mount -o remount,bind,ro {keys}")
 read_only = check()
 process = relay(0, before=USER)
-assert until(lambda: is_ready(0) if CONTROL else "cannot write its work floor" in headline(0), 10)
+assert ready(relays=1)
 stop(process)
 kept = any(keys.glob("floor-*"))
 if not CONTROL:

@@ -44,15 +44,21 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       candidate_(config.copy_of("floor", config.roster->chain) += "-block", config.roster->chain,
                  "the newest block's copy in floor_dir",
                  sizeof(ledger::Work) + config.roster->chain.max_block_bytes),
-      memos_{{{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"},
-              {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches"}}},
+      memos_{
+          {{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"},
+           {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches"},
+           {data_dir_ / "refill", config.roster->chain, "the list of peers that refill this relay"},
+           {data_dir_ / "laggards", config.roster->chain, "the list of peers that catch up"}}},
       overview_(read_memo(data_dir_ / kOverviewFile, overview::kMostRecordBytes)),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
       witness_("witness", store::kBackgroundNiceness, mailbox),
       floor_writer_("floor", 0, mailbox) {
-  KeptRecord::read_all({&floor_, &candidate_, &memos_.front(), &memos_.back()}, opening);
+  KeptRecord::read_all(
+      {&floor_, &candidate_, &memos_.at(0), &memos_.at(1), &memos_.at(2), &memos_.at(3)}, opening);
+  floor_.guard_unseen_content();
+  lacks_floor_dir_ = config.lacks_floor_dir();
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -81,16 +87,23 @@ void Host::keep_heaps_warm() {
 
 void Host::write_on(daemon::Worker& worker, const std::function<Written()>& write,
                     const OnWritten& done) {
-  const auto written = std::make_shared<Written>();
-  worker.run([write, written] { *written = write(); },
-             [done, written](Instant) { done(*written); });
+  struct Job {
+    std::function<Written()> write;
+    OnWritten done;
+    Written written;
+  };
+  const auto job = std::make_shared<Job>(Job{write, done});
+  worker.run([job] { job->written = job->write(); }, [job](Instant) { job->done(job->written); });
 }
 
 void Host::copy_floor(const Bytes& record, const OnWritten& done) {
   const auto copy = [this, record, folder = config_.floor_dir] {
     return floor_.write(folder, record);
   };
-  write_on(floor_writer_, copy, done);
+  write_on(floor_writer_, copy, [this, done](const Written& written) {
+    lacks_floor_dir_ &= !written.durable();
+    done(lacks_floor_dir_ ? Written{} : written);
+  });
 }
 
 void Host::keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) {

@@ -92,9 +92,13 @@ class HostCheck {
         refuse("floor_dir", copy.string(), std::strerror(errno));
     }
     if (access(nearest_existing(relay.floor_dir).c_str(), W_OK | X_OK) == 0) return;
-    remarks.push_back(fmt::format(
-        "cannot write to {}: {}. Until floor_dir can be written, the relay announces nothing",
-        relay.floor_dir.string(), std::strerror(errno)));
+    const std::string cause = std::strerror(errno);
+    remarks.push_back(
+        fmt::format("cannot write to {}: {}. Until floor_dir can be written, {}",
+                    relay.floor_dir.string(), cause,
+                    relay.lacks_floor_dir()
+                        ? "a lost data directory also costs the floor and the roster's editions"
+                        : "the relay announces nothing"));
   }
 
   // To try the driver would reset the interface.

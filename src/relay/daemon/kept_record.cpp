@@ -36,16 +36,29 @@ void KeptRecord::read_all(std::initializer_list<KeptRecord*> records, Opening& o
   });
 }
 
+bool KeptRecord::has_unseen_content() try {
+  return !seen_.empty() && !seen_.contains(file_->read());
+} catch (const store::DiskError&) {
+  return false;  // A bad sector must not keep the file from being replaced.
+}
+
 slowpath::Written KeptRecord::write(const std::filesystem::path& folder, ByteView record) {
   const std::filesystem::path path = folder / path_.filename();
+  const bool moved = std::exchange(path_, path) != path;
   // After a failure the folder may have been made or mounted anew.
-  const bool anew = std::exchange(path_, path) != path || log_.failing;
-  return log_.attempt([&] {
+  const bool anew = moved || log_.failing;
+  if (!seen_.empty()) seen_.emplace(record.begin(), record.end());
+  bool unseen = false;
+  slowpath::Written written = log_.attempt([&] {
     if (!anew) return file_->write(record);
     disk_.reset();
     open();
-    file_->replace(record);
+    unseen = !moved && has_unseen_content();
+    if (!unseen) file_->replace(record);
   });
+  if (unseen) throw std::runtime_error(log_.what + " has turned up, and is read at the next start");
+  if (written.durable() && !seen_.empty()) seen_ = {Bytes(), Bytes(record.begin(), record.end())};
+  return written;
 }
 
 }  // namespace tessera::daemon

@@ -2,6 +2,8 @@
 // what the peers have announced.
 #pragma once
 
+#include <set>
+
 #include "daemon/opening.h"
 #include "slowpath/slow_path.h"
 #include "store/slot_file.h"
@@ -29,11 +31,15 @@ class KeptRecord {
 
   // As it was at the start.
   const Bytes& found() const { return found_; }
+  // A write then throws, rather than replace a record that has turned up since the start, as when a
+  // disk is mounted late. The next start heeds it.
+  void guard_unseen_content() { seen_ = {Bytes(), found_}; }
   // One thread at a time. The file keeps its name if `folder` is a new one.
   slowpath::Written write(const std::filesystem::path& folder, ByteView record);
 
  private:
   void open();
+  bool has_unseen_content();
 
   std::filesystem::path path_;
   ledger::ChainParams params_;
@@ -42,6 +48,7 @@ class KeptRecord {
   std::unique_ptr<store::Disk> disk_;
   std::optional<store::SlotFile> file_;
   Bytes found_;
+  std::set<Bytes> seen_;  // All that the file may hold, if it is guarded.
 };
 
 }  // namespace tessera::daemon

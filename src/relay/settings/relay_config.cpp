@@ -1,6 +1,7 @@
 #include "settings/relay_config.h"
 
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -31,6 +32,8 @@ fs::path read_floor_dir(const Table& top) {
   const std::vector<Value> keys = top.at("keys").list();
   return top.get("floor_dir", keys.empty() ? "" : keys.front().as<fs::path>().parent_path());
 }
+
+bool is_writable(const fs::path& folder) { return access(folder.c_str(), W_OK | X_OK) == 0; }
 
 fs::path read_control_socket(const Table& top, const fs::path& file) {
   return top.get("control_socket", read_data_dir(top, file) / "control.sock");
@@ -243,6 +246,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
   config.keys = read_keys(config, top.at("keys"));
   config.floor_dir = read_floor_dir(top);
+  config.floor_dir_is_set = !top.get("floor_dir", fs::path()).empty();
   const bool from_copy = reading.starts && take_copy(config, own);
   choose_roster(config, own);
   read_pool_percent(top, config);
@@ -266,6 +270,11 @@ RelayConfig complete(RelayConfig config, Reading reading) {
 }  // namespace
 
 // A key may serve on another chain later, and several relays may share its folder.
+bool RelayConfig::lacks_floor_dir() const {
+  return !floor_dir_is_set && !is_writable(floor_dir) &&
+         access(copy_of("floor", roster->chain).c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 fs::path RelayConfig::copy_of(std::string_view name, const ledger::ChainParams& chain) const {
   return floor_dir / fmt::format("{}-{}-{}", name, id, chain.genesis.hash().hex().substr(56));
 }
@@ -302,6 +311,13 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   const Table before = Table::parse(running.sources.at(running.file), running.file);
   const Table after = Table::parse(fresh.sources.at(fresh.file), fresh.file);
   keep("floor_dir", before.get("floor_dir", fs::path()), after.get("floor_dir", fs::path()));
+  if (fresh.floor_dir != running.floor_dir && !is_writable(fresh.floor_dir) &&
+      !running.lacks_floor_dir()) {
+    throw InputError(
+        "{}: the floor's copy follows the first key, and cannot be written to {}; put the key "
+        "elsewhere, or set floor_dir and restart",
+        running.file.string(), fresh.floor_dir.string());
+  }
   for (const std::string_view count : {"expected_clients", "serving_threads", "validation_threads"})
     keep(count, before.get(count, 0U), after.get(count, 0U));
   const auto file_of = [](const RelayConfig& config) {

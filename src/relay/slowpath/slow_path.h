@@ -82,10 +82,18 @@ class Host {
   virtual void keep_candidate(const std::function<Bytes()>& /*record*/, const OnWritten& done) {
     done({"there is no disk for it"});
   }
-  // Likewise the peers' announcements, the rejected branches, the overview, the checkpoint's
-  // certificate and the headers below a snapshot, but nothing waits. The certificate is given back
-  // in Setup.
-  enum class Memo : uint8_t { testimony, rejected, overview, certificate, older_headers };
+  // Likewise the peers' announcements, the rejected branches, the peers that it waits for, the
+  // overview, the checkpoint's certificate and the headers below a snapshot, but nothing waits. The
+  // certificate is given back in Setup.
+  enum class Memo : uint8_t {
+    testimony,
+    rejected,
+    refill,
+    laggards,
+    overview,
+    certificate,
+    older_headers
+  };
   virtual ByteView kept(Memo /*memo*/) const { return {}; }
   virtual Bytes read_older_headers() const { return {}; }  // on a worker
   virtual void keep(Memo /*memo*/, const Bytes& /*record*/, const OnWritten& /*done*/) {}

@@ -79,7 +79,9 @@ void Audit::on_description(const Peer& peer, const wire::Description& descriptio
 uint64_t Audit::awaited_peers() const {
   uint64_t mask = 0;
   for (const auto& [id, peer] : mesh_.peers())
-    mask |= uint64_t{comparisons_.contains(id) && (has_lost_data_ || peer.heard())} << id;
+    mask |= uint64_t{refill_.contain(id) ||
+                     (comparisons_.contains(id) && (has_lost_data_ || peer.heard()))}
+            << id;
   return mask;
 }
 
@@ -105,9 +107,10 @@ size_t Audit::seek_side_blocks() {
 std::string Audit::read_peers() {
   const uint64_t peers = awaited_peers();
   std::string obstacle;
-  for (auto& [id, comparison] : comparisons_) {
-    if ((peers >> id & 1) == 0 || comparison.headers == Comparison::Headers::known) continue;
-    const Peer& peer = mesh_.peers().at(id);
+  for (const auto& [id, peer] : mesh_.peers()) {
+    if ((peers >> id & 1) == 0) continue;
+    Comparison& comparison = comparisons_[id];
+    if (comparison.headers == Comparison::Headers::known) continue;
     if (!tracker_.scanning(id)) {
       if (comparison.headers == Comparison::Headers::being_read) {
         comparison.headers = Comparison::Headers::known;
@@ -123,6 +126,8 @@ std::string Audit::read_peers() {
 
 void Audit::advance(bool resynced, bool disk_trusted, Instant now) {
   has_lost_data_ |= !disk_trusted;
+  const uint64_t self = uint64_t{1} << context_.identity.id;
+  refill_.set(has_lost_data_ && !complete() ? awaited_peers() | self : 0, now);
   if (complete() || !resynced || now < look_at_) return;
   look_at_ = now + kLookPeriod;
   const auto has_come = [&](const Entry* entry) { return inventory_.validated(*entry); };

@@ -7,11 +7,12 @@
 //
 // A relay is complete once each peer that it hears has had the same inventory or been read in full,
 // and it lacks no side block that one of them may have. After a loss of data it waits for every
-// peer that it has heard, however long. Otherwise it waits only while blocks come, so a liar cannot
-// keep it from being ready.
+// peer that it has heard, however long, and across restarts. Otherwise it waits only while blocks
+// come, so a liar cannot keep it from being ready.
 #pragma once
 
 #include "slowpath/intake/quarantine.h"
+#include "slowpath/mesh/kept_peers.h"
 #include "slowpath/mesh/mesh.h"
 #include "wire/chain_messages.h"
 
@@ -68,7 +69,8 @@ class Audit {
   std::string incomplete_because_ = "it has not compared its blocks with its peers'";
   std::vector<const ledger::Entry*> lacking_;
   std::map<const ledger::Entry*, uint64_t> denied_by_;
-  bool has_lost_data_ = false;
+  KeptPeers refill_{context_.host, Host::Memo::refill};  // With its own bit, unless there is none.
+  bool has_lost_data_ = refill_.contain(context_.identity.id);
   Instant last_progress_ = kNever;
   Instant look_at_ = kLongAgo;
 };

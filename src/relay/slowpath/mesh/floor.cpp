@@ -85,6 +85,11 @@ void Floor::copy(Instant now) {
   });
 }
 
+const std::string& Floor::trouble() const {
+  static const std::string hangs = "a write to floor_dir does not end";
+  return !trouble_.empty() ? trouble_ : copy_hangs_ ? hangs : copier_.failure();
+}
+
 Instant Floor::awaits_copy_until() const {
   return copier_.writing() && copier_.failure().empty() ? copier_.began() + kLongestCopy : kLongAgo;
 }
@@ -94,6 +99,7 @@ Instant Floor::advance(Instant now) {
       std::ranges::count(context_.identity.keys, wanted_.signer, &wire::SecretKey::public_key) == 0)
     wanted_.work = wanted_.own;
   copy(now);
+  copy_hangs_ = copier_.writing() && now > copier_.began() + 2 * kLongestCopy;
   candidate_.advance(copied_.own);
   if (writing_) return kNever;
   // With an empty disk and no witness, the clock is all that keeps seq growing. It is not read

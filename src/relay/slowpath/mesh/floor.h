@@ -50,7 +50,7 @@ class Floor {
   // The next block waits for the copy, or a run of blocks would keep the tip ahead of it and none
   // would be announced. It waits no longer than this, since that disk may hang.
   Instant awaits_copy_until() const;
-  const std::string& trouble() const { return trouble_.empty() ? copier_.failure() : trouble_; }
+  const std::string& trouble() const;
 
  private:
   struct Record {
@@ -77,6 +77,7 @@ class Floor {
   uint64_t seq_ = 0;
   bool writing_ = false;
   Rewriter copier_;
+  bool copy_hangs_ = false;
   Instant retry_at_ = kLongAgo;
   std::string trouble_;
 };

@@ -65,13 +65,18 @@ void PruningLimit::update(Progress& progress, const Peer& peer, Instant now) con
 Height PruningLimit::held_by_live_peers(Instant now) {
   if (std::exchange(last_advance_, now) + kTimeToHear < now) awake_since_ = now;
   Height lowest = kNoLimit;
+  uint64_t laggards = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
-    Progress& progress = progress_[id];
+    Progress& progress =
+        progress_.try_emplace(id, Progress{.echoed = now, .catching_up = laggards_.contain(id)})
+            .first->second;
     update(progress, peer, now);
-    if (peer.heard() || now < awake_since_ + kTimeToHear ||
-        (progress.catching_up && now < peer.echoed + transfer::kSilenceLimit))
+    const bool lags = progress.catching_up && now < progress.echoed + transfer::kSilenceLimit;
+    laggards |= uint64_t{lags} << id;
+    if (peer.heard() || now < awake_since_ + kTimeToHear || lags)
       lowest = std::min({lowest, progress.shared, progress.lowest_rival - 1});
   }
+  laggards_.set(laggards, now);
   return lowest;
 }
 

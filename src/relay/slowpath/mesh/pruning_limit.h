@@ -4,13 +4,15 @@
 //    the winner forks, or it could never follow. That holds also while the peer is not heard. A tip
 //    without headers counts only during a resync, since anyone on the roster can claim one.
 // 2. It keeps what a live peer lacks, side blocks too, since all other holders may prune as well.
-//    A peer that falls silent in the middle of catching up has kSilenceLimit to return.
+//    A peer that falls silent in the middle of catching up has kSilenceLimit to return, which
+//    begins again if this relay restarts.
 // 3. Rule 2 delays no block's pruning by more than kLongestDelay, and ends when the disk is full.
 //    So a peer that lies or is stuck costs an hour's blocks at most.
 #pragma once
 
 #include <deque>
 
+#include "slowpath/mesh/kept_peers.h"
 #include "slowpath/mesh/mesh.h"
 
 namespace tessera::slowpath {
@@ -48,6 +50,7 @@ class PruningLimit {
   const Mesh& mesh_;
   const ledger::Height retained_;
   std::map<wire::RelayId, Progress> progress_;
+  KeptPeers laggards_{context_.host, Host::Memo::laggards};
   Instant last_advance_ = kLongAgo;
   Instant awake_since_ = kLongAgo;
   std::deque<std::pair<Instant, ledger::Height>> tips_;  // one a minute
