@@ -9,6 +9,8 @@ say `exposed` after its restart.
 
 **Fix.** The file is made before the first block leaves, which waits up to 250 ms for its sync.
 
+**Wrong guess.** The first fix synced it on the client's thread, so a stalled disk held the block.
+
 **Cost.** That wait, once for each address. A power cut during a longer stall of the disk can still
 lose the record.
 

@@ -1,7 +1,6 @@
 #include "runner/hidden_addresses.h"
 
 #include <fstream>
-#include <future>
 
 #include "base/error.h"
 #include "base/files.h"
@@ -111,20 +110,15 @@ client::HiddenAddress HiddenState::address() {
 void HiddenState::on_exposed() {
   ++blocks_sent_;
   if (!state_) return;
-  const auto written = std::make_shared<std::promise<void>>();
-  const std::future<void> on_disk = written->get_future();
-  writer_.later([file = exposed_file_, text = fmt::format("{}\n", blocks_sent_), written] {
+  const auto record = [file = exposed_file_, text = fmt::format("{}\n", blocks_sent_)] {
     try {
+      std::ofstream(file, std::ios::app).close();  // This outlasts a kill during the sync.
       write_file(file, bytes_of_text(text), 0600);
     } catch (const std::exception& error) {
       log_line("warning: a restart will forget that the address is exposed: {}", error.what());
     }
-    written->set_value();
-  });
-  if (blocks_sent_ > 1) return;
-  std::ofstream(exposed_file_).close();  // This outlasts a kill, however long a sync takes.
-  writer_.flush(monotonic_now());
-  on_disk.wait_for(kWaitForDisk);
+  };
+  recorder_.post_and_wait(record, blocks_sent_ == 1 ? kWaitForDisk : 0s);
 }
 
 void HiddenState::keep_house() {

@@ -41,6 +41,7 @@ class HiddenState {
   transfer::Assembler assembler_;
   client::Listener nobody_;
   Writer writer_;
+  Worker recorder_{[] {}};  // of exposures, which must not wait behind headers
 };
 
 }  // namespace tessera::runner
