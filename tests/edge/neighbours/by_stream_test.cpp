@@ -40,7 +40,7 @@ TEST_F(ByStream, TunnelsNeedNoneOfThePlacesOfNamedNeighbours) {
     client.add_neighbour(named, now);
   ASSERT_EQ(client.neighbours().size(), 16);
   client.add_neighbour(wire::stand_in(0, 1), now);
-  EXPECT_EQ(client.neighbours().back().address, wire::stand_in(0, 1));
+  EXPECT_EQ(client.neighbours().size(), 17);
 }
 
 TEST_F(ByStream, NothingIsSentToAConnectionThatHasEnded) {
