@@ -6,7 +6,10 @@
 
 **Cause.** It dialled only from its first wildcard.
 
-**Fix.** It dials by both until a family is chosen, as by UDP. A server that leads to a relay makes
-that choice too.
+**Fix.** It uses the family that its UDP neighbours see. Until that is chosen it uses IPv4, or IPv6
+if only that has a route to a listed server.
 
-**Test.** `Cases.ipv6_pool_ignores_listed_servers`.
+**Wrong guess.** The first fix dialled by both, and let a server choose the family for good. A model
+tester showed that servers then saw both addresses, and that the pool could lose its neighbours.
+
+**Tests.** `Cases.ipv6_pool_ignores_listed_servers`, `Cases.pool_shows_servers_both_families`.

@@ -18,7 +18,8 @@ the second requires it.
 | Only blocks that pay the pool | A pool may pay another address in each block, and the bridge knows none before the first. |
 
 **Fix, where it can be known.** Pool software that got a template from the bridge submits there. So a block on that template's parent that only the node
-shows is another's. It leaves from an unexposed address only once the pool has built on it. Test: `Cases.hidden_kept_from_foreign_block`.
+shows is another's. It leaves from an unexposed address only once the pool has built on it. The same rule holds for blocks
+that come by the node's RPC. Tests: `Cases.hidden_kept_from_foreign_block`, `Cases.own_block_by_node_rpc_stays_in_hijack`.
 
 **Cost.** If a part of such a pool submits only to the node, its block waits in a hijack until the pool builds on it.
 

@@ -9,6 +9,7 @@ showed 100 GB, and served nobody.
 new day.
 
 **Fix.** It is rounded by under a hundredth of itself. The day before begins no new one.
+A clock that was further behind resumes the total when it returns.
 
 **Tests.** `Serving.TheStoredTotalDoesNotGrowWithTheBudget`,
 `SpentBeforeARestart.AClockThatStepsBackOverMidnightBeginsNoDay`.

@@ -113,8 +113,8 @@ const ledger::Entry* Coordinator::settled_relays_tip() const {
 bool Coordinator::submit_from_rpc(ledger::BlockPtr block) {
   if (block->hash() == pools_block_) return false;
   const auto done = [share = submitted_.take(block->bytes().size())](const auto&) { return true; };
-  // If the pool has mined it, it has had its turn at the hidden addresses.
-  submit_in(rpc_lane_, std::move(block), Way::node, "a node's RPC", done, {.foreign = true});
+  const bool foreign = is_anothers(*block);
+  submit_in(rpc_lane_, std::move(block), Way::node, "a node's RPC", done, {.foreign = foreign});
   return submitted_.has_room();
 }
 

@@ -19,7 +19,8 @@ constexpr uint64_t kLeastStep = 1024;
 void DailyBudget::set_time(WallTime wall) {
   const auto today = std::chrono::floor<std::chrono::days>(wall);
   if (today == spent_.day || today + std::chrono::days(1) == spent_.day) return;
-  spent_ = {today};
+  if (spent_.day >= latest_.day) latest_ = spent_;
+  spent_ = {today, today == latest_.day ? latest_.bytes + spent_.bytes : 0};
   data_.clear();
   other_.clear();
 }

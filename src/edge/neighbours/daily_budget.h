@@ -50,6 +50,7 @@ class DailyBudget {
 
   uint64_t limit_;
   Spending spent_;
+  Spending latest_;  // of the days that it has left. A clock that was behind may come back to it.
   Usage data_{kNoFading};
   Usage other_{kNoFading};
   Usage cut_off_{30s};

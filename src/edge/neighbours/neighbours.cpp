@@ -232,17 +232,15 @@ void Neighbours::choose_family(bool ipv4) {
 }
 
 // It stays with a family by which anyone has answered, or a hijack of that would reveal the other.
-// A TCP server counts once it has led to a relay.
 void Neighbours::review_family(uint64_t turn, Instant now) {
   const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
-  for (const auto& member : neighbourhood_.members()) {
-    const bool tunnelled = is_stand_in(member->address());
-    if (tunnelled ? member->attested == kLongAgo : !member->answers()) continue;
-    if (tunnelled) choose_family(member->origin.by_ipv4);
-    family_chosen_ = true;
-  }
-  family_chosen_ |= std::ranges::any_of(
-      paths, [&](auto& path) { return path.source->channel.path.local == setup_.pools_local; });
+  const auto answers_by_udp = [](const auto& each) {
+    return each->answers() && !is_stand_in(each->address());
+  };
+  family_chosen_ = std::ranges::any_of(neighbourhood_.members(), answers_by_udp) ||
+                   std::ranges::any_of(paths, [&](auto& path) {
+                     return path.source->channel.path.local == setup_.pools_local;
+                   });
   if (!paths.empty() && turn >= kReviewsForAFamily)
     choose_family(is_ipv4(paths.front().source->channel.path.remote));
 }

@@ -36,15 +36,6 @@ wire::Endpoint without_port(wire::Endpoint address) {
   return address;
 }
 
-// Connecting a UDP socket sends nothing.
-std::optional<wire::Endpoint> source_toward(const wire::Endpoint& remote) {
-  const Descriptor socket(
-      ::socket(is_ipv4(remote) ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const auto address = net::SocketAddress::of(remote);
-  if (connect(socket.get(), &address.any, address.size()) != 0) return std::nullopt;
-  return without_port(net::local_address(socket.get()));
-}
-
 bool has_host(std::span<const wire::Endpoint> addresses, const wire::Endpoint& address) {
   return std::ranges::count(addresses, host_of(address), wire::host_of) > 0;
 }
@@ -67,6 +58,15 @@ std::vector<wire::Endpoint> public_sources(const Options& options) {
 }
 
 }  // namespace
+
+// Connecting a UDP socket sends nothing.
+std::optional<wire::Endpoint> source_toward(const wire::Endpoint& remote) {
+  const Descriptor socket(
+      ::socket(is_ipv4(remote) ? AF_INET : AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto address = net::SocketAddress::of(remote);
+  if (connect(socket.get(), &address.any, address.size()) != 0) return std::nullopt;
+  return without_port(net::local_address(socket.get()));
+}
 
 std::vector<wire::Endpoint> addresses_to_bind(const Options& options) {
   if (options.hidden_bind.empty()) return options.bind;

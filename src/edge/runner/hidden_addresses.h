@@ -6,6 +6,9 @@
 
 namespace tessera::runner {
 
+// The address from which the host would send there. Nothing if it has no route.
+std::optional<wire::Endpoint> source_toward(const wire::Endpoint& remote);
+
 // Options::bind, then Options::hidden_bind. A wildcard would answer at a hidden address, and send
 // the pool's key from it once the other line is down. So without `bind`, the public addresses are
 // those from which the host reaches the relays now. Throws InputError if an address is not hidden.

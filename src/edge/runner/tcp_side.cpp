@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "neighbours/neighbourhood.h"
+#include "runner/hidden_addresses.h"
 
 namespace tessera::runner {
 namespace {
@@ -14,6 +15,16 @@ std::vector<wire::Endpoint> sources_of(const Options& options,
   locals = locals.first(locals.size() - options.hidden_bind.size() - (options.serve ? 1 : 0));
   if (options.pool_key && !std::ranges::all_of(locals, wire::is_wildcard)) locals = locals.first(1);
   return {locals.begin(), locals.end()};
+}
+
+// Nothing is sent. For a name, an address that only a default route covers stands in.
+bool has_route(std::span<const wire::HostPort> servers, bool ipv4) {
+  const wire::Endpoint anywhere =
+      wire::parse_endpoint(ipv4 ? "192.0.2.1:1" : "[2001:db8::1]:1").value();
+  return std::ranges::any_of(servers, [&](const wire::HostPort& server) {
+    const wire::Endpoint address = wire::parse_endpoint(server.text()).value_or(anywhere);
+    return is_ipv4(address) == ipv4 && source_toward(address);
+  });
 }
 
 }  // namespace
@@ -56,7 +67,7 @@ TcpSide::TcpSide(const Options& options, std::span<const wire::Endpoint> locals)
 
 void TcpSide::set_listed(std::span<const wire::HostPort> listed) {
   if (!uses_listed_) return;
-  has_listed_ = !listed.empty();
+  listed_.assign(listed.begin(), listed.end());
   tunnels_.set_listed(listed);
 }
 
@@ -78,7 +89,7 @@ void TcpSide::describe(Snapshot& snapshot) const {
     return;
   }
   snapshot.hint =
-      has_named_ || has_listed_
+      has_named_ || !listed_.empty()
           ? "no relay answers, so UDP may be blocked, and no TCP server leads to a relay "
             "yet; let UDP out to the roster's addresses and back, or name another "
             "server with --neighbour tcp://HOST:PORT"
@@ -97,6 +108,7 @@ void TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take,
   const Instant now = monotonic_now();
   if (port_) port_->receive(polled, now, take);
   for (const tcp::Tunnels::Change& change : tunnels_.receive(polled, now, take)) {
+    has_connected_ = true;
     change.ended ? client.own().end_stand_in(change.stand_in)
                  : client.own().add_neighbour(change.stand_in, now, change.by_ipv4);
   }
@@ -113,15 +125,23 @@ bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) 
   return true;
 }
 
+// That of its UDP neighbours, if it has been chosen. Otherwise IPv4, unless only IPv6 leads to a
+// listed server. Once one has seen an address, no change of the host's routes shows the other.
+void TcpSide::choose_family(const client::Client& client, Instant now) {
+  family_due_ = now + tcp::Fallback::kGrace;
+  if (!client.may_show(0) || !client.may_show(1)) {
+    tunnels_.set_sources({sources_[client.may_show(0) ? 0 : 1]});
+  } else if (!has_connected_) {
+    tunnels_.set_sources(
+        {sources_[!has_route(listed_, true) && has_route(listed_, false) ? 1 : 0]});
+  }
+}
+
 Instant TcpSide::advance(const client::Client& client) {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
-  for (uint16_t local = 0; shows_one_ && sources_.size() == 2 && local < 2; ++local) {
-    if (client.may_show(local)) continue;
-    sources_.erase(sources_.begin() + local);
-    tunnels_.set_sources(sources_);
-  }
+  if (shows_one_ && sources_.size() == 2 && now >= family_due_) choose_family(client, now);
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();
   const bool by_listed = hops > 0 && guide && tunnels_.is_listed(*guide);

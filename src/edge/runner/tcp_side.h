@@ -31,13 +31,17 @@ class TcpSide {
   Instant advance(const client::Client& client);
 
  private:
+  void choose_family(const client::Client& client, Instant now);
+
   bool follows_;
   bool uses_listed_;
   bool has_named_;
-  bool has_listed_ = false;
+  std::vector<wire::HostPort> listed_;
   std::optional<wire::HostPort> proxy_;
   std::vector<wire::Endpoint> sources_;
-  bool shows_one_;  // of its two wildcards, once the client has chosen
+  bool shows_one_;  // of its two wildcards, of which the first is IPv4
+  bool has_connected_ = false;
+  Instant family_due_ = kLongAgo;
   tcp::Supply supply_;
   tcp::Tunnels tunnels_;
   std::optional<tcp::Port> port_;

@@ -246,6 +246,14 @@ TEST_F(SpentBeforeARestart, AClockThatStepsBackOverMidnightBeginsNoDay) {
   }
 }
 
+TEST_F(SpentBeforeARestart, NorDoesOneThatWasDaysBehindForAMoment) {
+  for (const WallTime time : {kWall - 48h, kWall}) {
+    wall = time;
+    run_for(1ms);
+  }
+  EXPECT_EQ(node->serving(now)->sent_bytes_today, kBudget);
+}
+
 TEST_F(Serving, TheStoredTotalDoesNotGrowWithTheBudget) {
   greet(asker);
   EXPECT_THAT(node->memory().served_bytes, testing::AllOf(testing::Gt(0), testing::Le(1024)));
