@@ -4,8 +4,11 @@
 
 The `tessera` preset. A client starts at height 2,110, from a checkpoint. A shorter branch with more
 work wins, at 2,040. Then a block comes that forks 70 below that tip. With --control it forks 20
-below. An older client gets it either way.
+below. An older client gets it either way. With --late the client starts after that branch has won.
 """
+# Variant: --late
+import sys
+
 from kit.harness import CONTROL, events, ready, relay, state, until, verdict
 from kit.preset_chain import follow, give, grow, init_preset, mine, rivals, tip
 
@@ -19,9 +22,14 @@ assert give(base).returncode == 0
 follow("old", "--block-events")
 assert until(lambda: tip("old") == base[-1].hash, 10) and give(light).returncode == 0
 until(lambda: False, 2)
+LATE = "--late" in sys.argv
+if LATE:
+    assert give(heavy).returncode == 0
+    until(lambda: False, 2)
 follow("new", "--block-events")
-assert until(lambda: tip("new") == light[-1].hash, 10)
-assert give(heavy).returncode == 0 and until(lambda: tip("new") == heavy[-1].hash, 10)
+if not LATE:
+    assert until(lambda: tip("new") == light[-1].hash, 10) and give(heavy).returncode == 0
+assert until(lambda: tip("new") == heavy[-1].hash, 10)
 side = mine((base + heavy)[-21 if CONTROL else -71], tag=2)
 assert give([side]).returncode == 0
 

@@ -194,7 +194,9 @@ void Anchoring::renew_certificate(Instant now) {
   if (!options_.serve || tip.height <= kFar) return;
   // One that is ahead of the tip may be of the chain that is being fetched.
   const bool is_passed = progress_.owes_nothing() || certificate_.anchor().work <= tip.work;
-  if (is_passed && !certificate_.is_on(tip)) certificate_ = {};
+  const bool is_deep = certificate_.anchor().height + wire::kForkWindow <= tip.height;
+  if (is_passed && (!certificate_.is_on(tip) || (!is_deep && progress_.owes_nothing())))
+    certificate_ = {};
   const Height recent = wire::checkpoint_height(tip.height);
   if (certificate_.anchor().height + wire::kCheckpointInterval >= recent) return;
   std::vector<HolderId> ids;

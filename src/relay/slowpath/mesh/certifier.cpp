@@ -42,6 +42,13 @@ std::optional<ledger::Anchor> Certifier::signable(ledger::Height height) const {
   return inventory_.tree().anchor_at(entry);
 }
 
+// After a shorter branch has won, side blocks may fork below it.
+bool Certifier::suits(const wire::Certificate& certificate) const {
+  return certificate.is_on(inventory_.tip()) &&
+         (certificate.anchor().height + wire::kForkWindow <= inventory_.tip().height ||
+          certificate.anchor().height <= wanted_height());
+}
+
 wire::Votes Certifier::own_vote(const ledger::Anchor& anchor) {
   if (last_vote_.anchor != anchor) {
     last_vote_ = {anchor,
@@ -69,7 +76,7 @@ void Certifier::consider(const wire::Certificate& certificate) {
   // One at another relay's snapshot is not as deep as this relay's own.
   const ledger::Height height = certificate.anchor().height;
   if (height % wire::kCheckpointInterval != 0 && height > wanted_height()) return;
-  if (certificate.complete(context_.roster()) && certificate.is_on(inventory_.tip()) &&
+  if (certificate.complete(context_.roster()) && suits(certificate) &&
       certificate.anchor().work >= held_.anchor().work) {
     held_ = certificate;
     to_keep_ = held_.to_bytes();
@@ -84,7 +91,7 @@ void Certifier::advance(Instant now) {
   const ledger::Entry& tip = inventory_.tip();
   const ledger::Height height = wanted_height();
   if (height == 0) return;
-  if (!held_.is_on(tip)) held_ = {};
+  if (!suits(held_)) held_ = {};
   const bool outdated = collecting_.anchor().height != height || !collecting_.is_on(tip);
   if (outdated && now >= collecting_since_ + kLeastCollectingTime) {
     const std::optional<ledger::Anchor> anchor = signable(height);

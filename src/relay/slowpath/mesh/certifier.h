@@ -32,6 +32,7 @@ class Certifier {
   ledger::Height wanted_height() const;
   std::optional<ledger::Anchor> signable(ledger::Height height) const;
   wire::Votes own_vote(const ledger::Anchor& anchor);
+  bool suits(const wire::Certificate& certificate) const;
   void consider(const wire::Certificate& certificate);
 
   Context& context_;
