@@ -58,7 +58,14 @@ The families began 100,000 apart, in the order pools, neighbours, plain, rogues,
 | About one seed in 7,000 has a client that stays `stale` in a quiet spell (910201888). | A relay announced a block, and lost the only copy with its disk. To the client that is a withheld block, which no client can tell from a cut. The checker excuses that, but keeps no record of what a lying relay has told. |
 | A relay is silent for 3.6 s too long (`--neighbours` 920102854). | The only copy of its tip was damaged, so by the promise's terms it was not live. The checker counts a relay's own damaged copy. |
 | A block is 0.5 s late (`--neighbours` 950100935). | The relays' paths drop bodies, and two requests to the one holding neighbour are lost. Every path of every relay then has its turn before that neighbour. |
-| A new client has no tip after 6 s, when the run ends (`--impostors` 960401682). | One of two relays is an impostor, so there is no checkpoint. The client reads a chain of 1,200 headers at two to four requests a second, and has just asked for the tip. |
-| A new client sends up to 229 datagrams beyond its rate (960300348). | While eight relays admit nobody, its urgent hellos come to 133 a second. |
+| A new client has no tip after 6 s, when the run ends (`--impostors` 960401682, at 351a803d). | With no checkpoint it reads 1,200 headers. A reply is always 24 pages at once, its line of 1 Mbit/s queues 11, and jitter decides which. To ask for one lost page brings 24 again. In a story that takes 5.6 to 8.3 s, even after [deadline-261](deadline-261-headers-on-a-thin-line.md). A request would have to say how many pages it wants, which released relays would not understand. |
+| A hijacked pool is never told `saved` of the lowest 6 blocks of a fork of 106 (`--pools` 910000922). | They got out one way, and the hidden address heard only announcements of the whole fork. A tip stands for no block 100 below it, which the relay may have pruned. The submission times out, saying that the block has got out. Believing the tip could give a false `saved`, and asking for receipts would expose the address. Asking each relay where its blocks begin has not been tried. |
+| Side blocks are 0.7 s late at the end of a chain (`--neighbours` 910001511, at 351a803d). | A relay that has listed a block is asked before any neighbour, however slow its path. Here the relays' answers take over a second, and each hop spends one or two rounds of 0.7 s on them. |
+| Two large blocks are 0.5 s late (`--pools` 910001003, at 351a803d). | A restarted client fetches from a sound neighbour, until it hears the relays. It then moves to their paths, which have heavy loss. |
+| Blocks of a long fork are about 0.3 s late (`--neighbours` 910000062, at 351a803d). | The client gets them through neighbours at only 13 to 23 a second. Why has not been traced. |
+| A serving port sends about 1,000 datagrams beyond its rate, where it may send 700 (`--rogues` 910000580). | As in the first row: it is the one way to the relays for nine clients in a fork of 106. |
 
-**Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, expected to fail.
+Seeds marked with a commit pass since, which may be by timing alone.
+
+**Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, `NoCheckpoint.SoDoRepliesThatLosePagesAtRandom` and
+`Hidden.TheLowestBlockOfADeepForkThatGotOutOneWayIsSaved`, all expected to fail.

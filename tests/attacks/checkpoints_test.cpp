@@ -1,6 +1,7 @@
 // New clients on a chain that they do not read, and relays that make up headers.
 #include "attacks/chain_story.h"
 #include "sim/impostor.h"
+#include "support/known_bug.h"
 #include "wire/checkpoint.h"
 
 namespace tessera::sim {
@@ -98,6 +99,34 @@ TEST_F(CheckpointsOfFive, ARelayThatRestartsAmongAMinorityHasItsPeersCertificate
   ASSERT_TRUE(world.run_until([&] { return world.relay(1).advertising(); }, 10s));
   const auto cut_off = separate(only(newcomer.host()), ~only(1));
   EXPECT_TRUE(starts_near_the_tip(1s));
+}
+
+// With no checkpoint, a new client reads every header. Its line queues under half of a reply.
+bool has_the_tip_in_time_on_a_thin_far_line(uint64_t seed, Duration jitter) {
+  World world(traced({.seed = seed, .relays = 2, .prefix_blocks = 1200}));
+  const auto is_no_vote = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Votes::kType;
+  };
+  const Interference no_votes(world.network,
+                              {{world.relay_hosts(), world.relay_hosts(), Harm::none, is_no_vote}});
+  world.start_all();
+  world.run_for(kResyncTime + 500ms);
+  ClientHost& client = world.add_client({.line = {1, 1}, .knows_prefix = false});
+  const Interference captive(world.network, both_ways(cut(only(client.host()), only(1))));
+  world.network.link(client.host(), 0) = {.delay = 120ms, .jitter = jitter};
+  client.start();
+  return world.run_until([&] { return client.tip() == &world.blocks.best(); }, 5s);
+}
+
+TEST(NoCheckpoint, RepliesThatLoseTheirEndsBringTheTipInTime) {
+  for (uint64_t seed = 0; seed < 16; ++seed)
+    EXPECT_TRUE(has_the_tip_in_time_on_a_thin_far_line(seed, 0ms)) << seed;
+}
+
+TEST(NoCheckpoint, SoDoRepliesThatLosePagesAtRandom) {
+  const bool in_time = has_the_tip_in_time_on_a_thin_far_line(1, 2ms) &&
+                       has_the_tip_in_time_on_a_thin_far_line(3, 2ms);
+  known_bug("deadline-9", [&] { EXPECT_TRUE(in_time); });
 }
 
 using Siblings = Story;

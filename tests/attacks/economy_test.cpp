@@ -21,6 +21,14 @@ TEST_F(Economy, ABlockCrossesEveryHopUnasked) {
   EXPECT_GE(pushed_whole, 1);
 }
 
+TEST(Hellos, OfANewClientToEightSilentRelaysKeepItsBoundOnSends) {
+  World world(traced({.relays = 8}));
+  ClientHost& client = world.add_client();
+  client.start();
+  world.run_for(60s);
+  EXPECT_FALSE(client.meter().excess());
+}
+
 TEST_F(Economy, APoolThatChangesPathIsNoLongerSentBlocksOnTheOldOne) {
   pool.stop();
   ClientHost& mover = world.add_client({.pool_key = 0, .addresses = 2});

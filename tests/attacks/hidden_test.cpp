@@ -215,6 +215,23 @@ TEST_F(Hidden, NorDoesADeepForkUntilItHasMoreWork) {
   EXPECT_EQ(line(1).blocks_sent(), 0);
 }
 
+TEST_F(Hidden, TheLowestBlockOfADeepForkThatGotOutOneWayIsSaved) {
+  const Block& fork = publish(mine());
+  for (const Block* block : world.blocks.mine_branch(fork, wire::kForkWindow + 4)) publish(*block);
+  const auto deaf = apply({cut(others(), only(hider.host()))});
+  const auto branch = world.blocks.mine_branch(fork, wire::kForkWindow + 5);
+  {
+    const auto unheard = apply({cut(others(), lines())});
+    for (const Block* block : branch) hider.submit(*block);
+    ASSERT_TRUE(world.run_until([&] { return node.tip() == branch.back(); }, 20s));
+  }
+  ASSERT_TRUE(world.run_until([&] { return hider.result(*branch.back()) != nullptr; }, 5s));
+  world.run_for(6s);
+  const client::SubmitResult* lowest = hider.result(*branch.front());
+  known_bug("deadline-9",
+            [&] { EXPECT_TRUE(lowest != nullptr && lowest->state == Submitted::saved); });
+}
+
 TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOff) {
   const Block& parent = mine();
   const Block& child = mine_on(parent);

@@ -15,18 +15,22 @@ constexpr uint32_t kMostAhead = 64;
 // The page before a gap may only have been overtaken, by its own reply or by an earlier read's.
 // To ask for it brings all that follow it again.
 constexpr Duration kOvertaking = 15ms;
+// Between the pages of a reply. One takes so long at 200 kbit/s.
+constexpr Duration kLongestPause = 50ms;
 
 }  // namespace
 
 void HeaderReader::expect_reply(Instant now) {
   under_way_ = 1;
   asked_to_ = cursor_.height + kStride;
+  asked_ = now;
   retry_.on_asked(now);
 }
 
 void HeaderReader::on_page(const wire::Headers& page) {
   if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
   if (page.from < cursor_ && page.next <= cursor_) return;
+  page_came_ = true;
   pages_.try_emplace(page.from, page);
   if (pages_.size() > size_t{window_ + 2} * kPagesPerReply) pages_.erase(std::prev(pages_.end()));
 }
@@ -41,7 +45,8 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
     cursor_ = page.next;
     timeouts_ = 0;
     retry_ = {};
-    retry_.on_asked(now);
+    retry_.on_asked(asked_);
+    taken_ = now;
     return page;
   }
   return std::nullopt;
@@ -58,8 +63,14 @@ std::optional<wire::Cursor> HeaderReader::next_request() const {
   return room ? std::optional(std::max(reached, {asked_to_, 0})) : std::nullopt;
 }
 
+Instant HeaderReader::overdue_at(const Holder& holder, Instant now) const {
+  const Duration timeout = holder.timeout(now);
+  return std::max(retry_.retransmit_at(timeout), taken_ + std::min(timeout, kLongestPause));
+}
+
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
-  if (now >= retry_.retransmit_at(holder.timeout(now))) {
+  if (now >= overdue_at(holder, now)) {
+    if (std::exchange(page_came_, false)) retry_ = {};
     ++timeouts_;
     window_ = std::max(window_ / 2, 1U);
     under_way_ = asked_to_ = mended_to_ = 0;
@@ -86,7 +97,7 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
     if (!pages_.empty() && *from < pages_.rbegin()->first)
       mended_to_ = std::max(mended_to_, covered);
   }
-  return retry_.retransmit_at(holder.timeout(now));
+  return overdue_at(holder, now);
 }
 
 }  // namespace tessera::transfer

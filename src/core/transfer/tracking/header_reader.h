@@ -3,6 +3,9 @@
 // Requests go a reply's worth of heights apart, at the link's pace. Replies come in order, so a gap
 // below a page that has come is asked for at once, or in a short read after a moment. The number
 // under way grows by one with each reply, and halves when nothing comes in time.
+//
+// A thin line drops part of every reply. So a timeout counts from the request, if no more pages
+// are coming, and only a holder that sends none is asked ever more rarely.
 #pragma once
 
 #include <functional>
@@ -31,6 +34,7 @@ class HeaderReader {
 
  private:
   std::optional<wire::Cursor> next_request() const;
+  Instant overdue_at(const Holder& holder, Instant now) const;
 
   wire::Cursor cursor_;
   ledger::Height expected_end_;
@@ -42,7 +46,9 @@ class HeaderReader {
   uint32_t timeouts_ = 0;
   Retry retry_;
   Instant asked_ = kLongAgo;
+  Instant taken_ = kLongAgo;
   Instant gap_seen_ = kNever;
+  bool page_came_ = false;  // since the last timeout
   bool ended_ = false;
 };
 

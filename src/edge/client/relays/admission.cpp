@@ -8,6 +8,8 @@ namespace {
 
 constexpr uint32_t kCalmHellos = 2;
 constexpr uint32_t kUrgentHellos = 500;
+// To all relays together: 90 a second, of the 100 datagrams that a node may send.
+constexpr Duration kUrgentHelloGap = 11ms;
 constexpr uint32_t kJoinTries = 12;  // while the cookie lasts
 constexpr uint64_t kPathMask = 0xff;
 
@@ -116,7 +118,7 @@ bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welc
   return true;
 }
 
-Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent,
+Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
                            Instant now) {
   if (now < send_at_) return send_at_;
   wire::DatagramBuffer buffer;
@@ -136,10 +138,13 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
   const size_t first = paths.size() > 2 ? hello_nonce_ / (kPathMask + 1) : 0;
   const size_t path = (first + hellos_++) % paths.size();
   outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
-  const bool hurry = urgent && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
-  const Duration wait = hurry || hellos_ < paths.size() ? kUrgentHelloPeriod
-                        : session_                      ? kDoubtPeriod
-                                                        : kHelloRetry;
+  const bool hurry = urgent > 0 && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
+  const Duration turn =
+      std::clamp(static_cast<int>(urgent) * kUrgentHelloGap, kUrgentHelloPeriod, kHelloRetry);
+  const Duration wait = hellos_ < paths.size() ? kUrgentHelloPeriod
+                        : hurry                ? turn
+                        : session_             ? kDoubtPeriod
+                                               : kHelloRetry;
   return send_at_ = now + wait / 2 + entropy_.below(wait);
 }
 

@@ -39,8 +39,9 @@ class Admission {
   // True if the session changed.
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome);
 
-  // Call while there is no session, or it goes unanswered. `urgent`: no other relay answers either.
-  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent,
+  // Call while there is no session, or it goes unanswered. `urgent`: how many relays are being
+  // tried if none answers, and otherwise 0.
+  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
                   Instant now);
 
  private:

@@ -605,7 +605,8 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (company.has_a_way && one_key && announcement_ && now >= cookie_came_ + kPathLife &&
       unanswered % kPollsPerHello != 0)
     return due_;
-  const Instant hello_at = identity_.advance(context_.outbox, routes_, company.alone, now);
+  const size_t urgent = company.alone ? context_.options.roster->relays.size() : 0;
+  const Instant hello_at = identity_.advance(context_.outbox, routes_, urgent, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;
 }

@@ -49,9 +49,9 @@ class Identity {
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
     return node_.on_welcome(sealed, welcome);
   }
-  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, bool urgent,
+  Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
                   Instant now) {
-    return node_.advance(outbox, paths, urgent && !is_pool(), now);
+    return node_.advance(outbox, paths, is_pool() ? 0 : urgent, now);
   }
 
  private:
