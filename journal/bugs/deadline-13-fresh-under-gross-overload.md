@@ -38,3 +38,10 @@ Two ways round the fourth fix are [deadline-32](deadline-32-dated-too-late.md), 
 **Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`, and `SeldomPolled.NorWhenTheOthersAnnounceItRightAfterPollsWereLost`, whose six
 phases fail without the second fix or without the third. `Staleness.ABlockIsAsOldAsASilentRelaysLastAnswer` fails without the fourth.
 `SmallCrowd.NobodyWhoHasWordOfABlockStaysFreshWhileItsHoldersPortDrops` holds a crowd to them all.
+
+## The check is whole again
+
+The crowds' tests had left every case of `fresh` with no word of the block out of their count. The crowd now tells the checker when a port has dropped half of the polls or of
+their answers for 6 s, which the promises call no path, and only that is excused. Of 48 such crowds none then has a wrong answer, where 5 had. In the one that was traced, 85% of the holder's polls got no answer.
+
+**Tried.** A relay that saw any one peer ahead for 2 s proved no freshness. Still 3 of the 48 had the case, since the peers too hear of the block late, and one liar could have silenced every relay. It was not kept.

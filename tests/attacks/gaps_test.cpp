@@ -138,6 +138,13 @@ TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyBriefly) {
   EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 30s));
 }
 
+TEST_F(Gaps, ALongOneDoesNotTakeAMinuteForEachWindow) {
+  miss(node, 2600, 300);
+  const auto hijacked = separate(only(node.host()) | server(), keepers());
+  node.start();
+  EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 240s));
+}
+
 TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
   miss(node, 10, kBlockBytes);
   const auto hijacked = separate(only(node.host()), keepers());

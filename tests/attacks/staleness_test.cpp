@@ -1,6 +1,7 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
 #include "attacks/story.h"
 #include "client/freshness.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -48,6 +49,37 @@ TEST_F(Staleness, ARelayThatIsLongDeadMakesNoBlockOld) {
   world.run_for(12s);
   pool.submit(mine());
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 5s));
+}
+
+TEST_F(Staleness, ARelayThatHasJustFallenSilentMakesNoNewBlockOld) {
+  const auto hijack = apply({cut(only(2), victim())});
+  for (int second = 0; second < 14; ++second) {
+    pool.submit(mine());
+    EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 1s)) << second;
+  }
+}
+
+TEST_F(Staleness, AReorganisationFromBelowAClientsStartIsNoReasonForIt) {
+  const Block* branch = &publish(mine());
+  for (int count = 0; count < 5; ++count) publish(mine());
+  ClientHost& joiner = world.add_client();
+  joiner.start();
+  ASSERT_TRUE(becomes(joiner, Status::fresh, 6s));
+  for (int count = 0; count < 6; ++count) pool.submit(*(branch = &mine({.parent = branch->hash})));
+  EXPECT_FALSE(world.run_until([&] { return joiner.status() != Status::fresh; }, 5s));
+  EXPECT_EQ(joiner.tip(), branch);
+}
+
+TEST_F(Staleness, ABlockThatOneRelayWithholdsKeepsNobodyStaleForGood) {
+  ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 1});
+  hider.start();
+  ASSERT_TRUE(becomes(hider, Status::fresh, 6s));
+  const auto lies = apply({lying_relay(world, 2, Lie::withheld_tip)});
+  pool.submit(mine());
+  for (ClientHost* client : {&node, &hider}) EXPECT_TRUE(becomes(*client, Status::stale, 10s));
+  EXPECT_TRUE(becomes(node, Status::fresh, 12s));
+  known_bug("client-109", [&] { EXPECT_TRUE(becomes(hider, Status::fresh, 12s)); });
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 30s));
 }
 
 // The node polls relay 2 seldom, and its notices are lost. The other relays hear it, but never get

@@ -13,7 +13,6 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     output,
     ready,
     relay,
@@ -27,7 +26,6 @@ from kit.neighbours import status
 from kit.operators import cut_link, height
 from kit.wire import relay_address
 
-known_bug("bridge-36")
 init(3)
 for i in range(3):
     relay(i)

@@ -1,7 +1,7 @@
-// How long a relay had been announcing its tip when it signed an announcement.
+// How long a relay had been announcing its tip, or had seen a peer with it, when it signed.
 //
 // An edition's upper half is random. Its lower half is the relay's wall clock, in ms modulo 2^32,
-// at the tip's first announcement. So an edition that is random throughout makes the tip days old.
+// at the start of that time. So an edition that is random throughout makes the tip days old.
 #pragma once
 
 #include "wire/statements.h"

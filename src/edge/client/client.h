@@ -184,6 +184,9 @@ struct Options {
   bool forecasts = true;
   // Tells apart, for the relays' operators, the clients that share a pool's key. 32 bytes at most.
   std::string site;
+  // False: until it has been fresh, a new client begins again at a tip that is far ahead, since its
+  // first may have come from a relay that lags.
+  bool catch_up = true;
 };
 
 // Headers, parents first.

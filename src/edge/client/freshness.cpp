@@ -2,6 +2,7 @@
 
 #include "client/timers.h"
 #include "transfer/tracking/proven_work.h"
+#include "transfer/tracking/retry.h"
 #include "wire/nonce_tree.h"
 #include "wire/tip_age.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kTimeToAgree = 1500ms;
 constexpr Duration kLongestUnheard = 5800ms;
 // A relay that has been silent for this long was out of reach when any block that counts came.
 constexpr Duration kLongestPollGap = 2 * kLongestUnheard;
+// Until a relay has seen that a peer has a new block.
+constexpr Duration kMeshDelay = 1s;
 
 }  // namespace
 
@@ -89,7 +92,8 @@ void Freshness::on_told(size_t relay, const wire::Announcement& announcement, In
   Tip& tip = its.tips.back();
   if (its.tips.size() == known || tip.work != holdings.work) return;
   tip.dated = true;
-  tip.due = std::max(its.last_word(), signed_after - wire::tip_age(announcement)) + kLongestUnheard;
+  tip.born = signed_after - wire::tip_age(announcement);
+  tip.due = std::max(its.last_word(), tip.born) + kLongestUnheard;
   if (known == 0 || its.tips[known - 1].work < tip.work_below())
     tip.untold_due = its.last_word() + kLongestUnheard;
 }
@@ -127,6 +131,16 @@ void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, 
   const Until until = Until::of(asked + kWordLife, attestation.hears_half());
   relays_[relay].attested.extend(until);
   relays_[relay].prove(attestation.work, until);
+}
+
+void Freshness::on_headway(Instant when) {
+  if (twin_) twin_->on_headway(when);
+  headway_ = std::max(headway_, when);
+}
+
+void Freshness::set_mesh_whole(bool whole) {
+  if (twin_) twin_->set_mesh_whole(whole);
+  mesh_is_whole_ = whole;
 }
 
 void Freshness::reset(size_t relay) {
@@ -192,15 +206,39 @@ Instant Freshness::ignorance_ends(const Relay& relay, const std::optional<Tip>& 
   return std::max(lacking->born_after + kWordLife, agreed_by);
 }
 
+// By rule 6.
+Instant Freshness::forsaken_at(const Tip& lacking) const {
+  const Instant since = std::max(lacking.heard, headway_);
+  const auto may_have_it = [&](const Relay& relay) {
+    return relay.last_word() < since + transfer::kSilenceLimit / 2 ||
+           (!relay.tips.empty() && relay.tips.back().work > held_);
+  };
+  if (!mesh_is_whole_ || std::ranges::count_if(relays_, may_have_it) > 1) return kNever;
+  return since + transfer::kSilenceLimit;
+}
+
+// Of the first block that the client lacks. kLongAgo if no announcement dates it.
+Instant Freshness::earliest_birth() const {
+  Instant born = kNever;
+  for (const Relay& relay : relays_) {
+    for (const Tip& tip : relay.tips) {
+      if (tip.dated && tip.work > held_ && tip.work_below() <= held_)
+        born = std::min(born, tip.born);
+    }
+  }
+  return born != kNever ? born : kLongAgo;
+}
+
 // When that block may be too old, by rule 3. Word of a later block does not say when a relay got
 // this one.
 Instant Freshness::silence_counts_at(const Tip& lacking, Instant now) const {
   const bool direct =
       std::ranges::any_of(relays_, [&](const Relay& relay) { return now < relay.answered.any; });
+  const Instant least_due = earliest_birth() + kLongestUnheard - kMeshDelay;
   Instant first = kNever;
   for (const Relay& relay : relays_) {
     bool has_told = false;
-    Instant due = relay.silence_due();
+    Instant due = kNever;
     for (const Tip& tip : relay.tips) {
       if (tip.work <= held_) continue;
       has_told |= tip.work <= lacking.work;
@@ -208,19 +246,21 @@ Instant Freshness::silence_counts_at(const Tip& lacking, Instant now) const {
       due = std::min(due, tip.due_with(held_));
     }
     if (has_told || !direct) continue;
-    if (lacking.heard - (kLongestPollGap - kLongestUnheard) < due) first = std::min(first, due);
+    if (lacking.heard - (kLongestPollGap - kLongestUnheard) < std::min(due, relay.silence_due()))
+      first = std::min({first, due, std::max(relay.silence_due(), least_due)});
   }
   return first;
 }
 
 Instant Freshness::update(const ledger::Work& held, Instant now) {
-  held_ = held;
+  if (std::exchange(held_, held) < held) headway_ = now;
   if (const Instant due = std::exchange(answer_due_, kLongAgo); due > kLongAgo)
     direct_until_ = std::max(direct_until_, std::min(due, confirmed_.well - kSearchTime));
 
   Until until;
   bool answered = false;
-  const std::optional<Tip> lacking = first_proven_lacking();
+  std::optional<Tip> lacking = first_proven_lacking();
+  if (lacking && now >= forsaken_at(*lacking)) lacking.reset();
   for (Relay& relay : relays_) {
     while (relay.tips.size() > 1 && relay.tips[1].work <= held) {
       relay.tips[1].proven.extend(relay.tips[0].proven);

@@ -7,18 +7,28 @@
 #include <mutex>
 #include <system_error>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 namespace tessera::client_cli {
 namespace {
 
+// From the end of a file, or the next run would append its first line to half of one.
+void take_back(int descriptor, off_t bytes) {
+  const off_t end = bytes > 0 ? lseek(descriptor, -bytes, SEEK_CUR) : -1;
+  if (end >= 0) std::ignore = ftruncate(descriptor, end);
+}
+
 // A line at a time, since a pipe never cuts one write of a line's length. Returns errno, or 0.
 int write_line(int descriptor, std::string_view line) {
-  while (!line.empty()) {
-    const ssize_t written = write(descriptor, line.data(), line.size());
-    if (written < 0 && errno != EAGAIN) return errno;
+  for (std::string_view rest = line; !rest.empty();) {
+    const ssize_t written = write(descriptor, rest.data(), rest.size());
+    if (const int error = errno; written < 0 && error != EAGAIN) {
+      take_back(descriptor, static_cast<off_t>(line.size() - rest.size()));
+      return error;
+    }
     if (pollfd room{descriptor, POLLOUT}; written < 0) poll(&room, 1, -1);
-    line.remove_prefix(std::max<ssize_t>(written, 0));
+    rest.remove_prefix(std::max<ssize_t>(written, 0));
   }
   return 0;
 }

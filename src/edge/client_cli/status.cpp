@@ -1,5 +1,6 @@
 #include "client_cli/status.h"
 
+#include <boost/beast/core/error.hpp>
 #include <future>
 #include <iostream>
 
@@ -72,6 +73,15 @@ std::optional<Detours> running_clients_detours(const std::filesystem::path& stat
     if (const auto address = wire::parse_endpoint(text)) detours.neighbours.push_back(*address);
     if (const auto server = wire::HostPort::parse_url(text)) detours.servers.push_back(*server);
   }
+  for (const Json& relay : report.at("relays")) {
+    for (const Json& path : relay.at("paths")) {
+      auto local = wire::parse_endpoint(path.at("local").get<std::string>());
+      if (local) local->port = 0;
+      if (local && std::ranges::count(detours.locals, *local) == 0)
+        detours.locals.push_back(*local);
+    }
+  }
+  if (std::ranges::all_of(detours.locals, wire::is_wildcard)) detours.locals.clear();
   return detours;
 }
 
@@ -82,6 +92,10 @@ int show_running_client(const std::filesystem::path& state, bool json) {
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::permission_denied) {
       throw InputError("{}; run this as the client's user", error.what());
+    }
+    if (error.code() == std::error_code(make_error_code(boost::beast::error::timeout))) {
+      log_line("the client in {} runs, but does not answer", state.string());
+      return kExitNotFresh;
     }
     log_line("no `follow` or `bridge` answers in {} ({})", state.string(), error.what());
     return kExitNotRunning;

@@ -29,6 +29,7 @@ struct Detours {
   std::vector<wire::Endpoint> neighbours;
   std::vector<wire::HostPort> servers;
   bool by_proxy = false;
+  std::vector<wire::Endpoint> locals;  // its public addresses, with no ports
 };
 // Those of the client that runs in this directory. Nothing if none answers there.
 std::optional<Detours> running_clients_detours(const std::filesystem::path& state);

@@ -47,6 +47,26 @@ struct Job {
   Relays hold_above;
 };
 
+// Children that wait for a later file could fill the window. Otherwise the order stays.
+std::vector<Job> parents_first(std::vector<Job> jobs) {
+  std::map<ledger::Hash, size_t> unplaced;
+  for (size_t index = 0; index < jobs.size(); ++index) unplaced.emplace(jobs[index].hash, index);
+  std::vector<bool> placed(jobs.size());
+  std::vector<Job> sorted;
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (placed[index]) continue;
+    unplaced.erase(jobs[index].hash);
+    std::vector line{index};
+    while (const auto parent = unplaced.extract(jobs[line.back()].header.parent))
+      line.push_back(parent.mapped());
+    for (const size_t each : std::views::reverse(line)) {
+      placed[each] = true;
+      sorted.push_back(std::move(jobs[each]));
+    }
+  }
+  return sorted;
+}
+
 void link_to_parents(std::vector<Job>& jobs) {
   std::map<ledger::Hash, Job*> earlier;
   for (Job& job : jobs) {
@@ -57,19 +77,11 @@ void link_to_parents(std::vector<Job>& jobs) {
 }
 
 // The next file waits for the verdict on a branch's last block. It cannot wait for any other, since
-// a relay may need a block's descendants, and needs its ancestors, to judge it.
+// a relay may need a block's descendants to judge it.
 void mark_ends_of_branches(std::vector<Job>& jobs) {
   std::set<ledger::Hash> parents;
-  std::set<ledger::Hash> unrooted;  // It comes later, or an ancestor does.
-  for (const Job& job : jobs) {
-    parents.insert(job.header.parent);
-    unrooted.insert(job.hash);
-  }
-  for (Job& job : jobs) {
-    if (unrooted.contains(job.header.parent)) continue;
-    unrooted.erase(job.hash);
-    job.ends_branch = !parents.contains(job.hash);
-  }
+  for (const Job& job : jobs) parents.insert(job.header.parent);
+  for (Job& job : jobs) job.ends_branch = !parents.contains(job.hash);
 }
 
 // Nothing if a block is rejected; each reason has then been printed.
@@ -108,7 +120,7 @@ bool is_for_another_user(const std::filesystem::path& state) {
 // Nothing if the directory is free for this process.
 std::optional<Detours> owners_detours(const std::filesystem::path& state) {
   if (auto running = running_clients_detours(state)) return running;
-  if (!is_for_another_user(state)) return std::nullopt;
+  if (!is_for_another_user(state) && !runner::is_in_use(state)) return std::nullopt;
   Detours stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
     stored.neighbours.push_back(neighbour.address);
@@ -125,6 +137,7 @@ void share_with_owner(runner::Options& options) {
                      options.state.string());
   options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
+  if (options.bind.empty() && !options.tcp.proxy) options.bind = std::move(theirs->locals);
   if (options.relays_only || !options.neighbours.empty() || !options.tcp.named.empty()) return;
   options.tcp.named = std::move(theirs->servers);
   options.tcp.named.resize(std::min(options.tcp.named.size(), neighbours::kMostNamed));
@@ -335,6 +348,7 @@ int submit(runner::Options options, const client::SubmitOptions& submit,
            const std::vector<std::filesystem::path>& files) {
   auto jobs = check_files(files, options.roster->chain);
   if (!jobs) return kExitRejected;
+  jobs = parents_first(std::move(*jobs));
   mark_ends_of_branches(*jobs);
   link_to_parents(*jobs);
   options.follow = false;

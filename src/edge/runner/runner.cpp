@@ -168,7 +168,8 @@ class Runner::Impl : public Reporter {
             .neighbours = options_.neighbours,
             .relays_only = options_.relays_only,
             .forecasts = options_.forecasts,
-            .site = options_.site};
+            .site = options_.site,
+            .catch_up = options_.catch_up};
   }
 
   void report_remembered_tip() {

@@ -60,7 +60,8 @@ struct Options {
   bool follow = true;
   // On a first start, this many blocks below the tip are fetched as well.
   uint32_t history = 0;
-  // False: a later start, too, skips to the tip, instead of fetching all that was missed.
+  // False: a later start, too, skips to the tip, instead of fetching all that was missed. See
+  // also client::Options.
   bool catch_up = true;
   // Asks the relays for Snapshot::lowest_block.
   bool watch_lowest_block = false;

@@ -5,10 +5,13 @@ namespace {
 
 // In less time a new start could hardly get two receipts, and would only blur the reason.
 constexpr Duration kWorthARestart = 1s;
+// Any clock can count so far.
+constexpr Duration kEndless = std::chrono::years(10);
 
 }  // namespace
 
 void SubmitQueue::push(uint64_t lane, Submission submission) {
+  submission.options.timeout = std::clamp<Duration>(submission.options.timeout, 0s, kEndless);
   lanes_[lane].waiting.push_back(std::move(submission));
 }
 

@@ -13,6 +13,8 @@ constexpr Duration kFreshDeadline = 6s;
 constexpr Duration kTimeToHear = 1s;
 // A client in a crowd reads what has come every 2 ms.
 constexpr Duration kTimeToRead = 3ms;
+// For which one relay's word alone must keep a client from being fresh, though it sends nothing.
+constexpr Duration kLoneWord = 10s;
 // A client that gets a block this quickly has no reason to doubt meanwhile.
 constexpr Duration kPromptDelivery = 1s;
 
@@ -83,6 +85,12 @@ class StatusRules {
     std::vector<Spans> told;  // By block.
     told.reserve(announced_.size());
     for (const std::vector<Spans>& by_relay : announced_) told.push_back(cohort.through(by_relay));
+    std::vector<Spans> audible;  // The same, by a port that lets word out.
+    for (std::vector<Spans> by_relay : announced_) {
+      for (size_t relay = 0; relay < conditions_.overflowing.size(); ++relay)
+        by_relay[relay] = by_relay[relay] & ~conditions_.overflowing[relay];
+      audible.push_back(cohort.through(by_relay));
+    }
     for (const uint32_t client : cohort.clients) {
       const ClientFacts& said = facts_.clients[client];
       const Spans excused = conditions_.tip_withheld | conditions_.clients[client].garbles;
@@ -105,7 +113,7 @@ class StatusRules {
         const Spans could_know = Span{first_word_of(said, block)};
         require(client, told[index] & lacking, allowed, ~(said.fresh & could_know),
                 "a client said fresh though an announced tip had not come");
-        require(client, told[index] & lacking, allowed, ~said.fresh | could_know,
+        require(client, audible[index] & lacking, allowed, ~said.fresh | could_know,
                 kFreshWithoutWord);
       }
       // Without these two, a client that never said fresh would pass.
@@ -131,6 +139,20 @@ class StatusRules {
         first = std::min(first, std::max(news->at, said.knew_header(tip->parent)));
     }
     return first == kForever ? first : first + kTimeToRead;
+  }
+
+  static Duration first_heard(const ClientFacts& said, const BlockFacts& block) {
+    return (*std::ranges::find_if(said.news,
+                                  [&](const Record* news) { return news->work >= block.work; }))
+        ->at;
+  }
+
+  bool is_one_relays_word(const BlockFacts& block) const {
+    const auto has_announced = [&](const auto& statements) {
+      return std::ranges::any_of(
+          statements, [&](const Record* statement) { return statement->work >= block.work; });
+    };
+    return std::ranges::count_if(facts_.statements, has_announced) <= 1;
   }
 
   // When no relay that runs could truly tell a client of less work.
@@ -191,8 +213,10 @@ class StatusRules {
       // Until its header connects, a tip is only one relay's claim. A paused client gets a turn.
       const Spans can_tell =
           (its.running & Span{said.knew_header(tip->parent)}).settled(conditions_.leeway.timer);
-      require(client, Span{lacking.begin, std::min(lacking.end, owed.at(news->work))}, stale_time_,
-              ~(said.fresh & can_tell),
+      const Duration lapses =
+          is_one_relays_word(*tip) ? first_heard(said, *tip) + kLoneWord : kForever;
+      require(client, Span{lacking.begin, std::min({lacking.end, owed.at(news->work), lapses})},
+              stale_time_, ~(said.fresh & can_tell),
               "a client said fresh though a tip that it had heard of had not come");
     }
     require(client, could_be_fresh, kFreshDeadline + conditions_.leeway.backlog,

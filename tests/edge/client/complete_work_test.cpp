@@ -108,7 +108,7 @@ TEST_F(CompleteWork, AnOldTipThatIsHeardFirstAfterARestartMakesNothingOwed) {
   const Entry& old = mine_on(*base);
   const Entry& tip = mine_on(mine_on(mine_on(old)));
   Deliveries without_tip = Deliveries::up_to(tree, tip);
-  without_tip.owe_again(tip);
+  without_tip.owe_from(&tip, tip.height);
   for (const Deliveries& record : {Deliveries({.floor = tip.work}), without_tip}) {
     Progress progress(tree, {.memory = {.record = record}}, listener);
     for (const Entry* heard : {&old, &tip}) progress.on_tip_heard(*heard);

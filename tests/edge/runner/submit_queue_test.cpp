@@ -37,6 +37,13 @@ TEST_F(SubmitQueueTest, ABlockWaitsForTheOneBeforeItInItsLaneOnly) {
   EXPECT_EQ(next(), chain[4]);
 }
 
+TEST_F(SubmitQueueTest, AnEndlessTimeoutLiesInTheFuture) {
+  queue.push(0, {chain[0], {.timeout = Duration::max()}});
+  const Duration timeout = queue.next(now).value().options.timeout;
+  EXPECT_GT(timeout, std::chrono::years(1));
+  EXPECT_LT(timeout, Instant::max() - now);
+}
+
 TEST_F(SubmitQueueTest, AChildStartsRightBehindItsParent) {
   for (const size_t i : {0, 1, 3}) queue.push(0, {chain[i]});
   EXPECT_EQ(next(), chain[0]);

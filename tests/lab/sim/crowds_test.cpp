@@ -239,21 +239,12 @@ CrowdOptions gross_overload(uint32_t blocks) {
   return options;
 }
 
-// These ports drop every answer to some clients for seconds. See SilentRelay.* for why no client
-// can then know of a block.
-void expect_no_wrong_answer_after_word_of_a_block(CrowdResult result) {
-  std::erase_if(result.outcome.violations, [](const Violation& violation) {
-    return violation.what.starts_with(check::kFreshWithoutWord);
-  });
-  expect_no_wrong_answer(result);
-}
-
 void expect_overload_in_every_figure(uint32_t blocks, const char* broken) {
   CrowdOptions options = gross_overload(blocks);
   for (const PortKind port : {packets, smoothed, slow}) {
     options.port = port;
     const CrowdResult result = run_and_print(options);
-    expect_no_wrong_answer_after_word_of_a_block(result);
+    expect_no_wrong_answer(result);
     EXPECT_LT(result.goodput, 0.5);
     EXPECT_LT(result.reach, 0.9);
     EXPECT_GT(result.never, 0U);
@@ -275,11 +266,13 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
 // no relay gets.
 TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4, "P1"); }
 
-TEST(SmallCrowd, NobodyWhoHasWordOfABlockStaysFreshWhileItsHoldersPortDrops) {
+TEST(SmallCrowd, NobodyWithAPathOrWordOfABlockStaysFreshWhileItsHoldersPortDrops) {
   CrowdOptions options = gross_overload(4);
   options.port = smoothed;
-  options.seed = 3;
-  expect_no_wrong_answer_after_word_of_a_block(run_and_print(options));
+  for (const uint64_t seed : {3, 12}) {
+    options.seed = seed;
+    expect_no_wrong_answer(run_and_print(options));
+  }
 }
 
 }  // namespace

@@ -143,6 +143,10 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
   known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
 }
 
+TEST(Seed, ThatOnceFailedIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip) {
+  EXPECT_THAT(run_seed(910201888, {}, Family::relays).violations, testing::IsEmpty());
+}
+
 TEST(Seed, ReplaysDrawNoStormOfUploadsFromAPool) {
   for (const uint64_t seed : {880000800, 310017395}) expect_promises_to_pools(seed);
 }

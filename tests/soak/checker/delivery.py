@@ -57,10 +57,8 @@ def check_lack(history, reach, mesh, client, block, lacks):
 
 
 def check_fresh(history, mesh, client, lacks):
-    # A block that is slow to come may cost a moment of `stale`. So may any block that is on its way
-    # within 12 s of a relay's silence.
-    silent = union(history.always & ~path for path in client.paths.values())
-    excused = history.lately(lasting(lacks, 2.5), 6) | widened(lacks) & history.lately(silent, 12)
+    # A block that is slow to come may cost a moment of `stale`.
+    excused = history.lately(lasting(lacks, 2.5), 6)
     ways = [*client.paths.items(), *((relay, way) for (relay, _), way in client.chains.items())]
     due = union(overdue(way & mesh.hears_most(r) & ~mesh.behind(r), 6) for r, way in ways)
     history.counts["P8 seconds due to be fresh"] += length(due & ~excused)

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMostPassed = 512;
 // with this limit on the blocks whose windows are full: eight holders' rations of side headers.
 constexpr size_t kMostSkipped = 16'384;
+// So many scouts may be under way that no relay has denied. Any such is fetched ahead of its turn.
+constexpr size_t kMostScouts = 2;
 
 // After more failed downloads a block's backoff goes on across them. Otherwise a near liar would be
 // asked again as fast as it answers.
@@ -54,6 +56,7 @@ class BlockTable::Loads {
     return skipped_ >= kMostSkipped ||
            (!is_open(best_chain_) && std::ranges::none_of(loads_, has_room));
   }
+  bool is_full_of_refusals() const { return best_chain_.passed >= kMostPassed; }
   // To be called once for each row, in order.
   Room reach(const Row& row, bool on_best_chain) {
     Room room = Room::none;
@@ -194,7 +197,11 @@ bool BlockTable::nobody_has(Row& row, State state, const Owner& owner) {
   return hearing_.nobody_has(row.said, facts);
 }
 
-void BlockTable::give_up(const Row& row, Decisions& decisions) const {
+void BlockTable::give_up(const Row& row, Decisions& decisions, Instant now) {
+  if (now >= scout_.until) scout_ = {};
+  if (row.entry->height % kMostPassed == 0 && row.entry->height > scout_.height)
+    scout_ = {row.entry->height, row.said.waited};
+  scout_.until = now + Hearing::kPatience * kSilenceLimit;
   Verdict& verdict = decisions.unavailable.emplace_back(row.entry);
   for (const HolderId relay : hearing_.relays()) {
     if (!row.said.says_no_more(relay)) verdict.open_to.push_back(relay);
@@ -262,11 +269,13 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   // Without room nothing is asked, so nobody can be to blame.
   const bool crowded = state == State::lacking && room == Loads::Room::no_bytes;
   if (crowded) state = State::waiting;
+  if (!row.said.timed && on_best_chain && row.entry->height < scout_.height && now < scout_.until)
+    row.said.waited = scout_.waited;
   const bool denied = refused && !crowded && nobody_has(row, state, owner);
   const auto no_more = [&](const auto& cell) { return row.said.says_no_more(cell.first); };
   const bool gone =
       denied && std::ranges::any_of(row.said.cells, no_more) && owner.may_give_up(*row.entry);
-  if (gone) give_up(row, decisions);
+  if (gone) give_up(row, decisions, now);
   const bool in_the_way =
       denied && state == State::lacking && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
   if (gone || in_the_way || state == State::unwanted) {
@@ -279,6 +288,16 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   const Instant next = waiting ? now + kRetryLimit : advance(row, state, owner, decisions, now);
   decisions.next = std::min(decisions.next, next);
   return ++it;
+}
+
+void BlockTable::visit_scouts(Lane lane, ledger::Height above, const Owner& owner,
+                              Decisions& decisions, Instant now) {
+  Loads loads({kMostScouts}, sponsored_);
+  for (ledger::Height height = above - above % kMostPassed; !loads.all_full();) {
+    const auto it = rows_.lower_bound({lane, height += kMostPassed, {}});
+    if (it == rows_.end() || it->second.lane != lane) return;
+    if (it->second.entry->height == height) visit(it, loads, owner, decisions, now);
+  }
 }
 
 BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
@@ -296,14 +315,18 @@ BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& wind
   for (const Lane lane : kLanes) {
     if (window.news_only && lane != Lane::news) break;
     loads.begin_lane();
+    ledger::Height last = 0;
     auto it = rows_.lower_bound({lane, 0, {}});
     while (it != rows_.end() && it->second.lane == lane && !loads.all_full()) {
-      if (decisions.asked == batch) {
+      if (decisions.asked >= batch) {
         decisions.next = now;
         return decisions;
       }
+      if (!loads.is_full_of_refusals()) last = it->second.entry->height;
       it = visit(it, loads, owner, decisions, now);
     }
+    if (lane != Lane::news && loads.is_full_of_refusals())
+      visit_scouts(lane, last, owner, decisions, now);
   }
   return decisions;
 }

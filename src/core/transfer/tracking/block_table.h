@@ -15,7 +15,9 @@
 // Each block is in a *lane*, and each lane has such windows of its own, so that old blocks, however
 // many and slow, hold up no new one.
 //
-// A block that a relay has denied may be unavailable, by the rules of hearing.h.
+// A block that a relay has denied may be unavailable, by the rules of hearing.h. While a window is
+// full of those, one block in each further window is asked about too. Holders prune from below, so
+// the time for which the neighbours have failed to bring that *scout* counts for all below it.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -147,7 +149,9 @@ class BlockTable {
   }
   bool said(const ledger::Entry& entry, HolderId id, Word word) const;
   bool nobody_has(Row& row, State state, const Owner& owner);
-  void give_up(const Row& row, Decisions& decisions) const;
+  void give_up(const Row& row, Decisions& decisions, Instant now);
+  void visit_scouts(Lane lane, ledger::Height above, const Owner& owner, Decisions& decisions,
+                    Instant now);
   Rows::iterator visit(Rows::iterator it, Loads& loads, const Owner& owner, Decisions& decisions,
                        Instant now);
   Instant advance(Row& row, State state, const Owner& owner, Decisions& decisions, Instant now);
@@ -157,6 +161,12 @@ class BlockTable {
   Rows rows_;
   boost::container::flat_map<HolderId, size_t> sponsored_;  // rows
   Hearing hearing_;
+  // The highest that has been given up, in a run of verdicts that still goes on.
+  struct {
+    ledger::Height height = 0;
+    Duration waited{};
+    Instant until = kLongAgo;
+  } scout_;
 };
 
 }  // namespace tessera::transfer

@@ -142,12 +142,6 @@ void Deliveries::owe_from(const Entry* top, Height height) {
   if (const Entry* below = HeaderTree::ancestor(top, height - 1)) name_chain(*below);
 }
 
-void Deliveries::owe_again(const Entry& entry) {
-  values_.blocks.erase({entry.height, entry.hash});
-  const bool is_named = std::ranges::count(values_.settled, entry.hash, &Place::second) > 0;
-  owe_from(is_named || !has_begun() ? &entry : nullptr, entry.height);
-}
-
 // A block may have come before the tree showed that it is of the settled chain.
 void Deliveries::fill_gaps(const HeaderTree& tree) {
   for (const wire::Range& gap : std::vector(values_.gaps.ranges())) {

@@ -67,8 +67,6 @@ class Deliveries {
   void raise_floor(const ledger::Work& work) { values_.floor = std::max(values_.floor, work); }
   // The chain of `top` is owed from this height up, besides what was.
   void owe_from(const ledger::Entry* top, ledger::Height height);
-  // The same of the settled chain, and this block of it is to be delivered again.
-  void owe_again(const ledger::Entry& entry);
   void add(const ledger::Entry& entry) { values_.blocks.emplace(entry.height, entry.hash); }
   // Settles the chain of `top` as far as each block is delivered, or is of a run in `given_up` that
   // a delivered block or the root ends. Returns those runs, which are gaps now. A chain with less

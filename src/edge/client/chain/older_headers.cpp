@@ -28,13 +28,15 @@ constexpr Height kLeastByHearsay = 288;
 
 }  // namespace
 
-// One that cannot go back all the way must go far enough to be worth a new tree.
+// One that cannot go back all the way must go far enough to be worth a new tree. But the relays'
+// own headers may end there, so each neighbour may make one short step.
 void OlderHeaders::on_neighbours_anchor(const wire::ChainAnchor& message) {
   if (message.from != stretch_->from() + 1) return;
   if (message.anchor.height == stretch_->from()) return stretch_->on_anchor(message);
   const Height root = tree_.root()->height;
-  const bool helps = message.anchor.height > stretch_->from() &&
-                     uint64_t{message.anchor.height} + transfer::kHeadersPerReply <= root;
+  const bool helps = message.anchor.height > stretch_->from() && message.anchor.height < root &&
+                     (uint64_t{message.anchor.height} + transfer::kHeadersPerReply <= root ||
+                      !stepped_short_.contains(reading_));
   stretch_.reset();
   if (helps) stretch_.emplace(tree_.params(), message.anchor.height, root);
 }
@@ -225,6 +227,7 @@ OlderHeaders::Outcome OlderHeaders::read(Height wanted, Instant now, WallTime wa
     }
   }
   if (outcome.found) {
+    if (outcome.found->size() <= transfer::kHeadersPerReply) stepped_short_.insert(reading_);
     turns_ran_out_ = 0;
     search_ = {};
   }

@@ -14,6 +14,8 @@
 // survey counts, and none may deny the newest blocks.
 #pragma once
 
+#include <set>
+
 #include "transfer/tracking/stretch.h"
 
 namespace tessera::client {
@@ -79,6 +81,7 @@ class OlderHeaders {
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
   std::map<transfer::HolderId, uint32_t> turns_;  // that each neighbour has had
+  std::set<transfer::HolderId> stepped_short_;
   bool turn_due_ = true;
   uint64_t reviews_left_ = 0;  // of a neighbour's turn
   uint64_t turns_ran_out_ = 0;

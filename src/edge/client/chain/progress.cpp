@@ -25,6 +25,7 @@ Progress::Progress(const HeaderTree& tree, const Options& options, Listener& lis
     : tree_(tree),
       listener_(listener),
       history_(options.history),
+      may_leap_(!options.catch_up),
       record_(options.memory.record),
       verdicts_{.given_up = record_.values().gaps} {
   if (const Entry* tip = find(options.memory.tip)) {
@@ -97,6 +98,13 @@ void Progress::begin(const Entry& heard) {
 }
 
 void Progress::on_tip_heard(const Entry& entry) {
+  if (may_leap_ && is_new_ && entry.height > heard_height_ + wire::kForkWindow &&
+      entry.work > best_->work) {
+    record_ = Deliveries({.floor = record_.values().floor});
+    first_hash_.reset();
+    current_ = nullptr;
+  }
+  heard_height_ = std::max(heard_height_, entry.height);
   if (!first_hash_) begin(entry);
   const Entry& best = has_tip() && tip_->work >= entry.work ? *tip_ : entry;
   if (aim_ == nullptr ? best.work >= record_.values().floor : best.work > aim_->work) aim_at(best);
@@ -155,9 +163,12 @@ void Progress::follow_whole_branches(const Entry& held) {
 
 void Progress::start_no_later(const Entry& top, Height height) {
   if (height >= record_.values().start) return;
+  // What another branch comes to owe takes nothing from the tip's.
+  const ledger::Work whole = leads_to(*tip_, &top) ? ledger::Work{} : complete_work_;
   is_new_ = false;
   record_.owe_from(&top, height);
   count_anew();
+  complete_work_ = std::max(complete_work_, whole);
   listener_.on_first_debt();
 }
 

@@ -36,6 +36,8 @@ class Progress {
   // For one who fetches nothing, and takes the verdicts of others in place of its own.
   void set_verdicts(const Verdicts& verdicts);
   void owe_from(ledger::Height height);
+  // See Options::catch_up.
+  void keep_start() { may_leap_ = false; }
   void on_tree_replaced(const ledger::HeaderTree& old);
   Instant advance(Instant now);
   // Blocks that have come to be lacking or sought, though no new tip may lead to them.
@@ -70,6 +72,8 @@ class Progress {
   const ledger::HeaderTree& tree_;
   Listener& listener_;
   uint32_t history_;
+  bool may_leap_;
+  ledger::Height heard_height_ = 0;  // the greatest
   Deliveries record_;
   Verdicts verdicts_;                  // on the chain of `aim_`
   std::set<ledger::Hash> lost_sides_;  // the verdicts on other blocks

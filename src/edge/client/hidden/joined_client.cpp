@@ -158,7 +158,8 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
                                   .kept_heights = options.kept_heights,
                                   .memory = std::move(address.memory),
                                   .relays_only = !finds_neighbours(options),
-                                  .forecasts = options.forecasts},
+                                  .forecasts = options.forecasts,
+                                  .catch_up = options.catch_up},
                           member, *address.assembler, member, start);
   }
   errands_ = Errands(members_.size(), secrets.below(kLatestStart));
@@ -300,6 +301,7 @@ Instant JoinedClient::review_status(Instant now) {
     if (best ? its->status < best->status : index == 0 || its->status == Status::fresh)
       best = std::move(its);
   }
+  if (best && best->status == Status::fresh) chain_->keep_start();
   if (best && best == diagnosis_) diagnosis_->proven_until = best->proven_until;
   if (best && best != diagnosis_) {
     const std::optional<Diagnosis> before = std::exchange(diagnosis_, best);

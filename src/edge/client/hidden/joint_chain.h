@@ -37,6 +37,7 @@ class JointChain {
 
   const ledger::HeaderTree& headers() const { return tree_; }
   const Progress& progress() const { return progress_; }
+  void keep_start() { progress_.keep_start(); }
 
  private:
   const ledger::Entry* add(const ledger::Entry& entry);

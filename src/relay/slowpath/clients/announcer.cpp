@@ -65,7 +65,7 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
   const bool new_tip = !current_ || current_->holdings.work != holdings.work;
   // It may have announced the same tip before it fell silent.
-  if (new_tip) tip_since_ = current_ ? now : now - 1h;
+  if (new_tip) tip_since_ = current_ ? std::min(now, lag_.first_seen(holdings.work)) : now - 1h;
   const auto tip_age = std::chrono::ceil<std::chrono::milliseconds>(now - tip_since_);
   next.edition = current_ ? current_->edition : 0;
   const bool clock_stepped = abs(wire::tip_age(next) - tip_age) > kClockSlack;

@@ -125,6 +125,9 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);
+  for (const Tip& tip : ahead) {
+    if (is_linked(tip) && sightings_.size() < kMostDebts) sightings_.try_emplace(tip.work, now);
+  }
   std::optional<Tip> in_doubt;
   for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
     if (++holders > heard / 2) return tip;
@@ -144,6 +147,7 @@ void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
   const ledger::Work before = std::exchange(own_, own);
   if (before == own && now < next_look_) return;
   if (own > before) carry_credits_over(before, own);
+  sightings_.erase(sightings_.begin(), sightings_.lower_bound(own));
   next_look_ = now + kPeriod;
   const std::optional<Tip> target = find_target(own, now);
   if (!target) {
@@ -160,6 +164,12 @@ void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
     debts_.push_back({target->work, advertising ? now + kGrace : now});
   }
   behind_ = debts_.front().due <= now;
+}
+
+Instant Lag::first_seen(const ledger::Work& work) const {
+  Instant first = kNever;
+  for (const auto& [seen, when] : sightings_) first = seen >= work ? std::min(first, when) : first;
+  return first;
 }
 
 std::string Lag::cause() const {

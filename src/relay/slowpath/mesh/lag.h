@@ -46,6 +46,8 @@ class Lag {
   bool behind() const { return behind_; }
   // The work that would make it behind if it went on lacking it. None if there is no such work.
   ledger::Work awaited() const { return debts_.empty() ? ledger::Work{} : debts_.back().work; }
+  // When it first saw a peer with so much work, if that was more than its own. Else kNever.
+  Instant first_seen(const ledger::Work& work) const;
   // These two are for a relay that is behind.
   ledger::Height peers_height() const { return target_.height; }
   std::string reason() const;
@@ -92,6 +94,7 @@ class Lag {
   Tip target_;
   std::map<wire::RelayId, Credit> credits_;
   std::deque<Debt> debts_;  // rising in work and in time
+  std::map<ledger::Work, Instant> sightings_;
   bool behind_ = false;
 };
 
