@@ -11,7 +11,7 @@ While some relay is dead or out of reach, the client stays `stale` until the nex
 
 **A wrong guess.** That it is enough that no other relay has announced it. An overloaded crowd then had a false `fresh`.
 
-**Open** for a pool with a hidden address, whose joint status has no polls to go by. Believing any address that knew the header gave a false `fresh` in `--pools --seed 35`.
+**Open** for a pool with a hidden address, whose joint status has no polls to go by. It cannot simply believe an address that knows the header, since that one may have only just heard of it.
 
 **Cost.** A client that can get no byte of one relay's block, which no other relay has, is `fresh` again after 10 s. The checker's rule for a tip that was heard of ends there too. Its rule for a relay in reach is as before.
 

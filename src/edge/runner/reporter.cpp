@@ -68,6 +68,8 @@ Reporter::~Reporter() { close(); }
 void Reporter::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
   if (!blocks_.empty()) batch_.blocks.push_back(block);
   if (!blocks_.empty() || !at_once()) batch_.bytes += block->bytes().size();
+  if (keeper_ != nullptr)
+    batch_.keeps.emplace_back([this, &entry] { keeper_->on_block(nullptr, entry); });
   later([this, block, &entry] { listener_.on_block(block, entry); });
 }
 
@@ -125,6 +127,12 @@ void Reporter::begin_record(client::Memory memory) {
   ++debts_;
   batch_.flushes = true;
   record([this, memory = std::move(memory)](HeaderLog& /*log*/) { state_->begin_record(memory); });
+}
+
+void Reporter::on_diagnosis(const client::Diagnosis& diagnosis) {
+  status_.on_diagnosis(diagnosis);
+  if (keeper_ != nullptr)
+    batch_.keeps.emplace_back([this, diagnosis = diagnosis] { keeper_->on_diagnosis(diagnosis); });
 }
 
 void Reporter::on_route(client::Route route) {
@@ -245,8 +253,12 @@ void Reporter::review_status(bool deaf, Instant now) {
 
 void Reporter::tell_tip(const ledger::Entry& entry) {
   listener_.on_tip(entry);
-  tell_status(status_.on_tip_told(entry.work));
-  if (keeper_ == nullptr) tell_status(status_.on_chain_told(entry.work));
+  if (counts_tips_) count_tip(entry.work);
+}
+
+void Reporter::count_tip(const ledger::Work& work) {
+  tell_status(status_.on_tip_told(work));
+  if (keeper_ == nullptr) tell_status(status_.on_chain_told(work));
 }
 
 void Reporter::tell_status(const std::optional<client::Diagnosis>& diagnosis) {

@@ -30,9 +30,7 @@ class Reporter : public client::Listener {
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
-  void on_diagnosis(const client::Diagnosis& diagnosis) override {
-    status_.on_diagnosis(diagnosis);
-  }
+  void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_route(client::Route route) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
@@ -59,6 +57,9 @@ class Reporter : public client::Listener {
   void repeat_tip(const ledger::Entry& entry, Instant now);
   // Or it is being fetched again. Nothing overtakes the next tip, until there is a status to tell.
   void await_tip(const ledger::Entry& entry, Instant now);
+  // From now on the user has a tip only once count_tip() says so, where the listener is.
+  void count_no_tips() { counts_tips_ = false; }
+  void count_tip(const ledger::Work& work);
 
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
@@ -124,6 +125,7 @@ class Reporter : public client::Listener {
   Batch batch_;
   Batch prompt_;
   bool awaits_tip_ = false;
+  bool counts_tips_ = true;
   // What the state lacks of the tree: all that is not above `base`, or descends from a stump.
   struct {
     const ledger::HeaderTree* tree = nullptr;  // null: nothing

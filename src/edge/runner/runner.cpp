@@ -64,6 +64,7 @@ class Runner::Impl : public Reporter {
         root_(*client_.headers().root()) {
     for (size_t i = 0; i < hidden_.size(); ++i) hidden_[i]->attach(client_.hidden(i));
     if (state_ && at_once()) guard_.emplace(state_->floor(), [this] { sockets_.wake(); });
+    if (guard_) count_no_tips();
   }
 
   void run() {
@@ -257,6 +258,7 @@ class Runner::Impl : public Reporter {
     for (const ledger::Entry& tip : guard_->take_stored()) {
       show_tip(tip);
       tell_stored(tip);
+      later([this, work = tip.work] { count_tip(work); });
     }
   }
 

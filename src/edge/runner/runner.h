@@ -25,8 +25,9 @@ inline constexpr size_t kMaxWithheldBlocks = 3072;
 inline constexpr size_t kMaxLaneBytes = size_t{256} << 20;
 
 // A record of the user's own in the state directory, which turns the settled chain into what the
-// user is given. It hears on_settled, on_root and on_unavailable on the disk's thread, once the
-// blocks are in their files. So its writes hold up no status.
+// user is given. It hears on_block (with no bytes), on_settled, on_root, on_unavailable and the
+// client's own on_diagnosis on the disk's thread, once the blocks are in their files. So its writes
+// hold up no status.
 class Keeper : public client::Listener {
  public:
   struct Kept {

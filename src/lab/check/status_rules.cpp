@@ -147,10 +147,11 @@ class StatusRules {
         ->at;
   }
 
-  bool is_one_relays_word(const BlockFacts& block) const {
+  bool is_one_relays_word(const BlockFacts& block, Duration until) const {
     const auto has_announced = [&](const auto& statements) {
-      return std::ranges::any_of(
-          statements, [&](const Record* statement) { return statement->work >= block.work; });
+      return std::ranges::any_of(statements, [&](const Record* statement) {
+        return statement->work >= block.work && statement->at <= until;
+      });
     };
     return std::ranges::count_if(facts_.statements, has_announced) <= 1;
   }
@@ -213,8 +214,8 @@ class StatusRules {
       // Until its header connects, a tip is only one relay's claim. A paused client gets a turn.
       const Spans can_tell =
           (its.running & Span{said.knew_header(tip->parent)}).settled(conditions_.leeway.timer);
-      const Duration lapses =
-          is_one_relays_word(*tip) ? first_heard(said, *tip) + kLoneWord : kForever;
+      Duration lapses = first_heard(said, *tip) + kLoneWord;
+      if (!is_one_relays_word(*tip, lapses)) lapses = kForever;
       require(client, Span{lacking.begin, std::min({lacking.end, owed.at(news->work), lapses})},
               stale_time_, ~(said.fresh & can_tell),
               "a client said fresh though a tip that it had heard of had not come");

@@ -196,10 +196,32 @@ TEST_F(Ordered, ABlockThatTheStateDoesNotKnowNeedsItsHeightAndMustBeOnTheBestCha
   const Entry& top = grow(genesis, 3);
   EXPECT_THROW(start(std::nullopt, top.hash), InputError);
   start(4, top.hash);
-  settle(*top.parent);
-  EXPECT_THROW(settle(grow(*top.parent, 2)), InputError);
+  EXPECT_EQ(settle(grow(*top.parent, 2)), ledger::Work{}) << "that chain may be an old one";
+  stream.value().on_diagnosis({client::Status::fresh});
+  EXPECT_THROW(commit(), InputError);
+  EXPECT_EQ(settle(*top.parent), ledger::Work{}) << "it is not fresh below an unchecked block";
   settle(grow(top, 2));
   EXPECT_EQ(written(), "+4+5");
+}
+
+TEST_F(Ordered, AStartWithAnUnknownBlockLeavesTheStoredStreamAlone) {
+  start(1);
+  const Entry& top = grow(genesis, 2);
+  settle(top);
+  written();
+  start(5, grow(genesis, 4).hash);
+  start(std::nullopt, top.hash);
+  settle(grow(*top.parent, 2));
+  EXPECT_EQ(written(), "-2+2+3");
+}
+
+TEST_F(Ordered, AFileThatWasMovedSinceThisRunWroteItIsNotFetchedAgain) {
+  blocks = scratch / "";
+  start(1);
+  const Entry& top = grow(genesis, 1);
+  stream.value().on_block(nullptr, top);
+  settle(top);
+  EXPECT_EQ(written(), "+1");
 }
 
 TEST_F(Ordered, AStreamOfTheFirstFormatGoesOn) {

@@ -8,7 +8,7 @@ namespace tessera::client_cli {
 
 ConnectedChain ConnectedChain::on_top_of(const ledger::Hash& block, ledger::Height height) {
   ConnectedChain chain{.from = height + 1, .links = {{.hash = block, .height = height}}};
-  chain.work.words.back() = UINT64_MAX;  // No shorter chain is known to outweigh it.
+  chain.work.words.back() = UINT64_MAX;
   return chain;
 }
 
@@ -43,8 +43,9 @@ std::optional<size_t> ConnectedChain::shared_with(const ledger::Entry& top,
     return std::nullopt;
   if (shared > 0 && next_after(shared) < root->height) {
     throw InputError(
-        "no relay has the headers below height {}, so nothing shows whether block {} is still on "
-        "the best chain; start the stream anew with --from {}",
+        "no relay in reach has the headers below height {}, so nothing shows whether block {} is "
+        "still on "
+        "the best chain; try again once all relays are back, or skip those heights with --from {}",
         root->height, kept[-1].hash.hex(), root->height + 1);
   }
   return shared;

@@ -35,6 +35,8 @@ struct ConnectedChain {
 
   // Of a reader whose top block is all that is known. It cannot be disconnected.
   static ConnectedChain on_top_of(const ledger::Hash& block, ledger::Height height);
+  // Of such a chain, until its block has been found on the best one and `work` is set.
+  bool is_unchecked() const { return work.words.back() == UINT64_MAX; }
 
   ledger::Height next() const { return next_after(links.size()); }
   ledger::Height next_after(size_t count) const {

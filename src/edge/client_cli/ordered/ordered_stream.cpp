@@ -119,11 +119,12 @@ void OrderedStream::save() {
 void OrderedStream::resume() {
   if (options_.state.empty()) return;
   const std::filesystem::path path = options_.state / kNoteFile;
-  save();
+  const bool replaces = !chain_ || !chain_->is_unchecked();
+  if (replaces) save();
   // The note may be left of a stream that was deleted, or restored from a backup.
-  if (told_ == dropped_) write_file(path, {});
-  note_ = Descriptor(
-      checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "cannot write " + path.string()));
+  if (replaces ? told_ == dropped_ : !exists(options_.state / kFile)) write_file(path, {});
+  note_ = Descriptor(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644),
+                             "cannot write " + path.string()));
   const auto written = static_cast<ptrdiff_t>(told_ - dropped_);
   for (const std::string& line : std::vector(lines_.begin() + written, lines_.end()))
     options_.print(line);
@@ -150,7 +151,8 @@ bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
   std::set<ledger::Hash> missing;
   for (const ledger::Entry* at = &top; at->parent != nullptr && at->height >= from;
        at = at->parent) {
-    if (gaps_.contains(at->height) || exists(runner::block_file(options_.blocks, at->hash)))
+    if (gaps_.contains(at->height) || written_.contains({at->height, at->hash}) ||
+        exists(runner::block_file(options_.blocks, at->hash)))
       continue;
     if (unavailable_.contains(at->hash)) {
       gaps_.add({at->height, at->height + 1});
@@ -163,14 +165,24 @@ bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
   return fetched_.empty();
 }
 
+// The stored chain, or that of a relay which lags, can only speak for it.
+bool OrderedStream::can_judge_readers_top() {
+  if (!chain_ || !chain_->is_unchecked()) return true;
+  const ConnectedChain::Link& named = chain_->links.front();
+  const ledger::Entry* found = ledger::HeaderTree::ancestor(top_, named.height);
+  if (found != nullptr && found->hash == named.hash) chain_->work = found->work;
+  return !chain_->is_unchecked() || (top_is_best_ && top_->height >= named.height);
+}
+
 void OrderedStream::follow() {
-  if (top_ == nullptr || !chain_) return;
+  if (top_ == nullptr || !can_judge_readers_top() || !chain_) return;
   ConnectedChain& chain = *chain_;
   const std::optional<size_t> shared = chain.shared_with(*top_, gaps_);
   if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
   if (!shared || !has_files(*top_, chain.next_after(*shared))) return;
   for (const Step& step : chain.follow(*shared, *top_, gaps_))
     unsaved_.push_back(line_of(step, ++seq_, wall_now()));
+  written_.erase(written_.begin(), written_.lower_bound({top_->height + 1, {}}));
   reached_ = std::exchange(top_, nullptr)->work;
   unavailable_.clear();
 }

@@ -6,7 +6,10 @@
 //    after each line, with no sync: a kill repeats one line at most, unless the disk has stalled.
 // 3. Only the reader knows what it has taken. So the last lines that were written are kept too, to
 //    be repeated if it has died, and to find the place that it names: see readers_place.h.
-// 4. A block is connected only while its file is there. One that is not is fetched again.
+// 4. A block is connected only if its file is there, or has just been written. Any other is fetched
+// again.
+// 5. A reader's top that the state does not know replaces nothing until it is found on the best
+// chain.
 //
 // The state directory has the chain and those lines in `ordered`, and the note in `ordered-told`.
 #pragma once
@@ -44,6 +47,12 @@ class OrderedStream final : public runner::Keeper {
   // Call it next, before all below.
   void resume();
 
+  void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
+    written_.emplace(entry.height, entry.hash);
+  }
+  void on_diagnosis(const client::Diagnosis& diagnosis) override {
+    top_is_best_ = diagnosis.status == client::Status::fresh;
+  }
   void on_settled(const ledger::Entry& top, ledger::Height start,
                   const transfer::RangeSet& gaps) override;
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override;
@@ -59,6 +68,7 @@ class OrderedStream final : public runner::Keeper {
   void save();
   void begin_at(Resumption resumption);
   bool has_files(const ledger::Entry& top, ledger::Height from);
+  bool can_judge_readers_top();
   void follow();
 
   const Options options_;
@@ -66,6 +76,8 @@ class OrderedStream final : public runner::Keeper {
   ledger::Height named_ = 0;            // by the last --from
   const ledger::Entry* top_ = nullptr;  // if it is still to be told
   transfer::RangeSet gaps_;
+  bool top_is_best_ = false;
+  std::set<client::Deliveries::Place> written_;  // in this run, and not connected yet
   std::set<ledger::Hash> fetched_;
   std::set<ledger::Hash> unavailable_;
   bool reaches_back_ = false;
