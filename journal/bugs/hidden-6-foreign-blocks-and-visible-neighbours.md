@@ -1,6 +1,6 @@
 # hidden-6: another's block exposes the hidden address, and a hijacker sees a pool's neighbours
 
-**Open** for a pool that does not take its work from the bridge, and for the neighbours. Neither can be mended without breaking another promise.
+**Open** until the bridge knows whom the pool pays, and for the neighbours. Neither can be mended without breaking another promise.
 
 **Found by** the project's journal ([pools-under-attack.md](../pools-under-attack.md), [one-way-model.md](../one-way-model.md)).
 
@@ -17,11 +17,12 @@ the second requires it.
 | Only blocks that came by `--rpc` may leave | It strands a block that pool software gave its fallback, the node, as while the bridge restarts. A lost block is worse than a known address. |
 | Only blocks that pay the pool | A pool may pay another address in each block, and the bridge knows none before the first. |
 
-**Fix, where it can be known.** Pool software that got a template from the bridge submits there. So a block on that template's parent that only the node
-shows is another's. It leaves from an unexposed address only once the pool has built on it. The same rule holds for blocks
-that come by the node's RPC. Tests: `Cases.hidden_kept_from_foreign_block`, `Cases.own_block_by_node_rpc_stays_in_hijack`.
+**Fix, where it can be known.** Once pool software has submitted two blocks, all with a payee in common, a node's block that does not pay that one is another's.
+It leaves from an unexposed address only once the pool has built on it. Tests: `Cases.hidden_kept_from_foreign_block`, `Cases.own_block_by_node_rpc_stays_in_hijack`.
 
-**Cost.** If a part of such a pool submits only to the node, its block waits in a hijack until the pool builds on it.
+**Wrong guess.** That a block on the parent of a template from the bridge would be submitted there. A model tester pointed out that one call could then strand the pool's block.
+
+**Cost.** A block with a new payee that the pool gives only to its node waits in a hijack, until the pool builds on it.
 
 A block that the relays have is another matter, and is mended (hidden-3).
 

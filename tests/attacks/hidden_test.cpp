@@ -324,8 +324,10 @@ class HiddenAndNotOwed : public Hidden {
     about_unowed.push_back(testing::HasSubstr(brief(block.hash)));
   }
   void TearDown() override {
-    for (const Violation& violation : world.observer.violations())
+    for (const Violation& violation : world.observer.violations()) {
       EXPECT_THAT(violation.what, testing::AnyOfArray(about_unowed));
+      EXPECT_THAT(violation.severity, testing::AnyOf(Severity::late, Severity::undelivered));
+    }
   }
 
   std::vector<testing::Matcher<std::string>> about_unowed;

@@ -1,36 +1,43 @@
 #!/usr/bin/python3
-"""While a pool takes its work from the bridge, only its own block may expose its hidden address.
+"""Once the bridge knows whom a pool's blocks pay, no other block may expose its hidden address.
 
 The public address is hijacked. The node gets two blocks from another peer, which the relays lack.
-They must leave once the pool has built on them. --own has the node show the pool's own block first.
+They must leave once the pool has built on them, although only the node is given that block. With
+--new-payee the node shows the pool's block, with another payee, before pool software submits it.
 """
-# Variant: --own
+# Variant: --new-payee
 import sys
+from unittest.mock import patch
 
 from kit import chain
 from kit.bridges import call, relay_height, start_bridge
 from kit.harness import DIR, output, until, verdict
 from kit.neighbours import RELAYS, cut, relays
 from kit.peer_node import PeerNode
-from kit.pools import MiningNode, template
 
-PUBLIC, HIDDEN, OWN = "127.9.0.2", "127.7.0.9", "--own" in sys.argv
+PUBLIC, HIDDEN, NEW_PAYEE = "127.9.0.2", "127.7.0.9", "--new-payee" in sys.argv
 
 relays()
-miner, node = MiningNode(9000), PeerNode()
-flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
-start_bridge(*flags, "--rpc", 8404, *miner.flags)
+start_bridge(
+    "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN, "--rpc", 8404
+)
+node, earlier = PeerNode(), chain.empty_chain(2)
 node.connect()
-assert until(lambda: node.links, 30)
-assert template(8404)["height"] == 1
+for block in earlier:
+    call(8404, "submitblock", block.raw.hex())
+assert until(lambda: node.tip() == earlier[-1].hash, 30)
 cut(PUBLIC, RELAYS)
 assert until(lambda: "route: hidden" in output("bridge"), 30)
 
-blocks = chain.empty_chain(1 if OWN else 3)
-for block in blocks[:2]:
+with patch.object(chain, "key", return_value=chain.key(1)):
+    strange = chain.empty_chain(1 if NEW_PAYEE else 2, earlier[-1])
+for block in strange:
     node.take(block.raw)
-    miner.extend(block.hash)
 exposed = until(lambda: "exposed" in output("bridge"), 9)
-call(8404, "submitblock", blocks[-1].raw.hex())
-out = until(lambda: relay_height(0) == len(blocks), 15)
+own = strange[0] if NEW_PAYEE else chain.mine(strange[-1])
+if NEW_PAYEE:
+    call(8404, "submitblock", own.raw.hex())
+else:
+    node.take(own.raw)
+out = until(lambda: relay_height(0) == own.height, 15)
 verdict(out and not exposed, f"exposed by the node's blocks: {exposed}; the pool's is out: {out}")

@@ -127,7 +127,7 @@ class Coordinator::Node : public RelayPort {
     // One that builds on a known block has nothing to wait for, least of all a withheld rival.
     if (!in_order || chain().find(block->header().parent) != nullptr)
       lane_ = ++coordinator_.last_id_;
-    const bool foreign = coordinator_.is_anothers(*block);
+    const bool foreign = coordinator_.payouts_.is_anothers(*block);
     coordinator_.submit_in(lane_, std::move(block), Way::node, name, done,
                            {.branch = std::move(branch), .foreign = foreign});
   }
@@ -142,7 +142,7 @@ class Coordinator::Node : public RelayPort {
         coordinator.drive(id, [&](Peer& each) { each.on_refilled(result); });
       });
     };
-    options.foreign = coordinator_.is_anothers(*block);
+    options.foreign = coordinator_.payouts_.is_anothers(*block);
     // It may still be under way as news, for relays that have gone, and with too short a branch.
     coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_, true);
   }
@@ -519,6 +519,7 @@ void Coordinator::update_in_step() {
 
 void Coordinator::submit(ledger::BlockPtr block, Duration timeout, const Done& done) {
   if (chain_.find(block->header().parent) != nullptr) pools_block_ = block->hash();
+  payouts_.on_pools_block(*block);
   submit_in(++last_id_, std::move(block), Way::pool, "pool software", done, {.timeout = timeout});
 }
 

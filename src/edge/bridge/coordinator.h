@@ -5,14 +5,13 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
-#include <boost/circular_buffer.hpp>
-
 #include "bridge/ahead_sender.h"
 #include "bridge/bridge.h"
 #include "bridge/call_router.h"
 #include "bridge/compare_peer.h"
 #include "bridge/connections.h"
 #include "bridge/gain_log.h"
+#include "bridge/payouts.h"
 #include "bridge/peer.h"
 #include "bridge/quota.h"
 #include "bridge/rpc_collector.h"
@@ -77,8 +76,6 @@ class Coordinator : private client::Listener {
   bool submit_from_rpc(ledger::BlockPtr block);
   void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
-  bool is_anothers(const ledger::Block& from_node);
-  void note_mined_on(const ledger::Hash& parent);
   void on_loan_ended(const Handover::EndedLoan& loan);
   boost::asio::awaitable<void> record_loan(Handover::EndedLoan loan);
   std::vector<runner::Trouble> node_troubles() const;
@@ -131,9 +128,7 @@ class Coordinator : private client::Listener {
   Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
   Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
   RecentHashes claimed_;  // txids
-  // Pool software would submit its blocks on these by way of the bridge.
-  boost::circular_buffer<ledger::Hash> mined_on_{wire::kForkWindow};
-  std::pair<ledger::Hash, Instant> last_foreign_{{}, kLongAgo};
+  Payouts payouts_;
   RecentHashes seen_;  // wtxids that need not be taken from a template
 
   prometheus::Registry registry_;

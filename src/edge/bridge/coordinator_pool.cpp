@@ -11,8 +11,6 @@ namespace {
 
 // In the client's mempool. No node has this id.
 constexpr uint64_t kTemplatesSource = 0;
-// Blocks that a node gives within this of each other are a run, with no template between them.
-constexpr Duration kRunGap = 500ms;
 // A day of blocks, which GainLog can take at once.
 constexpr ledger::Height kMostRecordedAtOnce = 2880;
 
@@ -75,24 +73,7 @@ void Coordinator::on_tip_announced(const ledger::Entry& entry) {
   notifier_.on_tip_announced(entry);
 }
 
-// A node does not say who has mined a block. So one that the pool may have given it is the pool's.
-bool Coordinator::is_anothers(const ledger::Block& from_node) {
-  const ledger::Hash& parent = from_node.header().parent;
-  const Instant now = monotonic_now();
-  const bool follows_at_once =
-      parent == last_foreign_.first && now < last_foreign_.second + kRunGap;
-  if (!follows_at_once && std::ranges::count(mined_on_, parent) == 0) return false;
-  if (follows_at_once) note_mined_on(parent);
-  last_foreign_ = {from_node.hash(), now};
-  return true;
-}
-
-void Coordinator::note_mined_on(const ledger::Hash& parent) {
-  if (std::ranges::count(mined_on_, parent) == 0) mined_on_.push_back(parent);
-}
-
 void Coordinator::on_template(const NodeTemplate& passed) {
-  note_mined_on(passed.head.parent);
   std::vector<ledger::TxPtr> transactions = passed.take_unseen(seen_);
   if (transactions.empty()) return;
   runner_.add_transactions(transactions, kTemplatesSource);
@@ -113,7 +94,7 @@ const ledger::Entry* Coordinator::settled_relays_tip() const {
 bool Coordinator::submit_from_rpc(ledger::BlockPtr block) {
   if (block->hash() == pools_block_) return false;
   const auto done = [share = submitted_.take(block->bytes().size())](const auto&) { return true; };
-  const bool foreign = is_anothers(*block);
+  const bool foreign = payouts_.is_anothers(*block);
   submit_in(rpc_lane_, std::move(block), Way::node, "a node's RPC", done, {.foreign = foreign});
   return submitted_.has_room();
 }

@@ -1,0 +1,25 @@
+// Tells another's block from the pool's own, which a node does not, by whom its coinbase pays.
+//
+// To take the pool's block for another's would strand it in a hijack. So none is another's until
+// the pool has submitted blocks on two parents, and all of them have had a payee in common.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "ledger/block.h"
+
+namespace tessera::bridge {
+
+class Payouts {
+ public:
+  void on_pools_block(const ledger::Block& block);
+  bool is_anothers(const ledger::Block& block) const;
+
+ private:
+  std::optional<ledger::Hash> first_parent_;
+  bool confirmed_ = false;
+  std::set<Bytes> common_;  // output scripts
+};
+
+}  // namespace tessera::bridge
