@@ -104,11 +104,15 @@ class Runner::Impl : public Reporter {
     sockets_.wake();
   }
 
+  void add_status(Snapshot& snapshot) const {
+    snapshot.diagnosis = status().at(monotonic_now());
+    if (snapshot.diagnosis) snapshot.status = snapshot.diagnosis->status;
+  }
+
   Snapshot snapshot() const {
     const std::scoped_lock lock(mutex_);
     Snapshot snapshot = snapshot_;
-    snapshot.diagnosis = status().at(monotonic_now());
-    if (snapshot.diagnosis) snapshot.status = snapshot.diagnosis->status;
+    add_status(snapshot);
     snapshot.tip = stored_tip_.hash;
     snapshot.height = stored_tip_.height;
     snapshot.work = stored_tip_.work;
@@ -295,6 +299,7 @@ class Runner::Impl : public Reporter {
     snapshot_.roster_serial = roster_serial_;
     if (options_.watch_lowest_block) snapshot_.lowest_block = client_.lowest_block();
     snapshot_.traffic = sockets_.traffic();
+    add_status(snapshot_);
     sockets_.tcp().describe(snapshot_);
     if (std::exchange(hint_, snapshot_.hint).empty() && !hint_.empty()) log_line("hint: {}", hint_);
     for (const Trouble& trouble :
