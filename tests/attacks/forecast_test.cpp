@@ -590,6 +590,19 @@ TEST_F(ForecastsOnASmallPort, ABlockBehindARaceDoesNotCancelItsParentsRecipes) {
 }
 
 // The node loses the push, and learns that the pages are used up before it learns of the block.
+// The first block takes the one port 2 s. So would every later one, with no forecast.
+TEST_F(ForecastsOnASmallPort, ResumeBeforeTheBlockAfterAHerd) {
+  add_nodes(12);
+  const Hosts nodes = world.client_hosts() & ~only(pool.host()) & ~only(second_pool.host());
+  const auto one_relay = separate(nodes, only(1) | only(2));
+  world.run_for(15s);
+  publish(mine({.bytes = kBytes}));
+  world.run_for(7s);
+  const Block& next = foretell();
+  world.run_for(17s);
+  EXPECT_LT(deliver(next, node).bytes, kBytes / 10);
+}
+
 TEST_F(Forecasts, StillFillTheBlockThatUsedThemUp) {
   const Block& block = foretell();
   make_public(miner::loose_transactions(*mine({.bytes = kBytes / 30}).block));

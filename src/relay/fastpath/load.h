@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "fastpath/cache.h"
 #include "fastpath/limits.h"
 #include "fastpath/state.h"
 #include "transfer/serve/port.h"
@@ -30,7 +31,8 @@ class Load {
 
   void advance(const Tables& tables, Instant now);
 
-  bool crowded(Instant now) const { return many_polls_ || port_.strained(now); }
+  // Nodes follow no crowded relay's forecast, so a strain must not count until the next block.
+  bool crowded(Instant now) const { return many_polls_ || port_.strained(now, kDeadline); }
   // With the most that was used lately.
   const std::vector<Limit>& limits() const { return limits_; }
 

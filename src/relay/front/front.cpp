@@ -255,7 +255,8 @@ feed::Vitals Front::Impl::vitals(Instant now) const {
           .joins = fast.events[fastpath::Event::joins],
           .recipes = subscribers_.recipes_pushed(),
           .pushing = subscribers_.pushing(),
-          .strained = context_.port.strained(now),
+          // Forecasts wait for this. Without them the next block would strain the port again.
+          .strained = context_.port.strained(now, fastpath::kDeadline),
           .crowded = load_.crowded(now),
           .draining = standing_.draining(),
           .drained = standing_.drained()};

@@ -69,8 +69,10 @@ class Port : public Pacer {
   Instant used_at() const { return used_at_; }
   // The same, to its askers alone.
   Instant served_at() const { return served_at_; }
-  // Within a minute it has had a long queue, or loss that a cut removed.
-  bool strained(Instant now) const { return now < strained_at_.load() + 60s; }
+  // It has had a long queue `lately`, or loss that a cut removed.
+  bool strained(Instant now, Duration lately = 60s) const {
+    return now < strained_at_.load() + lately;
+  }
 
  private:
   struct Level {
