@@ -1,6 +1,6 @@
 # deadline-1: a crowd makes admitted nodes late
 
-**Found by** full-size runs of `scenarios/flood/`, repeated by a model tester. Rank 2. **Fixed in the simulator.**
+**Found by** full-size runs of `scenarios/flood/`, repeated by a model tester. Rank 2. **Open:** see "In real time".
 
 **How it shows.** Beside 15,000 or 30,000 newcomers, admitted nodes wait up to 12.2 s for a block, nearly all
 of them nodes that reach one relay. [The order of service](../order-of-service.md) has the runs.
@@ -34,3 +34,45 @@ With seeds 7401 to 7403, `ambush-after-restart` took 3.9 s each time, and `ambus
 The one late node had [another cause](deadline-50-repeats-left-standing.md).
 
 **Tests.** `Crowds.NewcomersMakeNoAdmittedNodeLate` and `Serving.AJuniorWhoHasWaitedHalfASecondIsPassedByNoNewcomer`.
+
+## In real time
+
+A model tester ran `ambush-modest` on 32 idle cores, and admitted nodes waited 12 s. It was traced there by logging each request at each relay, and each thread's processor time.
+
+**Why virtual time hides it.** There every thread has a core. In real time the herd alone takes 27 cores at its peak, and the crowd's polls take ten more, half of them in the relays.
+The serving threads waited for a core two or three times as long as they ran, so the ports sent at 40 to 75% of their rate, and relays stalled for 60 to 400 ms.
+
+**Why a little late became 12 s.** A node that meets such a stall asks again, and so runs into debt. An eighth of a block puts it behind newcomers, whose queue never ends.
+
+| Seen in the trace | Fix |
+|---|---|
+| A node with one relay gave up requests that were only read late, and asked under new tokens. | It repeats them while the relay has lately told of a queue, and withdraws those that it moves. |
+| Its first requests then went back for the debt of the later ones, and none was ever sent. | A first copy goes back only for a debt at other relays. |
+| A node left a stalled relay, whose replies came after all. The second copies stood as a debt. | It withdraws a request whose bytes have nearly all come. |
+| By the code, such a debt takes up to 35 s to drain, so it also costs the last few datagrams, and the next block. | A debt of under a block costs a first copy no place, and a small request may pass with it. |
+
+The lab also gives the relays a niceness of -5 and the crowd's threads one of 10, since real ones share no cores with the clients. The scenario is unchanged, but this lightens one side of the attack:
+the crowd sent 4.7 to 5.9 million datagrams where it had sent 8.6. It took 60 to 72 GB where it had taken 37.
+
+| `ambush-modest`, seed 4, one run each | Longest wait, s | Core-seconds that the host withheld |
+|---|---|---|
+| Before | 17.2: the end of the run | 8 |
+| Early forms of the first two fixes | 17.2 | 111 |
+| Those, and the seniors' threads at -5, with four choices for the others | 5.2, 7.1, 7.2, 12.2 | 48, 21, 25, 5 |
+| All fixes, and the relays at -5 | 5.4 | 66 |
+
+All fixes were not run without a change of niceness. With everything, on seeds that were fixed beforehand:
+
+| Longest wait, s | Seed 4 | 4801 | 4802 |
+|---|---|---|---|
+| `ambush-modest` | **5.9**, for 448 nodes and one block (133 withheld) | 4.8 (64) | 4.9 (33) |
+| `ambush` | 4.3 | 3.7 | 4.3 |
+| `ambush-after-restart` | 3.8 | 3.9 | 3.8 |
+| `world-attack` | 1.6 | 1.5 | 1.3 |
+
+**What is left.** The miss is within the lab's own lag of 1.7 s, but the other two runs have no slack either. A relay still spends as much on a crowd's polls and subscriptions as on serving.
+To shed those while seniors wait was not built, since honest juniors' would go with them. A niceness of 19 for their reader alone left the wait at 12 s.
+
+**Cost.** A crowd that owes under a block keeps its place for the next, as one that owes nothing does.
+
+**Tests.** `SentTwice.*`, `Serving.AFirstCopyKeepsItsPlace…`, `Downloading.ANodeWhoseOnlyRelayStalls…` and `Downloading.ARequestIsWithdrawnOnce…`. What is left shows only in the scenario itself, at full size.

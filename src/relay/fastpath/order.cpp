@@ -99,30 +99,38 @@ uint64_t Order::network_excess(const Asker& asker, int64_t bytes, Instant now) c
 }
 
 Place Order::place(const Asker& asker, uint32_t datagrams, Instant now) const {
-  return place_by(accounts_of(asker), asker, datagrams, now);
+  return place_by(accounts_of(asker), asker, datagrams, network_excess(asker, 0, now), now);
 }
 
 Place Order::local_place(const Asker& asker, uint32_t datagrams, Instant now) const {
-  return place_by(std::array{accounts_of(asker).front()}, asker, datagrams, now);
+  return place_by(std::array{accounts_of(asker).front()}, asker, datagrams,
+                  network_excess(asker, 0, now), now);
+}
+
+Place Order::own_place(const Asker& asker, Instant now) const {
+  return place_by(accounts_of(asker), asker, 0, 0, now);
 }
 
 Place Order::place_by(std::span<const Account> accounts, const Asker& asker, uint32_t datagrams,
-                      Instant now) const {
+                      uint64_t networks_debt, Instant now) const {
   const uint64_t block_bytes = usual_bytes();
   uint64_t own = 0;
+  bool first_copy = asker.block.bytes > 0;
   for (const Account account : accounts) {
     int64_t more = bytes_of(asker, datagrams);
-    if (more > 0 && asker.block.bytes > 0) {
+    if (asker.block.bytes > 0) {
       const int64_t left = share_of(asker.block.bytes) - taken(account, asker.block, 0, now);
+      first_copy &= more <= left;
       more -= std::clamp<int64_t>(left, 0, more);
     }
     own = std::max(own, debt(account, 0, now) + more);
   }
+  if (first_copy && own < block_bytes) own = 0;
   if (asker.purpose == Purpose::old_block) own -= std::min(own, kBlocksAtOnce * block_bytes);
   // Not by the network's debt: the thousands behind one address may all be honest.
   if (const uint64_t blocks = own / block_bytes; blocks >= kBlocksAtOnce)
     return std::min<uint64_t>(kBackground + blocks - kBlocksAtOnce, kPlaces - 1);
-  const uint64_t owed = std::max(own, network_excess(asker, 0, now));
+  const uint64_t owed = std::max(own, networks_debt);
   const uint64_t steps = owed * kPlacesPerBlock / block_bytes;
   const Place due = due_place(asker);
   if (due >= kLateBlocks) return steps < kPlacesPerBlock ? due : kBackground;

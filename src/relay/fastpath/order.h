@@ -6,7 +6,8 @@
 //    of a block that it owes. So newcomers cannot delay earlier clients, however many they are.
 // 3. The first copy of each block, and a quarter more, from all relays together, is never a debt.
 //    What is taken beyond that is, and only time pays it off. So an earlier crowd gets a block
-//    about once before later clients are served.
+//    about once before later clients are served. A debt of under a block costs a first copy no
+//    place: an honest node runs up as much when a relay stalls, and it asks another.
 // 4. Whoever owes three blocks is background work.
 //
 // Accounts are kept for the ticket, for the socket (address and port), and with room for a NAT for
@@ -85,6 +86,8 @@ class Order {
   Place place(const Asker& asker, uint32_t datagrams, Instant now) const;
   // The same by its ticket alone, which is by what it has asked of this relay.
   Place local_place(const Asker& asker, uint32_t datagrams, Instant now) const;
+  // The place that it has now, whatever its network owes.
+  Place own_place(const Asker& asker, Instant now) const;
   // Its place if it owed nothing.
   Place due_place(const Asker& asker) const;
   // The same for a node and a new block.
@@ -108,7 +111,7 @@ class Order {
   };
   static std::array<Account, 2> accounts_of(const Asker& asker);
   Place place_by(std::span<const Account> accounts, const Asker& asker, uint32_t datagrams,
-                 Instant now) const;
+                 uint64_t networks_debt, Instant now) const;
   // Returns what is owed afterwards.
   uint64_t pay(Account account, BlockTag block, int64_t bytes, Instant now) const;
   uint64_t usual_bytes() const;

@@ -173,10 +173,14 @@ void Scheduler::move(Entry& entry, Place place) {
 // always have some left, so juniors pass no senior, and have an allowance of their own.
 Lane Scheduler::pass(const Job& job, Lane lane, uint32_t datagrams, Instant now) {
   const Duration age = setup_.cache.age_of(job.due_from, now);
-  const bool mends = job.request.lost > 0 && datagrams <= kMostMendingDatagrams;
-  if (!(mends || (age > 0s && age < kDeadline)) || !job.in_share || job.place > Order::kLateBlocks)
-    return lane;
-  const bool senior = job.place < Order::kJuniors;
+  const Place due = setup_.order.due_place(job.asker());
+  // Whoever has been sent much of a block twice may still lack a little of it.
+  const bool mends =
+      datagrams <= kMostMendingDatagrams &&
+      (job.in_share ? job.request.lost > 0 : job.place < due + Order::kPlacesPerBlock);
+  const bool overtaken = job.in_share && age > 0s && age < kDeadline;
+  if (!(mends || overtaken) || job.place > Order::kLateBlocks) return lane;
+  const bool senior = due < Order::kJuniors;
   const Place first_of_kind =
       job.place < Order::kLateBlocks ? Order::kJuniors - 1 : Order::kLastNodes;
   const Lane ahead = senior ? kPassing : lane_of(first_of_kind, {});
@@ -244,13 +248,16 @@ bool Scheduler::steps_back(Entry& first, Instant now) {
     drop(table_.remove(first), now);
     return true;
   }
-  // By its own debt alone: with no block, it has no network's.
-  const Asker alone{job.session.credential, job.path.remote, job.purpose};
-  if (const Place place = job.paid_at ? setup_.order.place(alone, 0, now) : job.place;
-      place > std::max(job.place, setup_.order.due_place(alone))) {
+  const Order& order = setup_.order;
+  // What its asker owes here is for later requests, which stand further back and may never be sent.
+  const Place excused =
+      job.in_share ? order.local_place(job.asker(), 0, now) : order.due_place(job.asker());
+  if (const Place place = job.paid_at ? order.own_place(job.asker(), now) : job.place;
+      place > std::max(job.place, excused)) {
     setup_.state.events.add(Event::demotions);
-    move(first, job.place = place);
+    job.place = place;
     job.in_share = false;
+    table_.move(first, pass(job, lane_of(place, job.session.credential), first.datagrams, now));
     note_debt(job, now);
     return true;
   }

@@ -7,15 +7,16 @@
 //    waited as long shares with nobody younger. Whoever is passed gets no true promise, asks again,
 //    and may be served twice.
 // 3. A request is paid for when it enters, and refunded if it is not served. When its turn comes,
-//    it goes back if its asker has run into debt meanwhile, here or at other relays. When it is
-//    repeated, it goes forward by the debt that time has paid.
+//    it goes back if its asker has run into debt meanwhile; a first copy only for a debt at other
+//    relays. When it is repeated, it goes forward by the debt that time has paid.
 // 4. A client can ask every relay at once, and be served before they have told each other. So once
 //    a ticket is a block over its share, what it and younger ones ask faster than the mesh reports
 //    lets other nodes pass until the reports have come.
 // 5. A first copy of a block that the next has overtaken before its deadline passes other nodes,
 //    with an eighth of the port. So a brief excess of load is shared, and not left to the youngest.
-//    So does a small request for what was lost, which would cost a whole turn in the queue. But
-//    no junior passes a senior, and a block that is long overdue passes only its like.
+//    So does a small request for what was lost, or by one who owes under a block, which would
+//    cost a whole turn in the queue. But no junior passes a senior, and a block that is long
+//    overdue passes only its like.
 // 6. No port idles while anything but background work waits.
 // 7. The *timely* are the seniors, and as many more as the ports have time for while blocks are
 //    small. Once their requests fill 1.5 s, even the eldest is told of that whole queue, and so

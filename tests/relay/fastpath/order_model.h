@@ -54,10 +54,11 @@ class OrderModel {
   static Asker asker(const Node& node, Purpose purpose, BlockTag block = {}) {
     return {node.ticket, node.from, purpose, block};
   }
+  // For anything but a first copy.
   Places places() const {
     Places all{};
     std::ranges::transform(nodes_, all.begin(), [&](const Node& node) {
-      return order_.place(asker(node, Purpose::new_block, tag(0)), 0, now_);
+      return order_.place(asker(node, Purpose::new_block), 0, now_);
     });
     return all;
   }
@@ -121,8 +122,16 @@ class OrderModel {
     require(place >= place_for(index, node.just_now, -1), "what is taken beyond it is");
     const Asker next = asker(node, Purpose::new_block, tag(0));
     const Place with_more = order_.place(next, 100, now_);
-    require(with_more >= place && with_more < Order::kPlaces && with_more != Order::kUnconfirmed,
-            "asking for more gains no place");
+    const Place for_block = order_.place(next, 0, now_);
+    const bool owes_a_block = place >= due(index) + Order::kPlacesPerBlock;
+    if (owes_a_block || node.just_now[0] > kShare + 1) {
+      require(for_block == places()[index], "a second copy, or a block's debt, costs places");
+    } else if (node.ever[0] < kShare) {
+      require(for_block == due(index), "a smaller debt costs a first copy none");
+    }
+    require(
+        with_more >= for_block && with_more < Order::kPlaces && with_more != Order::kUnconfirmed,
+        "asking for more gains no place");
     require(order_.local_place(next, 100, now_) <= with_more, "other relays only add to a debt");
     ++tally[place == Order::kBackground ? "background"
             : place > due(index)        ? "in debt"

@@ -693,6 +693,47 @@ TEST_F(Serving, ARequestGoesBackForWhatItsSocketHasAskedOfOtherRelaysMeanwhile) 
   EXPECT_THAT(served, ElementsAre(1, 2, 0));
 }
 
+// It has given its first request up, which the relay was only late to read.
+TEST_F(Serving, AFirstCopyKeepsItsPlaceWhenItsAskerAsksAgainUnderAnotherToken) {
+  std::vector<Caller> callers = admit_many(2);
+  for (int i = 0; i < 3; ++i) ask(callers[0]);
+  ask(callers[1]);
+  run(100ms);
+  EXPECT_THAT(served, ElementsAre(0, 3, 1, 2));
+}
+
+// One relay stalled, so an elder has had most of a block from it and from another.
+class SentTwice : public Serving {
+ protected:
+  SentTwice() {
+    publish();
+    run(1s);
+    for (; newcomers.size() < 200; run(500ms))
+      std::ranges::move(admit_many(10), std::back_inserter(newcomers));
+    order.charge({tag_of(wanted, kBlockBytes), {Order::socket_name(elder.address), 195}}, now);
+  }
+
+  Duration elders_wait_for(uint32_t bytes) {
+    for (Caller& newcomer : newcomers) ask(newcomer, 5000);
+    fates.push_back({&elder, now});
+    send(fates.size() - 1, 5000, {{0, bytes}});
+    run(3s);
+    return fates.back().served.value() - fates.back().asked;
+  }
+
+  Caller elder = admit_many(21).front();
+  std::vector<Caller> newcomers;
+};
+
+TEST_F(SentTwice, AnElderGetsTheLittleThatItLacksBeforeNewcomers) {
+  EXPECT_LT(elders_wait_for(2 * wire::kPieceBytes) / 1ms, 50);
+}
+
+TEST_F(SentTwice, AnElderGetsTheNextBlockBeforeNewcomers) {
+  publish();
+  EXPECT_LT(elders_wait_for(kBlockBytes) / 1ms, 50);
+}
+
 TEST_F(Serving, BehindOneWhoOverdrewWhatMayHaveBeenAskedOfEveryRelayWaitsForTheirReports) {
   state.peers_heard = 7;
   std::vector<Caller> by_age;
@@ -739,7 +780,7 @@ TEST_F(Serving, ARepeatGoesForwardByTheDebtThatTimeHasPaid) {
   run(1s);
   std::vector<uint64_t> tokens;
   for (Caller& senior : seniors) {
-    order.charge({senior.session.credential, senior.address}, 50, now);
+    order.charge({senior.session.credential, senior.address}, 150, now);
     tokens.push_back(ask(senior, 5000));
   }
   now += 4s;
