@@ -163,6 +163,21 @@ TEST_F(ThinLinks, BlocksThatPiledUpDuringACutLeaveOldestFirst) {
   }
 }
 
+using FarSubmitter = ThinLinks;
+
+TEST_F(FarSubmitter, ThatHasJustStartedGetsItsBlockOutInTime) {
+  ClientHost& far = world.add_client();
+  for (const RelayHost& relay : world.relays)
+    world.network.link(far.host(), relay.id()).delay = 450ms;
+  far.start();
+  const Block& block = mine({.bytes = kFullBytes});
+  far.submit(block);
+  const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+  known_bug("deadline-202", [&] {
+    EXPECT_TRUE(world.run_until([&] { return std::ranges::any_of(world.relays, held); }, 1990ms));
+  });
+}
+
 // Relays ask again and again for what never reaches them. The one that it does reach is farthest.
 class SwallowedUploads : public ThinLinks,
                          public testing::WithParamInterface<std::tuple<bool, double, size_t>> {};

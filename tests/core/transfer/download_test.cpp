@@ -204,6 +204,32 @@ TEST_F(Downloading, InAHerdARelayThatReadsLateIsNotAskedAgain) {
   EXPECT_EQ(counters.timeouts, 0U);
 }
 
+// Under new tokens the relay would charge it twice, and so put it behind any crowd.
+TEST_F(Downloading, ANodeWhoseOnlyRelayStallsInAHerdAsksForNoByteTwice) {
+  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  Supplier& relay = add_relay(Manner::honest, 20ms);
+  relay.queue = 1s;
+  run_for(10ms);
+  relay.rtt = 800ms;
+  EXPECT_TRUE(run_for(kDeadline));
+  uint32_t bytes = 0;
+  for (const Asked& each : asked) bytes += each.bytes();
+  EXPECT_EQ(bytes, body_bytes);
+}
+
+TEST_F(Downloading, ARequestIsWithdrawnOnceTheReplyThatItReplacedHasCome) {
+  Supplier& stalling = add_relay(Manner::honest, 20ms);
+  add_relay(Manner::honest, 30ms).queue = 400ms;
+  stalling.rtt = 250ms;
+  lost_datagram = 3;
+  run_for(300ms);
+  const auto second = std::ranges::find_if(asked, [&](const Asked& each) {
+    return each.supplier == 1 && each.request.ranges.front().begin == 0;
+  });
+  ASSERT_NE(second, asked.end());
+  EXPECT_TRUE(second->withdrawn);
+}
+
 TEST_F(Downloading, APoolAsksForAllAtOnce) {
   link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
   suppliers.first_in_line = true;

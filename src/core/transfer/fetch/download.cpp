@@ -17,6 +17,7 @@ constexpr Duration kLongestStride = 2 * kRetryLimit;
 // A feed writes under the number after its id.
 constexpr Assembly::Writer kPushes = 0;
 
+bool is_relay(const Source& source) { return !source.neighbour && !source.channel.to_client; }
 bool holds(const Feed& feed) { return feed.state == Feed::State::holds; }
 bool lied(const Feed& feed) { return feed.state == Feed::State::lied; }
 
@@ -158,14 +159,21 @@ void Download::assemble(Instant now) {
   }
 }
 
+bool Download::is_needless(const Flight& flight, bool due) const {
+  // Such as a sketch, once a recipe has come.
+  if ((due || flight.part != assembly_.wanted()) && undelivered(flight) == 0) return true;
+  // A reply that was given up has come after all. A second copy would be beyond the share.
+  return late_data_ && is_relay(*feeds_[flight.feed].source) &&
+         undelivered(flight) < flight.bytes / 8;
+}
+
 Instant Download::advance(Instant now, FullLinks& full, bool waits) {
   for (size_t i = flights_.size(); i-- > 0;) {
     Flight& flight = flights_[i];
     // It may have been asked for before the link was known to be this slow.
     expect_at_most(flight, feeds_[flight.feed].source->link->oversize_bytes());
     const bool due = now >= flight.deadline;
-    // Such as a sketch, once a recipe has come.
-    if (flight.waits() && (due || flight.part != assembly_.wanted()) && undelivered(flight) == 0) {
+    if (flight.waits() && is_needless(flight, due)) {
       withdraw(i, now);
     } else if (due) {
       on_deadline(i, now);
@@ -175,6 +183,7 @@ Instant Download::advance(Instant now, FullLinks& full, bool waits) {
       move_if_better(i, now);
     }
   }
+  late_data_ = false;
   Instant next = waits ? kNever : now < push_due_ ? push_due_ : request_more(now, full);
   for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
   return next;

@@ -146,6 +146,7 @@ class Download {
   void end_flight(size_t index, Instant now);
   void on_deadline(size_t index, Instant now);
 
+  bool is_needless(const Flight& flight, bool due) const;
   bool move_if_better(size_t index, Instant now);
   void withdraw(size_t index, Instant now);
   bool would_collide(const Source& source, uint32_t bytes, Instant now) const;
@@ -176,6 +177,7 @@ class Download {
   bool described_by_relay_ = false;
   bool contradicted_ = false;
   bool lost_some_ = false;
+  bool late_data_ = false;  // Some has come since the last advance(), for no flight.
   bool repair_asked_ = false;
   bool answered_ = false;  // Data or a promise has come.
   uint32_t failed_checks_ = 0;

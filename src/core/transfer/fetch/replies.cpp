@@ -22,6 +22,10 @@ constexpr Duration kLongestLag = 300ms;
 // The end of a reply costs little to ask for again, so it is not waited for.
 constexpr uint32_t kCheapDatagrams = 4;
 constexpr Duration kShortMargin = 25ms;
+// A useful reply pays the send budget for the requests that its line must have lost meanwhile. Each
+// of those may have had a spare and a withdrawal, and one more went for a reply that was lost
+// whole.
+constexpr double kSendsPerLostRequest = 4;
 
 // How long after its source starts to send a reply may take to begin arriving.
 Duration allowance(const Source& source) {
@@ -90,6 +94,7 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
     if (feed == feeds_.end()) return false;
     feed->source->link->on_late_datagram(header, arrived);
     take_chunks(*feed, header.part, chunks, arrived);
+    late_data_ = true;
     unasked_as_of_.reset();
     return true;
   }
@@ -210,6 +215,8 @@ void Download::end_flight(size_t index, Instant now) {
   if (flight.datagrams * wire::kPieceBytes <= link.oversize_bytes() || source.wait > kAtOnce)
     feed.lost += flight.datagrams - std::min(flight.train.received, flight.datagrams);
   if (flight.pushed()) return;
+  if (lacking < flight.bytes && source.wait <= kAtOnce)
+    counters_.answers += static_cast<uint32_t>(kSendsPerLostRequest * (1 / link.passing() - 1));
   // What a dead or lying source leaves out says nothing of the link.
   if (flight.train.received < expected && source.delivers(now)) link.on_loss(lacking);
   source.path.on_delivery(1 - static_cast<double>(lacking) / flight.bytes);
@@ -262,8 +269,9 @@ void Download::on_deadline(size_t index, Instant now) {
   if (silent || (flight.answered && source.neighbour)) source.backoff.on_failure(flight.sent, now);
   if (!flight.answered && move_if_better(index, now)) return;
   // An offerer takes a token that it has seen for a replay. Of a silent source one thing is asked.
-  if (source.channel.to_client ||
-      (unanswered() && flight.acknowledged == kNever && flights_.size() > 1)) {
+  // But one that has told of a queue may only be late to read, and would charge a new token again.
+  const bool may_stand = flight.acknowledged != kNever || source.is_busy(now);
+  if (source.channel.to_client || (unanswered() && !may_stand && flights_.size() > 1)) {
     feed.rested = now + path.backoff();
     return end_flight(index, now);
   }

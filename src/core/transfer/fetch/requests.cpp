@@ -80,8 +80,9 @@ void Download::withdraw(size_t index, Instant now) {
   const Feed& feed = feeds_[flight.feed];
   const wire::Channel& channel = feed.source->channel;
   // One that was never acknowledged is probably lost, and not worth the next request's token.
-  const bool may_stand = feed.source->path.misses() <= 1 && !unanswered() &&
-                         channel.outbox->takes_request_at() == kLongAgo;
+  const bool may_stand =
+      ((feed.source->path.misses() <= 1 && !unanswered()) || feed.source->is_busy(now)) &&
+      channel.outbox->takes_request_at() == kLongAgo;
   // An offerer has one taker at a time, and is told when that has the block.
   if (flight.waits() && !channel.to_client && (flight.acknowledged != kNever || may_stand))
     feed.send({hash_, flight.token});

@@ -61,6 +61,10 @@ struct Source {
   Duration expected_wait(Instant now) const {
     return std::max(reported + std::min(wait, wire::kRequestLife) - now, Duration{});
   }
+  // It has lately told of a queue, so its silence is more likely a stall than a cut.
+  bool is_busy(Instant now) const {
+    return wait > 0s && now < reported + std::min(wait, wire::kRequestLife) + 1s;
+  }
   // How long its own uplink needs for so many bytes.
   Duration time_for(uint32_t bytes) const { return from_seconds(bytes / path.rate()); }
   // When it should answer.

@@ -27,8 +27,13 @@ constexpr Duration kWindowMargin = 70ms;
 // Longer than any queue of the link.
 constexpr Duration kLongestDebt = 500ms;
 
-// An overflowing queue loses more of a burst than this; a poor line loses less.
+// An overflowing queue loses more than this of what the path would have passed.
 constexpr double kCongestedLoss = 0.35;
+// The start of a reply, and how much of each is remembered at the next.
+constexpr uint32_t kStartDatagrams = Link::kLeastTrain / 2;
+constexpr double kStartsMemory = 15.0 / 16;
+// With more, it is no path.
+constexpr double kMostOwnLoss = 0.5;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
 constexpr Duration kLongestTrainGap = 100ms;
 // A few requests, even on a slow link.
@@ -37,8 +42,8 @@ constexpr Duration kPeriod = 125ms;
 constexpr double kFirstCeiling = mbit_to_bytes_per_s(8);
 constexpr double kLeastCeiling = mbit_to_bytes_per_s(3);
 constexpr double kCeilingGain = 2;
-// For each byte that comes. A poor line loses less.
-constexpr double kOverflowLoss = 0.25;
+// Of what the path would have passed.
+constexpr double kOverflowLoss = 0.2;
 
 }  // namespace
 
@@ -50,6 +55,7 @@ void Link::start_over(double bytes_per_s) {
   samples_taken_ = 0;
   if (bytes_per_s > 0) samples_[samples_taken_++] = static_cast<float>(measured_);
   backoff_ = 1;
+  starts_ = {};
   ceiling_ = kFirstCeiling;
   period_ = {.datagrams = datagrams_};
   update_rate();
@@ -69,6 +75,8 @@ void Link::update_rate() {
       std::min(std::max(static_cast<uint32_t>(pieces), least_train_) * wire::kPieceBytes,
                wire::kMaxRequestBytes);
 }
+
+double Link::passing() const { return 1 - std::min(starts_.lost / starts_.sent, kMostOwnLoss); }
 
 double Link::window(Duration rtt) const {
   return pacer_.rate() * to_seconds(rtt + std::max(kWindowMargin, time_for(request_bytes())));
@@ -102,8 +110,12 @@ void Link::review_period(Instant now) {
   if (!bulk_ || now < period_.began + kPeriod) return;
   const Period past = std::exchange(period_, {now, datagrams_});
   const auto arrived = static_cast<double>((datagrams_ - past.datagrams) * kWireBytesPerDatagram);
-  const double rate = arrived / to_seconds(now - past.began);
-  const bool overflow = static_cast<double>(past.lost_bytes) > kOverflowLoss * arrived;
+  // Requests are lost as well as data.
+  const double but_for_own_loss = arrived / passing() / passing();
+  const bool overflow =
+      but_for_own_loss < (1 - kOverflowLoss) * (arrived + static_cast<double>(past.lost_bytes));
+  const double rate =
+      (overflow ? arrived / passing() : but_for_own_loss) / to_seconds(now - past.began);
   overflowed_ |= overflow;
   // A backlog lets the queue drain, and a new block keeps the link full.
   const double gain = backlog_ == Backlog::fetched ? 0.75 : 1.25;
@@ -161,6 +173,7 @@ void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> po
   const uint32_t place = position.value_or(train.received);
   const uint32_t burst = place / wire::kTrainPieces;
   if (train.received++ == 0) train.burst = burst;
+  if (position) train.of_start = train.of_start.value_or(0) + (place < kStartDatagrams ? 1 : 0);
   if (burst != train.burst) return;
   const bool follows_coalesced = train.last == train.first && arrived != train.first;
   if (follows_coalesced && place / kSealedTrainPieces != burst) return;
@@ -190,7 +203,12 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.timed >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }
-  if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * expected) {
+  if (train.of_start && expected >= kLeastTrain) {
+    starts_ = {starts_.sent * kStartsMemory + kStartDatagrams,
+               starts_.lost * kStartsMemory + kStartDatagrams -
+                   std::min(*train.of_start, kStartDatagrams)};
+  }
+  if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * passing() * expected) {
     // The loss of an oversize reply says nothing against the rate that has since been measured.
     if (now - backed_off_ > 50ms && expected * wire::kPieceBytes <= oversize_bytes()) {
       backoff_ = std::max(backoff_ * 0.7, 1.0 / 256);

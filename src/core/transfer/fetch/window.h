@@ -4,6 +4,9 @@
 // arrives is the link's rate. Requests are then spaced to that rate, each small enough for a short
 // queue, with little more outstanding than the round trip needs. Heavy loss lowers the rate.
 //
+// A full queue or a shaper lets the start of a reply pass. So what is lost even there is the path's
+// *own loss*, which no lower rate would cure, and only loss beyond that counts.
+//
 // A shaper that saves up credit lets a reply pass far faster than its rate. One block can afford
 // that mistake, but a backlog would keep the link flooded. So in *bulk* there is a slow start: the
 // rate is at most twice what has been seen to come, and after a loss less than comes now. New
@@ -30,6 +33,9 @@ class Link {
 
   double measured_rate() const { return samples_taken_ > 0 ? measured_ : 0; }
   Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
+
+  // The share of datagrams that its own loss leaves.
+  double passing() const;
 
   uint32_t request_bytes() const { return request_bytes_; }
   // The same for a source that sends no faster than this, and so in no one burst.
@@ -66,8 +72,9 @@ class Link {
     uint64_t count_at_first = 0;
     uint64_t count_at_last = 0;
     uint32_t received = 0;
-    uint32_t timed = 0;  // of those
-    uint32_t burst = 0;  // that is timed
+    uint32_t timed = 0;                // of those
+    uint32_t burst = 0;                // that is timed
+    std::optional<uint32_t> of_start;  // received, if their positions are known
 
     // Of its own datagrams, in bytes a second; 0 if they are too few to tell.
     double rate() const;
@@ -89,6 +96,11 @@ class Link {
   Pacer pacer_;
   double measured_ = 0;
   double backoff_ = 1;
+  // The datagrams at the starts of the last replies. Before any, a few are taken to have come.
+  struct Starts {
+    double sent = kLeastTrain;
+    double lost = 0;
+  } starts_;
   uint64_t late_token_ = 0;
   Train late_;
   std::array<float, 7> samples_{};
