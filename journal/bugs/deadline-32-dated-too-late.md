@@ -18,6 +18,6 @@ Rank 3. **Found by** a model tester, reading the fixes of [deadline-13](deadline
 
 **Wrong guess.** That only answers to polls needed the date. The second block's notice comes first, and the next answer then cleared the mark of lost polls.
 
-**Tests.** `SeldomPolled.NorWhenItsFirstWordIsOfALaterBlock` failed in five phases of six, and `CrowdedRelay.ItsBlockIsNotTakenForNewAfterABacklog` in six rounds of eight.
+**Tests.** `SeldomPolled.NorWhenItsFirstWordIsOfALaterBlock` failed in five phases of six, and `CrowdedRelayAndBacklog.ItsBlockIsNotTakenForNew` in six rounds of eight.
 With polls every 4 s the node could fetch the second block in time, so that story now withholds it, over 15 rounds. Those polls also remove the second cause, so it passes without the second fix.
 With polls every 5 s it still fails without that fix, and passes with it. `Staleness.ASlowMeshMakesNoBlockLookNew` fails without it in any case.

@@ -54,7 +54,12 @@ TEST_F(CrowdedRelay, IsEnoughWhenTheSubscribedOnesLie) {
 
 // While the node is stale for want of one block, it asks relay 2 only every 4 s. That relay gets a
 // second block right after an answer, and the node gets the first about when it asks again.
-TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
+// The parameter says whether its requests for the second block are lost from the start.
+class CrowdedRelayAndBacklog : public CrowdedRelay, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Withheld, CrowdedRelayAndBacklog, testing::Bool());
+
+TEST_P(CrowdedRelayAndBacklog, ItsBlockIsNotTakenForNew) {
+  const bool withholds = GetParam();
   const Hosts victim = only(node.host());
   Time asked{};
   const auto watch = apply({{victim, only(2), Harm::none, [&](Packet& packet) {
@@ -62,7 +67,7 @@ TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
                                  asked = world.now();
                                return true;
                              }}});
-  for (int round = 0; round < 15; ++round) {
+  for (int round = 0; round < (withholds ? 15 : 8); ++round) {
     const Block& first = mine();
     auto backlog = apply({block_bodies(relays(), victim)});
     pool.submit(first);
@@ -74,15 +79,15 @@ TEST_F(CrowdedRelay, ItsBlockIsNotTakenForNewAfterABacklog) {
     const Block& second = mine();
     auto withheld = apply({{victim, relays(), Harm::none, [&](Packet& packet) {
                               const auto request = sealed_message<wire::Request>(packet);
-                              return !request || request->block != second.hash;
+                              return !withholds || !request || request->block != second.hash;
                             }}});
     pool.submit(second, {.first = {2}});
-    world.run_for(2600ms + round * 150ms);
+    world.run_for((withholds ? 2600ms : 3600ms) + round * 150ms);
     backlog.lift();
     world.run_until([&] { return node.holds(first); }, due - world.now());
     auto starved = apply({block_bodies(relays(), victim)});
     world.run_for(due - world.now());
-    EXPECT_EQ(node.status(), Status::stale) << round;
+    EXPECT_TRUE(node.status() == Status::stale || (!withholds && node.holds(second))) << round;
     starved.lift();
     withheld.lift();
     lies.lift();

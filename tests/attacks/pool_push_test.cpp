@@ -1,4 +1,5 @@
 #include "attacks/story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -23,12 +24,16 @@ TEST_F(PoolPush, APoolNeedNotAskForABlockThatWasMostlyUnseen) {
   pool.send_ahead(seen);
   world.run_for(10s);
 
-  const auto is_no_request = [](const Packet& packet) {
-    return wire::type_of(packet.bytes) != wire::Type::request;
+  size_t requests = 0;
+  const auto is_no_request = [&](const Packet& packet) {
+    if (wire::type_of(packet.bytes) != wire::Type::request) return true;
+    ++requests;
+    return false;
   };
   const auto unanswered = apply({{only(pool.host()), relays(), Harm::impairs, is_no_request}});
   node.submit(block);
   EXPECT_TRUE(arrives(block, 500ms));
+  known_bug("test-200", [&] { EXPECT_EQ(requests, 0U); });
 }
 
 TEST_F(PoolPush, NorNeedOneWithNoMempool) {

@@ -150,6 +150,7 @@ struct DeafPool {
     world.run_for(kResyncTime + 1s);
     const auto note = [&](Packet& packet) {
       if (wire::type_of(packet.bytes) == wire::Type::upload) uploads.push_back(packet);
+      sent_at.push_back(world.now());
       return true;
     };
     const Interference attack(world.network,
@@ -168,6 +169,7 @@ struct DeafPool {
   Recording out = record(world, own, relays);
   Recording in = record(world, relays, own);
   std::vector<Packet> uploads;  // to the first relay
+  std::vector<Time> sent_at;    // all that went there
 };
 
 // A head, and copies after 0, 0.5, 1.5 and 3.5 s.
@@ -182,6 +184,15 @@ TEST(DeafPools, KeepTheirPaceAtEachAddressUnderReplaysAsInACut) {
     }
     EXPECT_THAT(run.world.observer.violations(), testing::IsEmpty());
   }
+}
+
+TEST(DeafPools, SendOneRelayAtMost2000DatagramsASecond) {
+  const DeafPool run(true);
+  ptrdiff_t most = 0;
+  for (auto first = run.sent_at.begin(); first != run.sent_at.end(); ++first)
+    most = std::max(most, std::lower_bound(first, run.sent_at.end(), *first + 1s) - first);
+  ASSERT_GT(most, 0);
+  EXPECT_LE(most, 2000);
 }
 
 TEST(DeafPools, MakeAStormOnlyByWhatTheyPushToOneAddress) {

@@ -71,15 +71,9 @@ def loopback_bytes():
     return int(next(row for row in open("/proc/net/dev") if "lo:" in row).split(":")[1].split()[0])
 
 
-def is_quiet():
-    began = loopback_bytes()
-    time.sleep(1)
-    return loopback_bytes() - began < 100_000
-
-
-# The client behind is owed the losing branch too, once, and after the tips.
+# The client behind is owed the losing branch too, once, and within 5 s of the tips.
 allowed = loopback_bytes() + 1.2 * sum(len(each.raw) for each in loser) + 2e6
-until(is_quiet, 10)
+time.sleep(5)
 before = loopback_bytes()
 time.sleep(3)
 idle = (loopback_bytes() - before) * 8 / 3e6

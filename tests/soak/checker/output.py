@@ -62,10 +62,10 @@ def check_run(history, mesh, client, run):
         before, heard[event["relay"]] = heard.get(event["relay"], event), event
         if event["work"] < before["work"] and event["seq"] > before["seq"]:
             history.broke(Rule.P4_HEARD_LESS, line, f"{event} after {before}")
-        # The trace has only some of a relay's announcements, and a busy relay writes it late.
+        # The trace has only some of a relay's announcements.
         signed = mesh.trace("signed", f"r{event['relay']}")
-        least = max((each["t"] for each in signed if each["seq"] < event["seq"]), default=0)
-        if not least - 3 < event["time_ms"] / 1000 - history.epoch < line["t"] + 0.1:
+        least = max((each["t"] for each in signed if each["seq"] <= event["seq"]), default=0)
+        if not least - 0.5 < event["time_ms"] / 1000 - history.epoch < line["t"] + 0.1:
             history.broke(Rule.P8_TIME, line, event)
     for line in client.of("block", run=run):
         if line["e"]["hash"] in seen and not client.is_bridge:
