@@ -55,7 +55,6 @@ The families began 100,000 apart, in the order pools, neighbours, plain, rogues,
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
 | A submitter sends up to 11,400 beyond its bound in such a fork (`--pools` 930201720). | It repeats the offer of each block to each relay, and refuses their requests while its queue is full. |
 | About one `--impostors` seed in 750 has a relay that replays 1,200 blocks in 3.2 s or more, where it has 3 (910402071). | Its only whole peer is far away on a lossy link. One lost datagram holds many small blocks, and takes `CatchUpWindow` back to 32. [A least window of 32 datagrams](deadline-9-window-of-datagrams.patch) mended two of six seeds and slowed another, since most questions then timed out. It was not kept. |
-| About one seed in 7,000 has a client that stays `stale` in a quiet spell (910201888). | A relay announced a block, and lost the only copy with its disk. To the client that is a withheld block, which no client can tell from a cut. The checker excuses that, but keeps no record of what a lying relay has told. |
 | A relay is silent for 3.6 s too long (`--neighbours` 920102854). | The only copy of its tip was damaged, so by the promise's terms it was not live. The checker counts a relay's own damaged copy. |
 | A block is 0.5 s late (`--neighbours` 950100935). | The relays' paths drop bodies, and two requests to the one holding neighbour are lost. Every path of every relay then has its turn before that neighbour. |
 | A new client has no tip after 6 s, when the run ends (`--impostors` 960401682, at 351a803d). | With no checkpoint it reads 1,200 headers. A reply is always 24 pages at once, its line of 1 Mbit/s queues 11, and jitter decides which. To ask for one lost page brings 24 again. In a story that takes 5.6 to 8.3 s, even after [deadline-261](deadline-261-headers-on-a-thin-line.md). A request would have to say how many pages it wants, which released relays would not understand. |

@@ -52,6 +52,8 @@ TEST_F(Staleness, ARelayThatIsLongDeadMakesNoBlockOld) {
 }
 
 TEST_F(Staleness, ARelayThatHasJustFallenSilentMakesNoNewBlockOld) {
+  // Each body then comes a moment after its announcement.
+  world.network.set_line(node.host(), {.down_mbit = 3});
   const auto hijack = apply({cut(only(2), victim())});
   for (int second = 0; second < 14; ++second) {
     pool.submit(mine());
