@@ -153,11 +153,10 @@ groups:
       # A pool offers its blocks only to the nearest relays, and some miners have no key.
       - record: pool:tessera_mining:blocks
         expr: max by (job, pool) (increase(tessera_relay_pool_blocks_total[6h]))
-      # A relay that catches up takes more in a minute than can have been mined.
+      # Six hours have about 720. Far more are the chain's past, given to a new network.
       - record: job:tessera_mining:blocks
         expr: >
-          max by (job) (sum_over_time(
-          clamp(tessera_relay_tip_height - tessera_relay_tip_height offset 1m, 0, 20)[6h:1m]))
+          clamp_max(delta(max by (job) (tessera_relay_tip_height)[6h:1m]), 1000)
           > sum by (job) (pool:tessera_mining:blocks)
           or sum by (job) (pool:tessera_mining:blocks)
       # A pool's share of the last six hours' blocks, of which fewer than 20 say too little. One

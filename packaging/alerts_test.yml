@@ -121,8 +121,8 @@ tests:
   # A pool with 1% is cut off. Miners without a key have the rest, but for a pool with 20% at relay b.
   - interval: 1m
     input_series:
-      - {series: 'tessera_relay_tip_height{instance="a"}', values: 0+2x120}
-      - {series: 'tessera_relay_tip_height{instance="new"}', values: _x95 0 9000+2x24}
+      - {series: 'tessera_relay_tip_height{instance="a"}', values: 90000+2x120}
+      - {series: 'tessera_relay_tip_height{instance="new"}', values: _x30 0+240x89}
       - {series: 'tessera_relay_pool_blocks_total{instance="a",pool="small"}', values: 0+0.02x120}
       - {series: 'tessera_relay_pool_blocks_total{instance="a",pool="far"}', values: 0x120}
       - {series: 'tessera_relay_pool_blocks_total{instance="b",pool="far"}', values: 0+0.4x120}
@@ -130,8 +130,8 @@ tests:
       - {series: 'tessera_relay_pool_cut_off_seconds{instance="a",pool="far"}', values: 3x110 60+60x9}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[2h])', eval_time: 110m, exp_samples: []}
-      - expr: round(100 * max by (pool) (instance_pool:tessera_mining:share))
-        eval_time: 100m
+      - expr: round(100 * sum by (pool) (instance_pool:tessera_mining:share_cut_off))
+        eval_time: 115m
         exp_samples: [{labels: '{pool="small"}', value: 1}, {labels: '{pool="far"}', value: 20}]
 
   # A hijack takes half of the nodes in the course of two hours. It lets go for two minutes.

@@ -23,6 +23,10 @@ for path, mode in (ROSTER.parent, 0o770), (ROSTER, 0o660):
 words = "roster", "add-pool", "--pool", "x", "--key", keygen(DIR / "x.key"), "--roster", ROSTER
 code = as_user(0 if CONTROL else 1001, 2000, shutil.copy(BIN / "tessera-relay", DIR), *words)
 reads = as_user(1002, 1002, "cat", ROSTER) == 0
+os.chown(ROSTER, 1001, 0)
+ROSTER.chmod(0o600)
+own = "roster", "add-pool", "--pool", "y", "--key", keygen(DIR / "y.key"), "--roster", ROSTER
+assert as_user(1001, 2000, DIR / "tessera-relay", *own) == 0, "a group with no rights loses none"
 verdict(
     reads and code == (0 if CONTROL else 2),
     f"the edit exits {code}; the former owner can read the roster: {reads}",

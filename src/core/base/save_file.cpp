@@ -26,7 +26,8 @@ void copy_access(const fs::path& from, int to) {
   if (acl_bytes < 0 && errno != ENODATA && errno != ENOTSUP) throw_errno(doing);
   // Root reads a file whoever owns it.
   const uid_t owner = old.st_uid == 0 ? geteuid() : old.st_uid;
-  const bool kept = fchown(to, -1, old.st_gid) == 0 && fchown(to, owner, -1) == 0;
+  const bool kept = (fchown(to, -1, old.st_gid) == 0 || (old.st_mode & S_IRWXG) == 0) &&
+                    fchown(to, owner, -1) == 0;
   if (!kept && (old.st_mode & S_IROTH) == 0) {
     throw InputError("{} was not changed: its owner or group would lose it. Do this as root",
                      from.string());

@@ -778,8 +778,8 @@ void Client::take_roster_of(const Client& other, Instant now) {
   impl_->roster_watch_.restart();
 }
 
-void Client::add_neighbour(const wire::Endpoint& address, Instant now, bool by_ipv4) {
-  change().neighbours_.add(address, by_ipv4, now);
+void Client::add_neighbour(const wire::Endpoint& address, Instant now) {
+  change().neighbours_.add(address, now);
   impl_->update_budget(now);
 }
 

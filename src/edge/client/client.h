@@ -306,8 +306,8 @@ class Client {
   void take_roster_of(const Client& other, Instant now);
 
   // Uses this serving port too, if fewer than 16 are named. A stand-in (wire/by_stream.h) is not
-  // counted, and takes the place of its tunnel's last. `by_ipv4` is the family of its connection.
-  void add_neighbour(const wire::Endpoint& address, Instant now, bool by_ipv4 = true);
+  // counted, and takes the place of its tunnel's last.
+  void add_neighbour(const wire::Endpoint& address, Instant now);
   void end_stand_in(const wire::Endpoint& address);
   // Whether a pool may speak to clients that it has not named from this one of Options::locals.
   bool may_show(uint16_t local) const;

@@ -47,8 +47,8 @@ class NeighbourSide final : neighbours::Host {
   bool from_relay(wire::RelayId relay, const transfer::Source& source, const wire::Sealed& sealed,
                   Instant arrived);
 
-  void add(const wire::Endpoint& address, bool by_ipv4, Instant now) {
-    neighbours_.neighbourhood().add(address, {.by_ipv4 = by_ipv4}, now);
+  void add(const wire::Endpoint& address, Instant now) {
+    neighbours_.neighbourhood().add(address, {}, now);
   }
   void on_announcement(const Contact& contact);
   void on_receipt(ByteView signed_receipt, Instant arrived);

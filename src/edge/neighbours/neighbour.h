@@ -16,7 +16,6 @@ struct Origin {
   enum class Kind : uint8_t { named, near, far };
   Kind kind = Kind::named;
   wire::RelayId relay = 0;  // that listed it
-  bool by_ipv4 = true;      // Of a stand-in: its connection is.
 };
 
 class Neighbour {

@@ -110,7 +110,7 @@ void TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take,
   for (const tcp::Tunnels::Change& change : tunnels_.receive(polled, now, take)) {
     has_connected_ = true;
     change.ended ? client.own().end_stand_in(change.stand_in)
-                 : client.own().add_neighbour(change.stand_in, now, change.by_ipv4);
+                 : client.own().add_neighbour(change.stand_in, now);
   }
 }
 

@@ -117,7 +117,7 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
         std::ranges::count(from_, tunnel.by_ipv4, wire::is_ipv4) == 0)
       tunnel.fail("a pool shows listed servers only one of its addresses", now);
     if (std::exchange(tunnel.told, tunnel.connection.has_value()) != tunnel.connection.has_value())
-      changes.push_back({tunnel.stand_in, !tunnel.told, tunnel.by_ipv4});
+      changes.push_back({tunnel.stand_in, !tunnel.told});
     if (!tunnel.connection || !tunnel.server) continue;
     Connection& connection = *tunnel.connection;
     const bool was_open = connection.stream().is_open();

@@ -26,7 +26,6 @@ class Tunnels {
   struct Change {
     wire::Endpoint stand_in;
     bool ended = false;
-    bool by_ipv4 = true;
   };
 
   // It knows no listed server until set_listed(), and no address of its own until set_sources().

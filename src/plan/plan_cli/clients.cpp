@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string.hpp>
 
 #include "base/error.h"
 #include "routing/sheet.h"
@@ -54,7 +54,8 @@ void refuse_spare_numbers(const Sheet& sheet, const std::vector<size_t>& spare,
   }
 }
 
-bool names_a_sum(const std::string& name) {
+bool names_a_sum(const std::string& cell) {
+  const std::string name = boost::trim_right_copy_if(cell, boost::is_any_of(": "));
   return std::ranges::any_of(std::array{"total", "totals", "grand total", "subtotal", "sum"},
                              [&](const char* word) { return boost::iequals(name, word); });
 }
@@ -77,7 +78,7 @@ Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& 
   Clients clients{.weighted_by = weights ? sheet.headings()[*weights] : "rows"};
   for (const Sheet::Row& row : sheet.rows()) {
     // A spreadsheet adds up the AS numbers too, which gives what looks like one.
-    if (columns.name && names_a_sum(row.cells[*columns.name])) {
+    if (std::ranges::any_of(row.cells, names_a_sum)) {
       sheet.fail(row, "this looks like the sum of the other rows; delete it");
     }
     const routing::Asn asn = sheet.asn(row);

@@ -85,7 +85,7 @@ TEST_F(Plan, NamesTheLineItCannotRead) {
 }
 
 TEST_F(Plan, CountsNoGrandTotalAndOverlooksNoUnheadedWeights) {
-  folder_.write("clients.csv", "name,asn,nodes\nA,20,1\nB,21,1\nGrand Total,41,2\n");
+  folder_.write("clients.csv", "who,asn,nodes\nA,20,1\nB,21,1\nGrand Total:,41,2\n");
   expect_refusal(score_, "line 4: this looks like the sum");
   folder_.write("clients.csv", "asn,\n20,9\n21,1\n");
   expect_refusal(score_, "column 2 holds numbers");
