@@ -51,8 +51,8 @@ The serving threads waited for a core two or three times as long as they ran, so
 | A node left a stalled relay, whose replies came after all. The second copies stood as a debt. | It withdraws a request whose bytes have nearly all come. |
 | By the code, such a debt takes up to 35 s to drain, so it also costs the last few datagrams, and the next block. | A debt of under a block costs a first copy no place, and a small request may pass with it. |
 
-The lab also gives the relays a niceness of -5 and the crowd's threads one of 10, since real ones share no cores with the clients. The scenario is unchanged, but this lightens one side of the attack:
-the crowd sent 4.7 to 5.9 million datagrams where it had sent 8.6. It took 60 to 72 GB where it had taken 37.
+For the runs below, the lab also gave the relays a niceness of -5 and the crowd's threads one of 10, since real ones share no cores with the clients. The scenario is unchanged, but this lightened one side of the attack:
+the crowd sent 4.7 to 5.9 million datagrams where it had sent 8.6. It took 60 to 72 GB where it had taken 37. That is an easier test, so it was taken out again. Commit 2580e471 has it.
 
 | `ambush-modest`, seed 4, one run each | Longest wait, s | Core-seconds that the host withheld |
 |---|---|---|

@@ -1,7 +1,5 @@
 // Admitted clients who take all that they can get. They read only the start of each train, so
 // they cost the host far less than they cost the relays.
-#include <unistd.h>
-
 #include <deque>
 
 #include "adversary/attackers.h"
@@ -17,9 +15,6 @@ constexpr Duration kRequestLife = 1s;
 constexpr Duration kSubscribeGap = 1s;
 // One thread takes all that eight relays send to 1,000 clients. More only speed up admission.
 constexpr uint32_t kClientsPerThread = 4000;
-// A real crowd takes no processor time from the honest clients. While this one waits for theirs it
-// polls less often, but its requests stand at the relays.
-constexpr int kNiceness = 10;
 
 struct OldBlock {
   ledger::Hash hash;
@@ -179,8 +174,6 @@ class Greedy final : public Attack {
         tactics_.push_back(std::make_unique<Greed>(order, members, scope.relays.size()));
       }
       groups_.emplace_back(scope, first, members, *tactics_.back(), order.join_gap);
-      if (!scope.venue->is_virtual())
-        groups_.back().post([] { [[maybe_unused]] const int now_at = nice(kNiceness); });
     }
   }
 

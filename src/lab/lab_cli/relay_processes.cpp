@@ -1,7 +1,6 @@
 #include "lab_cli/relay_processes.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -196,14 +195,8 @@ void RelayProcesses::launch(uint32_t id) {
   const fs::path file =
       front ? front_file(scenario(), deployment(), id) : deployment().relay_file(id);
   network_.at_machine(id, [&] {
-    // A real relay does not share its cores with its clients and attackers. Here it would get no
-    // more of them than each of their threads, and its port would idle. This takes privilege.
-    constexpr int kPrecedence = 5;
-    const int own = getpriority(PRIO_PROCESS, 0);
-    setpriority(PRIO_PROCESS, 0, own - kPrecedence);
     relays_[id].supervisor =
         spawn({program("tessera-relay"), front ? "front" : "run", "--config", file}, log_file(id));
-    setpriority(PRIO_PROCESS, 0, own);
   });
 }
 
