@@ -10,4 +10,6 @@
 **Fix.** A rival with equal work is news until one of the two is the tip. A block that does not build on the last one published is kept, and
 published if it becomes the tip.
 
+**Cost.** A new client's first `rawblock` waits for its first tip, since a parent may still be on its way.
+
 **Test.** `NotifierTest.ARivalIsNewsUntilOneOfThemIsTheTip`, `NotifierTest.EachTipsBodyIsPublishedThoughItsChildCameFirst`.

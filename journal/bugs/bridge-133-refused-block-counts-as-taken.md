@@ -6,7 +6,8 @@
 
 **Cause.** bcoin calls a block that it has refused a duplicate, and the bridge believed that when it offered the block again.
 
-**Fix.** Such an answer counts only if the node shows the block. A round ends once the node has had more work than its own chain's, and has
+**Fix.** Such an answer counts only if the node shows the block, whether that was fetched again for a lagging node or for an orphan.
+A round ends once the node has had more work than its own chain's, and has
 not moved.
 
-**Test.** `Cases.refused_block_counts_as_taken`.
+**Test.** `Cases.refused_block_counts_as_taken`, also with `--children`.

@@ -237,6 +237,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                std::bind_front(&Coordinator::remind, this)}),
       collector_(io.get_executor(), rpc_nodes_, chain_, params().witness_time,
                  {std::bind_front(&Coordinator::settled_relays_tip, this),
+                  [this] { return submitted_.is_unused(); },
                   std::bind_front(&Coordinator::submit_from_rpc, this)}),
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_),
              std::bind_front(&runner::Runner::send_ahead, &runner_)),
@@ -527,9 +528,11 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
                             const Done& done, client::SubmitOptions options) {
   if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
   own_blocks_.on_submitting(*block, way, wall_now());
+  under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done,
                  since = monotonic_now()](const client::SubmitResult& result) {
+    under_way_.extract(result.block);
     if (!done(result)) return;
     if (pools_block_ == result.block) pools_block_ = {};
     ++results_[result.state];

@@ -149,7 +149,7 @@ class Coordinator : private client::Listener {
   ledger::Work early_work_;  // of the last block that a relay told of before it had stored it
   RpcNodes rpc_nodes_;
   CallRouter router_;
-  const uint64_t rpc_lane_ = ++last_id_;
+  std::multimap<ledger::Hash, uint64_t> under_way_;  // each submission, and its lane
   RpcCollector collector_;
   AheadSender ahead_;
   GainLog gains_;

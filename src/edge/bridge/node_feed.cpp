@@ -69,7 +69,6 @@ void NodeFeed::fetch_lacking() {
     if (height > lag_.height) return;
     const std::optional<ledger::Hash> block = handlers_.ancestor(lag_.tip, lag_.height - height);
     if (!block || is_waiting(*block) || !fetch(*block)) return;
-    given_again_.push_back(*block);
   }
   lag_.next = from + kMostFetched;
 }
@@ -158,7 +157,8 @@ bool NodeFeed::fetch(const ledger::Hash& block) {
   std::erase_if(expected_, [&](const auto& each) { return !is_coming(each.first); });
   if (!is_coming(block) && !handlers_.fetch(block)) return false;
   forget_taken(block);
-  expected_.try_emplace(block, monotonic_now() + kTurnTime);
+  if (expected_.try_emplace(block, monotonic_now() + kTurnTime).second)
+    given_again_.push_back(block);
   return true;
 }
 

@@ -23,38 +23,45 @@ constexpr Duration kLongestBackoff = 30s;
 
 RpcCollector::RpcCollector(const asio::any_io_executor& executor, RpcNodes& nodes,
                            const ChainView& chain, uint32_t witness_time, Handlers handlers)
-    : nodes_(nodes),
-      chain_(chain),
-      witness_time_(witness_time),
-      handlers_(std::move(handlers)),
-      pause_(executor) {
-  co_spawn(executor, watch(), asio::detached);
+    : nodes_(nodes), chain_(chain), witness_time_(witness_time), handlers_(std::move(handlers)) {
+  for (RpcNodes::Node& node : nodes_) co_spawn(executor, watch(node), asio::detached);
 }
 
-asio::awaitable<void> RpcCollector::watch() {
+// Of the nodes that share a tip, the first stands for all.
+bool RpcCollector::has_more(const RpcNodes::Node& node, const ledger::Entry& held) const {
+  const NodeTip& tip = node.tip();
+  const auto first = std::ranges::find_if(
+      nodes_, [&](const RpcNodes::Node& each) { return !each.is_down() && each.tip() == tip; });
+  if (first == nodes_.end() || &*first != &node) return false;
+  if (const ledger::Entry* known = chain_.find(tip.hash)) return known->work > held.work;
+  return tip.height > (nodes_.is_outdone(node) ? held : chain_.root()).height;
+}
+
+asio::awaitable<void> RpcCollector::watch(RpcNodes::Node& node) {
+  asio::steady_timer pause(co_await asio::this_coro::executor);
   NodeTip last_start;
+  NodeTip last_top;
   Duration backoff{};
+  Instant again_at = kLongAgo;
   for (bool was_lacking = false;;) {
-    pause_.expires_after(RpcNodes::kWatchPeriod + (was_lacking ? backoff : 0s));
-    co_await pause_.async_wait(asio::use_awaitable);
-    RpcNodes::Node* node = nodes_.choose({});
-    const std::optional<NodeTip> tip = nodes_.best_tip();
+    pause.expires_after(RpcNodes::kWatchPeriod);
+    co_await pause.async_wait(asio::use_awaitable);
     const ledger::Entry* held = handlers_.relays_tip();
-    const ledger::Entry* known = tip ? chain_.find(tip->hash) : nullptr;
     const bool is_lacking =
-        tip && held != nullptr &&
-        (known != nullptr ? known->work > held->work : tip->height > chain_.root().height);
+        held != nullptr && has_more(node, *held) && (node.tip() != last_top || handlers_.is_idle());
     // A block that the node has only just got is most likely on its way already.
     if (!std::exchange(was_lacking, is_lacking) || !is_lacking) continue;
+    if (std::exchange(last_top, node.tip()) == node.tip() && monotonic_now() < again_at) continue;
     const NodeTip theirs{held->hash, held->height};
     const bool is_stuck = std::exchange(last_start, theirs) == theirs;
     backoff = is_stuck ? std::clamp(2 * backoff, RpcNodes::kWatchPeriod, kLongestBackoff) : 0s;
-    const bool shown = co_await collect(node->rpc, tip->height, theirs);
+    const bool shown = co_await collect(node.rpc, last_top.height, theirs);
+    again_at = monotonic_now() + backoff;
     if (!shown && !is_stuck) {
       spdlog::warn(
           "the node at {} is ahead of the relays, but forks too far back, or fails getblockhash or "
           "getblock; it must be a peer of the bridge to give them its blocks",
-          node->rpc.name());
+          node.rpc.name());
     }
   }
 }

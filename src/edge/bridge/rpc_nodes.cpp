@@ -62,13 +62,14 @@ bool RpcNodes::is_any_up(Instant now) const {
 RpcNodes::Node* RpcNodes::choose(const Tried& tried) {
   const Instant now = monotonic_now();
   const bool all_down = !is_any_up(now);
+  const auto is_left = [&](const Node& node) { return std::ranges::count(tried, &node) == 0; };
   // This one may only be busy, and is worth waiting for if the others cannot answer.
-  const auto favourite =
-      std::ranges::max_element(nodes_, {}, [&](const Node& node) { return rank_of(node); });
+  const auto favourite = std::ranges::max_element(
+      nodes_, {}, [&](const Node& node) { return std::pair(is_left(node), rank_of(node)); });
   Node* best = nullptr;
   for (Node& node : nodes_) {
     const bool may_answer = !node.is_down(now) || (&node == &*favourite && !node.failed_);
-    if (std::ranges::count(tried, &node) > 0 || !(may_answer || all_down)) continue;
+    if (!is_left(node) || !(may_answer || all_down)) continue;
     if (best == nullptr || rank_of(node, now) > rank_of(*best, now)) best = &node;
   }
   return best;

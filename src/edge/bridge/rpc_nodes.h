@@ -32,6 +32,7 @@ class RpcNodes {
     }
 
     bool has_failed() const { return failed_; }
+    const NodeTip& tip() const { return tip_; }
 
     NodeRpc rpc;
     NodeFeed feed;

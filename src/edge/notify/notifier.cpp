@@ -73,10 +73,8 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   if (!publisher_ || entry.work <= tip_work_ ||
       (newest_whole_ && newest_whole_->hash == entry.hash))
     return;
-  // What comes before a new client's first tip may be an old race's loser.
-  const bool is_next = newest_whole_ ? entry.header.parent == newest_whole_->hash
-                                     : tip_work_ == ledger::Work{} && entry.hash == newest_->hash;
-  if (is_next) {
+  // What comes before the first tip may be an old race's loser, or have overtaken its parent.
+  if (newest_whole_ && entry.header.parent == newest_whole_->hash) {
     newest_whole_ = entry;
     on_tip_announced(entry);
     publish_body(block);

@@ -61,6 +61,7 @@ class NotifierTest : public testing::Test {
 TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);
+  notifier.on_tip(add(chain[count - 1]));
 
   const ledger::BlockPtr& block = chain[count];
   const ledger::Entry& entry = add(block);
@@ -81,7 +82,6 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
 TEST_F(NotifierTest, EachTipsBodyIsPublishedThoughItsChildCameFirst) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);
-  notifier.on_tip(add(chain[count - 1]));
   const std::array blocks{chain[count], chain[count + 1]};
   const std::array entries{&add(blocks[0]), &add(blocks[1])};
   for (const size_t i : {1, 0}) notifier.on_block(blocks.at(i), *entries.at(i));
