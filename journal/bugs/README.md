@@ -35,6 +35,11 @@ among the [known issues](../../docs/known-issues.md).
 | [store-28](store-28-precheck-forgets-a-parent.md) | A precheck could forget a coin of the same block |  |
 | [store-29](store-29-a-run-written-again-for-each-block.md) | A run that did not fit the disk was written again for each of its blocks |  |
 | [store-30](store-30-a-rebuild-waits-for-room-that-it-has.md) | A rebuild waited for room that it had |  |
+| [store-150](store-150-pruning-outruns-live-peer.md) | Relays pruned blocks that a live peer was still fetching |  |
+| [store-152](store-152-failed-floor-copy-counts.md) | A floor's copy that could not be written counted as written |  |
+| [store-154](store-154-failing-floor-dir-fills-memory.md) | Writes to a failing disk piled up |  |
+| [store-157](store-157-lost-base-drops-all-blocks.md) | One bit in `base` dropped every block |  |
+| [store-167](store-167-full-disk-at-a-logs-end.md) | A disk that filled just as a log ended could not be pruned |  |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -64,6 +69,17 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-43](relay-43-restart-meets-dying-child.md) | A relay that was started just after a kill found its port in use |  |
 | [relay-44](relay-44-pool-pushed-known-block.md) | A pool was pushed a whole block whose transactions everyone had |  |
 | [relay-45](relay-45-front-with-fewer-addresses.md) | A front that came back with fewer addresses could crash |  |
+| [relay-155](relay-155-withheld-rivals-starve-winner.md) | Retries of withheld blocks kept a valid one from its turn |  |
+| [relay-156](relay-156-unjudged-block-silences-restart.md) | A block that no validator had judged silenced a restart |  |
+| [relay-158](relay-158-false-holding-back.md) | A relay went on blaming a node that was back |  |
+| [relay-160](relay-160-lying-peers-keep-relay-behind.md) | Peers that mostly lied kept a relay behind for good |  |
+| [relay-162](relay-162-headers-below-snapshot-lost.md) | Headers below a snapshot were lost when all relays restarted |  |
+| [relay-164](relay-164-one-mesh-source.md) | A relay with two mesh addresses depended on one |  |
+| [relay-166](relay-166-stuck-relay-rereads-headers.md) | A stuck relay and its peers read all headers for each block |  |
+| [relay-220](relay-220-front-never-fed-again.md) | A front that had lost its feed never came back |  |
+| [relay-221](relay-221-feeds-stop-own-clients.md) | Feeds put the relay's own port in debt without bound |  |
+| [relay-222](relay-222-history-takes-the-lease.md) | Newcomers' history took a front's lease |  |
+| [relay-223](relay-223-feed-port-ends-relay.md) | The feed's port or address ended the relay |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -94,14 +110,29 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-33](bridge-33-loose-block-taken-for-kept.md) | With `--node-rpc` alone, a node that called the tip known got none of the blocks below it |  |
 | [bridge-34](bridge-34-reused-connection-waits-for-ack.md) | A call on a reused connection took 40 ms longer |  |
 | [bridge-35](bridge-35-denied-call-stops-relay.md) | A node that denied `getdeploymentinfo` stopped its relay at a pruned block |  |
-| [bridge-36](bridge-36-new-bridge-fetches-from-lagging-tip.md) | A new bridge that first hears a relay far behind fetches every block since | yes |
+| [bridge-36](bridge-36-new-bridge-fetches-from-lagging-tip.md) | A new bridge that first hears a relay far behind fetches every block since |  |
 | [bridge-37](bridge-37-restarted-bridge-refills-nothing.md) | A restarted bridge did not refill relays that were all behind it |  |
 | [bridge-38](bridge-38-refill-waits-for-old-submissions.md) | A refill of a deep fork stood still for over 40 s |  |
 | [bridge-39](bridge-39-sites-evict-each-other.md) | Bridges that shared a pool's key lost their pushes |  |
 | [bridge-40](bridge-40-notice-gets-old-template.md) | A notice of a new tip got pool software the old template |  |
 | [bridge-41](bridge-41-shared-threads-at-the-task-limit.md) | The threads that share a block's hashes end a bridge at its limit of tasks |  |
 | [bridge-42](bridge-42-front-could-start-a-template.md) | A stolen front could make a pool mine on a block that no relay had validated |  |
-| [bridge-43](bridge-43-lower-tip-after-a-kill.md) | A bridge told a lower tip after a restart | yes |
+| [bridge-43](bridge-43-lower-tip-after-a-kill.md) | A bridge told a lower tip after a restart |  |
+| [bridge-120](bridge-120-long-poll-never-ends.md) | With several nodes, a long poll slept through new tips |  |
+| [bridge-121](bridge-121-no-second-notice.md) | A pool that asks only at a notice was left on an old tip |  |
+| [bridge-122](bridge-122-notices-skip-tips.md) | ZeroMQ and `--on-header` skipped tips |  |
+| [bridge-123](bridge-123-instant-template-rules.md) | An instant template was given against the pool's own block |  |
+| [bridge-124](bridge-124-spare-hides-answer.md) | A dead spare node hid the first node's answer |  |
+| [bridge-125](bridge-125-new-block-called-duplicate.md) | A new block was called a duplicate |  |
+| [bridge-126](bridge-126-templates-leave-unasked.md) | A template's private transactions went to the relays unasked |  |
+| [bridge-127](bridge-127-public-after-last-peer.md) | A transaction was public after the node's last peer had left |  |
+| [bridge-128](bridge-128-untrue-report.md) | A pool's report left out losses, and made one of a gain |  |
+| [bridge-129](bridge-129-node-stays-behind.md) | A node behind `--node-rpc` stayed behind until the next block, or for good |  |
+| [bridge-130](bridge-130-false-service-bits-by-neighbours.md) | A bridge with no relay in reach claimed to have every block |  |
+| [bridge-131](bridge-131-node-rpc-keeps-its-blocks.md) | With `--node-rpc` alone, the node's blocks never reached the relays |  |
+| [bridge-132](bridge-132-emptied-relay-withholds-replaced-block.md) | With bcoin as the validator, emptying relays in turn lost a saved block |  |
+| [bridge-133](bridge-133-refused-block-counts-as-taken.md) | A block that bcoin had refused counted as taken |  |
+| [bridge-134](bridge-134-spare-answers-for-busy-node.md) | A syncing spare answered for a node that was only busy |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -157,6 +188,32 @@ among the [known issues](../../docs/known-issues.md).
 | [client-62](client-62-status-flaps-after-a-silence.md) | The status flapped after a silence of about four seconds |  |
 | [client-63](client-63-false-work-voids-attestations.md) | One false announcement kept a cut-off client `stale` |  |
 | [client-64](client-64-false-route-as-the-last-is-lost.md) | `route: relay` was told as the last way was lost |  |
+| [client-100](client-100-dead-reader-loses-lines.md) | A reader of the ordered stream that died lost blocks, or kept a dead one |  |
+| [client-101](client-101-example-forgets-deposits.md) | `examples/deposits.py` lost the waiting deposits at a restart |  |
+| [client-102](client-102-restart-connects-race-loser.md) | A restart connected the loser of a race |  |
+| [client-103](client-103-stream-begins-at-wrong-height.md) | The ordered stream began at the wrong height, or connected blocks with no file |  |
+| [client-104](client-104-stream-read-before-lock.md) | Overlapping restarts used one `seq` for two lines |  |
+| [client-105](client-105-replaced-block-below-gap.md) | A block that was replaced below a gap stayed connected |  |
+| [client-106](client-106-ordered-false-fresh.md) | An ordered follower was `fresh` without its lines, and when it was cut off |  |
+| [client-107](client-107-listener-throws-and-loses-blocks.md) | A listener that threw lost blocks for good |  |
+| [client-108](client-108-needless-stale.md) | A client was `stale` for no reason after a relay fell silent, and in a reorganisation |  |
+| [client-109](client-109-one-relay-keeps-clients-stale.md) | One relay that withheld or lost a block kept clients `stale` | yes |
+| [client-110](client-110-long-gap-takes-minutes.md) | A `gap` took a minute for each 512 blocks |  |
+| [client-111](client-111-submit-order-and-lines.md) | `submit` jammed on files out of order, and ignored a client's second line |  |
+| [client-112](client-112-full-disk-tears-line.md) | A full disk left half a line of output |  |
+| [client-113](client-113-last-headers-through-neighbour.md) | Blocks just above a snapshot never came through a neighbour |  |
+| [client-114](client-114-endless-timeout-spins.md) | A submission with no timeout hung the runner |  |
+| [client-115](client-115-faults-of-the-first-fixes.md) | What the fixes of the ordered stream and of bridge-43 broke |  |
+| [client-171](client-171-static-client-loads-modules.md) | The static client died when it looked up a name |  |
+| [client-178](client-178-useless-way-keeps-off-tcp.md) | A way that brought no blocks kept a client from the listed servers |  |
+| [client-179](client-179-ipv6-pool-and-listed-servers.md) | A pool could not use a listed server's IPv6 address |  |
+| [client-180](client-180-sixteen-neighbours.md) | Sixteen named neighbours shut out the listed servers |  |
+| [client-181](client-181-slow-proxy-with-a-limit.md) | A slow proxy with a limit on connections never got the client connected |  |
+| [client-186](client-186-proxy-password-undecoded.md) | A proxy's percent-encoded password was sent as it stood |  |
+| [client-220](client-220-stop-kills-hook.md) | An ordinary stop killed the running hook |  |
+| [client-221](client-221-older-word-hides-deep-fork.md) | A neighbour's older word hid a fork below the checkpoint |  |
+| [client-222](client-222-side-block-below-checkpoint.md) | A side block below a new client's checkpoint never came |  |
+| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -177,6 +234,11 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-19](hidden-19-blind-copies-overrun-the-uplink.md) | A pool's blind copies overran its uplink, and held up the hidden address |  |
 | [hidden-20](hidden-20-saved-and-not-told.md) | A pool that heard two relays at a hidden address was not told `saved` |  |
 | [hidden-21](hidden-21-uptime-ties-address-to-pool.md) | Equal uptimes tied a hidden address to its pool |  |
+| [hidden-172](hidden-172-every-address-exposed.md) | One block exposed every hidden address |  |
+| [hidden-173](hidden-173-block-stays-at-one-relay.md) | A block that one relay had served back never reached the others |  |
+| [hidden-174](hidden-174-exposure-lost-in-a-kill.md) | A kill could lose the record of an exposure |  |
+| [hidden-175](hidden-175-forecasts-despite-the-flag.md) | Hidden addresses fetched forecasts despite `--no-forecasts` |  |
+| [hidden-176](hidden-176-edition-stays-at-one-address.md) | A pool's cut-off address went on trusting a removed relay |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -212,6 +274,10 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-43](neighbour-43-lossy-node-slows-carried-blocks.md) | One node's loss slowed the blocks that its volunteer carried |  |
 | [neighbour-45](neighbour-45-two-liars-end-the-watch.md) | Two lying relays kept a client from its one honest path |  |
 | [neighbour-47](neighbour-47-unnamed-rivals-behind-an-old-server.md) | Behind a server of 6f7cb8e, a new client missed the rivals that no announcement names |  |
+| [neighbour-170](neighbour-170-server-crashes-on-old-block.md) | A neighbour's question about an old block ended a serving client |  |
+| [neighbour-177](neighbour-177-second-line-unused.md) | A node spoke to neighbours only by its first line |  |
+| [neighbour-184](neighbour-184-nothing-older-than-a-week.md) | A server gave no block that was over a week old |  |
+| [neighbour-185](neighbour-185-days-total.md) | A restart inflated the day's total, and a clock's step reset it |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -246,7 +312,27 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-33](operator-33-two-families-counted-twice.md) | A client with IPv4 and IPv6 was counted twice |  |
 | [operator-34](operator-34-pool-with-two-ways-is-not-heard.md) | A pool with two ways was shown as having none |  |
 | [operator-35](operator-35-one-way-path-hides-the-hijack.md) | A one-way path hid the hijack from `status` |  |
-| [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late |  |
+| [operator-151](operator-151-ready-before-side-blocks.md) | An emptied relay was ready before it had the side blocks |  |
+| [operator-153](operator-153-key-change-strands-floor.md) | A key in another folder left the floor's copy behind |  |
+| [operator-161](operator-161-twins-run-on.md) | Two relays with one key both ran on |  |
+| [operator-163](operator-163-restored-key-jumps-to-snapshot.md) | A relay that lost both its folders took itself for new |  |
+| [operator-220](operator-220-drain-strands-clients.md) | `drain` sent away clients that had nowhere to go, or kept those that had |  |
+| [operator-221](operator-221-drain-undoes-cancel.md) | A waiting `drain` undid `drain --cancel` |  |
+| [operator-222](operator-222-deaf-relay-invents-incident.md) | A relay that had been down or cut off invented an incident |  |
+| [operator-223](operator-223-restart-ends-incident.md) | A victim's restart ended its incident |  |
+| [operator-224](operator-224-old-client-stop-is-incident.md) | Stopping a pool's client of 0.4.0 was an incident |  |
+| [operator-225](operator-225-small-pool-has-all-power.md) | A pool with 1% of the blocks was shown with 100% |  |
+| [operator-226](operator-226-report-omits-cut-off-clients.md) | `report` said 100% where 25% was true |  |
+| [operator-227](operator-227-signer-change-lowers-quorum.md) | Replacing a signer lowered the quorum |  |
+| [operator-228](operator-228-diff-omits-servers.md) | `roster diff` left out servers |  |
+| [operator-229](operator-229-watchlist-drops-origins.md) | `watchlist` allowed only one of a prefix's origins |  |
+| [operator-230](operator-230-file-replaced-whatever-it-was.md) | A file was replaced by rename, whatever it was |  |
+| [operator-231](operator-231-emergency-removal-refused.md) | The emergency removal of a member failed |  |
+| [operator-232](operator-232-ninth-address.md) | An edition with nine addresses kept a relay from starting |  |
+| [operator-233](operator-233-check-passes-what-run-refuses.md) | `check` passed settings that `run` refuses |  |
+| [operator-234](operator-234-planner-misreads-sheets.md) | The planner counted a "Grand Total", and overlooked weights with no heading |  |
+| [operator-235](operator-235-purge-disables-bridge.md) | Purging `tessera` disabled the bridge of `tessera-client` |  |
+| [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late |  |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
 | [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins |  |
@@ -258,7 +344,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-10](deadline-10-tip-after-deep-fork.md) | The first tip after a deep fork waits for the coin database |  |
 | [deadline-11](deadline-11-old-tip-at-nearest-relay.md) | One relay that announces an old tip makes a node `stale` |  |
 | [deadline-12](deadline-12-made-up-chain-through-a-neighbour.md) | A relay's made-up chain, passed on by a neighbour, starves a client |  |
-| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long |  |
+| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long | yes |
 | [deadline-14](deadline-14-throttled-upload.md) | A throttled path holds an upload beside a sound one | yes |
 | [deadline-15](deadline-15-liars-beside-crowded-relays.md) | Lying relays can hold a node back for 7 s while the honest ones are crowded |  |
 | [deadline-16](deadline-16-seeds-depend-on-the-compiler.md) | A seed was another run with another compiler |  |
@@ -300,6 +386,20 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-60](deadline-60-end-of-a-reply-comes-first.md) | A small port sent the end of a reply first |  |
 | [deadline-61](deadline-61-requests-stand-at-a-relay.md) | Requests stood at a relay beside a neighbour that had the block |  |
 | [deadline-62](deadline-62-two-blocks-overflow-a-line.md) | Two blocks overflowed a home line |  |
+| [deadline-159](deadline-159-old-headers-hold-up-new-blocks.md) | New blocks waited behind a read of all headers |  |
+| [deadline-165](deadline-165-easier-branch-crawls.md) | A much easier branch was taken at two blocks a second |  |
+| [deadline-168](deadline-168-far-lossy-peer.md) | An emptied relay refilled slowly from one far, lossy peer |  |
+| [deadline-182](deadline-182-dead-listed-servers.md) | Silent listed servers hid those that worked |  |
+| [deadline-183](deadline-183-tcp-after-a-new-address.md) | After a new address, a block by TCP took 11 s |  |
+| [deadline-187](deadline-187-slow-to-leave-a-one-way-path.md) | A node stayed on a one-way path for 21 s after a neighbour was heard again |  |
+| [deadline-188](deadline-188-throttled-line-keeps-tcp.md) | A TCP connection stays on a throttled line | yes |
+| [deadline-200](deadline-200-loss-taken-for-congestion.md) | Loss was taken for congestion |  |
+| [deadline-201](deadline-201-forecasts-never-resume.md) | Forecasts never resumed |  |
+| [deadline-202](deadline-202-poorest-paths.md) | The poorest paths still miss deadlines | yes |
+| [deadline-220](deadline-220-removed-relays-delay-edition.md) | Removed relays delayed an edition |  |
+| [deadline-221](deadline-221-tcp-under-heavy-loss.md) | Over TCP, heavy loss makes blocks late | yes |
+| [deadline-260](deadline-260-hellos-grow-with-the-roster.md) | A new client's hellos grew with the roster |  |
+| [deadline-261](deadline-261-headers-on-a-thin-line.md) | A thin line stood idle between replies of headers |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
@@ -312,3 +412,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-11](test-11-stale-gate.md) | A build embedded the gate of an earlier build |  |
 | [test-12](test-12-store-fuzzer-never-refetched.md) | The store's fuzzer gave no damaged block back out of turn |  |
 | [test-13](test-13-hint-after-the-hook.md) | A test took a hook's line for the last |  |
+| [test-200](test-200-pool-asks-for-what-is-pushed.md) | A pool asks for a block that is about to be pushed | yes |
