@@ -133,6 +133,10 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-132](bridge-132-emptied-relay-withholds-replaced-block.md) | With bcoin as the validator, emptying relays in turn lost a saved block |  |
 | [bridge-133](bridge-133-refused-block-counts-as-taken.md) | A block that bcoin had refused counted as taken |  |
 | [bridge-134](bridge-134-spare-answers-for-busy-node.md) | A syncing spare answered for a node that was only busy |  |
+| [bridge-135](bridge-135-busy-second-node-spins-bridge.md) | A call spun while the second node was busy |  |
+| [bridge-136](bridge-136-race-loser-stalls-rpc-collector.md) | With `--node-rpc` alone, the block that decided a race was late |  |
+| [bridge-137](bridge-137-spare-on-invalid-branch-stops-collector.md) | A spare on an invalid branch kept a valid block from the relays |  |
+| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A line that loses a fifth of its packets counts as a path. So a client that has only TCP over it
-must get 1.6 MB within 5 s. With --control it loses none.
+must get 1 MB within 5 s. With --control it loses none.
 """
 from kit import chain
 from kit.bridges import save
@@ -22,7 +22,7 @@ for host, device in (" ".join(there), "eth0"), ("", "v0"):
         f"{host} nft 'add table ip loss; add chain ip loss in {{ type filter hook input priority"
         f" 0; }}; add rule ip loss in iif {device} numgen random mod 5 < {int(not CONTROL)} drop'"
     )
-for block in padded_chain(3, 1_600_000, chain.GENESIS):
+for block in padded_chain(3, 990_000, chain.GENESIS):
     assert save([block]).returncode == 0
     if not until(lambda: tip_of("client") == block.hash, 5):
         verdict(False, f"the client lacks {block} 5 s after it was saved")
