@@ -45,7 +45,7 @@ bool Snapshots::takes(ByteView mesh_datagram) const {
   const std::optional<wire::Type> type = wire::type_of(mesh_datagram);
   return type == snapshot::Ask::kType || type == snapshot::Piece::kType ||
          type == snapshot::AskHistory::kType || type == snapshot::History::kType ||
-         (starting_ && type == wire::Testimony::kType);
+         (starting_ && (type == wire::Inquiry::kType || type == wire::Testimony::kType));
 }
 
 std::vector<SnapshotFetch::Source> Snapshots::sources() const {
@@ -70,6 +70,10 @@ void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) 
       },
       [&](const snapshot::AskHistory& ask) {
         if (auto back = setup_.peers.back(*received)) back->send(history_for(ask));
+      },
+      [&](const wire::Inquiry& inquiry) {
+        if (auto back = setup_.peers.back(*received))
+          back->send(snapshot::PastCheck::abstention(inquiry));
       },
       [&](const wire::Testimony& testimony) {
         if (fetch_ || !past_.receive(received->peer, testimony, now)) return;

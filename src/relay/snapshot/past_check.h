@@ -21,9 +21,14 @@ class PastCheck {
     ask_at_ = now + kAskPeriod;
     return wire::Inquiry{nonce_};
   }
+  // The answer of a relay that is itself still starting. It has not looked at what it has
+  // witnessed, so the nonce is turned over, and a resync does not count it.
+  static wire::Testimony abstention(const wire::Inquiry& inquiry) {
+    return {.nonce = ~inquiry.nonce};
+  }
   // Returns whether it shows that the relay has held blocks.
   bool receive(wire::RelayId peer, const wire::Testimony& testimony, Instant now) {
-    if (testimony.nonce != nonce_) return false;
+    if (testimony.nonce != nonce_ && testimony.nonce != ~nonce_) return false;
     answered_.insert(peer);
     gives_up_at_ = std::min(gives_up_at_, now + kPatience);
     const auto announcement = wire::peek<wire::Announcement>(testimony.announcement);
