@@ -77,4 +77,12 @@ wire::RosterChoice with_kept(const wire::Roster& own, ByteView kept,
   }
 }
 
+wire::RosterPtr if_newer(const wire::Roster& own, ByteView copy, ByteView kept) {
+  const auto knowledge = [](const wire::RosterPtr& roster) {
+    return std::tuple(roster->serial(), roster->dismissals.size(), roster->pools.size());
+  };
+  const wire::RosterPtr copied = with_kept(own, copy, {}, true).roster;
+  return knowledge(copied) > knowledge(with_kept(own, kept, {}, true).roster) ? copied : nullptr;
+}
+
 }  // namespace tessera::config

@@ -17,5 +17,7 @@ Bytes read_kept(const std::filesystem::path& file);
 // Chooses between the roster file's `own` and what keep_roster() gave. `kept_file` is for messages.
 wire::RosterChoice with_kept(const wire::Roster& own, ByteView kept,
                              const std::filesystem::path& kept_file, bool needs_pools);
+// A relay's roster by `copy`, if that knows more than `kept`. Throws as with_kept() does.
+wire::RosterPtr if_newer(const wire::Roster& own, ByteView copy, ByteView kept);
 
 }  // namespace tessera::config

@@ -77,8 +77,7 @@ class SlowDaemon {
                    config_.data_dir.string());
     }
     // A plain restart does not wait for these syncs.
-    shows_roster(config_) ? keep_roster_again()
-                          : on_roster_kept(keep_roster(config_), monotonic_now());
+    if (shows_roster(config_) || !keep_roster(config_)) keep_roster_again();
     pages_.answer_with(on_loop(&SlowDaemon::control), on_loop(&SlowDaemon::show));
   }
   ~SlowDaemon() {
@@ -271,9 +270,15 @@ class SlowDaemon {
   void keep_roster_again() {
     keep_roster_at_ = kNever;
     const auto kept = std::make_shared<bool>();
-    host_.run(
-        Host::Worker::archive, [this, kept] { *kept = keep_roster(read_config()); },
-        [this, kept](Instant now) { on_roster_kept(*kept, now); });
+    const auto newer = std::make_shared<wire::RosterPtr>();
+    const auto keep = [this, kept, newer] {
+      const settings::RelayConfig config = read_config();
+      *kept = keep_roster(config);
+      if (!*kept) *newer = newer_copy(config, *config.roster);
+    };
+    host_.run(Host::Worker::archive, keep, [this, kept, newer](Instant now) {
+      *newer ? host_.propose(*newer) : on_roster_kept(*kept, now);
+    });
   }
 
   void take_signal() {

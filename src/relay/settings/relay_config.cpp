@@ -144,16 +144,12 @@ struct Reading {
 // Whether the copy outside the data directory knows more, or is all that can be read. One that the
 // roster file branches off does not count, so that deleting `signed-roster` gives up a branch.
 bool take_copy(RelayConfig& config, const wire::Roster& own) {
-  const auto knowledge = [&](ByteView editions) {
-    const wire::RosterPtr roster = with_kept(own, editions, {}, true).roster;
-    return std::tuple(roster->serial(), roster->dismissals.size(), roster->pools.size());
-  };
   const Bytes copy = try_read_file(config.copy_of(kKeptRoster, own.chain)).value_or(Bytes{});
   const std::optional<Bytes> kept = try_read_file(config.data_dir / kKeptRoster);
   try {
-    const auto in_copy = knowledge(copy);
+    const bool newer = if_newer(own, copy, kept.value_or(Bytes{})) != nullptr;
     const bool unreadable = !kept && fs::exists(config.data_dir / kKeptRoster);
-    if (copy.empty() || (!unreadable && in_copy <= knowledge(kept.value_or(Bytes{})))) return false;
+    if (copy.empty() || (!unreadable && !newer)) return false;
   } catch (const InputError&) {
     return false;
   }

@@ -1,0 +1,51 @@
+#!/usr/bin/python3
+"""A relay never goes back to an older edition while its copy in floor_dir is intact.
+
+An edition removes relay 2, and reaches relay 0 by the mesh. Relay 0 loses its data directory, and
+starts before the disk of its `floor_dir` is mounted, while relay 1 is down. The operator mounts it,
+and later restarts the relay. --control: it is mounted before the start.
+"""
+import atexit
+import shutil
+import subprocess
+import time
+
+from kit import chain
+from kit.harness import CONTROL, DIR, ROSTER, ready, relay, sh, verdict
+from kit.operators import add_setting, edit, headline, network, publish, save, serial, soon
+from kit.stores import data, status, stop
+
+network(3, signed=True)
+disk, mount = DIR / "disk", DIR / "mnt"
+disk.mkdir()
+mount.mkdir()
+sh(f"mount --bind -o ro {mount} {mount} && mount --bind {disk} {mount}")
+atexit.register(subprocess.run, f"umount -l {mount}; umount -l {mount}", shell=True)
+add_setting(0, f'floor_dir = "{mount}"')
+relays = [relay(i) for i in range(3)]
+assert ready(20, 3)
+save(chain.empty_chain(3))
+edit(ROSTER, "remove", "--relay", 2)
+publish(1, [0, 1])
+assert soon(lambda: serial(0) == 2, 10)
+for i in range(2):
+    stop(relays[i], i)
+shutil.rmtree(data(0))
+copy = next(disk.glob("signed-roster-*"))
+before = copy.stat().st_size
+if not CONTROL:
+    sh(f"umount {mount}")
+relays[0] = relay(0)
+time.sleep(4)
+if not CONTROL:
+    sh(f"mount --bind {disk} {mount}")
+heeded = soon(lambda: serial(0) == 2, 15)
+stop(relays[0], 0)
+relay(0)
+time.sleep(3)
+peers = len(status(0)["peers"])
+verdict(
+    heeded and serial(0) == 2,
+    f"serial {serial(0)}, peers {peers}; the copy had {before} bytes and has {copy.stat().st_size};"
+    f" {headline(0)}",
+)
