@@ -40,6 +40,7 @@ among the [known issues](../../docs/known-issues.md).
 | [store-154](store-154-failing-floor-dir-fills-memory.md) | Writes to a failing disk piled up |  |
 | [store-157](store-157-lost-base-drops-all-blocks.md) | One bit in `base` dropped every block |  |
 | [store-167](store-167-full-disk-at-a-logs-end.md) | A disk that filled just as a log ended could not be pruned |  |
+| [store-281](store-281-late-floor-dir-loses-editions.md) | A late mount of `floor_dir` lost the roster's editions | yes |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -80,6 +81,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-221](relay-221-feeds-stop-own-clients.md) | Feeds put the relay's own port in debt without bound |  |
 | [relay-222](relay-222-history-takes-the-lease.md) | Newcomers' history took a front's lease |  |
 | [relay-223](relay-223-feed-port-ends-relay.md) | The feed's port or address ended the relay |  |
+| [relay-283](relay-283-ready-before-older-headers.md) | A refilled relay is ready before it has the headers below its snapshot | yes |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -218,6 +220,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-221](client-221-older-word-hides-deep-fork.md) | A neighbour's older word hid a fork below the checkpoint |  |
 | [client-222](client-222-side-block-below-checkpoint.md) | A side block below a new client's checkpoint never came |  |
 | [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example | yes |
+| [client-224](client-224-checked-after-not-stored.md) | A checked `--after` was not stored until the next block |  |
+| [client-225](client-225-submit-skips-the-proxy.md) | Beside a paused client, `submit --state` went round its proxy |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -336,6 +340,8 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-233](operator-233-check-passes-what-run-refuses.md) | `check` passed settings that `run` refuses |  |
 | [operator-234](operator-234-planner-misreads-sheets.md) | The planner counted a "Grand Total", and overlooked weights with no heading |  |
 | [operator-235](operator-235-purge-disables-bridge.md) | Purging `tessera` disabled the bridge of `tessera-client` |  |
+| [operator-280](operator-280-new-relays-ask-for-ever.md) | Relays that were all new asked each other for ever |  |
+| [operator-282](operator-282-new-key-jumps-to-snapshot.md) | A rebuilt relay with a new key takes itself for new | yes |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late |  |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |

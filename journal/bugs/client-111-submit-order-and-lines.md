@@ -6,6 +6,6 @@
 
 **Cause.** Children filled the window while their parents waited. Only the running client's neighbours were taken over. A client that did not answer counted as absent.
 
-**Fix.** Parents are sorted first. The client's public addresses are taken over too. The lock shows whether the directory is in use.
+**Fix.** Parents are sorted first. The client's public addresses are taken over too. `status` tells a client that does not answer from none. `submit` is still refused there: see client-225.
 
 **Tests.** `Cases.submit_many_files_out_of_order`, `Cases.submit_ignores_clients_second_line` and `Cases.paused_client_counts_as_absent`.

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-"""A client that is paused still runs: `status` exits with 1, and `submit --state` works beside it.
-"""
+"""A client that is paused still runs: `status` exits with 1, and `submit --state` is refused."""
 import signal
 
 from kit import chain
@@ -19,4 +18,4 @@ commands = (
     start("submit", "tessera-client", "submit", "--roster", ROSTER, *flags, DIR / "block.raw"),
 )
 codes = [each.wait() for each in commands]
-verdict(codes == [1, 0], f"they gave {codes}: {output('status')}{output('submit')}")
+verdict(codes == [1, 2], f"they gave {codes}: {output('status')}{output('submit')}")

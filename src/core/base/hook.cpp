@@ -47,9 +47,7 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   sigfillset(&all);
   posix_spawnattr_setsigdefault(&attributes, &all);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  // The Ctrl-C that stops the program lets it finish. A kill of the whole group still ends it.
-  const std::string script = "trap '' INT; " + command;
-  const char* arguments[] = {"sh", "-c", script.c_str(), nullptr};
+  const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
   pid_t child = 0;
   const int error = posix_spawn(&child, "/bin/sh", &files, &attributes,
                                 const_cast<char**>(arguments), environment.data());

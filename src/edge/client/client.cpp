@@ -574,12 +574,6 @@ Instant Client::Impl::advance_contacts(Instant now) {
   if (options_.follow && subscriptions_.adrift(now)) subscriptions_.renew(contacts_, now);
   for (size_t i = 0; const Contact& contact : contacts_)
     freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
-  for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
-    if (!job.old) freshness_.on_headway(job.download->last_headway());
-  }
-  freshness_.set_mesh_whole(std::ranges::all_of(contacts_, [](const Contact& contact) {
-    return contact.announcement() && contact.announcement()->hears_all();
-  }));
   complete_work_ = progress_.complete_work();
   contacts_due_ = std::min(contacts_due_, freshness_.update(complete_work_, now));
   if (freshness_.status() == Status::fresh) progress_.keep_start();

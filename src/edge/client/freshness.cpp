@@ -2,7 +2,6 @@
 
 #include "client/timers.h"
 #include "transfer/tracking/proven_work.h"
-#include "transfer/tracking/retry.h"
 #include "wire/nonce_tree.h"
 #include "wire/tip_age.h"
 
@@ -133,16 +132,6 @@ void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, 
   relays_[relay].prove(attestation.work, until);
 }
 
-void Freshness::on_headway(Instant when) {
-  if (twin_) twin_->on_headway(when);
-  headway_ = std::max(headway_, when);
-}
-
-void Freshness::set_mesh_whole(bool whole) {
-  if (twin_) twin_->set_mesh_whole(whole);
-  mesh_is_whole_ = whole;
-}
-
 void Freshness::reset(size_t relay) {
   if (twin_) twin_->reset(relay);
   relays_.resize(std::max(relays_.size(), relay + 1));
@@ -206,17 +195,6 @@ Instant Freshness::ignorance_ends(const Relay& relay, const std::optional<Tip>& 
   return std::max(lacking->born_after + kWordLife, agreed_by);
 }
 
-// By rule 6.
-Instant Freshness::forsaken_at(const Tip& lacking) const {
-  const Instant since = std::max(lacking.heard, headway_);
-  const auto may_have_it = [&](const Relay& relay) {
-    return relay.last_word() < since + transfer::kSilenceLimit / 2 ||
-           (!relay.tips.empty() && relay.tips.back().work > held_);
-  };
-  if (!mesh_is_whole_ || std::ranges::count_if(relays_, may_have_it) > 1) return kNever;
-  return since + transfer::kSilenceLimit;
-}
-
 // Of the first block that the client lacks. kLongAgo if no announcement dates it.
 Instant Freshness::earliest_birth() const {
   Instant born = kNever;
@@ -253,14 +231,13 @@ Instant Freshness::silence_counts_at(const Tip& lacking, Instant now) const {
 }
 
 Instant Freshness::update(const ledger::Work& held, Instant now) {
-  if (std::exchange(held_, held) < held) headway_ = now;
+  held_ = held;
   if (const Instant due = std::exchange(answer_due_, kLongAgo); due > kLongAgo)
     direct_until_ = std::max(direct_until_, std::min(due, confirmed_.well - kSearchTime));
 
   Until until;
   bool answered = false;
-  std::optional<Tip> lacking = first_proven_lacking();
-  if (lacking && now >= forsaken_at(*lacking)) lacking.reset();
+  const std::optional<Tip> lacking = first_proven_lacking();
   for (Relay& relay : relays_) {
     while (relay.tips.size() > 1 && relay.tips[1].work <= held) {
       relay.tips[1].proven.extend(relay.tips[0].proven);

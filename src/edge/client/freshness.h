@@ -19,9 +19,6 @@
 //   4. A client that has started or is stale stays so until it has every such header's block.
 //      A stale one also waits for a proof that outlasts the next poll, so its status cannot flap.
 //   5. A polled relay must also go on answering: see Proof.
-//   6. Blocks that one relay has announced, of which nothing has come for 10 s, and that every
-//      other relay of a whole mesh still lacks, are lost or withheld. They then count as a bare
-//      claim, or that relay could keep everyone stale.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
 // freshness earlier than it must, by 0.4 s, or by the time between two attestations. It keeps 16
@@ -56,10 +53,6 @@ class Freshness {
   void on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due);
   // It was signed after `asked`.
   void on_attested(size_t relay, const wire::Attestation& attestation, Instant asked, Instant now);
-  // A block's download has got on.
-  void on_headway(Instant when);
-  // Whether each relay hears all others, by its latest word.
-  void set_mesh_whole(bool whole);
   // What was heard from that relay counts no more. It may be one behind the last.
   void reset(size_t relay);
 
@@ -124,7 +117,6 @@ class Freshness {
   };
 
   std::optional<Tip> first_proven_lacking() const;
-  Instant forsaken_at(const Tip& lacking) const;
   Instant earliest_birth() const;
   Instant silence_counts_at(const Tip& lacking, Instant now) const;
   Instant ignorance_ends(const Relay& relay, const std::optional<Tip>& lacking) const;
@@ -138,8 +130,6 @@ class Freshness {
   Until confirmed_;
   Instant direct_until_ = kLongAgo;
   Instant answer_due_ = kLongAgo;
-  Instant headway_ = kLongAgo;
-  bool mesh_is_whole_ = false;
   bool behind_ = false;  // by rules 2 to 4
   std::optional<Status> status_;
   Instant proven_until_ = kNever;

@@ -120,7 +120,7 @@ bool is_for_another_user(const std::filesystem::path& state) {
 // Nothing if the directory is free for this process.
 std::optional<Detours> owners_detours(const std::filesystem::path& state) {
   if (auto running = running_clients_detours(state)) return running;
-  if (!is_for_another_user(state) && !runner::is_in_use(state)) return std::nullopt;
+  if (!is_for_another_user(state)) return std::nullopt;
   Detours stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
     stored.neighbours.push_back(neighbour.address);

@@ -89,11 +89,6 @@ std::vector<client::Memory::Relay> tickets_in(const fs::path& directory) {
   }
 }
 
-bool is_in_use(const fs::path& directory) {
-  const Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
-  return flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-}
-
 void State::write_memory(client::Memory memory) {
   last_record_.raise_floor(memory.record.values().floor);
   if (memory.record.has_begun()) last_record_ = memory.record;

@@ -13,9 +13,6 @@ namespace tessera::runner {
 wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::path& directory);
 // Likewise its tickets and vouchers. None if they cannot be read: they are private to its user.
 std::vector<client::Memory::Relay> tickets_in(const std::filesystem::path& directory);
-// Whether another process has it.
-bool is_in_use(const std::filesystem::path& directory);
-
 class State {
  public:
   // Makes the directory if need be. Throws InputError if it is in use or cannot be understood.

@@ -13,8 +13,6 @@ constexpr Duration kFreshDeadline = 6s;
 constexpr Duration kTimeToHear = 1s;
 // A client in a crowd reads what has come every 2 ms.
 constexpr Duration kTimeToRead = 3ms;
-// For which one relay's word alone must keep a client from being fresh, though it sends nothing.
-constexpr Duration kLoneWord = 10s;
 // A client that gets a block this quickly has no reason to doubt meanwhile.
 constexpr Duration kPromptDelivery = 1s;
 
@@ -141,21 +139,6 @@ class StatusRules {
     return first == kForever ? first : first + kTimeToRead;
   }
 
-  static Duration first_heard(const ClientFacts& said, const BlockFacts& block) {
-    return (*std::ranges::find_if(said.news,
-                                  [&](const Record* news) { return news->work >= block.work; }))
-        ->at;
-  }
-
-  bool is_one_relays_word(const BlockFacts& block, Duration until) const {
-    const auto has_announced = [&](const auto& statements) {
-      return std::ranges::any_of(statements, [&](const Record* statement) {
-        return statement->work >= block.work && statement->at <= until;
-      });
-    };
-    return std::ranges::count_if(facts_.statements, has_announced) <= 1;
-  }
-
   // When no relay that runs could truly tell a client of less work.
   Spans announced_by_all(const ledger::Work& work) const {
     Spans by_all = ~conditions_.relay_lies;
@@ -214,10 +197,8 @@ class StatusRules {
       // Until its header connects, a tip is only one relay's claim. A paused client gets a turn.
       const Spans can_tell =
           (its.running & Span{said.knew_header(tip->parent)}).settled(conditions_.leeway.timer);
-      Duration lapses = first_heard(said, *tip) + kLoneWord;
-      if (!is_one_relays_word(*tip, lapses)) lapses = kForever;
-      require(client, Span{lacking.begin, std::min({lacking.end, owed.at(news->work), lapses})},
-              stale_time_, ~(said.fresh & can_tell),
+      require(client, Span{lacking.begin, std::min(lacking.end, owed.at(news->work))}, stale_time_,
+              ~(said.fresh & can_tell),
               "a client said fresh though a tip that it had heard of had not come");
     }
     require(client, could_be_fresh, kFreshDeadline + conditions_.leeway.backlog,

@@ -171,6 +171,7 @@ bool OrderedStream::can_judge_readers_top() {
   const ConnectedChain::Link& named = chain_->links.front();
   const ledger::Entry* found = ledger::HeaderTree::ancestor(top_, named.height);
   if (found != nullptr && found->hash == named.hash) chain_->work = found->work;
+  found_readers_top_ = !chain_->is_unchecked();
   return !chain_->is_unchecked() || (top_is_best_ && top_->height >= named.height);
 }
 
@@ -189,7 +190,7 @@ void OrderedStream::follow() {
 
 runner::Keeper::Kept OrderedStream::commit() {
   follow();
-  if (!unsaved_.empty()) {
+  if (std::exchange(found_readers_top_, false) || !unsaved_.empty()) {
     std::unique_lock lock(mutex_);
     for (; dropped_ + kKeptLines < told_; ++dropped_) lines_.pop_front();
     lines_.insert(lines_.end(), unsaved_.begin(), unsaved_.end());

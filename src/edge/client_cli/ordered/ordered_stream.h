@@ -80,6 +80,7 @@ class OrderedStream final : public runner::Keeper {
   std::set<client::Deliveries::Place> written_;  // in this run, and not connected yet
   std::set<ledger::Hash> fetched_;
   std::set<ledger::Hash> unavailable_;
+  bool found_readers_top_ = false;  // and has not stored it yet
   bool reaches_back_ = false;
   ledger::Work reached_;
   uint64_t seq_ = 0;  // of the last line
