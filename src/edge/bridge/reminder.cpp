@@ -4,7 +4,7 @@ namespace tessera::bridge {
 namespace {
 
 constexpr Duration kLeastBackoff = 500ms;
-constexpr Duration kLongestBackoff = 8s;
+constexpr Duration kLongestReminderGap = 8s;
 
 }  // namespace
 
@@ -33,7 +33,7 @@ Reminder::Due Reminder::advance(const std::optional<NodeTip>& best, bool is_behi
   const bool is_news = changed && !is_behind && (has_other || told_ != best->hash);
   const bool lacks_tip = is_news || (now >= repeat_at_ && (has_lower || (failed_ && !is_behind)));
   if (!lacks_tip && !loan) return Due::nothing;
-  backoff_ = std::clamp(2 * backoff_, kLeastBackoff, kLongestBackoff);
+  backoff_ = std::clamp(2 * backoff_, kLeastBackoff, kLongestReminderGap);
   repeat_at_ = now + backoff_;
   // A call that this prompts waits for a later tip, which has had its notice.
   on_notice(is_behind ? *told_ : best->hash);

@@ -17,7 +17,7 @@ namespace asio = boost::asio;
 
 // Enough for any such branch to overtake.
 constexpr ledger::Height kMostInRound = wire::kForkWindow + 1;
-constexpr Duration kLongestBackoff = 30s;
+constexpr Duration kLongestCollectingGap = 30s;
 
 }  // namespace
 
@@ -54,7 +54,8 @@ asio::awaitable<void> RpcCollector::watch(RpcNodes::Node& node) {
     if (std::exchange(last_top, node.tip()) == node.tip() && monotonic_now() < again_at) continue;
     const NodeTip theirs{held->hash, held->height};
     const bool is_stuck = std::exchange(last_start, theirs) == theirs;
-    backoff = is_stuck ? std::clamp(2 * backoff, RpcNodes::kWatchPeriod, kLongestBackoff) : 0s;
+    backoff =
+        is_stuck ? std::clamp(2 * backoff, RpcNodes::kWatchPeriod, kLongestCollectingGap) : 0s;
     const bool shown = co_await collect(node.rpc, last_top.height, theirs);
     again_at = monotonic_now() + backoff;
     if (!shown && !is_stuck) {
