@@ -340,6 +340,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-233](operator-233-check-passes-what-run-refuses.md) | `check` passed settings that `run` refuses |  |
 | [operator-234](operator-234-planner-misreads-sheets.md) | The planner counted a "Grand Total", and overlooked weights with no heading |  |
 | [operator-235](operator-235-purge-disables-bridge.md) | Purging `tessera` disabled the bridge of `tessera-client` |  |
+| [operator-236](operator-236-crowded-gauge-misses-scrapes.md) | A scrape between blocks misses that a port is crowded | yes |
 | [operator-280](operator-280-new-relays-ask-for-ever.md) | Relays that were all new asked each other for ever |  |
 | [operator-282](operator-282-new-key-jumps-to-snapshot.md) | A rebuilt relay with a new key takes itself for new | yes |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
@@ -408,6 +409,8 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-202](deadline-202-poorest-paths.md) | The poorest paths still miss deadlines | yes |
 | [deadline-220](deadline-220-removed-relays-delay-edition.md) | Removed relays delayed an edition |  |
 | [deadline-221](deadline-221-tcp-under-heavy-loss.md) | Over TCP, heavy loss makes blocks late | yes |
+| [deadline-222](deadline-222-policer-draws-many-copies.md) | A client behind a policer draws many copies | yes |
+| [deadline-223](deadline-223-lossy-new-client-is-late.md) | At 45% loss a new client's first tip can be late | yes |
 | [deadline-260](deadline-260-hellos-grow-with-the-roster.md) | A new client's hellos grew with the roster |  |
 | [deadline-261](deadline-261-headers-on-a-thin-line.md) | A thin line stood idle between replies of headers |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
