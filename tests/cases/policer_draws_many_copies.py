@@ -21,7 +21,8 @@ if not CONTROL:
             *there,
             "nft",
             "add table ip c; add chain ip c i { type filter hook prerouting priority 0; };"
-            f" add rule ip c i meta length > 600 limit rate over 2000/second burst {burst} packets drop",
+            " add rule ip c i meta length > 600 limit rate over 2000/second"
+            f" burst {burst} packets drop",
         ],
         check=True,
     )

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "base/error.h"
 #include "routing/sheet.h"
@@ -55,7 +55,7 @@ void refuse_spare_numbers(const Sheet& sheet, const std::vector<size_t>& spare,
 }
 
 bool names_a_sum(const std::string& cell) {
-  const std::string name = boost::trim_right_copy_if(cell, boost::is_any_of(": "));
+  const std::string name = cell.substr(0, cell.find_last_not_of(": ") + 1);
   return std::ranges::any_of(std::array{"total", "totals", "grand total", "subtotal", "sum"},
                              [&](const char* word) { return boost::iequals(name, word); });
 }
