@@ -61,7 +61,7 @@ the crowd sent 4.7 to 5.9 million datagrams where it had sent 8.6. It took 60 to
 | Those, and the seniors' threads at -5, with four choices for the others | 5.2, 7.1, 7.2, 12.2 | 48, 21, 25, 5 |
 | All fixes, and the relays at -5 | 5.4 | 66 |
 
-All fixes were not run without a change of niceness. With everything, on seeds that were fixed beforehand:
+[With no change of niceness](../cost-of-the-fixes-0.5.0.md), all fixes left 5.8, 8.4 and 9.9 s. With everything, on seeds that were fixed beforehand:
 
 | Longest wait, s | Seed 4 | 4801 | 4802 |
 |---|---|---|---|
