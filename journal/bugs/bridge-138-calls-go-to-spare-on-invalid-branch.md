@@ -1,8 +1,10 @@
 # bridge-138: the pool's calls go to a spare on a branch that the relays have rejected
 
-- **State:** Open.
 - **Found by:** a model tester.
 - **How it showed:** In the set-up of bridge-137, `getblockcount` gave the spare's height, 12, while the valid chain was at 9.
 - **Cause:** `RpcNodes::rank_of` places a tip that the relays do not know by its height, and does not hear of their rejections.
-- **Fix:** None has been tried. A node would have to rank last while its chain has a block that the relays have rejected.
-- **Test:** `Cases.spare_on_invalid_branch_stops_collector` with `--calls`, which is expected to fail.
+- **Fix:** The bridge remembers the rejected blocks that start a branch, and asks a node whose tip the relays do not know whether its chain has one.
+  Such a node ranks as if it stood at that block's parent, behind any that does. It also no longer ends the wait for a new tip.
+- **Not chosen:** To rank it last. A node that is still syncing would then get the pool's calls, even if it is the relays whose rules are wrong.
+- **Cost:** A `getblockhash` a second for each such block, while a node's tip is unknown to the relays.
+- **Test:** `Cases.spare_on_invalid_branch_stops_collector` with `--calls`, and with `--lax-first` too. Both failed before.

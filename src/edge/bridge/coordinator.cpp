@@ -530,7 +530,7 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   own_blocks_.on_submitting(*block, way, wall_now());
   under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
-  auto record = [this, source = std::move(source), done,
+  auto record = [this, source = std::move(source), done, header = block->header(),
                  since = monotonic_now()](const client::SubmitResult& result) {
     under_way_.extract(result.block);
     if (!done(result)) return;
@@ -545,7 +545,10 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
       spdlog::warn("block {} from {} is {}: {}", result.block.hex(), source,
                    result.state == State::rejected ? "rejected" : "not saved", result.reason);
     }
-    if (result.state == State::rejected) own_blocks_.on_rejected(result.block);
+    if (result.state == State::rejected) {
+      own_blocks_.on_rejected(result.block);
+      rpc_nodes_.on_rejected(header);
+    }
     own_blocks_.review(chain_);
   };
   runner_.submit(

@@ -37,12 +37,21 @@ RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAc
   }
 }
 
+// The relays may take the block after all, with other witnesses or under mended rules.
+const ledger::Entry* RpcNodes::strays_from(const Node& node) const {
+  if (!node.rejected_ || chain_.find(node.rejected_->hash()) != nullptr ||
+      chain_.find(node.tip_.hash) != nullptr)
+    return nullptr;
+  return chain_.find(node.rejected_->parent);
+}
+
 // A tip that the relays do not know is placed by its height.
 RpcNodes::Rank RpcNodes::rank_of(const Node& node) const {
   if (node.failed_) return {};
   const auto& [hash, height] = node.tip_;
-  if (const ledger::Entry* entry = chain_.find(hash)) return {true, entry->work, height};
-  return {true, height >= chain_.tip().height ? chain_.tip().work : ledger::Work{}, height};
+  if (const ledger::Entry* entry = chain_.find(hash)) return {true, entry->work, true, height};
+  if (const ledger::Entry* fork = strays_from(node)) return {true, fork->work, false, height};
+  return {true, height >= chain_.tip().height ? chain_.tip().work : ledger::Work{}, true, height};
 }
 
 std::pair<RpcNodes::Rank, bool> RpcNodes::rank_of(const Node& node, Instant now) const {
@@ -93,7 +102,8 @@ std::optional<NodeTip> RpcNodes::best_tip() {
 std::vector<NodeTip> RpcNodes::tips() const {
   std::vector<NodeTip> tips;
   for (const Node& node : nodes_) {
-    if (!node.failed_) tips.push_back(node.tip_);
+    if (!node.failed_ && (strays_from(node) == nullptr || !is_outdone(node)))
+      tips.push_back(node.tip_);
   }
   return tips;
 }
@@ -112,6 +122,12 @@ void RpcNodes::on_glimpse(Node& node, const ledger::Hash& tip) {
   // An answer may be outdated, so only a step up to the relays' tip is taken as it is.
   const NodeTip awaited{chain_.tip().hash, chain_.tip().height};
   tip == awaited.hash&& awaited.height > node.tip_.height ? set_tip(node, awaited) : ask_now(node);
+}
+
+void RpcNodes::on_rejected(const ledger::Header& block) {
+  if (chain_.find(block.parent) == nullptr || std::ranges::count(rejected_, block) > 0) return;
+  rejected_.push_back(block);
+  std::ranges::for_each(nodes_, ask_now);
 }
 
 void RpcNodes::on_refused(Node& node, const ledger::Hash& block) {
@@ -166,6 +182,21 @@ asio::awaitable<std::optional<NodeTip>> RpcNodes::ask_tip(Node& node) {
   co_return NodeTip{*best, *height};
 }
 
+asio::awaitable<std::optional<ledger::Header>> RpcNodes::find_rejected(Node& node, NodeTip tip) {
+  if (chain_.find(tip.hash) != nullptr) co_return std::nullopt;
+  std::vector<ledger::Header> suspects(rejected_.begin(), rejected_.end());
+  if (node.rejected_) suspects.insert(suspects.begin(), *node.rejected_);
+  for (const ledger::Header& block : suspects) {
+    const ledger::Entry* parent = chain_.find(block.parent);
+    if (parent == nullptr || parent->height >= tip.height || chain_.find(block.hash()) != nullptr)
+      continue;
+    const auto there = co_await node.rpc.hash_at(parent->height + 1, NodeFeed::kTurnTime);
+    if (!there) co_return node.rejected_;
+    if (there == block.hash()) co_return block;
+  }
+  co_return std::nullopt;
+}
+
 // bcoin gives its reason for a rejection once, perhaps to a peer, and from then on says
 // "duplicate". It also says that of a block which it is about to validate, but a second call waits
 // for the end of that.
@@ -187,6 +218,7 @@ asio::awaitable<void> RpcNodes::watch(Node& node) {
     node.asked_ = monotonic_now();
     const ledger::Hash before = node.tip_.hash;
     const std::optional<NodeTip> tip = co_await ask_tip(node);
+    if (tip) node.rejected_ = co_await find_rejected(node, *tip);
     node.asked_ = kNever;
     // A verdict may have overtaken the answer.
     if (node.tip_.hash == before) set_tip(node, tip);

@@ -3,7 +3,8 @@
 // Each is given every block. A call goes to the first that is up and has the best tip. A call that
 // is not safe to repeat may be about one node's wallet, so it stays with a node that is merely a
 // moment behind. A node that has fallen silent gives way to one with a worse tip only once its
-// question has timed out: old work is worse than late work.
+// question has timed out: old work is worse than late work. A chain counts only up to a block that
+// the relays have rejected.
 //
 // Each is asked for its tip every second, since it may lose blocks, or get them elsewhere.
 // Everything happens on the executor's thread.
@@ -47,6 +48,8 @@ class RpcNodes {
     Instant behind_since_ = kNever;
     ledger::Hash refused_;      // the last
     ledger::BlockPtr doubted_;  // See has_discarded().
+    // A block of its chain that the relays have rejected.
+    std::optional<ledger::Header> rejected_;
     boost::asio::steady_timer pause_;
   };
   using Tried = std::vector<const Node*>;
@@ -77,7 +80,8 @@ class RpcNodes {
   bool is_outdone(const Node& node, const Tried& tried = {}) const;
   // That of the node which a call would go to. Nothing if none is up and has named one.
   std::optional<NodeTip> best_tip();
-  // Of those that have not failed to name one. It is zero until a node has been asked.
+  // Of those that have neither failed to name one, nor been passed over for a rejected block. It is
+  // zero until a node has been asked.
   std::vector<NodeTip> tips() const;
 
   // Whether miners wait for the nodes to reach a tip.
@@ -85,10 +89,15 @@ class RpcNodes {
   // The node has shown a tip in passing, and is asked if that is unexpected.
   void on_glimpse(Node& node, const ledger::Hash& tip);
   static void ask_now(Node& node);
+  // By the relays.
+  void on_rejected(const ledger::Header& block);
 
  private:
-  using Rank = std::tuple<bool, ledger::Work, ledger::Height>;
+  // Whether it has answered, its work, whether its chain has no rejected block, and its height.
+  using Rank = std::tuple<bool, ledger::Work, bool, ledger::Height>;
 
+  // The parent of the rejected block in its chain. Null if there is none.
+  const ledger::Entry* strays_from(const Node& node) const;
   // By its last tip, and then also by whether it is up.
   Rank rank_of(const Node& node) const;
   std::pair<Rank, bool> rank_of(const Node& node, Instant now) const;
@@ -97,6 +106,7 @@ class RpcNodes {
   void tell_feed(Node& node) const;
   void set_tip(Node& node, const std::optional<NodeTip>& tip);
   boost::asio::awaitable<std::optional<NodeTip>> ask_tip(Node& node);
+  boost::asio::awaitable<std::optional<ledger::Header>> find_rejected(Node& node, NodeTip tip);
   static boost::asio::awaitable<bool> has_discarded(Node& node, ledger::BlockPtr block);
   boost::asio::awaitable<void> watch(Node& node);
 
@@ -105,6 +115,8 @@ class RpcNodes {
   const Handlers handlers_;
   bool hurried_ = false;
   std::deque<Node> nodes_;
+  // Each starts a branch. One that is dropped comes again, since RpcCollector submits it again.
+  boost::circular_buffer<ledger::Header> rejected_{16};
 };
 
 }  // namespace tessera::bridge
