@@ -8,8 +8,11 @@
 
 namespace tessera::wire {
 
+// Every dated edition has it.
+inline constexpr uint64_t kEditionMark = uint64_t{1} << 32;
+
 inline uint64_t dated_edition(uint64_t random, WallTime tip_since) {
-  return (random | 1) << 32 | static_cast<uint32_t>(tip_since.time_since_epoch().count());
+  return random << 32 | kEditionMark | static_cast<uint32_t>(tip_since.time_since_epoch().count());
 }
 
 inline Duration tip_age(const Announcement& announcement) {

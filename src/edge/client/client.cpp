@@ -551,7 +551,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{
-      .alone = std::ranges::none_of(contacts_, &Contact::serves),
+      .serving = static_cast<size_t>(std::ranges::count_if(contacts_, &Contact::serves)),
       .submitting = submitter_.has_own(),
       .last_chance = last_chance,
       .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,

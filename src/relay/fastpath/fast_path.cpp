@@ -6,6 +6,7 @@
 #include "fastpath/scheduler.h"
 #include "fastpath/seniority.h"
 #include "fastpath/stayers.h"
+#include "wire/only_relay.h"
 #include "wire/recent_seals.h"
 
 namespace tessera::fastpath {
@@ -138,7 +139,7 @@ class FastPath::Impl {
     if (delivery.voucher && type == Type::poll &&
         recent_.repeats(*sealed, visit.path, Order::socket_name(visit.path.remote)))
       return Verdict::repeated;
-    if (type == Type::poll && state_.sends_away &&
+    if (type == Type::poll && state_.sends_away == State::SendsAway::to_other_fronts &&
         !stayers_.stays(Order::socket_name(visit.path.remote), visit.now))
       return Verdict::misdirected;
     if (sender->kind == Sender::Kind::node)
@@ -166,6 +167,8 @@ class FastPath::Impl {
     if (!upkeep) return Verdict::malformed;
     const auto& [poll, riders] = *upkeep;
     if (!riders.empty() && (carried || !wire::parse_riders(riders))) return Verdict::malformed;
+    if (state_.sends_away == State::SendsAway::to_other_relays && !wire::is_to_only_relay(poll))
+      return Verdict::misdirected;
     const wire::Credential& credential = sender.session.credential;
     Reply reply{poll.nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
     if (!sender.proven) {
@@ -180,7 +183,7 @@ class FastPath::Impl {
     if (!bulletin.advertising(visit.now) || poll.heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
-    } else if (poll.edition == bulletin.edition) {
+    } else if (wire::has_edition(poll, bulletin.edition)) {
       reply.state = Reply::State::unchanged;
       if (bulletin.behind) reply.rest = bytes_of(*bulletin.behind);
     } else {

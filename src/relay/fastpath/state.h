@@ -121,7 +121,8 @@ struct State {
   // From then on hellos and polls get no answer: see front/standing.h.
   std::atomic<Instant> answers_until{kNever};
   // Polls are answered only for clients that have nowhere else to go.
-  std::atomic<bool> sends_away{false};
+  enum class SendsAway : uint8_t { nobody, to_other_fronts, to_other_relays };
+  std::atomic<SendsAway> sends_away{SendsAway::nobody};
   // The cache has all that any other front had then.
   std::atomic<Instant> up_to_date_at{kNever};
   // From the slow path.

@@ -15,10 +15,11 @@ void Standing::advance(bool busy, Instant now) {
   if (lease_.until == kLongAgo) return;
   const bool sends_away = draining() && now >= drains_since_ + kRoutersTime;
   const bool only_front = context_.beside_slow_path && !lease_.other_fronts;
-  fast.sends_away = sends_away && lease_.other_fronts;
-  fast.answers_until = sends_away && lease_.relay_drains ? kLongAgo
-                       : only_front                      ? kNever
-                                                         : lease_.until;
+  using enum fastpath::State::SendsAway;
+  fast.sends_away = sends_away && lease_.relay_drains   ? to_other_relays
+                    : sends_away && lease_.other_fronts ? to_other_fronts
+                                                        : nobody;
+  fast.answers_until = only_front ? kNever : lease_.until;
   fast.up_to_date_at = only_front ? kNever : lease_.until - feed::kLeaseLife;
   fast.peers_heard = lease_.peers_heard;
 }

@@ -1,6 +1,7 @@
 #include "client/relays/contact.h"
 
 #include "client/timers.h"
+#include "wire/only_relay.h"
 
 namespace tessera::client {
 namespace {
@@ -475,8 +476,10 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const uint32_t unanswered = polling_[path].unanswered;
   wire::Channel& channel = sources_[path]->channel;
   const wire::Path& remote = remotes_of(path)[address];
-  const wire::Poll message =
+  wire::Poll message =
       poll_with(context_.stamps.make(stamped, static_cast<uint8_t>(address * kMostPaths + path)));
+  // Not at the first try, since a client that is just starting has heard no relay yet.
+  if (unanswered > 0 && !another_serves_) wire::mark_only_relay(message);
   wire::DatagramBuffer buffer;
   wire::WaitingRiders& riders = polling_[path].riders;
   const bool ride = polling_[path].invited && unanswered == 0;
@@ -548,6 +551,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
   routeless_ = company.routeless;
+  another_serves_ = company.serving > (serves_ ? 1 : 0);
   asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&
@@ -605,7 +609,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (company.has_a_way && one_key && announcement_ && now >= cookie_came_ + kPathLife &&
       unanswered % kPollsPerHello != 0)
     return due_;
-  const size_t urgent = company.alone ? context_.options.roster->relays.size() : 0;
+  const size_t urgent = company.serving == 0 ? context_.options.roster->relays.size() : 0;
   const Instant hello_at = identity_.advance(context_.outbox, routes_, urgent, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;

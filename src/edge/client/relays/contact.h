@@ -107,7 +107,7 @@ class Contact {
   bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
   // What the rest of the client means for this contact.
   struct Company {
-    bool alone = false;             // No relay serves the client.
+    size_t serving = 1;             // How many relays serve the client.
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
     bool lacks_a_block = false;     // It has done so for a second.
@@ -218,6 +218,7 @@ class Contact {
   Instant cookie_came_ = kLongAgo;
   bool serves_ = false;
   bool serves_directly_ = false;
+  bool another_serves_ = false;
   bool submitting_ = false;
   bool last_chance_ = false;
   bool routeless_ = false;

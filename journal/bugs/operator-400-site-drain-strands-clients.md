@@ -1,0 +1,8 @@
+# operator-400: draining a whole site stranded clients that had no other relay
+
+- **Found by:** a model tester.
+- **How it showed:** A node was cut off from every relay but one. `drain` on that one said "Drained", and the node turned `stale` and missed the next block. The manual had a caveat for it.
+- **Cause:** A draining site answered no poll. It could not tell who had another relay, since clients poll all of them.
+- **Fix:** A client that no other relay serves says so when it repeats a poll, by clearing a bit that every edition has. A draining site answers those polls, and is not drained while they come.
+- **Cost:** A relay of an earlier release answers such a poll with its whole announcement. A client of an earlier release is still sent away.
+- **Test:** `Cases.site_drain_strands_clients`, which failed in two runs of two before.
