@@ -9,6 +9,10 @@ over the copy of serial 2, and trusted a removed relay again.
 
 **Fix.** The copy is read before each write. One that knows more, by the rule of a start, stays and is put in force.
 
-**Not covered.** `floor-*-block` and `validated-*` have no such guard of their own. No case shows a loss there.
+**The other files.** The floor's copy was guarded by its content, and only after a failed write. So it was replaced if
+its first read failed, and ignored if the bare mount point could be written. `floor-*-block` had no guard. Now each
+record knows the folder that it was read from. If another is at that path, nothing is written, and the slow path starts
+again and reads them all. `validated-*` is read after its folder is opened, and also where it cannot be written.
 
-**Test.** `Cases.late_floor_dir_loses_editions`.
+**Test.** `Cases.late_floor_dir_loses_editions`; `Cases.late_floor_dir_is_overwritten`, with `--unreadable` and
+`--writable`.

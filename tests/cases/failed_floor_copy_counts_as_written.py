@@ -5,14 +5,11 @@ Relay 0's `floor_dir` is read-only while three blocks come, and is then sound ag
 directories are then restored from a backup. --control: `floor_dir` never fails.
 """
 import json
-import shutil
-import time
 
-from kit import chain
 from kit.disks import small_disk
-from kit.harness import CONTROL, DIR, init, ready, relay, sh, until, verdict
+from kit.floors import start_and_back_up, stop_and_restore
+from kit.harness import CONTROL, DIR, init, relay, sh, until, verdict
 from kit.operators import add_setting, headline, home, save
-from kit.stores import data, stop
 
 
 def announced():
@@ -24,24 +21,15 @@ def announced():
 init()
 small_disk(floor_dir := DIR / "floor", 32)
 add_setting(0, f'floor_dir = "{floor_dir}"\n[lab]\ntrace = "trace"')
-relays = [relay(0), relay(1)]
-assert ready()
-main = chain.empty_chain(5)
-save(main[:2])
-time.sleep(1)
-for i in range(2):
-    shutil.copytree(data(i), DIR / f"backup-{i}", ignore=shutil.ignore_patterns("*.sock", ".*"))
+relays, later = start_and_back_up()
 
 sh(f"mount -o remount,{'rw' if CONTROL else 'ro'} {floor_dir}")
-save(main[2:])
+save(later)
 says_why = CONTROL or until(lambda: "floor_dir" in headline(0), 5)
 waits = CONTROL or max(announced()) == 2
 sh(f"mount -o remount,rw {floor_dir}")
 goes_on = until(lambda: max(announced()) == 5, 5)
-for i in range(2):
-    stop(relays[i], i)
-    shutil.rmtree(data(i))
-    (DIR / f"backup-{i}").rename(data(i))
+stop_and_restore(relays)
 relays = [relay(0), relay(1)]
 falls = until(lambda: announced()[-1] < 5, 4)
 verdict(

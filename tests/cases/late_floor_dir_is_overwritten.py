@@ -4,48 +4,48 @@
 Two relays announce height 5, and both data directories are restored from height 2. Relay 0 starts
 before the disk of its `floor_dir` is mounted, and says that it cannot write there. The operator
 mounts it. --control: it is mounted before the start.
+
+With --unreadable the floor's copy cannot be read at first, and a block comes meanwhile. With
+--writable the bare mount point can be written, so only the mount tells the relay of its floor.
 """
-import atexit
-import shutil
-import subprocess
+# Variant: --unreadable
+# Variant: --writable
+import sys
 import time
 
-from kit import chain
-from kit.harness import CONTROL, DIR, init, ready, relay, sh, until, verdict
-from kit.operators import add_setting, headline, save
-from kit.stores import data, status, stop
+from kit.floors import DISK, give_floor_disk, mount, start_and_back_up, stop_and_restore, unmount
+from kit.harness import CONTROL, DIR, init, relay, until, verdict
+from kit.operators import headline, save, send
+from kit.stores import failing_reads, status
 
+UNREADABLE, WRITABLE = "--unreadable" in sys.argv, "--writable" in sys.argv
 init()
-disk, mount = DIR / "disk", DIR / "mnt"
-disk.mkdir()
-mount.mkdir()
-sh(f"mount --bind -o ro {mount} {mount} && mount --bind {disk} {mount}")
-atexit.register(subprocess.run, f"umount -l {mount}; umount -l {mount}", shell=True)
-add_setting(0, f'floor_dir = "{mount}"')
-relays = [relay(0), relay(1)]
-assert ready()
-main = chain.empty_chain(5)
-save(main[:2])
-time.sleep(1)
-for i in range(2):
-    shutil.copytree(data(i), DIR / f"backup-{i}", ignore=shutil.ignore_patterns("*.sock", ".*"))
-save(main[2:])
+give_floor_disk("rw" if WRITABLE else "ro")
+relays, later = start_and_back_up()
+save(later)
 time.sleep(1)
 assert status(0)["advertising"] and status(0)["tip"]["height"] == 5
-for i in range(2):
-    stop(relays[i], i)
-    shutil.rmtree(data(i))
-    (DIR / f"backup-{i}").rename(data(i))
+stop_and_restore(relays)
+newest = next(DISK.glob("floor-*-block"))
 if not CONTROL:
-    sh(f"umount {mount}")
-relays = [relay(0), relay(1)]
+    unmount()
+fault = DIR / "fault"
+fails = f'strstr(path, "/floor-0-") && !strstr(path, "-block") && !access("{fault}", F_OK)'
+relay(0, env=failing_reads(fails))
+relay(1)
 time.sleep(4)
 before = headline(0)
-assert not status(0).get("advertising")
+assert WRITABLE or not status(0).get("advertising")
+if UNREADABLE:
+    fault.touch()
 if not CONTROL:
-    sh(f"mount --bind {disk} {mount}")
+    mount()
+if UNREADABLE or WRITABLE:
+    send(later[:1], timeout=2)
+    time.sleep(2)
+    fault.unlink(missing_ok=True)
 falls = until(lambda: status(0).get("advertising"), 5)
 verdict(
-    not falls,
+    not falls and later[-1].raw in newest.read_bytes(),
     f"it had announced height 5. Before the mount: {before}. After: {headline(0)}",
 )

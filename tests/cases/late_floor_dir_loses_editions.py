@@ -5,23 +5,17 @@ An edition removes relay 2, and reaches relay 0 by the mesh. Relay 0 loses its d
 starts before the disk of its `floor_dir` is mounted, while relay 1 is down. The operator mounts it,
 and later restarts the relay. --control: it is mounted before the start.
 """
-import atexit
 import shutil
-import subprocess
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, ROSTER, ready, relay, sh, verdict
-from kit.operators import add_setting, edit, headline, network, publish, save, serial, soon
+from kit.floors import DISK, give_floor_disk, mount, unmount
+from kit.harness import CONTROL, ROSTER, ready, relay, verdict
+from kit.operators import edit, headline, network, publish, save, serial, soon
 from kit.stores import data, status, stop
 
 network(3, signed=True)
-disk, mount = DIR / "disk", DIR / "mnt"
-disk.mkdir()
-mount.mkdir()
-sh(f"mount --bind -o ro {mount} {mount} && mount --bind {disk} {mount}")
-atexit.register(subprocess.run, f"umount -l {mount}; umount -l {mount}", shell=True)
-add_setting(0, f'floor_dir = "{mount}"')
+give_floor_disk()
 relays = [relay(i) for i in range(3)]
 assert ready(20, 3)
 save(chain.empty_chain(3))
@@ -31,14 +25,14 @@ assert soon(lambda: serial(0) == 2, 10)
 for i in range(2):
     stop(relays[i], i)
 shutil.rmtree(data(0))
-copy = next(disk.glob("signed-roster-*"))
+copy = next(DISK.glob("signed-roster-*"))
 before = copy.stat().st_size
 if not CONTROL:
-    sh(f"umount {mount}")
+    unmount()
 relays[0] = relay(0)
 time.sleep(4)
 if not CONTROL:
-    sh(f"mount --bind {disk} {mount}")
+    mount()
 heeded = soon(lambda: serial(0) == 2, 15)
 stop(relays[0], 0)
 relay(0)

@@ -136,6 +136,7 @@ int check(const fs::path& config_file) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
   const MayHold held = addresses_held(config.control_socket);
   auto [ports, prefixes, remarks] = check_host(config, held);
+  check_floor_dir(config);
   // The unit checks before each start, which must not wait for the feeds' link.
   if (!config.feed.listen || net::is_own_address(*config.feed.listen)) {
     check_feed_port(config, held);
@@ -153,6 +154,7 @@ int check(const fs::path& config_file) {
   fmt::print("clients  {}\nmesh     {}\nuplink   {}\nmonitor  {}\ndata     {}\n",
              config::to_text(ports.clients), config::to_text(ports.mesh), ports.uplink,
              config.monitor ? wire::to_string(*config.monitor) : "off", config.data_dir.string());
+  fmt::print("floor    {} (floor_dir)\n", config.floor_dir.string());
   for (const wire::SecretKey& key : config.keys) {
     fmt::print("key      {} ({})\n", config::to_text(key.public_key()),
                role_of(key.public_key(), config.roster->find(config.id)->keys));

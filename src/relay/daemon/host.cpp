@@ -57,8 +57,6 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       floor_writer_("floor", 0, mailbox) {
   KeptRecord::read_all(
       {&floor_, &candidate_, &memos_.at(0), &memos_.at(1), &memos_.at(2), &memos_.at(3)}, opening);
-  floor_.guard_unseen_content();
-  lacks_floor_dir_ = config.lacks_floor_dir();
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -100,10 +98,7 @@ void Host::copy_floor(const Bytes& record, const OnWritten& done) {
   const auto copy = [this, record, folder = config_.floor_dir] {
     return floor_.write(folder, record);
   };
-  write_on(floor_writer_, copy, [this, done](const Written& written) {
-    lacks_floor_dir_ &= !written.durable();
-    done(lacks_floor_dir_ ? Written{} : written);
-  });
+  write_on(floor_writer_, copy, done);
 }
 
 void Host::keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) {

@@ -68,8 +68,6 @@ class Host final : public slowpath::Host {
   BlockLines block_lines_;
   StageTimes stage_times_;
   KeptRecord floor_;
-  // No floor_dir is set, and the key's folder has never taken a copy.
-  bool lacks_floor_dir_ = false;
   KeptRecord candidate_;
   std::array<KeptRecord, 4> memos_;
   Bytes overview_;  // as it was at the start

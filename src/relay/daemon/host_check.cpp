@@ -85,20 +85,12 @@ class HostCheck {
 
   void data_dir() const { folder("data_dir", nearest_existing(data_dir_)); }
 
-  void floor_dir(const settings::RelayConfig& relay) {
+  void floor_copies(const settings::RelayConfig& relay) const {
     for (const char* suffix : {"", "-block"}) {
       const fs::path copy = relay.copy_of("floor", relay.roster->chain) += suffix;
       if (access(copy.c_str(), R_OK) != 0 && errno == EACCES)
         refuse("floor_dir", copy.string(), std::strerror(errno));
     }
-    if (access(nearest_existing(relay.floor_dir).c_str(), W_OK | X_OK) == 0) return;
-    const std::string cause = std::strerror(errno);
-    remarks.push_back(
-        fmt::format("cannot write to {}: {}. Until floor_dir can be written, {}",
-                    relay.floor_dir.string(), cause,
-                    relay.lacks_floor_dir()
-                        ? "a lost data directory also costs the floor and the roster's editions"
-                        : "the relay announces nothing"));
   }
 
   // To try the driver would reset the interface.
@@ -168,7 +160,7 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
     check.credentials(config.validator->credentials_file);
   }
   check.data_dir();
-  check.floor_dir(config);
+  check.floor_copies(config);
   check.machine(ports);
   if (config.feed.listen && config.monitor && collide(*config.feed.listen, *config.monitor))
     throw InputError("{}: feed_listen and monitor cannot share a port", config.file.string());
@@ -186,6 +178,10 @@ Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hol
   HostCheck check(config, {}, may_hold);
   check.machine(ports);
   return {.ports = ports, .remarks = std::move(check.remarks)};
+}
+
+void check_floor_dir(const settings::RelayConfig& config) {
+  HostCheck(config, {}, {}).folder("floor_dir", nearest_existing(config.floor_dir));
 }
 
 void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hold) {

@@ -28,6 +28,9 @@ Judgement check_host(const settings::FrontConfig& config, const MayHold& may_hol
 // The same for feed_listen. That is not asked at a start, nor at a reload that leaves it as it is,
 // since a relay runs on without its further fronts.
 void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hold);
+// The same for a floor_dir that cannot be written. A start does not ask that either: the relay then
+// stores blocks, and is silent until it can write.
+void check_floor_dir(const settings::RelayConfig& config);
 // Throws InputError if some process has the data directory.
 void refuse_claimed_data(const settings::RelayConfig& config);
 

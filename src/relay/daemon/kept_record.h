@@ -2,7 +2,7 @@
 // what the peers have announced.
 #pragma once
 
-#include <set>
+#include <sys/types.h>
 
 #include "daemon/opening.h"
 #include "slowpath/slow_path.h"
@@ -31,15 +31,13 @@ class KeptRecord {
 
   // As it was at the start.
   const Bytes& found() const { return found_; }
-  // A write then throws, rather than replace a record that has turned up since the start, as when a
-  // disk is mounted late. The next start heeds it.
-  void guard_unseen_content() { seen_ = {Bytes(), found_}; }
-  // One thread at a time. The file keeps its name if `folder` is a new one.
+  // One thread at a time. The file keeps its name if `folder` is a new one. It throws if another
+  // folder has taken the old one's path, as when a disk is mounted late: nothing there is replaced
+  // before the next start has read it.
   slowpath::Written write(const std::filesystem::path& folder, ByteView record);
 
  private:
   void open();
-  bool has_unseen_content();
 
   std::filesystem::path path_;
   ledger::ChainParams params_;
@@ -48,7 +46,7 @@ class KeptRecord {
   std::unique_ptr<store::Disk> disk_;
   std::optional<store::SlotFile> file_;
   Bytes found_;
-  std::set<Bytes> seen_;  // All that the file may hold, if it is guarded.
+  std::optional<std::pair<dev_t, ino_t>> folder_id_;
 };
 
 }  // namespace tessera::daemon

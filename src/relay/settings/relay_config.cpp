@@ -28,12 +28,19 @@ fs::path read_data_dir(const Table& top, const fs::path& file) {
   return top.get("data_dir", fs::absolute(file).parent_path() / "data");
 }
 
-fs::path read_floor_dir(const Table& top) {
-  const std::vector<Value> keys = top.at("keys").list();
-  return top.get("floor_dir", keys.empty() ? "" : keys.front().as<fs::path>().parent_path());
-}
-
 bool is_writable(const fs::path& folder) { return access(folder.c_str(), W_OK | X_OK) == 0; }
+
+// Keys are often mounted read-only. A copy that is beside them must still be heeded.
+void read_floor_dir(const Table& top, const ledger::ChainParams& chain, RelayConfig& config) {
+  const std::vector<Value> keys = top.at("keys").list();
+  config.floor_dir = top.get("floor_dir", fs::path());
+  if (!config.floor_dir.empty() || keys.empty()) return;
+  config.floor_dir = keys.front().as<fs::path>().parent_path();
+  const bool is_read_only =
+      !is_writable(config.floor_dir) && (errno == EROFS || errno == EACCES || errno == EPERM);
+  if (is_read_only && access(config.copy_of("floor", chain).c_str(), F_OK) != 0 && errno == ENOENT)
+    config.floor_dir = config.file.parent_path();
+}
 
 fs::path read_control_socket(const Table& top, const fs::path& file) {
   return top.get("control_socket", read_data_dir(top, file) / "control.sock");
@@ -241,8 +248,7 @@ RelayConfig complete(RelayConfig config, Reading reading) {
   config.roster_file = top.get<fs::path>("roster");
   const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
   config.keys = read_keys(config, top.at("keys"));
-  config.floor_dir = read_floor_dir(top);
-  config.floor_dir_is_set = !top.get("floor_dir", fs::path()).empty();
+  read_floor_dir(top, own.chain, config);
   const bool from_copy = reading.starts && take_copy(config, own);
   choose_roster(config, own);
   read_pool_percent(top, config);
@@ -266,11 +272,6 @@ RelayConfig complete(RelayConfig config, Reading reading) {
 }  // namespace
 
 // A key may serve on another chain later, and several relays may share its folder.
-bool RelayConfig::lacks_floor_dir() const {
-  return !floor_dir_is_set && !is_writable(floor_dir) &&
-         access(copy_of("floor", roster->chain).c_str(), F_OK) != 0 && errno == ENOENT;
-}
-
 fs::path RelayConfig::copy_of(std::string_view name, const ledger::ChainParams& chain) const {
   return floor_dir / fmt::format("{}-{}-{}", name, id, chain.genesis.hash().hex().substr(56));
 }
@@ -307,8 +308,7 @@ RelayConfig reload_relay_config(const RelayConfig& running) {
   const Table before = Table::parse(running.sources.at(running.file), running.file);
   const Table after = Table::parse(fresh.sources.at(fresh.file), fresh.file);
   keep("floor_dir", before.get("floor_dir", fs::path()), after.get("floor_dir", fs::path()));
-  if (fresh.floor_dir != running.floor_dir && !is_writable(fresh.floor_dir) &&
-      !running.lacks_floor_dir()) {
+  if (fresh.floor_dir != running.floor_dir && !is_writable(fresh.floor_dir)) {
     throw InputError(
         "{}: the floor's copy follows the first key, and cannot be written to {}; put the key "
         "elsewhere, or set floor_dir and restart",

@@ -45,7 +45,6 @@ struct RelayConfig : MachineConfig {
   std::string awaits_key_because;
   std::filesystem::path data_dir;
   std::filesystem::path floor_dir;  // For the copies that outlive `data_dir`.
-  bool floor_dir_is_set = false;
 
   // As `listen`, the roster's addresses unless the file names others.
   std::vector<wire::Endpoint> mesh_listen;
@@ -62,8 +61,6 @@ struct RelayConfig : MachineConfig {
   std::optional<ValidatorSettings> validator;
 
   std::filesystem::path copy_of(std::string_view name, const ledger::ChainParams& chain) const;
-  // None is set, and the key's folder is read-only and has no copy of the floor.
-  bool lacks_floor_dir() const;
   bool awaits_key() const { return !awaits_key_because.empty(); }
   bool listens_as(const RelayConfig& other) const {
     return listen == other.listen && mesh_listen == other.mesh_listen;

@@ -31,20 +31,26 @@ void ValidatedLog::add(const ledger::Block& block, ledger::Height height) try {
 
 bool ValidatedLog::has(const ledger::Block& block) try {
   if (path_.empty()) return false;
-  open();
+  if (!file_) read();
   return std::ranges::count(notes_, ledger::sha256(block.bytes()), &Note::digest) > 0;
 } catch (const std::runtime_error& error) {
   warn(error);
   return false;
 }
 
-void ValidatedLog::open() {
-  if (file_) return;
+void ValidatedLog::read() {
   const Bytes content = exists(path_) ? read_file(path_) : Bytes{};
   notes_.clear();
   for (Reader in(content); in.rest().size() >= sizeof(Note);) notes_.push_back(in.get<Note>());
   notes_.resize(std::max(notes_.size(), kHeights));
-  file_.emplace(folder_.emplace(path_.parent_path()), path_.filename());
+}
+
+void ValidatedLog::open() {
+  if (file_) return;
+  folder_.emplace(
+      path_.parent_path());  // First, so that no disk that comes later is written unread.
+  read();
+  file_.emplace(*folder_, path_.filename());
 }
 
 void ValidatedLog::put(size_t place, Note note) {

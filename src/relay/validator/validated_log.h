@@ -30,6 +30,7 @@ class ValidatedLog {
     ledger::Hash digest;
   };
 
+  void read();
   void open();
   void put(size_t place, Note note);
   void warn(const std::exception& error);
