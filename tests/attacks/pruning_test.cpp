@@ -159,6 +159,23 @@ TEST_F(Refill, AnEmptiedRelayIsCompleteOnlyWithTheSideBlocks) {
   EXPECT_TRUE(last.holds(loser));
 }
 
+TEST_F(Refill, NorWithoutTheTipOfPeersThatItNoLongerHears) {
+  last.kill();
+  const Block& parent = save(mine({.bytes = kBlockBytes}));
+  const Block& tip = grow(1);
+  auto withheld = withhold(parent);
+  last.harm_disk(DiskFault::empty);
+  last.start();
+  ASSERT_TRUE(world.run_until([&] { return last.advertising(); }, 10s));
+  world.run_for(3s);
+  auto split = separate(only(2), others());
+  EXPECT_FALSE(is_complete_within(20s));
+  split.lift();
+  withheld.lift();
+  ASSERT_TRUE(is_complete_within(5s));
+  EXPECT_TRUE(last.holds(tip));
+}
+
 TEST_F(Refill, AWithheldSideBlockDelaysAPlainRestartOnlyBriefly) {
   last.kill();
   const auto withheld = withhold(save_old_loser());

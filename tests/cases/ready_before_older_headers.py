@@ -12,7 +12,7 @@ import time
 from kit import chain
 from kit.delay import delay
 from kit.followers import Run
-from kit.harness import CONTROL, ROSTER, init, known_bug, ready, relay, sh, verdict
+from kit.harness import CONTROL, ROSTER, init, ready, relay, sh, verdict
 from kit.operators import (
     add_setting,
     command,
@@ -29,7 +29,6 @@ from kit.operators import (
 )
 from kit.stores import data, padded, stop
 
-known_bug("relay-283")
 init(2)
 ROSTER.write_text(re.sub(r', "\[::1\]:\d+"', "", ROSTER.read_text()))
 give_own_rosters(2)

@@ -1,47 +1,68 @@
 #!/usr/bin/python3
-"""Relays that lose their disks one at a time must get back all that they retain.
+"""Relays that lose their disks one at a time must not skip saved blocks for a shallow snapshot.
 
 Three relays retain 1,000 blocks and hold 400. The roster names a snapshot of the default depth.
-Each in turn loses its one disk, gets its key back from the backup, and is ready before the
-next. --control names no snapshot.
+Each in turn loses its one disk, gets its key back from the backup or a --new-key, and is ready
+before the next. All must get every block back. With --removed it is off the roster in between.
+--control names no snapshot.
+
+With --pruned they retain 150, so that none can replay the chain, and the operator makes a deeper
+snapshot if one asks for that. Two must then have every retained block.
 """
+# Variant: --new-key
+# Variant: --new-key --removed
+# Variant: --pruned
+# Variant: --pruned --new-key
 import shutil
+import sys
 
-from kit import chain
+from kit import chain, operators
 from kit.harness import CONTROL, ready, relay, verdict
-from kit.operators import (
-    add_setting,
-    command,
-    height,
-    home,
-    lowest_block,
-    network,
-    own,
-    reload,
-    save,
-    soon,
-    stop,
-)
+from kit.operators import command, edit, headline, height, home, lowest_block, own, reload, soon
 
-network(3)
+
+def hand_out_roster(source, others):
+    for i in others:
+        own(i).write_text(own(source).read_text())
+        reload(i)
+
+
+def is_ready_or_advised(i):
+    if f"only relay 2 holds; make one there with --depth {RETAINED}" in headline(i):
+        assert command(2, "snapshot", "--update-roster", "--depth", RETAINED).returncode == 0
+        hand_out_roster(2, range(3))
+        assert command(i, "status", "--wait", 30).returncode == 0
+    return ready(0, 3)
+
+
+RETAINED = 150 if "--pruned" in sys.argv else 1000
+operators.network(3)
 for i in range(3):
-    add_setting(i, "retain_blocks = 1000")
+    operators.add_setting(i, f"retain_blocks = {RETAINED}")
 relays = [relay(i) for i in range(3)]
 assert ready(20, 3)
-save(blocks := chain.empty_chain(400), timeout=60)
+operators.save(blocks := chain.empty_chain(400), timeout=60)
 assert soon(lambda: all(height(i) == 400 for i in range(3)), 10)
+assert RETAINED > 400 or soon(lambda: all(lowest_block(i) > 1 for i in range(3)), 20)
 if not CONTROL:
     assert command(0, "snapshot", "--update-roster").returncode == 0
     assert command(1, "snapshot", "--block", blocks[299].hash).returncode == 0
+hand_out_roster(0, range(3))
 for i in range(3):
-    own(i).write_text(own(0).read_text())
-    reload(i)
-for i in range(3):
-    stop(relays[i])
+    operators.stop(relays[i])
     for file in home(i).iterdir():
         if file.name not in ("relay.key", "relay.toml", "roster.toml"):
             shutil.rmtree(file) if file.is_dir() else file.unlink()
+    for peer in {0, 1, 2} - {i} if "--removed" in sys.argv else ():
+        edit(own(peer), "remove", "--relay", i)
+        reload(peer)
+    if "--new-key" in sys.argv:
+        (key := home(i) / "relay.key").unlink()
+        edit(own(i), "next-key", "--key", operators.keygen(key), "--relay", i)
+        edit(own(i), "promote", "--relay", i)
+        hand_out_roster(i, {0, 1, 2} - {i})
     relay(i)
-    assert ready(30, 3)
+    assert soon(lambda: is_ready_or_advised(i), 30)
 lowest = [lowest_block(i) for i in range(3)]
-verdict(lowest == [1, 1, 1], f"the relays keep blocks from {lowest}")
+whole = sum(each <= max(1, 401 - RETAINED) for each in lowest)
+verdict(whole >= (3 if RETAINED > 400 else 2), f"the relays keep blocks from {lowest}")

@@ -119,6 +119,7 @@ class SlowDaemon {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
       if (TwinSearch::takes(datagram)) return twins_.receive(path, datagram, arrived);
       editions_.overhear(path, datagram, arrived);
+      snapshots_.overhear(path, datagram, arrived);
       if (snapshots_.takes(datagram)) {
         snapshots_.receive(path, datagram, arrived);
       } else if (logic_) {

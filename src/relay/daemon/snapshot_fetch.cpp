@@ -30,6 +30,12 @@ void SnapshotFetch::give_up_source(std::string_view why) {
   download_.reset();
 }
 
+void SnapshotFetch::abandon() {
+  download_.reset();
+  next_source_ = setup_.sources.size();
+  answered_ = true;
+}
+
 void SnapshotFetch::store(Bytes bytes) {
   busy_ = true;
   const auto fault = std::make_shared<std::string>();

@@ -34,6 +34,8 @@ class SnapshotFetch {
 
   void receive(wire::RelayId peer, const snapshot::Piece& piece, Instant now);
   Instant advance(Instant now);
+  // It then ends as `refused`, unless the snapshot is already being installed.
+  void abandon();
 
   // It may be destroyed once it has left `running`.
   State state() const { return state_; }

@@ -30,8 +30,7 @@ Snapshots::Snapshots(const Setup& setup)
       history_(uint64_t{std::random_device()()} << 32),
       past_(std::random_device()()),
       refilling_(slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.below_best(0))),
-      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ &&
-                setup.chain.below_best(0).height == 0),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ && is_empty()),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
 const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
@@ -45,7 +44,20 @@ bool Snapshots::takes(ByteView mesh_datagram) const {
   const std::optional<wire::Type> type = wire::type_of(mesh_datagram);
   return type == snapshot::Ask::kType || type == snapshot::Piece::kType ||
          type == snapshot::AskHistory::kType || type == snapshot::History::kType ||
-         (starting_ && (type == wire::Inquiry::kType || type == wire::Testimony::kType));
+         (starting_ && type == wire::Inquiry::kType);
+}
+
+// The slow path's own inquiries serve as well, since a snapshot may be named only later.
+void Snapshots::overhear(const wire::Path& path, ByteView datagram, Instant now) {
+  if (wire::type_of(datagram) != wire::Testimony::kType) return;
+  const std::optional<PeerChannels::Received> received = setup_.peers.open(path, datagram, now);
+  if (!received) return;
+  wire::dispatch(received->sealed, [&](const wire::Testimony& testimony) {
+    if (!past_.receive(received->peer, testimony, now) || !is_empty()) return;
+    refilling_ = true;
+    starting_ &= fetch_.has_value();
+    if (starting_) fetch_->abandon();
+  });
 }
 
 std::vector<SnapshotFetch::Source> Snapshots::sources() const {
@@ -66,6 +78,7 @@ void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) 
         if (const auto back = setup_.peers.back(*received)) serve(*back, ask, now);
       },
       [&](const snapshot::Piece& piece) {
+        if (starting_ && piece.total_bytes > 0 && !past_.has_testified(received->peer)) return;
         if (fetch_) fetch_->receive(received->peer, piece, now);
       },
       [&](const snapshot::AskHistory& ask) {
@@ -74,11 +87,6 @@ void Snapshots::receive(const wire::Path& path, ByteView datagram, Instant now) 
       [&](const wire::Inquiry& inquiry) {
         if (auto back = setup_.peers.back(*received))
           back->send(snapshot::PastCheck::abstention(inquiry));
-      },
-      [&](const wire::Testimony& testimony) {
-        if (fetch_ || !past_.receive(received->peer, testimony, now)) return;
-        starting_ = false;
-        refilling_ = true;
       },
       [&](const snapshot::History& history) { on_history(received->peer, history); });
 }
@@ -164,20 +172,21 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   const wire::RosterSnapshot* snapshot = usable_snapshot();
   if (snapshot != nullptr) situation.snapshot = snapshot->digest;
   awaited_peers_.clear();
-  std::optional<uint64_t> lowest_tip;
+  std::optional<ledger::Height> lowest_tip;
   for (const slowpath::Report::Peer& peer : report.peers) {
     if (!peer.heard) awaited_peers_.push_back(peer.id);
     if (!peer.heard || peer.work <= report.work) continue;
     situation.peers_ahead.push_back(peer.id);
-    lowest_tip = std::min<uint64_t>(lowest_tip.value_or(peer.height), peer.height);
+    lowest_tip = std::min(lowest_tip.value_or(peer.height), peer.height);
   }
-  refilling_ &= !report.advertising;
+  refilling_ &= !report.advertising || report.height == 0;
   const bool holds_nothing_to_retain =
       !keeps_every_block() && lowest_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
   if (holds_nothing_to_retain && !refilling_) awaited_peers_.clear();
+  const bool prunes = !keeps_every_block() && lowest_tip > setup_.config.retain_blocks;
+  first_retained_ = prunes ? lowest_tip.value_or(0) - setup_.config.retain_blocks + 1 : 1;
   const bool deep_enough =
-      refilling_ && !keeps_every_block() && snapshot != nullptr &&
-      lowest_tip >= uint64_t{snapshot->anchor.height} + setup_.config.retain_blocks;
+      refilling_ && snapshot != nullptr && snapshot->anchor.height < first_retained_;
   spares_replay_ = deep_enough && continued_snapshot_ == snapshot->digest;
   if (deep_enough && !spares_replay_) {
     for (const wire::RelayId peer : situation.peers_ahead)
@@ -197,26 +206,37 @@ void Snapshots::on_fetch_ended(Instant now) {
     return;
   }
   starting_ = state == State::unanswered && !sources().empty();
-  if (!starting_ && state != State::installed) {
+  if (!starting_ && !refilling_ && state != State::installed) {
     spdlog::warn("no peer gave the roster's snapshot, so the whole chain will be replayed");
   }
 }
 
+// The inquiries go on during the fetch, since they keep the peers from pruning what follows it.
+void Snapshots::inquire(Instant now) {
+  if (const std::optional<wire::Inquiry> inquiry = past_.question(now)) {
+    for (SnapshotFetch::Source& source : sources()) source.channel.send(*inquiry);
+  }
+}
+
+std::optional<wire::RelayId> Snapshots::only_holder_of_skipped_blocks() const {
+  const wire::RosterSnapshot* snapshot = usable_snapshot();
+  const bool skips = snapshot != nullptr && snapshot->anchor.height >= first_retained_;
+  return skips && refilling_ ? history_.only_holder(first_retained_) : std::nullopt;
+}
+
 Instant Snapshots::advance(Instant now) {
+  if (starting_) inquire(now);
   if (!fetch_) {
     const auto stranded = history_.stranded();
     const bool needed =
-        spares_replay_ || (stranded && stranded->snapshot_helps && awaited_peers_.empty());
+        spares_replay_ || (stranded && stranded->snapshot_helps && awaited_peers_.empty() &&
+                           !only_holder_of_skipped_blocks());
     if (!starting_ && !(needed && now >= fetch_at_)) return kNever;
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
     if (wanted == nullptr) return kNever;
-    if (starting_ && !past_.has_ended(setup_.config.roster->relays.size() - 1, now)) {
-      if (const std::optional<wire::Inquiry> inquiry = past_.question(now)) {
-        for (SnapshotFetch::Source& source : sources()) source.channel.send(*inquiry);
-      }
+    if (starting_ && !past_.has_ended(setup_.config.roster->relays.size() - 1, now))
       return now + kAnswerTurn;
-    }
     std::error_code error;
     const uint64_t room = std::filesystem::space(setup_.config.data_dir, error).available;
     if (error) return now + kLeastRest;
@@ -254,6 +274,12 @@ std::string Snapshots::remedy(const snapshot::HistoryCheck::Stranded& stranded) 
            "peer) and reload";
   }
   if (awaited_peers_.empty()) {
+    if (const std::optional<wire::RelayId> holder = only_holder_of_skipped_blocks()) {
+      return fmt::format(
+          "the roster's snapshot would skip blocks that only relay {} holds; make one there with "
+          "--depth {}, and reload",
+          *holder, setup_.config.retain_blocks);
+    }
     if (!fetch_fault_.empty()) return fetch_fault_;
     return "no peer gives the roster's snapshot; make it on one that has its block";
   }

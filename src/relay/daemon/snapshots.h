@@ -9,7 +9,8 @@
 // own disks and by its peers' word, it asks for the snapshot before its slow path starts. If some
 // answer and none has the right bytes, it replays the chain instead. While none answers it keeps
 // asking. One that has lost its blocks is owed them back, so it cuts its replay short only by a
-// snapshot below all that it is to retain.
+// snapshot below all that it is to retain. Stranded, it takes no higher one either while just one
+// peer holds all that, or emptying the relays in turn would leave no copy.
 #pragma once
 
 #include <set>
@@ -37,6 +38,8 @@ class Snapshots {
   };
   explicit Snapshots(const Setup& setup);
 
+  // Of every datagram from the mesh.
+  void overhear(const wire::Path& path, ByteView datagram, Instant now);
   bool takes(ByteView mesh_datagram) const;
   void receive(const wire::Path& path, ByteView datagram, Instant now);
   // Of the running slow path, a few times a second.
@@ -57,6 +60,7 @@ class Snapshots {
 
  private:
   bool keeps_every_block() const { return setup_.config.retain_blocks == 0; }
+  bool is_empty() const { return setup_.chain.below_best(0).height == 0; }
   std::vector<SnapshotFetch::Source> sources() const;
   void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
   snapshot::History history_for(const snapshot::AskHistory& ask) const;
@@ -67,6 +71,8 @@ class Snapshots {
   void on_history(wire::RelayId peer, const snapshot::History& answer);
   void ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const;
   const wire::RosterSnapshot* usable_snapshot() const;
+  void inquire(Instant now);
+  std::optional<wire::RelayId> only_holder_of_skipped_blocks() const;
   void on_fetch_ended(Instant now);
 
   Setup setup_;
@@ -76,7 +82,8 @@ class Snapshots {
   snapshot::LastingDamage damage_;
   std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
-  bool refilling_;  // It began with less than it has held, and has not yet advertised.
+  bool refilling_;  // It began with less than it has held, and has advertised no block yet.
+  ledger::Height first_retained_ = 1;  // by the peers' tips
   std::optional<ledger::Hash> continued_snapshot_;
   bool spares_replay_ = false;
   bool starting_;

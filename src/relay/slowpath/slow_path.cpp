@@ -488,7 +488,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.fronts.set_peers_heard(mesh_.peers_heard());
   next = std::min(next, right_of_way_.advance(inventory_.tip().work, now));
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
-  audit_.advance(resync_.done(), floor_.trusted(), now);
+  audit_.advance(resync_.done(), floor_.trusted(), older_, now);
   rejected_.advance(now);
   floor_.advance(now);  // It takes its first seq from the clock.
   next = std::min({next, announcer_.advance(now), floor_.advance(now)});
@@ -501,7 +501,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   context_.fronts.set_outlook(forecast_.outlook());
   next = std::min(next, context_.fronts.advance(now));
   certifier_.advance(now);
-  if (resync_.done()) next = std::min(next, older_.advance(now));
+  if (resync_.done()) next = std::min(next, older_.advance(mesh_.heard_mask(), now));
   roster_watch_.advance(now);
   census_.advance(now);
   load_.advance({context_.fronts.most_nodes(now), listing_.servers()}, now);

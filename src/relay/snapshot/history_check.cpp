@@ -39,4 +39,10 @@ std::optional<HistoryCheck::Stranded> HistoryCheck::stranded() const {
   return stranded;
 }
 
+std::optional<wire::RelayId> HistoryCheck::only_holder(ledger::Height from) const {
+  const auto holds = [&](const auto& answer) { return answer.second.lowest_block <= from; };
+  if (std::ranges::count_if(answers_, holds) != 1) return std::nullopt;
+  return std::ranges::find_if(answers_, holds)->first;
+}
+
 }  // namespace tessera::snapshot

@@ -57,6 +57,8 @@ class HistoryCheck {
   void observe(Situation situation, Instant now, const Ask& ask);
   void receive(wire::RelayId peer, const History& answer);
   std::optional<Stranded> stranded() const;
+  // Of the blocks from this height up, if just one of the peers that have answered holds them.
+  std::optional<wire::RelayId> only_holder(ledger::Height from) const;
 
  private:
   uint64_t nonce_for(uint32_t lowest_block) const {

@@ -1,7 +1,8 @@
 // Finds out from its peers whether a relay with empty disks is new, or has lost what it held.
 //
 // Each peer keeps the relay's highest announcement. One may have lost its own disk, so the others
-// get a moment after the first answer. It does no I/O and reads no clock.
+// get a moment after the first answer, and the one that gives the snapshot must have testified. It
+// does no I/O and reads no clock.
 #pragma once
 
 #include <set>
@@ -26,14 +27,17 @@ class PastCheck {
   static wire::Testimony abstention(const wire::Inquiry& inquiry) {
     return {.nonce = ~inquiry.nonce};
   }
-  // Returns whether it shows that the relay has held blocks.
+  // Returns whether it shows that the relay has held blocks, whichever question it answers.
   bool receive(wire::RelayId peer, const wire::Testimony& testimony, Instant now) {
-    if (testimony.nonce != nonce_ && testimony.nonce != ~nonce_) return false;
-    answered_.insert(peer);
-    gives_up_at_ = std::min(gives_up_at_, now + kPatience);
+    if (testimony.nonce == nonce_) testified_.insert(peer);
+    if (testimony.nonce == nonce_ || testimony.nonce == ~nonce_) {
+      answered_.insert(peer);
+      gives_up_at_ = std::min(gives_up_at_, now + kPatience);
+    }
     const auto announcement = wire::peek<wire::Announcement>(testimony.announcement);
     return announcement && announcement->holdings.height > 0;
   }
+  bool has_testified(wire::RelayId peer) const { return testified_.contains(peer); }
   bool has_ended(size_t peers, Instant now) const {
     return answered_.size() >= peers || now >= gives_up_at_;
   }
@@ -46,6 +50,7 @@ class PastCheck {
   Instant ask_at_ = kLongAgo;
   Instant gives_up_at_ = kNever;
   std::set<wire::RelayId> answered_;
+  std::set<wire::RelayId> testified_;
 };
 
 }  // namespace tessera::snapshot

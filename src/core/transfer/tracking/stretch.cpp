@@ -63,9 +63,11 @@ void Stretch::take_pages(Instant now, WallTime wall) {
   state_ = tree_->best()->height == end_ ? State::done : State::failed;
 }
 
+bool Stretch::has_timed_out() const { return reader_.timeouts() >= kMostTimeouts; }
+
 Instant Stretch::advance(HolderId id, Questions& questions, Instant now, WallTime wall) {
   if (state_ == State::running && tree_) take_pages(now, wall);
-  if (state_ == State::running && reader_.timeouts() >= kMostTimeouts) state_ = State::failed;
+  if (state_ == State::running && has_timed_out()) state_ = State::failed;
   if (state_ != State::running) return kNever;
   return reader_.advance(questions.holders().at(id), now, [&](wire::Cursor cursor) {
     questions.ask(id, wire::GetChain{cursor.height, !tree_}, now);

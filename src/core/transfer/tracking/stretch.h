@@ -28,6 +28,8 @@ class Stretch {
 
   ledger::Height from() const { return from_; }
   State state() const { return state_; }
+  // Whether the holder has failed it by silence, and not by its answers.
+  bool has_timed_out() const;
   // What has been read so far. A claimed anchor must have come.
   ledger::HeaderTree& tree() { return *tree_; }
 

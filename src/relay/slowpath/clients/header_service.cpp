@@ -60,6 +60,7 @@ void HeaderService::answer(wire::Channel& channel, const wire::GetHeaders& reque
 
 void HeaderService::answer(wire::Channel& channel, const wire::GetChain& request, Instant now) {
   if (!admits(channel, request.from, now)) return;
+  if (!request.with_anchor && older_.is_loading(request.from)) return;
   const ledger::HeaderTree* tree = &inventory_.tree();
   const ledger::Entry* top = &inventory_.tip();
   // So does a client that asks for an anchor.

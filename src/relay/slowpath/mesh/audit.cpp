@@ -85,14 +85,15 @@ uint64_t Audit::awaited_peers() const {
   return mask;
 }
 
-// Returns how many side branches have a next block that may still come. What has more work than
-// the tip is the concern of lag.h.
-size_t Audit::seek_side_blocks() {
+// Returns how many branches have a next block that may still come. Unless data was lost, what has
+// more work than the tip is the concern of lag.h.
+size_t Audit::seek_blocks() {
   const uint64_t peers = awaited_peers();
   size_t branches = 0;
   for (const Entry* entry : lacking_) {
-    if (entry->work > inventory_.tip().work || !inventory_.validated(*entry->parent) ||
-        !inventory_.can_build_on(*entry->parent) || quarantine_.verdict_on(entry->hash) != nullptr)
+    if ((entry->work > inventory_.tip().work && !has_lost_data_) ||
+        !inventory_.validated(*entry->parent) || !inventory_.can_build_on(*entry->parent) ||
+        quarantine_.verdict_on(entry->hash) != nullptr)
       continue;
     const Quarantine::Item* item = quarantine_.find(entry->hash);
     if (item != nullptr ? item->inconclusive
@@ -124,7 +125,7 @@ std::string Audit::read_peers() {
   return obstacle;
 }
 
-void Audit::advance(bool resynced, bool disk_trusted, Instant now) {
+void Audit::advance(bool resynced, bool disk_trusted, const OlderChain& older, Instant now) {
   has_lost_data_ |= !disk_trusted;
   const uint64_t self = uint64_t{1} << context_.identity.id;
   refill_.set(has_lost_data_ && !complete() ? awaited_peers() | self : 0, now);
@@ -132,7 +133,9 @@ void Audit::advance(bool resynced, bool disk_trusted, Instant now) {
   look_at_ = now + kLookPeriod;
   const auto has_come = [&](const Entry* entry) { return inventory_.validated(*entry); };
   if (std::erase_if(lacking_, has_come) > 0 || last_progress_ == kNever) last_progress_ = now;
-  incomplete_because_ = seek_side_blocks() > 0 ? "it is fetching side blocks" : read_peers();
+  incomplete_because_ = seek_blocks() > 0 ? "it is fetching blocks" : read_peers();
+  if (complete()) incomplete_because_ = older.incomplete_because(awaited_peers());
+  last_progress_ = std::max(last_progress_, older.last_progress());
   if (!has_lost_data_ && now > last_progress_ + kNoProgress) incomplete_because_.clear();
   if (complete()) {
     lacking_ = decltype(lacking_)();

@@ -6,14 +6,16 @@
 // whose blocks both keep.
 //
 // A relay is complete once each peer that it hears has had the same inventory or been read in full,
-// and it lacks no side block that one of them may have. After a loss of data it waits for every
-// peer that it has heard, however long, and across restarts. Otherwise it waits only while blocks
-// come, so a liar cannot keep it from being ready.
+// and it lacks no side block, and no header below its snapshot, that one of them may have. After a
+// loss of data that goes for all blocks, and it waits for every peer that it has heard, however
+// long, and across restarts. Otherwise it waits only while blocks or headers come, so a liar cannot
+// keep it from being ready.
 #pragma once
 
 #include "slowpath/intake/quarantine.h"
 #include "slowpath/mesh/kept_peers.h"
 #include "slowpath/mesh/mesh.h"
+#include "slowpath/mesh/older_chain.h"
 #include "wire/chain_messages.h"
 
 namespace tessera::slowpath {
@@ -33,7 +35,7 @@ class Audit {
   void on_header(const ledger::Entry& entry);
   void on_description(const Peer& peer, const wire::Description& description);
   // The heartbeats wake the slow path often enough for it.
-  void advance(bool resynced, bool disk_trusted, Instant now);
+  void advance(bool resynced, bool disk_trusted, const OlderChain& older, Instant now);
 
   // Empty once it has been complete.
   const std::string& incomplete_because() const { return incomplete_because_; }
@@ -55,7 +57,7 @@ class Audit {
   void scan(const Peer& peer, ledger::Height from);
   void scan_all(const Peer& peer, Comparison& comparison);
   uint64_t awaited_peers() const;
-  size_t seek_side_blocks();
+  size_t seek_blocks();
   std::string read_peers();
 
   Context& context_;

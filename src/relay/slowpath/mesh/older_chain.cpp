@@ -9,6 +9,9 @@ using ledger::Header;
 using ledger::HeaderTree;
 using transfer::Stretch;
 
+// After a failed write, for each header: nine minutes for a year's, which take 84 MB.
+constexpr Duration kWritePause = 500us;
+
 // The root's hash vouches for every header, by their links.
 std::optional<HeaderTree> tree_of(ByteView headers, const ledger::ChainParams& params,
                                   const ledger::Hash& root) {
@@ -26,7 +29,8 @@ OlderChain::OlderChain(Context& context, const Inventory& inventory, transfer::Q
     : context_(context),
       inventory_(inventory),
       questions_(questions),
-      loading_(inventory.tree().root()->height > 0) {
+      loading_(inventory.tree().root()->height > 0),
+      writer_(1s + inventory.tree().root()->height * kWritePause) {
   if (!loading_) return;
   const auto kept = std::make_shared<std::optional<HeaderTree>>();
   context.host.run(
@@ -54,28 +58,47 @@ void OlderChain::on_page(transfer::HolderId id, const wire::Headers& page) {
   if (stretch_ && id == reading_) stretch_->on_page(page);
 }
 
-Instant OlderChain::advance(Instant now) {
+// Returns when it may, if it does not.
+Instant OlderChain::begin_reading(uint64_t heard, Instant now) {
+  const uint64_t untried = heard & ~denied_by_;
+  if (untried == 0 && now < retry_.recheck_at()) return retry_.recheck_at();
+  const uint64_t from_next =
+      std::rotr(untried != 0 ? untried : heard, static_cast<int>(reading_) + 1);
+  reading_ = (reading_ + 1 + std::countr_zero(from_next)) % wire::kMaxRelays;
   const ledger::HeaderTree& own = inventory_.tree();
-  const ledger::Entry& root = *own.root();
-  const transfer::Holders& peers = questions_.holders();
+  const ledger::Height root = own.root()->height;
+  stretch_.emplace(own.params(), ledger::Anchor::genesis(own.params()), root, root);
+  return now;
+}
+
+Instant OlderChain::advance(uint64_t heard, Instant now) {
+  const ledger::Entry& root = *inventory_.tree().root();
   keep(now);
-  if (tree_ || loading_ || root.height == 0 || peers.empty()) return kNever;
-  if (!peers.contains(reading_)) stretch_.reset();
-  if (!stretch_) {
-    if (now < retry_.recheck_at()) return retry_.recheck_at();
-    const auto next = peers.upper_bound(reading_);
-    reading_ = (next != peers.end() ? next : peers.begin())->first;
-    stretch_.emplace(own.params(), ledger::Anchor::genesis(own.params()), root.height, root.height);
-  }
+  if (loading_ || writer_.writing()) last_progress_ = now;
+  heard &= ~(uint64_t{1} << context_.identity.id);
+  if (tree_ || loading_ || root.height == 0) return kNever;
+  if (!questions_.holders().contains(reading_)) stretch_.reset();
+  if (!stretch_) return heard == 0 ? kNever : begin_reading(heard, now);
+  const ledger::Height before = stretch_->tree().best()->height;
   const Instant due = stretch_->advance(reading_, questions_, now, WallTime::max());
+  if (stretch_->tree().best()->height > before) last_progress_ = now;
   if (stretch_->state() == Stretch::State::running) return due;
   if (stretch_->tree().best()->hash == root.hash) {
     tree_ = std::move(stretch_->tree());
     writer_.on_changed();
+  } else if (!stretch_->has_timed_out()) {
+    denied_by_ |= uint64_t{1} << reading_;
   }
   stretch_.reset();
   retry_.on_asked(now);
   return now;
+}
+
+std::string OlderChain::incomplete_because(uint64_t peers) const {
+  if (!writer_.failure().empty()) return writer_.failure();
+  const bool may_come =
+      !tree_ && inventory_.tree().root()->height > 0 && (peers & ~denied_by_) != 0;
+  return may_come || !writer_.is_durable() ? "it is getting the headers below its snapshot" : "";
 }
 
 // Each height's entries are added in the order of the relay's own tree, so cursors mean the same.

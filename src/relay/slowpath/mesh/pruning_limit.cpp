@@ -25,6 +25,19 @@ PruningLimit::PruningLimit(Context& context, const Inventory& inventory, const M
   context.chain.spare_above(0);
 }
 
+PruningLimit::Progress& PruningLimit::progress_of(wire::RelayId peer, Instant now) {
+  const Progress at_start{.echoed = now, .catching_up = laggards_.contain(peer)};
+  return progress_.try_emplace(peer, at_start).first->second;
+}
+
+void PruningLimit::on_inquiry(const Peer& peer, Instant now) {
+  if (peer.heard()) return;
+  Progress& progress = progress_of(peer.id, now);
+  progress.shared = 0;
+  progress.catching_up = true;
+  progress.inquired = now;
+}
+
 Height PruningLimit::below_better_forks(bool resyncing) const {
   const Entry& tip = inventory_.tip();
   Height highest = kNoLimit;
@@ -67,11 +80,10 @@ Height PruningLimit::held_by_live_peers(Instant now) {
   Height lowest = kNoLimit;
   uint64_t laggards = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
-    Progress& progress =
-        progress_.try_emplace(id, Progress{.echoed = now, .catching_up = laggards_.contain(id)})
-            .first->second;
+    Progress& progress = progress_of(id, now);
     update(progress, peer, now);
-    const bool lags = progress.catching_up && now < progress.echoed + transfer::kSilenceLimit;
+    const Instant alive = std::max(progress.echoed, progress.inquired);
+    const bool lags = progress.catching_up && now < alive + transfer::kSilenceLimit;
     laggards |= uint64_t{lags} << id;
     if (peer.heard() || now < awake_since_ + kTimeToHear || lags)
       lowest = std::min({lowest, progress.shared, progress.lowest_rival - 1});

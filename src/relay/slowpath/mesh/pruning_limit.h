@@ -5,7 +5,8 @@
 //    without headers counts only during a resync, since anyone on the roster can claim one.
 // 2. It keeps what a live peer lacks, side blocks too, since all other holders may prune as well.
 //    A peer that falls silent in the middle of catching up has kSilenceLimit to return, which
-//    begins again if this relay restarts.
+//    begins again if this relay restarts. One that inquires and is not heard is starting, perhaps
+//    from a snapshot, and may lack anything.
 // 3. Rule 2 delays no block's pruning by more than kLongestDelay, and ends when the disk is full.
 //    So a peer that lies or is stuck costs an hour's blocks at most.
 #pragma once
@@ -23,6 +24,7 @@ class PruningLimit {
 
   PruningLimit(Context& context, const Inventory& inventory, const Mesh& mesh);
 
+  void on_inquiry(const Peer& peer, Instant now);
   // The heartbeats wake the slow path often enough for it.
   void advance(bool resyncing, Instant now);
 
@@ -32,6 +34,7 @@ class PruningLimit {
     Instant echoed = kLongAgo;
     ledger::Height shared = 0;  // of the best chain
     bool catching_up = false;
+    Instant inquired = kLongAgo;
     // Of Inventory::rivals(): how many are noted, when the last was, and the lowest that it may
     // lack.
     size_t rivals = 0;
@@ -39,6 +42,7 @@ class PruningLimit {
     ledger::Height lowest_rival = std::numeric_limits<ledger::Height>::max();
   };
 
+  Progress& progress_of(wire::RelayId peer, Instant now);
   ledger::Height below_better_forks(bool resyncing) const;
   void update(Progress& progress, const Peer& peer, Instant now) const;
   ledger::Height held_by_live_peers(Instant now);

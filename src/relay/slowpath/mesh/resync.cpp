@@ -64,6 +64,7 @@ void Resync::on_witness(ByteView signed_announcement, Instant now) {
 }
 
 void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour, Instant now) {
+  pruning_.on_inquiry(peer, now);
   const wire::Testimony testimony{inquiry.nonce, done(), inventory_.tip().hash,
                                   inventory_.tip().work, peer.announcement};
   // One that asks before its slow path runs sends no heartbeats, which would show a working path.

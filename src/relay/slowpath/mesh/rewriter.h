@@ -26,6 +26,7 @@ class Rewriter {
   }
 
   bool writing() const { return writing_; }
+  bool is_durable() const { return !outdated_ && !writing_; }
   Instant began() const { return began_; }
   // Of the last write that has ended.
   const std::string& failure() const { return failure_; }
