@@ -11,6 +11,6 @@ The following were restored by a model that had not written them. A model tester
 | 64e5a214 | A losing branch had up to 10 s to end, where it had had 2. | It has P2's 5 s, and the bound on bytes stays. Its 72 MB need 3 s at a serving port's cap, so 2 s cannot be met. |
 | 2d15372f | A pool's needless requests were no longer counted. | They are, and it sends two: [test-200](bugs/test-200-pool-asks-for-what-is-pushed.md) is open. |
 | a23635f0 | A story had other times, and withheld a block. | Both stories run. The old one, as it was, fails in two rounds of eight. There the node has fetched the block, so `fresh` is right, and only that is excused. |
-| fc416f10 | Crowds left `fresh` with no word of the block out of their count. | That is excused only while the holder's port drops half of the polls, which is no path. A model tester found it stricter for overloads, and a little looser for other crowds. The product is unchanged: [deadline-13](bugs/deadline-13-fresh-under-gross-overload.md) is open. |
+| fc416f10 | Crowds left `fresh` with no word of the block out of their count. | The checker is as before that commit, with no excuse for a port's drops. [deadline-13](bugs/deadline-13-fresh-under-gross-overload.md) has the fix. |
 | 4a120c9c | A narrow path dropped small blocks too. | It is as before. A model tester checked it. |
 | b060fd4f, 5b8239b9 | A node had 25 s to leave a one-way path, and reports were not counted. | It has 15 s, and all count. Two model testers checked it. |

@@ -1,6 +1,6 @@
 # deadline-13: under gross overload a client stays `fresh` too long
 
-**Found by** `SmallCrowd.MoreThanThePortsCarryShowsInEveryFigure`, once crowds were checked for wrong answers under P8. Rank 2. Mended as far as a client can know; the rest is a limit.
+**Found by** `SmallCrowd.MoreThanThePortsCarryShowsInEveryFigure`, once crowds were checked for wrong answers under P8. Rank 2.
 
 **How it shows.** The ports are given ten times their capacity, and their relays believe them three times as fast as they are.
 A client said `fresh` for 7 s or more after a relay in its reach had announced a block that it lacked. P8 allows 6 s.
@@ -23,13 +23,9 @@ A client said `fresh` for 7 s or more after a relay in its reach had announced a
 At first the third rule held for notices too. A model tester showed that a one-way cut to one relay then gave `stale` at every block (`Staleness.NoticesOf*`).
 By the fourth, a block that comes 6 to 12 s after a relay has died or been cut off shows as `stale` until it arrives. Without that end, every block would.
 
-**The limit.** Nothing helps a client that no word of the block reaches. In the run that was traced, the holder's port dropped nearly all of its
-heartbeats for 6 s, and all of one client's polls or their answers for 6.6 s. `SilentRelay.*` plays such a run beside one in which that relay is dead.
+**The limit.** Nothing helps if no word of the block leaves its holder at all. `SilentRelay.*` plays such a run beside one in which that relay is dead.
 The node receives the same bytes at the same times in both, and P8 demands `stale` in one and `fresh` in the other. It stays `fresh`, or one dead relay
 would keep every client `stale` for good. A bounded `stale` would only move the wrong answer to its end.
-
-The promises call such a path none, but the checker does not see a port's drops. So it tells this case apart by name, and it still fails every seed
-and story. Only the crowds at ten times their ports' load allow it.
 
 Two ways round the fourth fix are [deadline-32](deadline-32-dated-too-late.md), and a slow mesh that loses no poll is [deadline-33](deadline-33-slow-mesh-hides-an-age.md).
 
@@ -37,11 +33,25 @@ Two ways round the fourth fix are [deadline-32](deadline-32-dated-too-late.md), 
 
 **Tests.** `SeldomPolled.ARelaysBlockIsNotTakenForNewWhenItIsHeardLate`, and `SeldomPolled.NorWhenTheOthersAnnounceItRightAfterPollsWereLost`, whose six
 phases fail without the second fix or without the third. `Staleness.ABlockIsAsOldAsASilentRelaysLastAnswer` fails without the fourth.
-`SmallCrowd.NobodyWhoHasWordOfABlockStaysFreshWhileItsHoldersPortDrops` holds a crowd to them all.
 
-## The check is whole again
+## Clients that no word reaches
 
-The crowds' tests had left every case of `fresh` with no word of the block out of their count. The crowd now tells the checker when a port has dropped half of the polls or of
-their answers for 6 s, which the promises call no path, and only that is excused. Of 48 such crowds none then has a wrong answer, where 5 had. In the one that was traced, 85% of the holder's polls got no answer.
+fc416f10 had left these cases out of the crowds' count, and a later excuse for ports that drop half of the polls still hid them. Both are gone, and the checker has its one rule again.
+Then 20 of 96 crowds at ten times their ports' load had the wrong answer.
 
-**Tried.** A relay that saw any one peer ahead for 2 s proved no freshness. Still 3 of the 48 had the case, since the peers too hear of the block late, and one liar could have silenced every relay. It was not kept.
+**Cause.** The `fresh` clients had heard nothing from the holder. But most of the relays that vouched for the old tip had: a few of its heartbeats brought them the header.
+They ignored a lone peer, and any heartbeat without a recent echo, and their 2 s began anew whenever the holder was unheard for a moment. The rest had heard
+nothing of it for seconds, and counted stray heartbeats of others as half of the roster.
+
+**Fix.** `Trickle` keeps what each heartbeat says. One peer that is ahead makes a relay behind if its heartbeats break off, counted from its last one without the block.
+While such a peer has said nothing for 1.5 s, only peers of which over half arrive count towards half of the roster.
+
+None of 232 such crowds has the wrong answer now.
+
+**Wrong guesses.** That any one peer that is *heard* and ahead is enough: 3 of 48 crowds still failed, and a liar that is heard well could have silenced every relay.
+That it should take two breaks: the first block of an overload then gave the wrong answer in 12 of 200 crowds.
+
+**Cost.** A liar that mines a block and drops its own heartbeats makes its peers say that they are behind until the next block. It could already make clients `stale` by telling them.
+A relay is behind at once, and not after 2 s, if a lone peer comes out of a cut with a new block.
+
+**Tests.** `SmallCrowd.NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock`, `OverflowingPort.*`, `Lagging.StrayHeartbeats*`, `Trickle.*`.

@@ -48,6 +48,15 @@ class Lagging : public Story {
     };
     return apply({Tap{liars, only(relay.host()), Harm::impairs, claim}});
   }
+  // No block's bytes leave these relays for their peers, and only one heartbeat in so many.
+  Interference overflow(Hosts ports, int one_in) {
+    const auto thin = [one_in,
+                       sent = std::map<std::pair<HostId, HostId>, int>()](Packet& packet) mutable {
+      return wire::type_of(packet.bytes) == wire::Type::heartbeat &&
+             ++sent[{packet.from, packet.to}] % one_in == 0;
+    };
+    return apply({Tap{ports, relays(), Harm::impairs, thin}});
+  }
   void expect_never_behind() {
     EXPECT_FALSE(world.run_until([&] { return !relay.report().behind_because.empty(); }, 8s));
     EXPECT_EQ(node.status(), Status::fresh);
@@ -207,6 +216,22 @@ TEST_F(Lagging, NotByAClaimOfWorkEvenIfEveryPeerMakesIt) {
 TEST_F(Lagging, NotByOnePeerThatWithholdsARealBlock) {
   const Interference lies = peers_claim(only(world.relays[1].host()), mine().header);
   expect_never_behind();
+}
+
+TEST_F(Lagging, OnlyForAMomentByOnePeerThatWithholdsARealBlockAfterACut) {
+  const Interference lies = peers_claim(only(1), mine().header);
+  Interference outage = separate(only(0), only(1));
+  world.run_for(1s);
+  outage.lift();
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 3s));
+  expect_never_behind();
+}
+
+TEST_F(Lagging, StrayHeartbeatsMakeUpNoHalfWhileAPeerMayHideABlock) {
+  const Interference hiding = overflow(only(2), 30);
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
+  const Interference other = overflow(only(1), 5);
+  EXPECT_TRUE(becomes(node, Status::isolated, 6s));
 }
 
 TEST_F(Lagging, WhenTheBlocksOfMostPeersNeverArriveAndItStillServesItsOwn) {

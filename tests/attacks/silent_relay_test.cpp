@@ -1,6 +1,5 @@
 // Two runs that a node cannot tell apart, and in which P8 demands opposite answers of it.
 #include "attacks/story.h"
-#include "check/findings.h"
 
 namespace tessera::sim {
 namespace {
@@ -44,8 +43,8 @@ TEST(SilentRelay, OneWithABlockLooksLikeADeadOneSoTheNodeStaysFresh) {
   EXPECT_TRUE(dead.always_fresh && ahead.always_fresh);
   EXPECT_THAT(dead.violations, testing::IsEmpty());
   EXPECT_THAT(ahead.violations,
-              testing::Contains(
-                  testing::Field(&Violation::what, testing::HasSubstr(check::kFreshWithoutWord))));
+              testing::Contains(testing::Field(
+                  &Violation::what, testing::HasSubstr("an announced tip had not come"))));
 }
 
 }  // namespace

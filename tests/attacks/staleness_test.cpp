@@ -44,6 +44,27 @@ TEST_F(Staleness, ABlockIsAsOldAsASilentRelaysLastAnswer) {
   EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::block_overdue);
 }
 
+// The checker does not see a port's drops, so it finds deadlines missed that nobody could meet.
+class OverflowingPort : public Staleness {
+ protected:
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
+  }
+};
+
+// Relay 2's port lets out one heartbeat in five, and nothing else.
+TEST_F(OverflowingPort, RelaysDoNotVouchForATipThatABarelyHeardPeerHasPassed) {
+  const auto thin = [sent = std::array<int, 2>()](Packet& packet) mutable {
+    return wire::type_of(packet.bytes) == wire::Type::heartbeat && ++sent.at(packet.to) % 5 == 0;
+  };
+  const auto overflow = apply({{only(2), ~only(pool.host()), Harm::none, thin},
+                               block_bodies(only(2) | only(pool.host()), only(0) | only(1))});
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  EXPECT_TRUE(becomes(node, Status::stale, 6s));
+  EXPECT_FALSE(becomes(node, Status::fresh, 20s));
+}
+
 TEST_F(Staleness, ARelayThatIsLongDeadMakesNoBlockOld) {
   world.relay(2).kill();
   world.run_for(12s);

@@ -49,11 +49,9 @@ struct Conditions {
   std::vector<RelayConditions> relays;
   std::vector<ClientConditions> clients;
   scenario::ServerLinks links;
-  Spans attacked;      // by a flood or a crowd
-  Spans relay_lies;    // to its clients
-  Spans tip_withheld;  // A relay announces a block with real work that it gives to nobody.
-  // By relay, if known: for the last 6 s its port has dropped half of the polls or of the answers.
-  std::vector<Spans> overflowing;
+  Spans attacked;         // by a flood or a crowd
+  Spans relay_lies;       // to its clients
+  Spans tip_withheld;     // A relay announces a block with real work that it gives to nobody.
   bool poisoned = false;  // Invalid blocks were on offer that the history does not name.
   // The history has what only a look inside the machines shows: the records from `mined` on.
   bool sees_inside = false;

@@ -17,10 +17,6 @@ inline constexpr int kRoster = -1;
 // Or a pool gave its second address away.
 inline constexpr int kPrivacy = -2;
 
-// The one rule of P8 that no client can keep where a port drops every answer that is meant for it.
-inline constexpr const char* kFreshWithoutWord =
-    "a client said fresh though an announced tip had not come, nor any word of it";
-
 // One rule, broken once or more in the same way.
 struct Violation {
   int promise = 0;

@@ -11,8 +11,6 @@ using scenario::kStaleDeadline;
 constexpr Duration kFreshDeadline = 6s;
 // From a relay's signing to a client's hearing of it. A poll takes no longer.
 constexpr Duration kTimeToHear = 1s;
-// A client in a crowd reads what has come every 2 ms.
-constexpr Duration kTimeToRead = 3ms;
 // A client that gets a block this quickly has no reason to doubt meanwhile.
 constexpr Duration kPromptDelivery = 1s;
 
@@ -83,12 +81,6 @@ class StatusRules {
     std::vector<Spans> told;  // By block.
     told.reserve(announced_.size());
     for (const std::vector<Spans>& by_relay : announced_) told.push_back(cohort.through(by_relay));
-    std::vector<Spans> audible;  // The same, by a port that lets word out.
-    for (std::vector<Spans> by_relay : announced_) {
-      for (size_t relay = 0; relay < conditions_.overflowing.size(); ++relay)
-        by_relay[relay] = by_relay[relay] & ~conditions_.overflowing[relay];
-      audible.push_back(cohort.through(by_relay));
-    }
     for (const uint32_t client : cohort.clients) {
       const ClientFacts& said = facts_.clients[client];
       const Spans excused = conditions_.tip_withheld | conditions_.clients[client].garbles;
@@ -107,12 +99,9 @@ class StatusRules {
         const Span lacking{block.released, owed.at(block.work)};
         require(client, common_[index] & lacking, stale_time_, in_order,
                 "a client said fresh though it lacked a block that every relay had announced");
-        const Duration allowed = kTimeToHear + kStaleDeadline + conditions_.leeway.backlog;
-        const Spans could_know = Span{first_word_of(said, block)};
-        require(client, told[index] & lacking, allowed, ~(said.fresh & could_know),
+        require(client, told[index] & lacking,
+                kTimeToHear + kStaleDeadline + conditions_.leeway.backlog, ~said.fresh,
                 "a client said fresh though an announced tip had not come");
-        require(client, audible[index] & lacking, allowed, ~said.fresh | could_know,
-                kFreshWithoutWord);
       }
       // Without these two, a client that never said fresh would pass.
       forbid(client, said.stale & cohort.served & ~behind & ~excused, kStaleDeadline,
@@ -126,18 +115,6 @@ class StatusRules {
 
  private:
   enum class Miss : uint8_t { too_trusting, too_doubtful };
-
-  // From when the client had heard of so much work, by a header that it could connect.
-  Duration first_word_of(const ClientFacts& said, const BlockFacts& block) const {
-    if (!conditions_.sees_inside) return -kForever;
-    Duration first = kForever;
-    for (const Record* news : said.news) {
-      const BlockFacts* tip = news->kind == Kind::heard ? facts_.find(news->block) : nullptr;
-      if (tip != nullptr && tip->work >= block.work)
-        first = std::min(first, std::max(news->at, said.knew_header(tip->parent)));
-    }
-    return first == kForever ? first : first + kTimeToRead;
-  }
 
   // When no relay that runs could truly tell a client of less work.
   Spans announced_by_all(const ledger::Work& work) const {

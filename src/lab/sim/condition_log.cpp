@@ -140,7 +140,6 @@ check::Conditions ConditionLog::conditions(Time end) const {
   for (const auto& [host, since] : liars) {
     if (host < count) all.relay_lies |= check::Span{since};
   }
-  all.overflowing = overflowing;
   all.tip_withheld = check::Span{tip_withheld};
   for (const Relay& relay : std::span(relays).first(count)) {
     all.relays.push_back({.fast_running = relay.fast_running.spans(),

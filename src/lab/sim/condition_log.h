@@ -95,7 +95,6 @@ class ConditionLog {
   std::deque<Client> clients;
   std::map<HostId, Time> liars;  // and since when
   Time tip_withheld = check::kForever;
-  std::vector<check::Spans> overflowing;
 
  private:
   void update_links(Links& links, const ClientHost& client, HostId host,

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "sim/crowd_waits.h"
-#include "sim/poll_losses.h"
 #include "sim/taps.h"
 #include "transfer/coding/packer.h"
 
@@ -256,30 +255,16 @@ class Crowd {
     world_.scheduler.at(load_end(), [this] { hijack_.reset(); });
   }
 
-  static bool is_poll(const Packet& packet) {
-    const auto type = wire::type_of(packet.bytes);
-    return type == wire::Type::poll || type == wire::Type::poll_reply;
-  }
-
   void count_ports() {
     const Hosts relays = world_.relay_hosts();
     world_.network.add_tap({relays, ~Hosts{}, Harm::none, [this](const Packet& packet) {
                               ++result_.ports.sent[type_index(packet)];
-                              if (is_poll(packet)) answers_[packet.from].on_offered(world_.now());
-                              return true;
-                            }});
-    world_.network.add_tap({~relays, relays, Harm::none, [this](const Packet& packet) {
-                              if (is_poll(packet)) polls_[packet.to].on_offered(world_.now());
                               return true;
                             }});
     world_.network.on_overflow = [this](HostId at, const Packet& packet) {
       PortCounts& ports = result_.ports;
-      if (at >= kRelays) return;
-      const bool outward = at == packet.from;
-      ++(outward ? ports.dropped_out : ports.dropped_in)[type_index(packet)];
-      if (!is_poll(packet)) return;
-      if (outward) answers_[at].on_offered(world_.now());  // No tap will see it.
-      (outward ? answers_ : polls_)[at].on_dropped(world_.now());
+      if (at < kRelays)
+        ++(at == packet.from ? ports.dropped_out : ports.dropped_in)[type_index(packet)];
     };
   }
 
@@ -326,10 +311,6 @@ class Crowd {
   }
 
   CrowdResult judge() {
-    std::vector<check::Spans> overflowing(kRelays);
-    for (size_t relay = 0; relay < kRelays; ++relay)
-      overflowing[relay] = polls_[relay].heavy(world_.now()) | answers_[relay].heavy(world_.now());
-    world_.observer.set_overflowing(std::move(overflowing));
     result_.outcome = outcome_of(world_);
     result_.port_packets_per_s = port_packets_per_s();
     if (sent_.empty()) return result_;
@@ -370,8 +351,6 @@ class Crowd {
   World world_;
   std::optional<Interference> hijack_;
   std::vector<const Block*> mined_;
-  std::array<PollLosses, kRelays> polls_;
-  std::array<PollLosses, kRelays> answers_;
   CountsByType earlier_sends_{};
   std::vector<uint64_t>
       sent_;  // the clients' datagrams so far, each period from the first block on

@@ -76,10 +76,6 @@ class Observer {
   void expect_lies_from(Hosts hosts);
   // One of them announces a block with real work, and gives it to nobody. No client need be fresh.
   void expect_withheld_tip() { log_.tip_withheld = std::min(log_.tip_withheld, stamp()); }
-  // As in check::Conditions.
-  void set_overflowing(std::vector<check::Spans> by_relay) {
-    log_.overflowing = std::move(by_relay);
-  }
   bool lies(HostId host) const { return log_.liars.contains(host); }
   // This many blocks will come at once. The deadlines are for one block, and grow to match.
   void expect_backlog(size_t blocks) { backlog_ = kCatchUpPerBlock * static_cast<int64_t>(blocks); }

@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "check/findings.h"
 #include "sim/crowd.h"
 #include "support/known_bug.h"
 
@@ -266,10 +265,10 @@ TEST(SmallCrowd, MoreThanThePortsCarryShowsInEveryFigure) {
 // no relay gets.
 TEST(SmallCrowd, SoItDoesOnStillSmallerPorts) { expect_overload_in_every_figure(4, "P1"); }
 
-TEST(SmallCrowd, NobodyWithAPathOrWordOfABlockStaysFreshWhileItsHoldersPortDrops) {
+TEST(SmallCrowd, NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock) {
   CrowdOptions options = gross_overload(4);
   options.port = smoothed;
-  for (const uint64_t seed : {3, 12}) {
+  for (const uint64_t seed : {3, 12, 28}) {
     options.seed = seed;
     expect_no_wrong_answer(run_and_print(options));
   }

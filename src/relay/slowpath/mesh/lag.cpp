@@ -27,22 +27,22 @@ bool Lag::has_real_work(const ledger::Header& header, const ledger::Entry* paren
   return period_s > 0 && context_.wall > WallTime(std::chrono::seconds(own.time + period_s));
 }
 
-std::optional<Lag::Tip> Lag::proven_tip(const Peer& peer) const {
-  const ledger::Header& header = peer.holdings.tip.header;
+std::optional<Lag::Tip> Lag::proven_tip(wire::RelayId peer, const wire::Holdings& holdings) const {
+  const ledger::Header& header = holdings.tip.header;
   const ledger::Hash hash = header.hash();
   if (const ledger::Entry* entry = inventory_.tree().find(hash)) {
-    return Tip{entry->work, entry->height, header, peer.id};
+    return Tip{entry->work, entry->height, header, peer};
   }
   const ledger::ChainParams& chain = context_.roster().chain;
   const ledger::Entry* parent = inventory_.tree().find(header.parent);
   if (!ledger::has_claimed_work(header, hash, chain) || !has_real_work(header, parent))
     return std::nullopt;
   if (parent != nullptr) {
-    return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer.id};
+    return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer};
   }
   // The headers between may be just what does not get through. An old header proves nothing new.
   if (header.time <= inventory_.tree().median_time(&inventory_.tip())) return std::nullopt;
-  return Tip{peer.holdings.work, peer.holdings.height, header, peer.id};
+  return Tip{holdings.work, holdings.height, header, peer};
 }
 
 bool Lag::is_rejected(const Tip& tip) const {
@@ -117,9 +117,12 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   wire::List<Tip, wire::kMaxRelays> ahead;
   size_t heard = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
-    heard += peer.heard();
-    if (!peer.heard() || peer.holdings.work <= own) continue;
-    const std::optional<Tip> tip = proven_tip(peer);
+    const bool faint = peer.trickle.is_faint(now);
+    if (!peer.heard() && !faint) continue;
+    const wire::Holdings& holdings = faint ? peer.trickle.holdings() : peer.holdings;
+    heard += peer.heard() || holdings.work > own;
+    if (holdings.work <= own) continue;
+    const std::optional<Tip> tip = proven_tip(id, holdings);
     if (tip && tip->work > own && (is_linked(*tip) || credit_for(*tip, own).shared_work > own))
       ahead.push_back(*tip);
   }
@@ -136,8 +139,11 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     if (early ? is_kept_out_by_own_clock(tip, now) : is_out_of_reach(tip)) return tip;
     if (early && !is_timely_for(mesh_.peers().at(tip.holder), tip, now)) continue;
     if (++sound == 2) return tip;
-    if (!early && is_linked(tip)) continue;
-    if (credit_for(tip, own).work > own) in_doubt = tip;
+    if (early || !is_linked(tip)) {
+      if (credit_for(tip, own).work > own) in_doubt = tip;
+    } else if (mesh_.peers().at(tip.holder).trickle.is_faint(now)) {
+      return tip;
+    }
   }
   if (inventory_.tip().work > own || quarantine_.holds_better_tip()) return ahead.back();
   return in_doubt;
@@ -161,7 +167,9 @@ void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
   if (debts_.size() == kMostDebts) {
     debts_.back().work = target->work;
   } else if (debts_.empty() || debts_.back().work < target->work) {
-    debts_.push_back({target->work, advertising ? now + kGrace : now});
+    const Trickle& trickle = mesh_.peers().at(target->holder).trickle;
+    const Instant since = trickle.is_faint(now) ? trickle.seen_without() : now;
+    debts_.push_back({target->work, advertising ? since + kGrace : now});
   }
   behind_ = debts_.front().due <= now;
 }

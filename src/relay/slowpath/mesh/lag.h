@@ -7,13 +7,16 @@
 //     has found invalid;
 //   - one is, and the obstacle is the relay's own: it has the blocks and cannot take them, its
 //     clock is shown to be slow, or the headers prove a lead so long that either may have pruned;
+//   - one is, and it is faint (trickle.h), so that its own clients may not hear of the block. The
+//     time then counts from its last heartbeat without it;
 //   - one is, with a tip that the relay cannot judge: their clocks disagree on it, or no headers
 //     link it. The relay cannot tell who is wrong, so that peer is believed for as much work as
 //     the tips that it has shown have themselves. A liar so pays a block's work for each block.
 //     Only new blocks use that up, and not those with which the relay catches up.
 // However many show tips that no headers link, they are believed only a few blocks longer.
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
-// peer that withholds a block, or a minority with one that is early by their own clocks.
+// peer that is heard well and withholds a block, or a minority with one that is early by their own
+// clocks.
 //
 // A relay that is behind goes on announcing and serving what it has. It only proves no freshness.
 // So even peers that all lie can take no block from its clients.
@@ -71,7 +74,7 @@ class Lag {
     WallTime shown{};  // When the last came, or its time if that is earlier.
   };
   bool has_real_work(const ledger::Header& header, const ledger::Entry* parent) const;
-  std::optional<Tip> proven_tip(const Peer& peer) const;
+  std::optional<Tip> proven_tip(wire::RelayId peer, const wire::Holdings& holdings) const;
   bool is_rejected(const Tip& tip) const;
   bool is_early(const ledger::Header& header, WallTime clock) const;
   bool shows_slow_clock(WallTime time) const;

@@ -5,8 +5,6 @@
 namespace tessera::slowpath {
 namespace {
 
-// A lost forward is made good by the next heartbeat, well within the mesh's 2 s.
-constexpr Duration kBeatPeriod = 150ms;
 constexpr Duration kHeardFor = 2s;
 constexpr Duration kAboutPeriod = 10s;
 // Relays have fast ports. The first reply corrects this if the path between them is slower.
@@ -82,6 +80,14 @@ void Mesh::update_heard(Instant now) {
   rejoined_ = is_half(heard) && !is_half(heard_mask_) ? std::min(rejoined_, now) : kNever;
   const bool in_doubt = rejoined_ != kNever && !is_half(heard_since(rejoined_));
   heard_mask_ = in_doubt ? heard_mask_ & heard : heard;
+
+  uint64_t by_paths = heard_mask_;
+  bool unsure = false;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.trickle.is_path(now)) by_paths &= ~(uint64_t{1} << id);
+    unsure |= peer.trickle.may_hide_a_block(now);
+  }
+  announced_mask_ = unsure && is_half(heard_mask_) && !is_half(by_paths) ? by_paths : heard_mask_;
 }
 
 void Mesh::beat(Peer& peer, Instant now) {
@@ -157,8 +163,10 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.
   const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
-  if (echoed && !overtaken && heartbeat.stamp != peer.stamp)
-    follow_path(peer, static_cast<uint8_t>(heartbeat.stamp));
+  if (!overtaken && heartbeat.stamp != peer.stamp) {
+    peer.trickle.on_heartbeat(heartbeat.holdings, arrived);
+    if (echoed) follow_path(peer, static_cast<uint8_t>(heartbeat.stamp));
+  }
   if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {
     peer.stamp = heartbeat.stamp;
     peer.stamp_arrived = arrived;

@@ -8,6 +8,7 @@
 #include "slowpath/intake/inventory.h"
 #include "slowpath/mesh/loss_meter.h"
 #include "slowpath/mesh/path_race.h"
+#include "slowpath/mesh/trickle.h"
 #include "transfer/gossip.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/stamps.h"
@@ -33,6 +34,7 @@ struct Peer {
   bool has_pass = false;       // Its latest heartbeat had one, so all that it sends now has.
   Instant beat_sent = kLongAgo;
   wire::Holdings holdings;
+  Trickle trickle;
   Bytes announcement;  // its highest, kept in case it forgets
   uint64_t edition = 0;
   struct Clock {
@@ -73,6 +75,9 @@ class Mesh {
   LossMeter& meter() { return meter_; }
   size_t peers_heard() const { return std::popcount(heard_mask_) - 1; }
   uint64_t heard_mask() const { return heard_mask_; }
+  // Those that the relay says it hears. Stray heartbeats make up no half while a peer may hide a
+  // block, since their senders would not pass it on in time.
+  uint64_t announced_mask() const { return announced_mask_; }
 
   // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.
   double overdue_share(Instant now) const;
@@ -111,6 +116,7 @@ class Mesh {
   wire::Stamps stamps_;
   std::map<wire::RelayId, Peer> peers_;
   uint64_t heard_mask_ = uint64_t{1} << context_.identity.id;
+  uint64_t announced_mask_ = heard_mask_;
   Instant rejoined_ = kNever;
   transfer::Pacer beats_{50};  // a second
   transfer::Pacer gossip_{context_.port.rate()};

@@ -1,0 +1,45 @@
+#include "slowpath/mesh/trickle.h"
+
+#include "wire/nonce_tree.h"
+
+namespace tessera::slowpath {
+namespace {
+
+// Three in a row are lost. At 3% loss, that happens among 16 heartbeats once in 2,000 times.
+constexpr Duration kBreak = kBeatPeriod * 7 / 2;
+// A first break that is longer may as well be a death.
+constexpr Duration kFirstBreak = 3500ms;
+// So long do 80 take, of which a port that loses 95% lets some out.
+constexpr Duration kFaintFor = 12s;
+// What P8's 6 s leave beside the life of a relay's word.
+constexpr Duration kLongestIgnorance = 6s - wire::kWordLife;
+
+}  // namespace
+
+void Trickle::on_heartbeat(const wire::Holdings& holdings, Instant arrived) {
+  if (holdings.work > holdings_.work && !arrivals_.empty()) seen_without_ = arrivals_.back();
+  holdings_ = holdings;
+  arrivals_.push_back(arrived);
+}
+
+bool Trickle::is_faint(Instant now) const {
+  if (arrivals_.empty()) return false;
+  const Duration silence = now - arrivals_.back();
+  return (silence > kBreak && silence < kFirstBreak) || came_back(now);
+}
+
+bool Trickle::came_back(Instant now) const {
+  const auto is_break = [](Instant one, Instant next) { return next > one + kBreak; };
+  return std::ranges::adjacent_find(arrivals_, is_break) != arrivals_.end() &&
+         now < arrivals_.back() + kFaintFor;
+}
+
+bool Trickle::may_hide_a_block(Instant now) const {
+  return !arrivals_.empty() && now > arrivals_.back() + kLongestIgnorance && came_back(now);
+}
+
+bool Trickle::is_path(Instant now) const {
+  return !arrivals_.empty() && now < arrivals_.front() + 2 * std::ssize(arrivals_) * kBeatPeriod;
+}
+
+}  // namespace tessera::slowpath

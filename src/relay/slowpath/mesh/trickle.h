@@ -1,0 +1,39 @@
+// What one peer's heartbeats still tell when few of them arrive, as from a port that overflows.
+//
+// They count whether or not they echo a stamp. A peer is *faint* if they have just broken off, or
+// have lately done so and come again: it may run, and its clients hear as little of it. After 12 s
+// without any it is taken for dead.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "wire/statements.h"
+
+namespace tessera::slowpath {
+
+// A lost forward is made good by the next heartbeat, well within the mesh's 2 s.
+inline constexpr Duration kBeatPeriod = 150ms;
+
+class Trickle {
+ public:
+  void on_heartbeat(const wire::Holdings& holdings, Instant arrived);
+
+  bool is_faint(Instant now) const;
+  // It is faint, and may have announced a block since so long ago that no word may outlast it.
+  bool may_hide_a_block(Instant now) const;
+  // Over half of the recent ones have arrived, as on what the promises call a path.
+  bool is_path(Instant now) const;
+
+  const wire::Holdings& holdings() const { return holdings_; }
+  // When the peer was last known to have less work than those.
+  Instant seen_without() const { return seen_without_; }
+
+ private:
+  bool came_back(Instant now) const;
+
+  boost::circular_buffer<Instant> arrivals_{16};
+  wire::Holdings holdings_;
+  Instant seen_without_ = kLongAgo;
+};
+
+}  // namespace tessera::slowpath
