@@ -171,11 +171,17 @@ void follow(runner::Options options, const FollowOptions& follow) {
   if (ordered) ordered->resume();
   runner.add_transactions(std::move(transactions));
   const Signals signals(runner);
-  {
-    const std::shared_ptr<void> print_the_rest(nullptr, [&](void*) { output.is_written(1s); });
+  const auto print_the_rest = [&] {
+    output.is_written(1s);
+    if (ordered && output.has_lost_reader()) ordered->on_reader_gone();
+  };
+  try {
     runner.run();
+  } catch (...) {
+    print_the_rest();
+    throw;
   }
-  if (ordered && output.has_lost_reader()) ordered->on_reader_gone();
+  print_the_rest();
   output.throw_if_failed();
 }
 

@@ -131,10 +131,11 @@ std::optional<Detours> owners_detours(const std::filesystem::path& state) {
 // other client's.
 void share_with_owner(runner::Options& options) {
   auto theirs = owners_detours(options.state);
-  if (!theirs) return;
-  if (theirs->by_proxy && !options.tcp.proxy)
+  if (!options.tcp.proxy &&
+      ((theirs && theirs->by_proxy) || runner::is_behind_proxy(options.state)))
     throw InputError("the client in {} uses a proxy; give `submit` the same --proxy",
                      options.state.string());
+  if (!theirs) return;
   options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
   if (options.bind.empty() && !options.tcp.proxy) options.bind = std::move(theirs->locals);

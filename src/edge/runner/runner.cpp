@@ -23,7 +23,9 @@ constexpr size_t kRivalBlocks = 3;
 
 std::unique_ptr<State> open_state(const Options& options) {
   if (options.state.empty()) return nullptr;
-  return std::make_unique<State>(options.state, *options.roster);
+  auto state = std::make_unique<State>(options.state, *options.roster);
+  if (options.follow) state->note_proxy(options.tcp.proxy.has_value());
+  return state;
 }
 
 // Null if there is none to repeat, or it is below a later tip whose headers were not kept.

@@ -14,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kProxyMark = "by-proxy";
+
 Descriptor lock_directory(const fs::path& directory) {
   make_directory(directory);
   const std::string doing = "cannot open the state directory " + directory.string();
@@ -87,6 +89,14 @@ std::vector<client::Memory::Relay> tickets_in(const fs::path& directory) {
   } catch (const std::runtime_error&) {
     return {};
   }
+}
+
+bool is_behind_proxy(const fs::path& directory) { return fs::exists(directory / kProxyMark); }
+
+void State::note_proxy(bool has_one) const {
+  const fs::path directory = memory_path_.parent_path();
+  if (has_one == is_behind_proxy(directory)) return;
+  has_one ? write_file(directory / kProxyMark, {}) : Folder(directory).remove(kProxyMark);
 }
 
 void State::write_memory(client::Memory memory) {

@@ -13,6 +13,9 @@ namespace tessera::runner {
 wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::path& directory);
 // Likewise its tickets and vouchers. None if they cannot be read: they are private to its user.
 std::vector<client::Memory::Relay> tickets_in(const std::filesystem::path& directory);
+// Whether the last client that followed the chain there had a proxy.
+bool is_behind_proxy(const std::filesystem::path& directory);
+
 class State {
  public:
   // Makes the directory if need be. Throws InputError if it is in use or cannot be understood.
@@ -27,6 +30,9 @@ class State {
 
   // The roster that it was opened with, or a later edition of it that was kept here.
   const wire::RosterPtr& roster() const { return roster_; }
+
+  // For is_behind_proxy(). It is the empty file `by-proxy`.
+  void note_proxy(bool has_one) const;
 
   // For a TipGuard.
   WorkFloor& floor() { return floor_; }
