@@ -34,7 +34,8 @@ bool RpcCollector::has_more(const RpcNodes::Node& node, const ledger::Entry& hel
       nodes_, [&](const RpcNodes::Node& each) { return !each.is_down() && each.tip() == tip; });
   if (first == nodes_.end() || &*first != &node) return false;
   if (const ledger::Entry* known = chain_.find(tip.hash)) return known->work > held.work;
-  return tip.height > (nodes_.is_outdone(node) ? held : chain_.root()).height;
+  // A shorter branch can have more work.
+  return tip.height > chain_.root().height;
 }
 
 asio::awaitable<void> RpcCollector::watch(RpcNodes::Node& node) {
