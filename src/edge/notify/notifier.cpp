@@ -1,5 +1,7 @@
 #include "notify/notifier.h"
 
+#include <deque>
+
 #include "notify/publisher.h"
 #include "runner/runner.h"
 
@@ -48,8 +50,18 @@ void Notifier::publish_hash(const ledger::Hash& block) {
   publisher_->publish("hashblock", Bytes(block.bytes.rbegin(), block.bytes.rend()));
 }
 
-void Notifier::publish_body(const ledger::BlockPtr& block) {
-  publisher_->publish("rawblock", block->bytes(), block);
+// What lies below the first tip is old.
+void Notifier::publish_bodies_up_to(const ledger::Entry& tip) {
+  const auto above = ahead_.upper_bound(tip.work);
+  std::deque<ledger::BlockPtr> chain;
+  for (auto each = std::reverse_iterator(above); each != ahead_.rend(); ++each) {
+    const ledger::Hash& hash = each->second->hash();
+    if (chain.empty() ? hash == tip.hash : tip_ && hash == chain.front()->header().parent)
+      chain.push_front(each->second);
+  }
+  ahead_.erase(ahead_.begin(), above);
+  for (const ledger::BlockPtr& block : chain)
+    publisher_->publish("rawblock", block->bytes(), block);
 }
 
 void Notifier::on_tip_announced(const ledger::Entry& entry) {
@@ -77,10 +89,8 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   if (newest_whole_ && entry.header.parent == newest_whole_->hash) {
     newest_whole_ = entry;
     on_tip_announced(entry);
-    publish_body(block);
-  } else {
-    ahead_.emplace(entry.work, block);
   }
+  ahead_.emplace(entry.work, block);
   // No tip is told while the disk is stalled.
   size_t bytes = 0;
   const auto lowest = std::find_if(ahead_.rbegin(), ahead_.rend(), [&](const auto& each) {
@@ -104,11 +114,7 @@ void Notifier::on_tip(const ledger::Entry& entry) {
   const std::scoped_lock lock(publishing_);
   on_tip_announced(entry);
   if (!newest_) newest_ = entry;  // The last run's tip is no news.
-  for (auto [each, end] = ahead_.equal_range(entry.work); each != end; ++each) {
-    const ledger::BlockPtr& block = each->second;
-    if (block->hash() == entry.hash) publish_body(block);
-  }
-  ahead_.erase(ahead_.begin(), ahead_.upper_bound(entry.work));
+  publish_bodies_up_to(entry);
   tip_work_ = std::max(tip_work_, entry.work);
   if (!newest_whole_ || newest_whole_->work <= entry.work) newest_whole_ = entry;
   tip_ = entry;

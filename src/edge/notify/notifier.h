@@ -48,7 +48,7 @@ class Notifier : public client::Listener {
   void repeat_header_hook();
 
  private:
-  void publish_body(const ledger::BlockPtr& block);
+  void publish_bodies_up_to(const ledger::Entry& tip);
   void publish_hash(const ledger::Hash& block);
   Hook::Variables tip_variables() const;
 
@@ -67,7 +67,7 @@ class Notifier : public client::Listener {
   std::optional<ledger::Entry> newest_;  // that has been told of
   ledger::Work tip_work_;                // of earlier runs too
   std::optional<ledger::Entry> newest_whole_;
-  // Whole blocks that have come out of turn. Each is published if it becomes the tip.
+  // Whole blocks above the tip. Each is published once a stored tip is or builds on it.
   std::multimap<ledger::Work, ledger::BlockPtr> ahead_;
 };
 

@@ -61,6 +61,7 @@ class NotifierTest : public testing::Test {
 TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);
+  notifier.on_block(chain[0], add(chain[0]));  // What comes before the first tip is no news.
   notifier.on_tip(add(chain[count - 1]));
 
   const ledger::BlockPtr& block = chain[count];
@@ -72,8 +73,11 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
                           to_hex(bytes_of(count))));
   notifier.on_block(chain[0], add(chain[0]));  // An old one that comes first is no news.
   notifier.on_block(block, entry);
-  EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
+  notifier.repeat_hash({});
+  EXPECT_THAT(receive(), ElementsAre("hashblock", block->hash().hex(), testing::_))
+      << "The body waits for the tip's record.";
   notifier.on_tip(entry);
+  EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
   notifier.on_block(chain[0], add(chain[0]));
   notifier.on_block(chain[count + 1], add(chain[count + 1]));
   EXPECT_THAT(receive(), ElementsAre("hashblock", chain[count + 1]->hash().hex(), testing::_));
