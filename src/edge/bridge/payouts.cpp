@@ -5,33 +5,46 @@
 namespace tessera::bridge {
 namespace {
 
-std::set<Bytes> payees_of(const ledger::Block& block) {
+// A payee with less than this part of the largest one's share may be paid by other pools too, as
+// their software's author is.
+constexpr double kLeastOfMainPayee = 0.04;
+
+std::map<Bytes, double> shares_of(const ledger::Block& block) {
   const ledger::BlockTx& coinbase = block.transactions().front();
   const ledger::TxFields fields =
       ledger::fields_of(ByteView(block.bytes()).subspan(coinbase.offset, coinbase.size));
-  std::set<Bytes> payees;
+  std::map<Bytes, double> shares;
+  double reward = 0;
   for (const ledger::TxOutput& output : fields.outputs) {
-    if (output.value > 0) payees.emplace(output.script.begin(), output.script.end());
+    if (output.value <= 0) continue;
+    shares[Bytes(output.script.begin(), output.script.end())] += static_cast<double>(output.value);
+    reward += static_cast<double>(output.value);
   }
-  return payees;
+  for (auto& [payee, share] : shares) share /= reward;
+  return shares;
 }
 
 }  // namespace
 
 void Payouts::on_pools_block(const ledger::Block& block) {
-  const std::set<Bytes> payees = payees_of(block);
+  std::map<Bytes, double> shares = shares_of(block);
   if (!first_parent_) {
     first_parent_ = block.header().parent;
-    common_ = payees;
+    common_ = shares;
   }
   confirmed_ |= first_parent_ != block.header().parent;
-  std::erase_if(common_, [&](const Bytes& each) { return !payees.contains(each); });
+  std::erase_if(common_, [&](const auto& each) { return !shares.contains(each.first); });
+  for (auto& [payee, least] : common_) least = std::min(least, shares[payee]);
 }
 
 bool Payouts::is_anothers(const ledger::Block& block) const {
-  return confirmed_ && !common_.empty() &&
-         std::ranges::none_of(payees_of(block),
-                              [&](const Bytes& each) { return common_.contains(each); });
+  if (!confirmed_ || common_.empty()) return false;
+  std::map<Bytes, double> shares = shares_of(block);
+  double largest = 0;
+  for (const auto& [payee, least] : common_) largest = std::max(largest, least);
+  return std::ranges::none_of(common_, [&](const auto& each) {
+    return each.second >= kLeastOfMainPayee * largest && shares[each.first] >= each.second / 2;
+  });
 }
 
 }  // namespace tessera::bridge

@@ -2,10 +2,11 @@
 //
 // To take the pool's block for another's would strand it in a hijack. So none is another's until
 // the pool has submitted blocks on two parents, and all of them have had a payee in common.
+// A block is then the pool's if it gives a main one of those at least half of its usual share.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 
 #include "ledger/block.h"
 
@@ -19,7 +20,7 @@ class Payouts {
  private:
   std::optional<ledger::Hash> first_parent_;
   bool confirmed_ = false;
-  std::set<Bytes> common_;  // output scripts
+  std::map<Bytes, double> common_;  // by output script: its least share of a reward
 };
 
 }  // namespace tessera::bridge

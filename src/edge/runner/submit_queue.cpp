@@ -18,7 +18,10 @@ void SubmitQueue::push(uint64_t lane, Submission submission) {
 bool SubmitQueue::is_open(const Lane& lane) const {
   if (!lane.last_started) return true;
   const auto last = under_way_.find(*lane.last_started);
-  return last == under_way_.end() || last->second.delivered;
+  const auto is_foreign = [](const Submission& each) { return each.options.foreign; };
+  return last == under_way_.end() || last->second.delivered ||
+         (std::ranges::all_of(last->second.submitters, is_foreign, &Submitter::terms) &&
+          !std::ranges::all_of(lane.waiting, is_foreign));
 }
 
 std::optional<SubmitQueue::Submission> SubmitQueue::next(Instant now) {

@@ -1,6 +1,7 @@
 // Keeps submitted blocks in order. Within a lane, a block starts once the one before it has been
 // delivered, carried or has ended, so a relay meets rivals in the order given. A child starts right
-// behind its parent, since the client keeps those two in order.
+// behind its parent, since the client keeps those two in order. A pool's own block does not wait
+// for foreign ones, which in a hijack wait for it.
 //
 // A block is under way once at a time, on the terms of one of its submitters. If it is saved or
 // rejected, all are told. If it times out, it starts again for the newest whose own time is not up.

@@ -1,0 +1,46 @@
+#!/usr/bin/python3
+"""In a hijack, a block that pays the pool's usual payee must leave by the hidden address in
+seconds, also if only the node is given it.
+
+The node (bcoin) has had others' blocks since the hijack began, with one race among them. --long: no
+race; two such blocks came 30 s apart, and the pool's comes 38 s after the second. --rpc: the node
+is no peer of the bridge. --control: no race, and no long wait.
+"""
+# Variant: --long
+# Variant: --rpc
+import sys
+import time
+from unittest.mock import patch
+
+from kit import chain
+from kit.bridges import call, give, node, node_rpc, relay_height, start_bridge
+from kit.harness import CONTROL, DIR, output, until, verdict
+from kit.neighbours import RELAYS, cut, relays
+
+PUBLIC, HIDDEN, LONG = "127.9.0.2", "127.7.0.9", "--long" in sys.argv
+
+relays()
+flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
+start_bridge(*flags, "--rpc", 8404, *node_rpc(9000))
+node(9000, peer=0 if "--rpc" in sys.argv else 8403)
+for last in chain.empty_chain(2):
+    assert call(8404, "submitblock", last.raw.hex()) is None
+assert until(lambda: relay_height(0) == 2, 10)
+time.sleep(8)
+cut(PUBLIC, RELAYS)
+assert until(lambda: "route: hidden" in output("bridge"), 30)
+
+with patch.object(chain, "key", return_value=chain.key(1)):
+    first, second = chain.empty_chain(2, last)
+    rivals = chain.empty_chain(2, second if CONTROL else first, tag=1)
+steps = [([first], 30), ([second], 38)] if LONG else [([first, second], 4), (rivals, 4)]
+for others, pause in steps:
+    give(9000, others)
+    time.sleep(pause)
+assert "exposed" not in output("bridge")
+give(9000, [own := chain.mine(others[-1])])
+assert call(9000, "getbestblockhash") == own.hash
+began = time.monotonic()
+out = until(lambda: relay_height(0) == own.height, 130)
+took = time.monotonic() - began
+verdict(took < 15, f"the pool's block was {'out' if out else 'still not out'} after {took:.1f} s")
