@@ -58,8 +58,8 @@ constexpr size_t kBlocksAwaited = 32;
 constexpr size_t kMostNamedOverdue = 1024;
 
 bool awaits(const Client& client, const Block& block, Instant until) {
-  return client.uptime_ds != 0 && client.height < block.height && client.first <= block.given() &&
-         until - kClientDeadline > block.given();
+  return client.uptime_ds != 0 && client.height < block.height &&
+         client.known_since() <= block.given() && until - kClientDeadline > block.given();
 }
 
 uint64_t blocks_summed(const History& history) {
@@ -81,6 +81,11 @@ Block* BlockLog::find(uint32_t short_name) {
   // Nearly all that are asked for are among the newest.
   return &*std::ranges::find(history_.blocks.rbegin(), history_.blocks.rend(), number->second,
                              &Block::number);
+}
+
+bool BlockLog::came_since(const ledger::Hash& hash, Instant since) {
+  const Block* block = find(wire::short_name(hash));
+  return block != nullptr && block->hash == hash && block->given() >= since;
 }
 
 void BlockLog::add(Block block) {
@@ -137,7 +142,7 @@ void BlockLog::count_unlisted(Client& client, const wire::Report& report, Instan
   if (first == nullptr || !is_late(*first) || report.height <= client.height) return;
   for (Block& block : history_.blocks) {
     if (block.height <= client.height || block.height > report.height ||
-        block.given() < client.first || !is_late(block) || held <= block.counted_to)
+        block.given() < client.known_since() || !is_late(block) || held <= block.counted_to)
       continue;
     const uint32_t name = wire::short_name(block.hash);
     if (std::ranges::count(report.blocks, name, &wire::Report::Held::block) == 0 &&

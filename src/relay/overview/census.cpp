@@ -5,6 +5,7 @@ namespace {
 
 // A newcomer may turn out to be an heir for this long: until its forerunner counts as silent.
 constexpr Duration kNewcomer = 2 * kSilence;
+constexpr size_t kMostAbsent = Census::kMostClients / 8;
 
 }  // namespace
 
@@ -77,13 +78,23 @@ Client* Census::add(const Client& client, const Site* site) {
   Client& added = clients_.emplace(client.tag, client).first->second;
   added.is_pool = site != nullptr;
   added.last_block = added.blocks = 0;
+  for (auto& absent : absent_) {
+    const auto found = absent.find(client.tag);
+    if (found == absent.end()) continue;
+    added.local.known = found->second.known_since;
+    added.height = std::max(added.height, found->second.height);
+    absent.erase(found);
+  }
   if (site != nullptr) sites_.emplace(client.tag, *site);
   count(added, 1);
   return &added;
 }
 
 void Census::forget(uint64_t tag) {
-  count(clients_.at(tag), -1);
+  const Client& client = clients_.at(tag);
+  if (absent_[0].size() == kMostAbsent) absent_[1] = std::exchange(absent_[0], {});
+  if (!client.has_left) absent_[0][tag] = {client.known_since(), client.height};
+  count(client, -1);
   clients_.erase(tag);
   sites_.erase(tag);
 }

@@ -8,8 +8,9 @@
 //    too.
 // 3. A network counts for kMostPerNetwork nodes, and an AS for a quarter of the table. Nobody is
 //    pushed out to make room, so a crowd cannot make the relays forget others.
+// 4. A client that returns after it was forgotten is still known to have missed the blocks since.
 //
-// A full table takes 50 MB.
+// A full table takes 55 MB.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -81,6 +82,11 @@ class Census {
     void add(uint64_t key, int change);
   };
 
+  struct Absent {
+    Instant known_since;
+    uint32_t height = 0;
+  };
+
   bool has_room(const Client& client, const Site* site) const;
   Client* add(const Client& client, const Site* site);
   void count(const Client& client, int change);
@@ -90,6 +96,8 @@ class Census {
   std::shared_ptr<const directory::AsMap> map_;
   boost::unordered_flat_map<uint64_t, Client> clients_;
   std::map<uint64_t, Site> sites_;
+  // By tag. When the first is full, it replaces the second.
+  std::array<boost::unordered_flat_map<uint64_t, Absent>, 2> absent_;
   Counts by_network_;
   Counts by_prefix_;
   Counts by_owner_;

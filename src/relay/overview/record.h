@@ -61,8 +61,10 @@ struct Client {
     Instant vouched = kLongAgo;   // It was watched until then, here or by a peer.
     Instant started = kNever;     // by its first report
     Instant released = kLongAgo;  // from an incident, while it was silent
+    Instant known = kNever;       // `first`, before a silence in which it was forgotten
   } local;
 
+  Instant known_since() const { return std::min(first, local.known); }
   bool is_released() const { return local.released > heard; }
 
   TESSERA_FIELDS(tag, network, prefix, first, direct, heard, uptime_ds, height, incident, route,

@@ -475,8 +475,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   Instant next = body_votes_.advance(now);
   next = std::min(next, fetcher_.advance(now));
   next = std::min(next, quarantine_.advance(now));
+  if (!resync_.done() || context_.fronts.relay_drains()) pools_.on_silent(now);
   if (!resync_.done()) {
-    pools_.on_silent(now);
     if (std::exchange(headers_came_, false) || quarantine_.validating()) resync_.on_progress(now);
     for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
       if (!job.offerer && job.download->bytes_received() > 0)

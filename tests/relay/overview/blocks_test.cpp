@@ -86,6 +86,25 @@ TEST_F(Blocks, AfterALongCutEachMissedBlockIsLateOnce) {
     EXPECT_EQ(block.late_clients, 2) << "at height " << block.height;
 }
 
+TEST_F(Blocks, ALoneClientThatWasForgottenIsLateForEachBlockOnceItReturns) {
+  set_route(0, 1, std::nullopt);
+  std::vector<ledger::Hash> missed;
+  for (uint32_t height = 1; height <= 40; ++height) {
+    missed.push_back(ledger::sha256(bytes_of(height)));
+    relays[0]->on_passage(
+        {.hash = missed.back(), .height = height, .passages = {{0, now, now, now, now}}});
+  }
+  for (Member& each : members) each.height = 40;
+  run(5min);
+  ASSERT_EQ(relays[0]->census().size(), members.size() - 1);
+  for (const ledger::Hash& hash : missed | std::views::drop(8))
+    members[0].blocks.emplace_back(hash, now);
+  members[0].route = Said::relay;
+  run(20s);
+  for (const Block& block : record(2).history.blocks)
+    EXPECT_EQ(block.late_clients, 1) << "at height " << block.height;
+}
+
 TEST_F(Blocks, CutOffClientsAreLateDuringTheCutAndAfterARestart) {
   set_route(0, 150, std::nullopt);
   for (uint32_t height = 1; height <= 40; ++height) {

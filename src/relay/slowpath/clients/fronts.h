@@ -81,6 +81,7 @@ class Fronts final : public wire::Outbox {
   // Of those that have a lease: the sum of each count, and whether any has each flag. But of
   // followers the most that one has, and whether all are drained.
   feed::Vitals total(Instant now) const;
+  bool relay_drains() const { return fast_.drains; }
   // The subscribers of the one that has most.
   size_t most_nodes(Instant now) const;
   // When the last front came that had not been there before.

@@ -14,7 +14,7 @@ class PoolWatch {
   // Keeps what it knows of the pools that stay.
   void reload(Instant now);
 
-  // The relay does not advertise, so no pool subscribes, and their silence says nothing.
+  // The relay does not advertise, or drains, so the pools' silence says nothing.
   void on_silent(Instant now) { silent_until_ = now; }
   // `pool` is an index into the roster's pools.
   void on_heard(size_t pool, bool carried, Instant now);

@@ -133,8 +133,18 @@ void Lookout::on_download_ended(const transfer::Download& download) {
       {download.hash(), {context_.identity.id, download.started(), download.last_progress()}});
 }
 
+// A new or emptied relay fetches such blocks. They would push the news out of every relay's log.
+bool Lookout::is_of_the_past(const ledger::Entry& entry) {
+  const size_t far_ahead = std::ranges::count_if(mesh_.peers(), [&](const auto& each) {
+    return each.second.heard() && each.second.holdings.height > entry.height + wire::kForkWindow;
+  });
+  return far_ahead > 0 && 2 * far_ahead >= mesh_.peers_heard() &&
+         !overview_.came_since(entry.hash, started_);
+}
+
 void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, std::string_view pool,
                           Instant now) {
+  if (is_of_the_past(entry)) return;
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};

@@ -48,6 +48,7 @@ class Lookout {
 
   bool renews_without_reports(uint64_t socket, bool carried, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
+  bool is_of_the_past(const ledger::Entry& entry);
   void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
   void keep(Instant now);
