@@ -8,7 +8,7 @@ it. The relay kept no client `fresh`, however far its own chain grew.
 **Cause.** A tip that no headers link used up credit only if one peer alone showed it.
 
 **Fix.** Such a tip counts for six new blocks at most, however many show it. Liars must so go on mining. A relay cannot
-tell them from honest peers whose headers do not get through.
+tell them from honest peers whose headers do not get through, so they then count as silent (relay-324).
 
 **Test.** `Lagging.ByOneUnlinkedTipOnlyForSixBlocks*`.
 

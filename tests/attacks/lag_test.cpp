@@ -187,13 +187,39 @@ TEST_F(Lagging, ByOneUnlinkedTipOnlyForSixBlocksThoughEveryPeerShowsIt) {
   const Block* tip = &publish(mine());
   const Block& unlinked =
       mine({.parent = mine_on(*tip).hash, .bytes = 1000, .time = block_time(world.now() + 1000h)});
-  const Interference claim = peers_claim(relays(), unlinked.header);
+  Interference claim = peers_claim(relays(), unlinked.header);
   for (int made = 0; made < 6; ++made) {
     EXPECT_TRUE(becomes(node, Status::stale, 7s));
     tip = &publish(mine_on(*tip));
   }
+  EXPECT_TRUE(arrives(*tip, 1s));
+  EXPECT_TRUE(becomes(node, Status::isolated, 3s));  // As if they had fallen silent.
+  EXPECT_FALSE(world.run_until([&] { return !relay.report().behind_because.empty(); }, 8s));
+  claim.lift();
   expect_recovery(*tip, 1s);
-  expect_never_behind();
+}
+
+// Honest peers whose headers do not get through, while a branch with less work grows here.
+TEST_F(Lagging, NoRunOfOwnBlocksMakesAClientFreshWhileAllPeersAreAhead) {
+  const Block* tip = &publish(mine());
+  const Hosts here = only(relay.host());
+  const Interference pool_is_away = separate(only(pool.host()), here);
+  const auto only_heartbeats = [](Packet& packet) {
+    return wire::type_of(packet.bytes) == wire::Type::heartbeat;
+  };
+  const Interference narrow =
+      apply(both_ways({relays() & ~here, here, Harm::severs, only_heartbeats}));
+  for (const Block* block : world.blocks.mine_branch(*tip, 20)) {
+    pool.submit(*block);
+    ASSERT_TRUE(world.run_until([&] { return saved(*block); }, 5s));
+  }
+  ASSERT_TRUE(becomes(node, Status::stale, 7s));
+  for (int made = 0; made < 15; ++made) {
+    tip = &mine_on(*tip);
+    node.submit(*tip);
+    EXPECT_FALSE(becomes(node, Status::fresh, 3s)) << made;
+    EXPECT_TRUE(relay.holds(*tip));
+  }
 }
 
 TEST_F(Lagging, NotByOnePeerWithABlockFromTheFuture) {

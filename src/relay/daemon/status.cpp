@@ -36,8 +36,10 @@ Status store_status(const store::Chain* chain) {
 }
 
 Status peer_of(const slowpath::Report::Peer& peer) {
-  Status shown{{"relay", peer.id},      {"heard", peer.heard}, {"rtt_s", to_seconds(peer.rtt)},
-               {"height", peer.height}, {"version", nullptr},  {"roster", nullptr}};
+  Status shown{{"relay", peer.id},      {"heard", peer.heard && !peer.lapsed},
+               {"lapsed", peer.lapsed}, {"rtt_s", to_seconds(peer.rtt)},
+               {"height", peer.height}, {"version", nullptr},
+               {"roster", nullptr}};
   if (!peer.about) return shown;
   std::string version(peer.about->version.begin(), peer.about->version.end());
   std::ranges::replace_if(version, [](uint8_t c) { return std::isgraph(c) == 0; }, '?');
@@ -135,6 +137,8 @@ std::string describe_roster(const Status& roster) {
 }
 
 std::string describe_peer(const Status& peer, const Status& own_roster) {
+  if (peer.value("lapsed", false))
+    return "counts as not heard: no headers link the tip that it claims";
   if (!peer["heard"]) return "not heard";
   std::string text = fmt::format("height {}, {:.1f} ms away", peer["height"].dump(),
                                  1e3 * peer["rtt_s"].get<double>());

@@ -569,7 +569,7 @@ Report SlowPath::Impl::report(Instant now) const {
   }
   for (const auto& [id, peer] : mesh_.peers()) {
     report.peers.push_back({id, peer.heard(), peer.source->path.rtt(), peer.holdings.height,
-                            peer.holdings.work, peer.about});
+                            peer.holdings.work, peer.about, (lag_.lapsed_mask() >> id & 1) != 0});
   }
   report.pools = pools_.report(now);
   report.fronts = context_.fronts.report(now);

@@ -146,6 +146,7 @@ struct Report {
     uint32_t height = 0;
     ledger::Work work;
     std::optional<wire::About> about;  // Release 0.1.0 sends none.
+    bool lapsed = false;               // See mesh/lag.h.
   };
   struct Pool {
     std::string name;

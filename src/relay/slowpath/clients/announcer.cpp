@@ -57,7 +57,7 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   wire::Announcement next{.relay = context_.identity.id,
                           .seq = floor_.next_seq(),
                           .time_ms = context_.wall.time_since_epoch().count(),
-                          .heard = mesh_.announced_mask(),
+                          .heard = heard_mask(),
                           .roster_size = static_cast<uint8_t>(context_.roster().relays.size()),
                           .port_mbit = std::max(fronts.port_mbit, own_mbit),
                           .crowded = fronts.crowded,
@@ -116,7 +116,7 @@ Instant Announcer::advance(Instant now) {
   // While the floor is being written, the last announcement stands.
   const wire::Holdings announced = covered ? holdings : current_->holdings;
   if (!current_ || now >= refresh_at_ || current_->holdings.inventory != announced.inventory ||
-      current_->heard != mesh_.announced_mask() || was_behind != lag_.behind()) {
+      current_->heard != heard_mask() || was_behind != lag_.behind()) {
     sign(announced, now);
   }
   return refresh_at_;

@@ -40,6 +40,7 @@ class Announcer {
  private:
   void fall_silent();
   void tell(ByteView announcement, const ledger::Work& work, std::optional<Arrival> tip);
+  uint64_t heard_mask() const { return mesh_.announced_mask() & ~lag_.lapsed_mask(); }
   void sign(const wire::Holdings& holdings, Instant now);
 
   Context& context_;

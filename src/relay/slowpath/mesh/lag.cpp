@@ -40,8 +40,7 @@ std::optional<Lag::Tip> Lag::proven_tip(wire::RelayId peer, const wire::Holdings
   if (parent != nullptr) {
     return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer};
   }
-  // The headers between may be just what does not get through. An old header proves nothing new.
-  if (header.time <= inventory_.tree().median_time(&inventory_.tip())) return std::nullopt;
+  // The headers between may be just what does not get through.
   return Tip{holdings.work, holdings.height, header, peer};
 }
 
@@ -101,6 +100,11 @@ const Lag::Credit& Lag::credit_for(const Tip& tip, const ledger::Work& own) {
   return credit;
 }
 
+bool Lag::has_lapsed(const Tip& tip, const ledger::Work& own) {
+  return tip.header.time <= inventory_.tree().median_time(&inventory_.tip()) ||
+         credit_for(tip, own).shared_work <= own;
+}
+
 // A relay that catches up, or whose slow clock lets blocks in late, gains work although the peer is
 // right. Only a block that was made since the peer showed its tip speaks against the peer.
 void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own) {
@@ -116,15 +120,18 @@ void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own
 std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   wire::List<Tip, wire::kMaxRelays> ahead;
   size_t heard = 0;
+  lapsed_mask_ = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
     const bool faint = peer.trickle.is_faint(now);
     if (!peer.heard() && !faint) continue;
     const wire::Holdings& holdings = faint ? peer.trickle.holdings() : peer.holdings;
+    const auto tip = holdings.work > own ? proven_tip(id, holdings) : std::nullopt;
+    if (tip && tip->work > own && !is_linked(*tip) && has_lapsed(*tip, own)) {
+      lapsed_mask_ |= uint64_t{1} << id;
+      continue;
+    }
     heard += peer.heard() || holdings.work > own;
-    if (holdings.work <= own) continue;
-    const std::optional<Tip> tip = proven_tip(id, holdings);
-    if (tip && tip->work > own && (is_linked(*tip) || credit_for(*tip, own).shared_work > own))
-      ahead.push_back(*tip);
+    if (tip && tip->work > own) ahead.push_back(*tip);
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);

@@ -13,7 +13,8 @@
 //     link it. The relay cannot tell who is wrong, so that peer is believed for as much work as
 //     the tips that it has shown have themselves. A liar so pays a block's work for each block.
 //     Only new blocks use that up, and not those with which the relay catches up.
-// However many show tips that no headers link, they are believed only a few blocks longer.
+// However many show tips that no headers link, they are believed only a few blocks longer. They
+// then count as silent, since they may still be right. Liars could as well be silent.
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
 // peer that is heard well and withholds a block, or a minority with one that is early by their own
 // clocks.
@@ -51,6 +52,8 @@ class Lag {
   ledger::Work awaited() const { return debts_.empty() ? ledger::Work{} : debts_.back().work; }
   // When it first saw a peer with so much work, if that was more than its own. Else kNever.
   Instant first_seen(const ledger::Work& work) const;
+  // The peers that count as silent, a bit for each.
+  uint64_t lapsed_mask() const { return lapsed_mask_; }
   // These two are for a relay that is behind.
   ledger::Height peers_height() const { return target_.height; }
   std::string reason() const;
@@ -83,6 +86,7 @@ class Lag {
   bool is_timely_for(const Peer& peer, const Tip& tip, Instant now) const;
   bool is_linked(const Tip& tip) const;
   const Credit& credit_for(const Tip& tip, const ledger::Work& own);
+  bool has_lapsed(const Tip& tip, const ledger::Work& own);
   void carry_credits_over(const ledger::Work& before, const ledger::Work& own);
   std::optional<Tip> find_target(const ledger::Work& own, Instant now);
   std::string cause() const;
@@ -98,6 +102,7 @@ class Lag {
   std::map<wire::RelayId, Credit> credits_;
   std::deque<Debt> debts_;  // rising in work and in time
   std::map<ledger::Work, Instant> sightings_;
+  uint64_t lapsed_mask_ = 0;
   bool behind_ = false;
 };
 
