@@ -94,6 +94,12 @@ void Host::write_on(daemon::Worker& worker, const std::function<Written()>& writ
   worker.run([job] { job->written = job->write(); }, [job](Instant) { job->done(job->written); });
 }
 
+void Host::watch_floor_dir() {
+  if (std::exchange(watching_floor_dir_, true)) return;
+  floor_writer_.run([this] { floor_.check_folder(); },
+                    [this](Instant) { watching_floor_dir_ = false; });
+}
+
 void Host::copy_floor(const Bytes& record, const OnWritten& done) {
   const auto copy = [this, record, folder = config_.floor_dir] {
     return floor_.write(folder, record);

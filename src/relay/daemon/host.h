@@ -28,6 +28,9 @@ class Host final : public slowpath::Host {
   // Of the calling thread, and of the workers on a block's way: see base/warm_heap.h.
   void keep_heaps_warm();
 
+  // A few times a second. It ends the process as KeptRecord::check_folder() says.
+  void watch_floor_dir();
+
   void on_given(const ledger::Hash& block, Instant last_byte) override;
   void on_held(const ledger::Entry& entry) override;
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
@@ -68,6 +71,7 @@ class Host final : public slowpath::Host {
   BlockLines block_lines_;
   StageTimes stage_times_;
   KeptRecord floor_;
+  bool watching_floor_dir_ = false;
   KeptRecord candidate_;
   std::array<KeptRecord, 4> memos_;
   Bytes overview_;  // as it was at the start

@@ -48,25 +48,28 @@ void KeptRecord::read_all(std::initializer_list<KeptRecord*> records, Opening& o
   });
 }
 
+void KeptRecord::check_folder() const {
+  const std::filesystem::path folder = path_.parent_path();
+  if (const auto id = id_of(folder); id && folder_id_ && id != folder_id_)
+    throw std::runtime_error(folder.string() +
+                             " is another folder now, which the next start reads");
+}
+
 slowpath::Written KeptRecord::write(const std::filesystem::path& folder, ByteView record) {
   const std::filesystem::path path = folder / path_.filename();
   const bool moved = std::exchange(path_, path) != path;
   if (moved) folder_id_.reset();
   // After a failure the same folder may have been mounted anew.
   const bool anew = moved || log_.failing;
-  bool displaced = false;
   slowpath::Written written = log_.attempt([&] {
     if (anew) {
       disk_.reset();
       open();
     }
-    const auto id = id_of(folder);
-    displaced = id && id != folder_id_;
-    if (!displaced) anew ? file_->replace(record) : file_->write(record);
+    check_folder();
+    anew ? file_->replace(record) : file_->write(record);
   });
-  if (displaced)
-    throw std::runtime_error(folder.string() +
-                             " is another folder now, which the next start reads");
+  if (!written.durable()) check_folder();
   return written;
 }
 

@@ -31,9 +31,11 @@ class KeptRecord {
 
   // As it was at the start.
   const Bytes& found() const { return found_; }
-  // One thread at a time. The file keeps its name if `folder` is a new one. It throws if another
-  // folder has taken the old one's path, as when a disk is mounted late: nothing there is replaced
-  // before the next start has read it.
+  // One thread at a time may call these two. They throw if another folder has taken the old one's
+  // path, as when a disk is mounted late: nothing there is replaced before the next start has read
+  // it.
+  void check_folder() const;
+  // The file keeps its name if `folder` is a new one.
   slowpath::Written write(const std::filesystem::path& folder, ByteView record);
 
  private:

@@ -77,7 +77,7 @@ class SlowDaemon {
                    config_.data_dir.string());
     }
     // A plain restart does not wait for these syncs.
-    if (shows_roster(config_) || !keep_roster(config_)) keep_roster_again();
+    if (config_.awaits_key() || shows_roster(config_) || !keep_roster(config_)) keep_roster_again();
     pages_.answer_with(on_loop(&SlowDaemon::control), on_loop(&SlowDaemon::show));
   }
   ~SlowDaemon() {
@@ -246,6 +246,7 @@ class SlowDaemon {
     const slowpath::Report now = report();
     changes_.log(now, monotonic_now());
     twins_.advance(monotonic_now());
+    host_.watch_floor_dir();
     snapshots_.observe(now, monotonic_now());
     host_.block_lines().advance(monotonic_now());
     if (logic_) desk_.watch(logic_->overview());
@@ -275,7 +276,7 @@ class SlowDaemon {
     const auto keep = [this, kept, newer] {
       const settings::RelayConfig config = read_config();
       *kept = keep_roster(config);
-      if (!*kept) *newer = newer_copy(config, *config.roster);
+      if (!*kept || config.awaits_key()) *newer = newer_copy(config, *config.roster);
     };
     host_.run(Host::Worker::archive, keep, [this, kept, newer](Instant now) {
       *newer ? host_.propose(*newer) : on_roster_kept(*kept, now);

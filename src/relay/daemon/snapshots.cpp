@@ -205,7 +205,8 @@ void Snapshots::on_fetch_ended(Instant now) {
     fetch_at_ = now + kLeastRest + 4 * (now - fetch_began_);
     return;
   }
-  starting_ = state == State::unanswered && !sources().empty();
+  const bool may_come = state == State::unanswered || (state == State::refused && fetch_was_early_);
+  starting_ = may_come && !refilling_ && !sources().empty();
   if (!starting_ && !refilling_ && state != State::installed) {
     spdlog::warn("no peer gave the roster's snapshot, so the whole chain will be replayed");
   }
@@ -235,12 +236,13 @@ Instant Snapshots::advance(Instant now) {
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
     if (wanted == nullptr) return kNever;
-    if (starting_ && !past_.has_ended(setup_.config.roster->relays.size() - 1, now))
-      return now + kAnswerTurn;
+    const size_t peers = setup_.config.roster->relays.size() - 1;
+    if (starting_ && !past_.has_ended(peers, now)) return now + kAnswerTurn;
     std::error_code error;
     const uint64_t room = std::filesystem::space(setup_.config.data_dir, error).available;
     if (error) return now + kLeastRest;
     fetch_began_ = now;
+    fetch_was_early_ = past_.awaits_a_holder(peers);
     fetch_.emplace(SnapshotFetch::Setup{setup_.chain, setup_.host, worker_, wanted->digest,
                                         wanted->anchor.work, room / kCopiesOfCoins, sources()});
   }

@@ -7,10 +7,10 @@
 // A relay that prunes does the same, but waits for peers that it does not hear only while it
 // refills an empty disk, or if it would give up blocks that it is to retain. If it is new, by its
 // own disks and by its peers' word, it asks for the snapshot before its slow path starts. If some
-// answer and none has the right bytes, it replays the chain instead. While none answers it keeps
-// asking. One that has lost its blocks is owed them back, so it cuts its replay short only by a
-// snapshot below all that it is to retain. Stranded, it takes no higher one either while just one
-// peer holds all that, or emptying the relays in turn would leave no copy.
+// answer and none has the right bytes, it replays the chain instead. While none that runs answers
+// it keeps asking. One that has lost its blocks is owed them back, so it cuts its replay short only
+// by a snapshot below all that it is to retain. Stranded, it takes no higher one either while just
+// one peer holds all that, or emptying the relays in turn would leave no copy.
 #pragma once
 
 #include <set>
@@ -91,6 +91,7 @@ class Snapshots {
   std::optional<SnapshotFetch> fetch_;
   std::string fetch_fault_;
   Instant fetch_began_;
+  bool fetch_was_early_ = false;  // No peer that could have the snapshot had answered.
   Instant fetch_at_ = kLongAgo;
   Worker worker_;
 };

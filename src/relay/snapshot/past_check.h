@@ -38,6 +38,10 @@ class PastCheck {
     return announcement && announcement->holdings.height > 0;
   }
   bool has_testified(wire::RelayId peer) const { return testified_.contains(peer); }
+  // Whether only relays that are starting too have answered, and others are still to.
+  bool awaits_a_holder(size_t peers) const {
+    return testified_.empty() && answered_.size() < peers;
+  }
   bool has_ended(size_t peers, Instant now) const {
     return answered_.size() >= peers || now >= gives_up_at_;
   }
