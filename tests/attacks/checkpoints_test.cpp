@@ -1,7 +1,6 @@
 // New clients on a chain that they do not read, and relays that make up headers.
 #include "attacks/chain_story.h"
 #include "sim/impostor.h"
-#include "support/known_bug.h"
 #include "wire/checkpoint.h"
 
 namespace tessera::sim {
@@ -124,9 +123,8 @@ TEST(NoCheckpoint, RepliesThatLoseTheirEndsBringTheTipInTime) {
 }
 
 TEST(NoCheckpoint, SoDoRepliesThatLosePagesAtRandom) {
-  const bool in_time = has_the_tip_in_time_on_a_thin_far_line(1, 2ms) &&
-                       has_the_tip_in_time_on_a_thin_far_line(3, 2ms);
-  known_bug("deadline-9", [&] { EXPECT_TRUE(in_time); });
+  for (uint64_t seed = 0; seed < 16; ++seed)
+    EXPECT_TRUE(has_the_tip_in_time_on_a_thin_far_line(seed, 2ms)) << seed;
 }
 
 using Siblings = Story;

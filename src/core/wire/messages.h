@@ -130,8 +130,15 @@ struct Cursor {
 // Answered by a train of Headers.
 struct GetHeaders {
   static constexpr Type kType = Type::get_headers;
+  // A skip above this passes over all of its height. The excess is the most pages that are wanted.
+  static constexpr uint32_t kSkipAll = 1U << 31;
   Cursor from;
   TESSERA_FIELDS(from)
+
+  static GetHeaders of_pages(uint32_t pages, uint32_t height) {
+    return {{height - 1, kSkipAll + pages}};
+  }
+  uint32_t most_pages() const { return from.skip > kSkipAll ? from.skip - kSkipAll : UINT32_MAX; }
 };
 
 struct Headers {

@@ -26,11 +26,11 @@ void fill(wire::Headers& page, const ledger::HeaderTree& tree,
 }
 
 // `fill_page` adds the headers from a page's `next`, and moves that on.
-uint32_t send_pages(wire::Channel& channel, wire::Cursor from, wire::Cursor next,
+uint32_t send_pages(wire::Channel& channel, wire::Cursor from, wire::Cursor next, uint32_t most,
                     const std::function<void(wire::Headers&)>& fill_page) {
   // Full pages are of one size, so they leave as one train.
   wire::List<wire::Headers, kPagesPerReply> full;
-  for (; full.size() < full.capacity(); from = next) {
+  for (; full.size() < std::min(most, kPagesPerReply); from = next) {
     wire::Headers page{.from = from, .next = next, .then = Then::more_follow};
     fill_page(page);
     next = page.next;
@@ -43,7 +43,7 @@ uint32_t send_pages(wire::Channel& channel, wire::Cursor from, wire::Cursor next
   }
   full.back().then = Then::ask_again;
   channel.send_all(full);
-  return kPagesPerReply;
+  return static_cast<uint32_t>(full.size());
 }
 
 }  // namespace
@@ -52,6 +52,7 @@ uint32_t send_headers(wire::Channel& channel, const ledger::HeaderTree& tree,
                       const wire::GetHeaders& request,
                       const std::function<bool(const ledger::Entry&)>& is_listed) {
   return send_pages(channel, request.from, std::max(request.from, {tree.root()->height + 1, 0}),
+                    request.most_pages(),
                     [&](wire::Headers& page) { fill(page, tree, is_listed); });
 }
 
@@ -78,7 +79,7 @@ uint32_t send_chain(wire::Channel& channel, const ledger::HeaderTree& tree,
     if (page.next.height > tip.height) page.then = Then::done;
   };
   return datagrams + send_pages(channel, {request.from, wire::kBestChain},
-                                {below + 1, wire::kBestChain}, fill_page);
+                                {below + 1, wire::kBestChain}, kPagesPerReply, fill_page);
 }
 
 uint32_t send_checkpoint(wire::Channel& channel, const wire::Certificate& certificate,

@@ -1,5 +1,7 @@
 #include "transfer/tracking/header_reader.h"
 
+#include <ranges>
+
 #include "transfer/tracking/header_pages.h"
 
 namespace tessera::transfer {
@@ -9,29 +11,41 @@ using Then = wire::Headers::Then;
 
 // Heights between requests. Replies overlap, unless over a twentieth of all blocks are side blocks.
 constexpr uint32_t kStride = kHeadersPerReply - kHeadersPerReply / 20;
+constexpr uint32_t kHeadersPerPage = kHeadersPerReply / kPagesPerReply;
 constexpr uint32_t kHeaderBytes = kPagesPerReply * wire::kPieceBytes / kHeadersPerReply;
 // 1.9 MB: 75 Mbit/s at a round trip of 200 ms.
 constexpr uint32_t kMostAhead = 64;
 // The page before a gap may only have been overtaken, by its own reply or by an earlier read's.
-// To ask for it brings all that follow it again.
 constexpr Duration kOvertaking = 15ms;
+// In half of a reply. Loss by chance seldom makes so many.
+constexpr uint32_t kGapsOfAThinLine = 4;
 // Between the pages of a reply. One takes so long at 200 kbit/s.
 constexpr Duration kLongestPause = 50ms;
+
+uint32_t count_gaps(wire::Cursor reached, const std::map<wire::Cursor, wire::Headers>& pages) {
+  uint32_t gaps = 0;
+  for (const auto& [from, page] : pages | std::views::take(kPagesPerReply / 2))
+    gaps += std::exchange(reached, page.next) < from ? 1 : 0;
+  return gaps;
+}
 
 }  // namespace
 
 void HeaderReader::expect_reply(Instant now) {
   under_way_ = 1;
   asked_to_ = cursor_.height + kStride;
-  asked_ = now;
+  asked_ = asked_in_full_ = now;
   retry_.on_asked(now);
 }
 
-void HeaderReader::on_page(const wire::Headers& page) {
-  if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
+void HeaderReader::on_page(wire::Headers page) {
+  if (page.from.skip > wire::GetHeaders::kSkipAll && page.from.skip != wire::kBestChain)
+    page.from = {page.from.height + 1, 0};
+  if (page.then != Then::more_follow && under_way_ > 0 && --under_way_ == 0 && thin_)
+    mends_.clear();
   if (page.from < cursor_ && page.next <= cursor_) return;
   page_came_ = true;
-  pages_.try_emplace(page.from, page);
+  if (pages_.try_emplace(page.from, page).second && thin_) gap_seen_ = kNever;
   if (pages_.size() > size_t{window_ + 2} * kPagesPerReply) pages_.erase(std::prev(pages_.end()));
 }
 
@@ -52,15 +66,40 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
   return std::nullopt;
 }
 
-std::optional<wire::Cursor> HeaderReader::next_request() const {
+HeaderReader::Request HeaderReader::request_from(wire::Cursor from) const {
+  return {from, from.height, from.height + std::min(kStride, UINT32_MAX - from.height),
+          std::min(expected_end_ - std::min(expected_end_, from.height), kHeadersPerReply)};
+}
+
+// A request for some pages begins with a height's first header, and cannot be of the best chain.
+// On a line that is not thin, a whole reply also reads on.
+HeaderReader::Request HeaderReader::request_for_gap(wire::Cursor from, wire::Cursor to) const {
+  Request request = request_from(from);
+  if (!thin_ || from.height == 0 || from.skip >= kHeadersPerPage || to.height >= request.end)
+    return request;
+  const uint32_t headers = to.height - from.height + std::min(to.skip, kHeadersPerPage);
+  const uint32_t pages = (headers + kHeadersPerPage - 1) / kHeadersPerPage;
+  request.from = wire::GetHeaders::of_pages(pages, from.height).from;
+  request.end = std::max(to.height, from.height + 1);
+  request.headers = pages * kHeadersPerPage;
+  return request;
+}
+
+std::optional<HeaderReader::Request> HeaderReader::next_request() const {
   wire::Cursor reached = cursor_;
+  const auto covers = [&](const auto& mend) {
+    if (!thin_) return reached.height < mend.first.end || mend.first.end == UINT32_MAX;
+    return mend.first.begin == reached.height ||
+           (mend.first.begin < reached.height && reached.height < mend.first.end);
+  };
   for (const auto& [from, page] : pages_) {
-    if (from > reached && reached.height >= mended_to_ && mended_to_ < UINT32_MAX) return reached;
+    if (from > reached && std::ranges::none_of(mends_, covers))
+      return request_for_gap(reached, from);
     reached = std::max(reached, page.next);
   }
-  if (under_way_ == 0) return cursor_;
+  if (under_way_ == 0) return request_from(cursor_);
   const bool room = asked_to_ < std::min(expected_end_, cursor_.height + window_ * kStride);
-  return room ? std::optional(std::max(reached, {asked_to_, 0})) : std::nullopt;
+  return room ? std::optional(request_from(std::max(reached, {asked_to_, 0}))) : std::nullopt;
 }
 
 Instant HeaderReader::overdue_at(const Holder& holder, Instant now) const {
@@ -73,31 +112,39 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
     if (std::exchange(page_came_, false)) retry_ = {};
     ++timeouts_;
     window_ = std::max(window_ / 2, 1U);
-    under_way_ = asked_to_ = mended_to_ = 0;
+    under_way_ = asked_to_ = 0;
+    if (!thin_) mends_.clear();
     retry_.on_asked(now);
   }
+  const auto mend_lost_at = [&] {
+    return mends_.empty() || !thin_ ? kNever : mends_.front().second + holder.timeout(now);
+  };
+  std::erase_if(mends_, [&](const auto& mend) {
+    return mend.first.begin < cursor_.height && mend.first.end <= cursor_.height;
+  });
+  while (now >= mend_lost_at()) mends_.pop_front();
   Source* path = holder.path(now);
   gap_seen_ = pages_.empty() ? kNever : std::min(gap_seen_, now);
-  while (const auto from = path != nullptr ? next_request() : std::nullopt) {
+  while (path != nullptr && next_request()) {
     // A short read waits for nothing, since a new tip may depend on it.
     if (window_ > 1 && now < path->link->free_at()) return path->link->free_at();
     if (window_ == 1 && gap_seen_ != kNever) {
-      const Instant lost = std::max(gap_seen_, asked_ + path->path.rtt()) + kOvertaking;
+      const Instant lost = std::max(gap_seen_, asked_in_full_ + path->path.rtt()) + kOvertaking;
       if (now < lost) return lost;
     }
-    ask(*from);
+    thin_ |= window_ == 1 && count_gaps(cursor_, pages_) >= kGapsOfAThinLine;
+    const Request request = next_request().value();
+    ask(request.from);
     asked_ = now;
+    if (request.from.height == request.begin) asked_in_full_ = now;
     ++under_way_;
-    const uint32_t headers = expected_end_ - std::min(expected_end_, from->height);
-    path->link->on_overhead(std::min(headers, kHeadersPerReply) * kHeaderBytes, now);
-    if (*from == cursor_) retry_.on_asked(now);
+    path->link->on_overhead(request.headers * kHeaderBytes, now);
+    if (request.begin == cursor_.height) retry_.on_asked(now);
     // Both only grow, so the loop ends whatever heights the holder has put on its pages.
-    const ledger::Height covered = from->height + std::min(kStride, UINT32_MAX - from->height);
-    asked_to_ = std::max(asked_to_, covered);
-    if (!pages_.empty() && *from < pages_.rbegin()->first)
-      mended_to_ = std::max(mended_to_, covered);
+    asked_to_ = std::max(asked_to_, request.end);
+    if (!pages_.empty() && request.from < pages_.rbegin()->first) mends_.emplace_back(request, now);
   }
-  return overdue_at(holder, now);
+  return std::min(overdue_at(holder, now), mend_lost_at());
 }
 
 }  // namespace tessera::transfer

@@ -4,10 +4,12 @@
 // below a page that has come is asked for at once, or in a short read after a moment. The number
 // under way grows by one with each reply, and halves when nothing comes in time.
 //
-// A thin line drops part of every reply. So a timeout counts from the request, if no more pages
-// are coming, and only a holder that sends none is asked ever more rarely.
+// A thin line drops part of every reply. So each gap is asked for by itself, all side by side. A
+// timeout counts from the request, if no more pages are coming, and only a holder that sends none
+// is asked ever more rarely.
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "transfer/tracking/holder.h"
@@ -24,7 +26,7 @@ class HeaderReader {
 
   // The first reply is on its way unasked.
   void expect_reply(Instant now);
-  void on_page(const wire::Headers& page);
+  void on_page(wire::Headers page);
   // The next page in order, if it has come. It may repeat some headers.
   std::optional<wire::Headers> take(Instant now);
   bool ended() const { return ended_; }
@@ -33,22 +35,33 @@ class HeaderReader {
   Instant advance(const Holder& holder, Instant now, const Ask& ask);
 
  private:
-  std::optional<wire::Cursor> next_request() const;
+  struct Request {
+    wire::Cursor from;     // as it is sent
+    ledger::Height begin;  // The reply should cover the heights from this
+    ledger::Height end;    // to below this.
+    uint32_t headers;      // at most
+  };
+
+  Request request_from(wire::Cursor from) const;
+  Request request_for_gap(wire::Cursor from, wire::Cursor to) const;
+  std::optional<Request> next_request() const;
   Instant overdue_at(const Holder& holder, Instant now) const;
 
   wire::Cursor cursor_;
   ledger::Height expected_end_;
-  std::map<wire::Cursor, wire::Headers> pages_;  // beyond the cursor
-  ledger::Height asked_to_ = 0;                  // Replies should cover the heights below this,
-  ledger::Height mended_to_ = 0;                 // and gaps below this have been asked for again.
+  std::map<wire::Cursor, wire::Headers> pages_;    // beyond the cursor
+  ledger::Height asked_to_ = 0;                    // Replies should cover the heights below this.
+  std::deque<std::pair<Request, Instant>> mends_;  // with when they were sent
   uint32_t under_way_ = 0;
   uint32_t window_ = 1;
   uint32_t timeouts_ = 0;
   Retry retry_;
   Instant asked_ = kLongAgo;
   Instant taken_ = kLongAgo;
-  Instant gap_seen_ = kNever;
-  bool page_came_ = false;  // since the last timeout
+  Instant asked_in_full_ = kLongAgo;
+  Instant gap_seen_ = kNever;  // since the last new page
+  bool page_came_ = false;     // since the last timeout
+  bool thin_ = false;
   bool ended_ = false;
 };
 
