@@ -12,8 +12,12 @@ its own only if it had no relay and no chain.
 **Fix.** While it is asked to carry toward a relay that neither it nor a neighbour reaches, it seeks
 one among the neighbours that it does not hear. With all of them heard, a dead relay costs nothing.
 
-**What is left.** The search takes up to 10 s from the hijack's start, which is
-[deadline-53](deadline-53-stale-while-carriers-learn.md). A first carrier that does not hear that
-relay cannot learn the way, and no test has that.
+A first carrier that does not hear that relay cannot learn the way, and only the client can. But its
+sidesteps stood only for neighbours that the carrier heard. Now, where the carrier knows no way,
+seven in eight stand for one that it does not hear.
 
-**Test.** `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`.
+**What is left.** The way is found late, which is
+[deadline-53](deadline-53-stale-while-carriers-learn.md).
+
+**Tests.** `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`,
+`TwoCarriers.SoMayASecondSuchLinkBehindACarrierThatHearsNoRelay`.

@@ -314,6 +314,20 @@ TEST_F(TwoCarriers, ALinkThatWorksOneWayMayLeadIntoAChain) {
   EXPECT_EQ(node.client().route(), client::Route::one_way);
 }
 
+// The first carrier hears nobody, so it cannot learn that the second leads on.
+TEST_F(TwoCarriers, SoMayASecondSuchLinkBehindACarrierThatHearsNoRelay) {
+  const Hosts victim = only(node.host());
+  const Hosts first = only(servers.back()->host());
+  world.run_for(5s);
+  const auto attack = apply(
+      {cut(victim, ~first), cut(~relays(), victim), cut(first, relays()), cut(~victim, first)});
+  world.run_for(wire::kSubscriptionLife);
+  EXPECT_EQ(node.status(), Status::fresh);
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+}
+
 class ManyCarriers : public OneWay, public testing::WithParamInterface<size_t> {
  protected:
   ManyCarriers() : OneWay(12) {}

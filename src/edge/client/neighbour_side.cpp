@@ -248,10 +248,11 @@ std::optional<neighbours::Hop> NeighbourSide::hop_toward(const wire::CarriedHead
   return next_hops_.toward(head, sender, now);
 }
 
-std::vector<wire::Path> NeighbourSide::neighbour_paths() const {
+std::vector<wire::Path> NeighbourSide::neighbour_paths(bool answering) const {
   std::vector<wire::Path> paths;
   for (const auto& member : neighbours_.neighbourhood().members()) {
-    if (member->answers()) paths.push_back(member->source->channel.path);
+    if (member->answers() == answering && (answering || !is_stand_in(member->address())))
+      paths.push_back(member->source->channel.path);
   }
   return paths;
 }
@@ -287,12 +288,16 @@ Instant NeighbourSide::last_answered() const {
   return last;
 }
 
+bool NeighbourSide::lacks_a_block_for_long(Instant now) const {
+  return parts_.freshness.first_heard_of_more() <= now - kChainsTime;
+}
+
 // A way that brings attestations may still bring no block, or take none.
 bool NeighbourSide::is_in_want(Instant now) const {
   const bool has_guide = neighbours_.chain().guide() != nullptr;
   return neighbours_.chain().fails(now - (has_guide ? kNextGuide : 0s)) ||
-         parts_.freshness.first_heard_of_more() <= now - kChainsTime ||
-         loser_sought_since_ <= now - kChainsTime || parts_.submitter.stuck(now - kChainsTime);
+         lacks_a_block_for_long(now) || loser_sought_since_ <= now - kChainsTime ||
+         parts_.submitter.stuck(now - kChainsTime);
 }
 
 bool NeighbourSide::way_fails(Instant now) const {

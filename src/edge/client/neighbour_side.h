@@ -77,6 +77,7 @@ class NeighbourSide final : neighbours::Host {
   Instant last_answered() const;
   // No relay has lately said that it misses another.
   bool mesh_is_whole(Instant now) const;
+  bool lacks_a_block_for_long(Instant now) const;
   bool is_in_want(Instant now) const override;
   // That, or the receipts of a submitted block are overdue.
   bool way_fails(Instant now) const;
@@ -97,7 +98,7 @@ class NeighbourSide final : neighbours::Host {
   std::optional<neighbours::Hop> hop_toward(const wire::CarriedHead& head,
                                             const wire::Endpoint& sender, Instant now) override;
   wire::Ways ways() const override { return next_hops_.ways(); }
-  std::vector<wire::Path> neighbour_paths() const override;
+  std::vector<wire::Path> neighbour_paths(bool answering) const override;
   Instant direct_until() const override;
   bool upload_stalled(Instant now) const override { return parts_.submitter.stalled(now); }
   const ledger::Entry& tip() const override { return parts_.progress.tip(); }

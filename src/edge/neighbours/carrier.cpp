@@ -13,6 +13,24 @@ constexpr wire::Network kPassedOn = wire::kIpv4Network << 1;
 constexpr int64_t kCopies = 2;
 // For each of eight relays two samples of 10 KB, and as much in offers.
 constexpr int64_t kRoomBesideCopies = 320'000;
+constexpr int kSidestepsPerLongShot = 8;
+
+// By work, since an easier branch is longer.
+bool is_within_a_window(const ledger::Entry& tip, const ledger::Entry& parent,
+                        const ledger::Header& header) {
+  return parent.work >= tip.work ||
+         (tip.work - parent.work).approximate() <
+             wire::kForkWindow * ledger::work_of(header.bits).approximate();
+}
+
+// The same at every hop.
+uint64_t mark_on_the_way(const wire::Carried& carried, const Hop& hop) {
+  wire::CarriedHead head = carried.head;
+  head.way.carriers = 0;
+  const wire::Endpoint& to = hop.path.remote;
+  return wire::siphash({wire::siphash({wire::network_of(to), to.port}, bytes_of(head)), 0},
+                       carried.rest);
+}
 
 }  // namespace
 
@@ -28,7 +46,7 @@ bool Carrier::has_unheard_work(const ledger::Header& header) const {
 bool Carrier::is_new(const ledger::Header& header) const {
   const ledger::Entry* parent = setup_.tree.find(header.parent);
   const bool connects = parent != nullptr
-                            ? parent->height + wire::kForkWindow > setup_.host.tip().height
+                            ? is_within_a_window(setup_.host.tip(), *parent, header)
                             : std::ranges::count(rooms_, header.parent, &Room::block) > 0;
   return connects && has_unheard_work(header);
 }
@@ -83,9 +101,16 @@ std::optional<Hop> Carrier::next_hop(const wire::Path& from, const wire::Carried
   if (carried.sidestep == 0)
     return usual->is_relay || !leads_back(usual->path) ? usual : std::nullopt;
 
-  std::vector<wire::Path> others = setup_.host.neighbour_paths();
-  std::erase_if(others,
-                [&](const wire::Path& each) { return leads_back(each) || each == usual->path; });
+  const auto others_that = [&](bool answer) {
+    std::vector<wire::Path> paths = setup_.host.neighbour_paths(answer);
+    std::erase_if(paths,
+                  [&](const wire::Path& each) { return leads_back(each) || each == usual->path; });
+    return paths;
+  };
+  const bool knows_a_way = setup_.host.ways().nearness(carried.head.way.relay) > 0;
+  const bool heard = knows_a_way == (carried.sidestep % kSidestepsPerLongShot != 0);
+  std::vector<wire::Path> others = others_that(heard);
+  if (others.empty()) others = others_that(!heard);
   if (others.empty()) return std::nullopt;
   // By lot, so that one that comes or goes changes no other's numbers.
   return Hop{std::ranges::min(others, {}, [&](const wire::Path& each) {
@@ -121,10 +146,7 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
   wire::DatagramBuffer buffer;
   const ByteView datagram = hop->is_relay ? carried.for_relay(buffer) : carried.for_carrier(buffer);
   // It cannot check the seal, so only what is the same in every byte is a copy.
-  if (!upload &&
-      recent_.repeats(
-          wire::siphash({wire::network_of(hop->path.remote), hop->path.remote.port}, datagram), {}))
-    return false;
+  if (!upload && recent_.repeats(mark_on_the_way(carried, *hop), {})) return false;
   const size_t bytes = datagram.size() + transfer::framing_bytes(path);
   port_.charge(ration, network, bytes, now);
   if (room != nullptr) room->bytes -= static_cast<int64_t>(bytes);

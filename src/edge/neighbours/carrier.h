@@ -3,7 +3,7 @@
 // 1. It sends only to a relay of the roster or to a neighbour of its own, never back, and no more
 //    bytes than came. It keeps no session, and cannot tell whether a seal is genuine. The relay
 //    can, and charges whoever sealed it, never the carrier. A copy of a question stops here, or
-//    it would draw a datagram at each hop.
+//    it would draw a datagram at each hop. So does one that has come round a loop.
 // 2. Questions and uploads each have a ration of the port's. What a neighbour only passes on is not
 //    charged to what it sends for itself.
 // 3. Uploads are taken only from a network that has just offered a new block with real work.
@@ -11,7 +11,8 @@
 //    recent block or of another new one. The first network to offer it has room for two copies of
 //    it, whatever that network has had. Only work makes room, so the day's rations need not bound
 //    it. The push of a block with no room shuts its network's rooms until one of theirs is offered.
-// 5. A sender's sidestep stands for the same neighbour for as long as that answers.
+// 5. A sender's sidestep stands for the same neighbour while nothing changes. It is mostly one
+//    that answers. But if none of those knows a way to the relay, it is mostly one that does not.
 //
 // A flood from forged addresses can use up the allowance for the questions of networks that the
 // port does not know, and those networks' shares that it names. Whoever hears of a block before

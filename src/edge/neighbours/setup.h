@@ -52,8 +52,8 @@ class Host {
   virtual std::optional<Hop> hop_toward(const wire::CarriedHead& head, const wire::Endpoint& sender,
                                         Instant now) = 0;
   virtual wire::Ways ways() const = 0;
-  // The neighbours that answer.
-  virtual std::vector<wire::Path> neighbour_paths() const = 0;
+  // The neighbours that answer, or those that do not and can be sent to all the same.
+  virtual std::vector<wire::Path> neighbour_paths(bool answering) const = 0;
   // From then on, unless it answers again, no relay that hears half of the roster is in reach.
   virtual Instant direct_until() const = 0;
   // Whether or not the relays answer, a block is not getting saved by way of them.
