@@ -1,6 +1,5 @@
 // A pool with hidden addresses, whose public one is hijacked.
 #include "attacks/story.h"
-#include "support/known_bug.h"
 #include "wire/report.h"
 
 namespace tessera::sim {
@@ -149,18 +148,7 @@ TEST_F(Hidden, NorDoesAnothersThatItHasHeardOfAndIsStillFetching) {
   EXPECT_EQ(exposed(), 0);
 }
 
-// Blocks that got out while it heard nothing are not all reported as saved, which is a known bug.
-// Nothing else may break.
-class HiddenUnsaved : public Hidden {
- protected:
-  void TearDown() override {
-    for (const Violation& violation : world.observer.violations())
-      EXPECT_THAT(violation.what, testing::HasSubstr("a hidden address was unused"));
-    known_bug("test-3", [this] { Hidden::TearDown(); });
-  }
-};
-
-TEST_F(HiddenUnsaved, NorDoesABacklogThatIsOutWhenItsLineReturns) {
+TEST_F(Hidden, NorDoesABacklogThatIsOutWhenItsLineReturns) {
   const Block& fork = publish(mine());
   const auto cut = hijack();
   auto down = separate(lines(), others());
@@ -228,8 +216,7 @@ TEST_F(Hidden, TheLowestBlockOfADeepForkThatGotOutOneWayIsSaved) {
   ASSERT_TRUE(world.run_until([&] { return hider.result(*branch.back()) != nullptr; }, 5s));
   world.run_for(6s);
   const client::SubmitResult* lowest = hider.result(*branch.front());
-  known_bug("deadline-9",
-            [&] { EXPECT_TRUE(lowest != nullptr && lowest->state == Submitted::saved); });
+  EXPECT_TRUE(lowest != nullptr && lowest->state == Submitted::saved);
 }
 
 TEST_F(Hidden, NorDoesOneThatEveryRelayPutsOff) {

@@ -497,9 +497,11 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   take_block(download.block(), entry, now);
 }
 
-// A hijack takes many relays at once, and the far ones are the last to be missed.
+// A hijack takes many relays at once, and the far ones are the last to be missed. One that
+// drops only blocks misses none, and each download of a long run would have to find that out.
 void Client::Impl::doubt_relays(Instant now) {
   const bool has_neighbours = neighbours_.all().neighbourhood().answering() > 0;
+  const bool is_late = neighbours_.lacks_a_block_for_long(now);
   const Contact* lost = nullptr;
   for (const Contact& contact : contacts_) {
     if ((lost == nullptr || contact.last_answered() > lost->last_answered()) &&
@@ -508,8 +510,10 @@ void Client::Impl::doubt_relays(Instant now) {
   }
   for (const Contact& contact : contacts_) {
     for (const transfer::SourcePtr& source : contact.sources()) {
-      source->doubted = has_neighbours && lost != nullptr && !contact.outlived(*lost) &&
-                        source->delivered <= lost->last_answered() + kPollPeriod;
+      const bool cut = lost != nullptr && !contact.outlived(*lost) &&
+                       source->delivered <= lost->last_answered() + kPollPeriod;
+      const bool barren = is_late && !source->delivers(now) && !source->is_busy(now);
+      source->doubted = has_neighbours && (cut || barren);
     }
   }
 }
@@ -797,6 +801,9 @@ void Client::owe_from(ledger::Height height, Instant /*now*/) {
 
 void Client::reach_back() { change().anchoring_.reach_back(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
+std::optional<KeptRun> Client::kept_by(wire::RelayId relay) const {
+  return impl_->anchoring_.kept().of(relay);
+}
 
 const ledger::HeaderTree& Client::headers() const { return impl_->tree_; }
 const Entry& Client::tip() const { return impl_->progress_.tip(); }

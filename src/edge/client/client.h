@@ -200,6 +200,8 @@ struct SubmitOptions {
   BranchPtr branch;
   // The pool has not mined it, so it is worth no hidden address unless the pool builds on it.
   bool foreign = false;
+  // Relays have rejected it or an ancestor, so it is worth no hidden address at all.
+  bool rejected = false;
 };
 
 // Who may be shown a transaction before it is mined.
@@ -235,6 +237,13 @@ struct RelayView {
   // announced it.
   ledger::Hash held_tip;
   std::optional<ledger::Work> held_work;
+};
+
+// A relay's word that it has all blocks of its best chain from that height up to that tip.
+struct KeptRun {
+  ledger::Height lowest = 0;
+  ledger::Hash tip;
+  Instant heard;
 };
 
 struct NeighbourView {
@@ -323,6 +332,8 @@ class Client {
   // The lowest height from which a relay says that it has every block. The first call starts
   // asking.
   std::optional<ledger::Height> lowest_block();
+  // See KeptRuns.
+  std::optional<KeptRun> kept_by(wire::RelayId relay) const;
 
   // Its entries never change, and last as long as the client, unless Options::kept_heights is set.
   const ledger::HeaderTree& headers() const;

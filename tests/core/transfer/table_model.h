@@ -278,12 +278,17 @@ class TableModel final : BlockTable::Owner {
   void ask(Block& block, BlockTable::Decisions& decisions) {
     Memory& memory = *block.wanted;
     std::vector<size_t> chosen;
+    std::vector<size_t> left_out;
     for (const Said said : {Said::listed, Said::nothing, Said::no, Said::yes}) {
       for (size_t holder = 0; holder < kIds.size(); ++holder) {
         const bool room = chosen.size() < std::max<size_t>(1, 3 * memory.most_asked);
-        if (room && usable(holder) && memory.said[holder] == said) chosen.push_back(holder);
+        if (usable(holder) && memory.said[holder] == said)
+          (room ? chosen : left_out).push_back(holder);
       }
     }
+    const auto is_quick = [](size_t holder) { return timeout_of(holder) <= kRetryLimit; };
+    const auto quick = std::ranges::find_if(left_out, is_quick);
+    if (quick != left_out.end() && std::ranges::none_of(chosen, is_quick)) chosen.push_back(*quick);
     memory.rounds.push_back(now_);
     memory.timeout = chosen.empty() ? kRetryLimit : timeout_of(chosen.front());
     memory.most_asked = std::max(memory.most_asked, chosen.size());

@@ -225,7 +225,13 @@ void BlockTable::begin_round(Row& row, const Owner& owner, Decisions& decisions,
   std::vector<Candidate> candidates = owner.candidates(*row.entry, now);
   std::ranges::stable_sort(candidates, {},
                            [&](const Candidate& one) { return row.said.word_of(one.id); });
-  if (candidates.size() > row.width) candidates.resize(row.width);
+  // A relay that is slower than a round would cost a few of those, at each hop of a chain.
+  const auto quick = std::ranges::find_if(
+      candidates, [](const Candidate& one) { return one.timeout <= kRetryLimit; });
+  size_t count = std::min<size_t>(row.width, candidates.size());
+  if (quick != candidates.end() && std::cmp_greater_equal(quick - candidates.begin(), count))
+    std::swap(candidates[count++], *quick);
+  candidates.resize(count);
   for (const Candidate& candidate : candidates) ask(row, candidate.id, owner, decisions);
   row.retry.on_asked(now);
   row.timeout = candidates.empty() ? kRetryLimit : candidates.front().timeout;

@@ -97,6 +97,7 @@ void Anchoring::on_certificate(HolderId id, const wire::Certificate& certificate
 
 void Anchoring::on_anchor(HolderId id, const wire::ChainAnchor& message, Instant now) {
   tracker_.questions().on_heard(id, now);
+  kept_.on_anchor(id, message, now);
   if (!older_.on_anchor(id, message)) return;
   // In answer to a survey, the anchor is the relay's tip.
   const Height end = message.from == UINT32_MAX ? message.anchor.height + 1 : UINT32_MAX;
@@ -211,6 +212,7 @@ void Anchoring::review(uint64_t turn, Instant now) {
   if (!certificate_.is_on(progress_.tip()) || transfer::takes_turn(turn, kReviewsPerRenewal))
     renew_certificate(now);
   older_.review(turn, now);
+  kept_.review(now);
   if (surveys_) older_.ask_neighbours(turn, now);
   if (transfer::takes_turn(turn, kReviewsPerGapQuestion))
     tracker_.ask_after(progress_.verdicts().given_up, now);

@@ -16,6 +16,7 @@
 // a recent certificate, to hand on, and reads older headers if its neighbours need them.
 #pragma once
 
+#include "client/chain/kept_runs.h"
 #include "client/chain/older_headers.h"
 #include "client/chain/progress.h"
 #include "transfer/tracking/tracker.h"
@@ -54,6 +55,7 @@ class Anchoring {
     surveys_ = true;
     return older_.lowest_block();
   }
+  const KeptRuns& kept() const { return kept_; }
   // One with no signatures, unless it has a complete one on the chain of its tip.
   const wire::Certificate& certificate() const { return certificate_; }
 
@@ -87,6 +89,7 @@ class Anchoring {
   transfer::Tracker& tracker_;
   Progress& progress_;
   OnReplaced on_replaced_;
+  KeptRuns kept_{tree_, tracker_.questions()};
   OlderHeaders older_{tree_, tracker_.questions()};
   std::map<transfer::HolderId, Claimant> claimants_;
   std::map<transfer::HolderId, wire::CheckpointAnswer> answers_;

@@ -170,6 +170,7 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
     const ledger::Hash tip = holdings.tip.header.hash();
     const Instant answered =
         relay.advertising && relay.held_tip == tip ? last_answer(relay, now) : kLongAgo;
+    const std::optional<KeptRun> kept = client.kept_by(relay.id);
     std::vector ends{tree.find(tip)};
     for (const ledger::Hash& side : holdings.sides) ends.push_back(tree.find(side));
     for (Open& open : open_) {
@@ -187,7 +188,9 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
       const bool is_leaf = names_as_leaf(holdings, *open.block);
       open.recent |= open.is_new && is_leaf;
       // No relay prunes so near its tip.
-      const bool is_kept = named || entry->height + wire::kForkWindow > holdings.height;
+      const bool is_kept = named || entry->height + wire::kForkWindow > holdings.height ||
+                           (kept && kept->heard >= open.submitted &&
+                            kept->lowest <= entry->height && is_above(tree.find(kept->tip)));
       // A relay goes on announcing a tip that it has found damaged, so a receipt decides if it can.
       if (is_current && (is_leaf || (open.recent && is_kept)) &&
           !own.is_answered_by(open.block->hash(), relay.id, now))
@@ -270,6 +273,7 @@ Instant Handover::caught_up_at(const Open& open) {
 
 // The blocks between it and one of the pool's need not have been submitted yet.
 bool Handover::is_for_the_pool(const Open& open, const Client& hidden) const {
+  if (open.options.rejected) return false;
   const auto awaits_a_parent = [&](const Open& own) {
     const auto is_its_parent = [&](const Open& each) {
       return !each.ended && each.block->hash() == own.block->header().parent;

@@ -18,7 +18,8 @@
 // - its announcement of it was signed since, by this host's clock and by the relays' (see
 //   RelayClocks), and the client that it came to is fresh.
 // A descendant stands for it only if the block itself has just been announced, or has come,
-// as a new one. An older one may lie below the relay's snapshot, or be damaged.
+// as a new one. An older one may lie below the relay's snapshot, or be damaged. Beyond the fork
+// window, the relay must also have said since that it keeps the block.
 // Other announcements may be of any age, and prove no more than that it has got out. That goes
 // also for those which a hidden client heard within kLongPatience before the submission.
 // - after one announcement, only kLongPatience applies;
