@@ -41,8 +41,8 @@ void HeaderReader::expect_reply(Instant now) {
 void HeaderReader::on_page(wire::Headers page) {
   if (page.from.skip > wire::GetHeaders::kSkipAll && page.from.skip != wire::kBestChain)
     page.from = {page.from.height + 1, 0};
-  if (page.then != Then::more_follow && under_way_ > 0 && --under_way_ == 0 && thin_)
-    mends_.clear();
+  if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
+  if (thin_ && under_way_ == 0) mends_.clear();
   if (page.from < cursor_ && page.next <= cursor_) return;
   page_came_ = true;
   if (pages_.try_emplace(page.from, page).second && thin_) gap_seen_ = kNever;
