@@ -12,4 +12,4 @@ lent tip did not wait, and BIP 23's `expires` was taken for a time.
 **Fix.** `Handover` names the obstacle to a loan anew at each change, and logs any reason in one place. It keeps the pool's last 16 blocks
 and the last lent tip. `expires` moves only if it is not before the template's own time, as bcoin's.
 
-**Test.** The last six of `Templates.*`. The proposal has no test of its own.
+**Test.** The last six of `Templates.*`, and `Cases.proposal_overtakes_lent_tip`.

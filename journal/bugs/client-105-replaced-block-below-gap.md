@@ -10,4 +10,4 @@
 
 **Cost.** Such a stream must be started anew by its operator. Gaps of pruned blocks, whose headers the relays keep, are told as before.
 
-**Tests.** `Ordered.ABlockThatWasReplacedJustBelowAGapIsDisconnected`, `Ordered.AGapThatHides*` and `Ordered.AForkBelowTheClientsHeaders*`.
+**Tests.** `Ordered.AGapThatHides*` and `Ordered.AForkBelowTheClientsHeaders*`. `Ordered.ABlockThatWasReplacedJustBelowAGapIsDisconnected` passes without the fix too: it guards the gaps that are told as before.

@@ -11,4 +11,4 @@ ones had overwritten.
 **Fix.** An overwritten write is forgotten, and a slot file lets go of a file that it replaces. In the tester's case the
 relay now writes 574 MB, and its sound peer 572.
 
-**Test.** `Durable.OnlyTheNewestContentOfAPlaceIsWrittenAgain`.
+**Tests.** `Durable.OnlyTheNewestContentOfAPlaceIsWrittenAgain` and `SlotFile.LetsGoOfAFileThatFails*`.

@@ -6,6 +6,7 @@
 #include "store/disk_file_system.h"
 #include "store/fixture.h"
 #include "store/flaky_disk.h"
+#include "store/forwarding_disk.h"
 #include "store/slot_file.h"
 
 namespace tessera::store {
@@ -161,6 +162,23 @@ TEST(SlotFile, IsReplacedIfItCannotBeWrittenInPlace) {
     }
     EXPECT_TRUE(flaky.struck());
   }
+}
+
+// Or the disk would keep each failed write, to repeat it at every sync.
+TEST(SlotFile, LetsGoOfAFileThatFailsAlsoIfNoOtherCanTakeItsPlace) {
+  struct Watched : ForwardingDisk {
+    using ForwardingDisk::ForwardingDisk;
+    MOCK_METHOD(void, release, (const std::string&), (override));
+  };
+  MemoryDisk disk;
+  Watched watched(disk);
+  EXPECT_CALL(watched, release).Times(testing::AnyNumber());
+  const ledger::ChainParams params = Rig().params;
+  SlotFile file(watched, params, "slots");
+  file.write(text("one"));
+  disk.fail_device(true);
+  EXPECT_CALL(watched, release("slots")).Times(testing::AtLeast(1));
+  EXPECT_THROW(file.write(text("two")), DiskError);
 }
 
 TEST(MemoryDisk, WhatADeadProcessFailedToSyncIsShownButNeverWritten) {
