@@ -224,7 +224,8 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                 {.block = block.hash, .time = wall_now(), .bridge_first = block.bridge_first});
           }),
       rpc_nodes_(
-          io.get_executor(), options.node_rpc, options.instant_templates, chain_, arrivals_,
+          io.get_executor(), options.node_rpc, options.instant_templates, chain_, rejected_,
+          arrivals_,
           {std::bind_front(&ChainView::ancestor, &chain_),
            std::bind_front(&Coordinator::fetch_for_feed, this)},
           {[this] { router_.review(); },
@@ -528,9 +529,10 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
                             const Done& done, client::SubmitOptions options) {
   if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
   own_blocks_.on_submitting(*block, way, wall_now());
+  options.rejected = rejected_.on_submitting(block->header());
   under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
-  auto record = [this, source = std::move(source), done, header = block->header(),
+  auto record = [this, source = std::move(source), done, way, header = block->header(),
                  since = monotonic_now()](const client::SubmitResult& result) {
     under_way_.extract(result.block);
     if (!done(result)) return;
@@ -547,7 +549,9 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
     }
     if (result.state == State::rejected) {
       own_blocks_.on_rejected(result.block);
-      rpc_nodes_.on_rejected(header);
+      // Pool software may have left out witnesses that the node's copy has.
+      if (way == Way::node && rejected_.on_rejected(header))
+        std::ranges::for_each(rpc_nodes_, RpcNodes::ask_now);
     }
     own_blocks_.review(chain_);
   };

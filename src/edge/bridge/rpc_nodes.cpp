@@ -26,9 +26,12 @@ RpcNodes::Node::Node(RpcNodes& all, const rpc::NodeAccess& access, Arrivals& arr
       pause_(all.executor_) {}
 
 RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
-                   bool watched, const ChainView& chain, Arrivals& arrivals,
-                   const NodeFeed::Handlers& for_feeds, Handlers handlers)
-    : executor_(std::move(executor)), chain_(chain), handlers_(std::move(handlers)) {
+                   bool watched, const ChainView& chain, const RejectedBranches& rejected,
+                   Arrivals& arrivals, const NodeFeed::Handlers& for_feeds, Handlers handlers)
+    : executor_(std::move(executor)),
+      chain_(chain),
+      rejected_(rejected),
+      handlers_(std::move(handlers)) {
   for (const rpc::NodeAccess& access : nodes)
     nodes_.emplace_back(*this, access, arrivals, for_feeds);
   for (Node& node : nodes_) {
@@ -37,12 +40,10 @@ RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAc
   }
 }
 
-// The relays may take the block after all, with other witnesses or under mended rules.
 const ledger::Entry* RpcNodes::strays_from(const Node& node) const {
-  if (!node.rejected_ || chain_.find(node.rejected_->hash()) != nullptr ||
-      chain_.find(node.tip_.hash) != nullptr)
-    return nullptr;
-  return chain_.find(node.rejected_->parent);
+  return node.rejected_ && chain_.find(node.tip_.hash) == nullptr
+             ? rejected_.fork_of(*node.rejected_)
+             : nullptr;
 }
 
 // A tip that the relays do not know is placed by its height.
@@ -124,12 +125,6 @@ void RpcNodes::on_glimpse(Node& node, const ledger::Hash& tip) {
   tip == awaited.hash&& awaited.height > node.tip_.height ? set_tip(node, awaited) : ask_now(node);
 }
 
-void RpcNodes::on_rejected(const ledger::Header& block) {
-  if (chain_.find(block.parent) == nullptr || std::ranges::count(rejected_, block) > 0) return;
-  rejected_.push_back(block);
-  std::ranges::for_each(nodes_, ask_now);
-}
-
 void RpcNodes::on_refused(Node& node, const ledger::Hash& block) {
   node.refused_ = block;
   const auto is_out = [&](const Node& each) { return each.failed_ || each.refused_ == block; };
@@ -184,12 +179,11 @@ asio::awaitable<std::optional<NodeTip>> RpcNodes::ask_tip(Node& node) {
 
 asio::awaitable<std::optional<ledger::Header>> RpcNodes::find_rejected(Node& node, NodeTip tip) {
   if (chain_.find(tip.hash) != nullptr) co_return std::nullopt;
-  std::vector<ledger::Header> suspects(rejected_.begin(), rejected_.end());
+  std::vector<ledger::Header> suspects(rejected_.firsts().begin(), rejected_.firsts().end());
   if (node.rejected_) suspects.insert(suspects.begin(), *node.rejected_);
   for (const ledger::Header& block : suspects) {
-    const ledger::Entry* parent = chain_.find(block.parent);
-    if (parent == nullptr || parent->height >= tip.height || chain_.find(block.hash()) != nullptr)
-      continue;
+    const ledger::Entry* parent = rejected_.fork_of(block);
+    if (parent == nullptr || parent->height >= tip.height) continue;
     const auto there = co_await node.rpc.hash_at(parent->height + 1, NodeFeed::kTurnTime);
     if (!there) co_return node.rejected_;
     if (there == block.hash()) co_return block;

@@ -12,6 +12,7 @@
 
 #include "bridge/handover.h"
 #include "bridge/node_feed.h"
+#include "bridge/rejected_branches.h"
 
 namespace tessera::bridge {
 
@@ -61,8 +62,8 @@ class RpcNodes {
   // A single node is first asked when it has been given a block or a call, or has had none for a
   // while, unless it is `watched`.
   RpcNodes(boost::asio::any_io_executor executor, const std::vector<rpc::NodeAccess>& nodes,
-           bool watched, const ChainView& chain, Arrivals& arrivals,
-           const NodeFeed::Handlers& for_feeds, Handlers handlers);
+           bool watched, const ChainView& chain, const RejectedBranches& rejected,
+           Arrivals& arrivals, const NodeFeed::Handlers& for_feeds, Handlers handlers);
 
   bool empty() const { return nodes_.empty(); }
   size_t size() const { return nodes_.size(); }
@@ -89,8 +90,6 @@ class RpcNodes {
   // The node has shown a tip in passing, and is asked if that is unexpected.
   void on_glimpse(Node& node, const ledger::Hash& tip);
   static void ask_now(Node& node);
-  // By the relays.
-  void on_rejected(const ledger::Header& block);
 
  private:
   // Whether it has answered, its work, whether its chain has no rejected block, and its height.
@@ -112,11 +111,10 @@ class RpcNodes {
 
   const boost::asio::any_io_executor executor_;
   const ChainView& chain_;
+  const RejectedBranches& rejected_;
   const Handlers handlers_;
   bool hurried_ = false;
   std::deque<Node> nodes_;
-  // Each starts a branch. One that is dropped comes again, since RpcCollector submits it again.
-  boost::circular_buffer<ledger::Header> rejected_{16};
 };
 
 }  // namespace tessera::bridge
