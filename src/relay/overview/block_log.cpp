@@ -83,11 +83,6 @@ Block* BlockLog::find(uint32_t short_name) {
                              &Block::number);
 }
 
-bool BlockLog::came_since(const ledger::Hash& hash, Instant since) {
-  const Block* block = find(wire::short_name(hash));
-  return block != nullptr && block->hash == hash && block->given() >= since;
-}
-
 void BlockLog::add(Block block) {
   block.number = ++last_number_;
   numbers_[wire::short_name(block.hash)] = block.number;

@@ -43,8 +43,6 @@ class BlockLog {
     Waits clients;
   };
 
-  // Whether the first relay was given it then or later.
-  bool came_since(const ledger::Hash& hash, Instant since);
   // `block` has one passage, and nothing of clients.
   void on_passage(const Block& block);
   // Takes the report's blocks and its height. `pool` is empty for a node.

@@ -34,9 +34,6 @@ class Overview {
                  Instant now);
   // `block` has this relay's passage, and nothing of clients.
   void on_passage(const Block& block);
-  bool came_since(const ledger::Hash& block, Instant since) {
-    return blocks_.came_since(block, since);
-  }
   // `sent` is when it left the peer.
   void on_news(wire::RelayId from, const News& news, Instant sent);
   void on_fronts(wire::RelayId from, const FrontsNews& news, Instant sent) {

@@ -133,18 +133,20 @@ void Lookout::on_download_ended(const transfer::Download& download) {
       {download.hash(), {context_.identity.id, download.started(), download.last_progress()}});
 }
 
-// A new or emptied relay fetches such blocks. They would push the news out of every relay's log.
-bool Lookout::is_of_the_past(const ledger::Entry& entry) {
-  const size_t far_ahead = std::ranges::count_if(mesh_.peers(), [&](const auto& each) {
-    return each.second.heard() && each.second.holdings.height > entry.height + wire::kForkWindow;
-  });
-  return far_ahead > 0 && 2 * far_ahead >= mesh_.peers_heard() &&
-         !overview_.came_since(entry.hash, started_);
+// Of the chain, as far as the peers that are heard have told.
+ledger::Height Lookout::height_at_start() {
+  ledger::Height height = 0;
+  for (const auto& [id, peer] : mesh_.peers()) {
+    if (!peer.heard() || peer.holdings.work == ledger::Work{}) continue;
+    height = std::max(height, first_heights_.try_emplace(id, peer.holdings.height).first->second);
+  }
+  return height;
 }
 
 void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, std::string_view pool,
                           Instant now) {
-  if (is_of_the_past(entry)) return;
+  // A new or emptied relay fetches the chain's past, which would push the news out of every log.
+  if (entry.height + wire::kForkWindow < height_at_start()) return;
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
@@ -243,6 +245,7 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
     ticked_ = now;
     overview_.tick(vitals, now);
     giver_.advance(now);
+    height_at_start();
     erase_if(renewals_, [&](const auto& each) {
       return now >= each.second.last + (each.second.regular < kRenewalsWithoutReport
                                             ? overview::kOverdue

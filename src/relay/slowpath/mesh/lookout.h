@@ -48,7 +48,7 @@ class Lookout {
 
   bool renews_without_reports(uint64_t socket, bool carried, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
-  bool is_of_the_past(const ledger::Entry& entry);
+  ledger::Height height_at_start();
   void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
   void keep(Instant now);
@@ -64,6 +64,7 @@ class Lookout {
   boost::unordered_flat_map<uint64_t, Instant> reported_;  // when last, by session
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
+  std::map<wire::RelayId, ledger::Height> first_heights_;  // that each peer told
 
   struct PortMeter {
     uint64_t bytes = UINT64_MAX;
