@@ -1,5 +1,7 @@
 #include "tcp/port.h"
 
+#include <netinet/tcp.h>
+
 #include "base/error.h"
 #include "net/udp.h"
 
@@ -18,7 +20,12 @@ Descriptor listen_on(const wire::Endpoint& address) {
   const auto set = [&](int level, int name, int value) {
     return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
   };
-  if (socket.get() < 0 || !set(SOL_SOCKET, SO_REUSEADDR, 1) ||
+  // Connections inherit these. An idle one whose client has gone frees its place after 20 s.
+  const auto keep_alive = [&] {
+    return set(SOL_SOCKET, SO_KEEPALIVE, 1) && set(IPPROTO_TCP, TCP_KEEPIDLE, 10) &&
+           set(IPPROTO_TCP, TCP_KEEPINTVL, 1) && set(IPPROTO_TCP, TCP_KEEPCNT, 10);
+  };
+  if (socket.get() < 0 || !set(SOL_SOCKET, SO_REUSEADDR, 1) || !keep_alive() ||
       (!is_ipv4(address) && !set(IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       bind(socket.get(), &where.any, where.size()) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
     const std::string cause = std::generic_category().message(errno);
