@@ -1,13 +1,7 @@
-# deadline-188: a TCP connection stays on a throttled line
+# deadline-188: a TCP connection stayed on a throttled line
 
-**Open. Found by** a model tester.
-
-**How it shows.** A node has two lines and only a TCP server. With the first line throttled to
-400 kbit/s, 900 KB take 20 s or more, although the second is sound. By UDP it moves.
-
-**Cause.** `Tunnels::advance` dials again only beside a connection that is wholly silent.
-
-**Why it is open.** No fix was tried. To move whenever a block is slow would keep a client with two
-slow lines reconnecting, so the lines' rates would have to be compared.
-
-**Test.** `Cases.throttled_line_keeps_tcp`, expected to fail.
+- **Found by:** A model tester.
+- **How it showed:** A node has two lines and only a TCP server. With the first line throttled to 400 kbit/s, 900 KB took 20 s or more.
+- **Cause:** A tunnel dialled again only beside a connection that was wholly silent.
+- **Fix:** `tcp::Lines` measures what a connection brings while a block is overdue. If that is less than a client needs, the connection moves to a line that has not been as slow in the last ten minutes. The block now takes 2.1 to 3.3 s.
+- **Test:** `Cases.throttled_line_keeps_tcp`, which failed before, and `Lines.*`.

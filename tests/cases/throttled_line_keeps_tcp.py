@@ -8,11 +8,10 @@ import time
 
 from kit.bridges import save
 from kit.followers import padded_chain
-from kit.harness import CONTROL, known_bug, sh, state, until, verdict
+from kit.harness import CONTROL, sh, state, until, verdict
 from kit.neighbours import RELAYS, cut, relays, tip_of
 from kit.tcp import PORT, follower, volunteer
 
-known_bug("deadline-188")
 FIRST, SECOND, SERVER = "127.0.2.1", "127.0.3.1", "127.0.4.1"
 
 sh("ip link set lo mtu 1500 gso_max_segs 1")

@@ -27,6 +27,15 @@ bool has_route(std::span<const wire::HostPort> servers, bool ipv4) {
   });
 }
 
+// A new client that begins the second turn still has its tip in time.
+constexpr Duration kFamilysTurn = 2s;
+
+// Later turns are longer, for a slow name server or lost attempts.
+bool is_second_turn(Duration sought) {
+  const auto turns = sought / kFamilysTurn;
+  return turns < 2 ? turns == 1 : (turns - 2) / 3 % 2 == 1;
+}
+
 }  // namespace
 
 Options with_tcp_rules(Options options) {
@@ -125,15 +134,17 @@ bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) 
   return true;
 }
 
-// That of its UDP neighbours, if it has been chosen. Otherwise IPv4, unless only IPv6 leads to a
-// listed server. Once one has seen an address, no change of the host's routes shows the other.
+// That of its UDP neighbours, if it has been chosen. Otherwise those that lead to a listed server
+// take turns. Once one has accepted an address, nothing shows the other.
 void TcpSide::choose_family(const client::Client& client, Instant now) {
-  family_due_ = now + tcp::Fallback::kGrace;
+  family_due_ = now + kFamilysTurn / 8;
   if (!client.may_show(0) || !client.may_show(1)) {
     tunnels_.set_sources({sources_[client.may_show(0) ? 0 : 1]});
   } else if (!has_connected_) {
-    tunnels_.set_sources(
-        {sources_[!has_route(listed_, true) && has_route(listed_, false) ? 1 : 0]});
+    const bool ipv6 =
+        has_route(listed_, false) &&
+        (!has_route(listed_, true) || is_second_turn(now - seeks_since_.value_or(now)));
+    tunnels_.set_sources({sources_[ipv6 ? 1 : 0]});
   }
 }
 
@@ -141,21 +152,24 @@ Instant TcpSide::advance(const client::Client& client) {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
-  if (shows_one_ && sources_.size() == 2 && now >= family_due_) choose_family(client, now);
+  seeks_since_ = tunnels_.uses_listed() ? std::optional(seeks_since_.value_or(now)) : std::nullopt;
+  if (shows_one_ && !proxy_ && sources_.size() == 2 && now >= family_due_)
+    choose_family(client, now);
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();
   const bool by_listed = hops > 0 && guide && tunnels_.is_listed(*guide);
   const bool served = follows_ ? client.status() == client::Status::fresh : hops.has_value();
   const bool stale = follows_ && client.status() == client::Status::stale;
+  const bool in_want = stale || client.is_in_want(now);
   const Way way = supply_.judge({.answers = !hops       ? Way::none
                                             : by_listed ? Way::listed
                                                         : Way::other,
-                                 .in_want = stale || client.is_in_want(now),
+                                 .in_want = in_want,
                                  .complete = client.complete_work(),
                                  .bytes = client.counters().data_bytes,
                                  .listed_bytes = tunnels_.listed_bulk()},
                                 now);
-  return tunnels_.advance(way, served && way >= Way::listed, guide, now);
+  return tunnels_.advance(way, served && way >= Way::listed, in_want, guide, now);
 }
 
 }  // namespace tessera::runner

@@ -29,6 +29,9 @@ std::string cause_of(int error) {
   return std::generic_category().message(error == EAGAIN ? ETIMEDOUT : error);
 }
 
+using Wanted = std::weak_ptr<const void>;
+constexpr Duration kLongestWait = 50ms;
+
 struct Ends {
   wire::Endpoint local;
   wire::Endpoint remote;
@@ -56,12 +59,13 @@ std::vector<Ends> ends_for(const wire::HostPort& where, std::span<const wire::En
 }
 
 Descriptor connect_to(const wire::HostPort& where, std::span<const wire::Endpoint> from,
-                      size_t turn) {
+                      size_t turn, const Wanted& wanted) {
   const std::vector<Ends> all = ends_for(where, from);
   std::vector<Descriptor> sockets;
   Polled polled;  // by socket. One that has failed is not watched.
   int error = 0;
   for (Instant until = kLongAgo;;) {
+    if (wanted.expired()) throw std::runtime_error(cause_of(ECANCELED));
     const Instant now = monotonic_now();
     const bool waits = std::ranges::any_of(polled, [](const pollfd& each) { return each.fd >= 0; });
     if (!waits || now >= until) {
@@ -81,7 +85,8 @@ Descriptor connect_to(const wire::HostPort& where, std::span<const wire::Endpoin
       until = now + (sockets.size() < all.size() ? kHeadStart : kConnectTime);
       continue;
     }
-    if (poll(polled.data(), polled.size(), static_cast<int>((until - now) / 1ms) + 1) <= 0)
+    if (poll(polled.data(), polled.size(),
+             static_cast<int>(std::min(until - now, kLongestWait) / 1ms) + 1) <= 0)
       continue;
     for (size_t index = 0; index < polled.size(); ++index) {
       if (polled[index].revents == 0) continue;
@@ -93,14 +98,14 @@ Descriptor connect_to(const wire::HostPort& where, std::span<const wire::Endpoin
   }
 }
 
-Descriptor connect_by(const Proxy& proxy, const wire::HostPort& server) {
+Descriptor connect_by(const Proxy& proxy, const wire::HostPort& server, const Wanted& wanted) {
   const auto failure = [&](std::string_view cause) {
     return std::runtime_error(fmt::format("the proxy {}: {}", proxy.address.text(), cause));
   };
   Descriptor socket;
   try {
     const std::array anywhere{wire::parse_endpoint("0.0.0.0").value(), wire::Endpoint{}};
-    socket = connect_to(proxy.address, anywhere, 0);
+    socket = connect_to(proxy.address, anywhere, 0, wanted);
   } catch (const std::runtime_error& error) {
     throw failure(error.what());
   }
@@ -136,14 +141,15 @@ struct Dial::Shared {
 Dial::Dial(const wire::HostPort& server, const std::optional<Proxy>& proxy,
            const std::vector<wire::Endpoint>& from, size_t turn)
     : shared_(std::make_shared<Shared>()) {
-  const auto work = [shared = shared_, server, proxy, from, turn] {
+  const auto work = [shared = shared_, server, proxy, from, turn, wanted = Wanted(wanted_)] {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, nullptr);
     try {
-      Descriptor socket = proxy ? connect_by(*proxy, server) : connect_to(server, from, turn);
-      const bool by_ipv4 = is_ipv4(net::local_address(socket.get()));
-      shared->end({std::move(socket), by_ipv4});
+      Descriptor socket =
+          proxy ? connect_by(*proxy, server, wanted) : connect_to(server, from, turn, wanted);
+      const wire::Endpoint local = net::local_address(socket.get());
+      shared->end({std::move(socket), local});
     } catch (const std::exception& error) {
       shared->end({.failure = error.what()});
     }

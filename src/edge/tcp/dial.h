@@ -1,5 +1,5 @@
 // One attempt to connect to a server. A name server or a proxy may take seconds, so it has a thread
-// of its own, which nobody ever waits for.
+// of its own, which nobody ever waits for. One that is dropped stops knocking within a moment.
 #pragma once
 
 #include "tcp/connection.h"
@@ -11,7 +11,7 @@ class Dial {
  public:
   struct Outcome {
     Descriptor socket;
-    bool by_ipv4 = true;
+    wire::Endpoint local{};
     std::string failure;  // empty if it is connected
   };
 
@@ -27,6 +27,7 @@ class Dial {
  private:
   struct Shared;
   std::shared_ptr<Shared> shared_;
+  std::shared_ptr<const void> wanted_ = std::make_shared<bool>();
 };
 
 }  // namespace tessera::tcp

@@ -31,6 +31,19 @@ Tunnels::Tunnels(const Options& options, Instant now)
   for (uint8_t index = 0; Tunnel & tunnel : tunnels_) tunnel.stand_in = wire::stand_in(index++, 0);
 }
 
+void Tunnels::set_sources(std::vector<wire::Endpoint> from) {
+  if (from == from_) return;
+  from_ = std::move(from);
+  for (Tunnel& tunnel : tunnels_) {
+    tunnel.dials.clear();
+    tunnel.dial_at = kLongAgo;
+  }
+}
+
+bool Tunnels::uses_listed() const {
+  return std::ranges::any_of(fallback_.choice(), &std::optional<wire::HostPort>::has_value);
+}
+
 void Tunnels::set_listed(std::span<const wire::HostPort> listed) {
   fallback_.set_listed(listed);
   for (size_t place = 0; place < Fallback::kPlaces; ++place)
@@ -92,20 +105,17 @@ void Tunnels::watch(Polled& polled) {
 }
 
 std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now, const Take& take) {
-  const Take count_and_take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
-    if (is_bulk(datagram) && is_listed(path.remote)) listed_bulk_ += datagram.size();
-    take(path, datagram, arrived);
-  };
   std::vector<Change> changes;
   for (Tunnel& tunnel : tunnels_) {
     std::optional<Dial::Outcome> outcome = tunnel.take_outcome();
+    tunnel.moves &= !outcome;
     if (outcome && outcome->failure.empty()) {
       tunnel.dials.clear();
       ++tunnel.stand_in.port;
       tunnel.connection.emplace(std::move(outcome->socket),
                                 wire::Path{tunnel.stand_in, 0, wire::kByStream}, now,
                                 proxy_.has_value());
-      tunnel.by_ipv4 = outcome->by_ipv4;
+      tunnel.standing = {outcome->local};
       tunnel.told = false;
       tunnel.record = {.connected = now};
     } else if (outcome && tunnel.connection) {
@@ -114,17 +124,23 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
       tunnel.fail(outcome->failure, now);
     }
     if (tunnel.connection && !proxy_ &&
-        std::ranges::count(from_, tunnel.by_ipv4, wire::is_ipv4) == 0)
+        std::ranges::count(from_, is_ipv4(tunnel.standing.line), wire::is_ipv4) == 0)
       tunnel.fail("a pool shows listed servers only one of its addresses", now);
     if (std::exchange(tunnel.told, tunnel.connection.has_value()) != tunnel.connection.has_value())
       changes.push_back({tunnel.stand_in, !tunnel.told});
     if (!tunnel.connection || !tunnel.server) continue;
     Connection& connection = *tunnel.connection;
+    const Take count_and_take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
+      const size_t bulk = is_bulk(datagram) ? datagram.size() : 0;
+      tunnel.standing.bulk += bulk;
+      if (is_listed(path.remote)) listed_bulk_ += bulk;
+      take(path, datagram, arrived);
+    };
     const bool was_open = connection.stream().is_open();
     for (size_t reads = 0; reads < kMostReads; ++reads) {
       const size_t bytes = connection.receive(polled, now, count_and_take);
       tunnel.record.bytes += bytes;
-      if (bytes > 0) tunnel.dials.clear();
+      if (bytes > 0 && !tunnel.moves) tunnel.dials.clear();
       if (bytes < Connection::kReadBytes) break;
     }
     if (!connection.failure().empty()) {
@@ -133,6 +149,7 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
       const std::string news = "connected to " + tunnel.server->url();
       if (tunnel.logged.insert(news).second) write_log(news);
       tunnel.failure.clear();
+      tunnel.standing.rtt = now - tunnel.record.connected;
     }
   }
   return changes;
@@ -155,8 +172,8 @@ void Tunnels::flush(Instant now) {
   }
 }
 
-Instant Tunnels::advance(Fallback::Way way, bool fresh, const std::optional<wire::Endpoint>& guide,
-                         Instant now) {
+Instant Tunnels::advance(Fallback::Way way, bool fresh, bool in_want,
+                         const std::optional<wire::Endpoint>& guide, Instant now) {
   std::array<Fallback::Record, Fallback::kPlaces> records;
   for (size_t place = 0; place < records.size(); ++place) {
     records[place] = tunnels_[place].record;
@@ -169,6 +186,11 @@ Instant Tunnels::advance(Fallback::Way way, bool fresh, const std::optional<wire
     if (!tunnel.server) continue;
     Instant earliest = kLongAgo;
     if (tunnel.connection) {
+      tunnel.standing.in_want = in_want && !proxy_;
+      if (const auto line = tunnel.lines.judge(tunnel.standing, from_, now)) {
+        tunnel.dials = {Dial(*tunnel.server, proxy_, {*line})};
+        tunnel.moves = true;
+      }
       const Stream& stream = tunnel.connection->stream();
       if (way != Fallback::Way::none || !stream.is_open() || stream.silent_since() == kNever)
         continue;
@@ -176,6 +198,7 @@ Instant Tunnels::advance(Fallback::Way way, bool fresh, const std::optional<wire
     }
     if (now >= std::max(earliest, tunnel.next_dial())) {
       tunnel.dials.emplace_back(*tunnel.server, proxy_, from_, tunnel.stand_in.port);
+      tunnel.moves = false;
       tunnel.further_dial_at = proxy_ ? now + kFurtherAttempt : kNever;
     }
     next = std::min(next, std::max(earliest, tunnel.next_dial()));

@@ -11,12 +11,14 @@
 //
 // A connection whose line or address has gone says nothing. So one that falls silent while the
 // client has no way is dialled again, with another line first, and yields if that is the quicker.
+// One whose line is slow yields to one by a better line (see Lines).
 #pragma once
 
 #include <set>
 
 #include "tcp/dial.h"
 #include "tcp/fallback.h"
+#include "tcp/lines.h"
 
 namespace tessera::tcp {
 
@@ -31,10 +33,12 @@ class Tunnels {
   // It knows no listed server until set_listed(), and no address of its own until set_sources().
   Tunnels(const Options& options, Instant now);
 
-  // As for a Dial. Connections of a family that is no longer among them end.
-  void set_sources(std::vector<wire::Endpoint> from) { from_ = std::move(from); }
+  // As for a Dial. Attempts begin anew, and connections of a family that is no longer among them
+  // end.
+  void set_sources(std::vector<wire::Endpoint> from);
   void set_listed(std::span<const wire::HostPort> listed);
   bool is_listed(const wire::Endpoint& stand_in) const;
+  bool uses_listed() const;
   std::vector<TunnelView> views() const;
   // The bytes of bulk that listed servers have carried, in both directions.
   uint64_t listed_bulk() const { return listed_bulk_; }
@@ -45,8 +49,8 @@ class Tunnels {
   // Call it at least once a second.
   void flush(Instant now);
   // Chooses and dials. Returns when it must be called again.
-  Instant advance(Fallback::Way way, bool fresh, const std::optional<wire::Endpoint>& guide,
-                  Instant now);
+  Instant advance(Fallback::Way way, bool fresh, bool in_want,
+                  const std::optional<wire::Endpoint>& guide, Instant now);
 
  private:
   struct Tunnel {
@@ -54,8 +58,10 @@ class Tunnels {
     wire::Endpoint stand_in{};
     std::vector<Dial> dials;
     std::optional<Connection> connection;
-    bool by_ipv4 = true;
-    bool told = false;  // The client takes `stand_in` for connected.
+    Lines::Standing standing;
+    Lines lines;
+    bool moves = false;  // Its attempt is by a better line.
+    bool told = false;   // The client takes `stand_in` for connected.
     Fallback::Record record;
     std::string failure;
     size_t servers = 1;  // that it goes round

@@ -1,0 +1,8 @@
+# client-380: a pool ignored the only live listed server
+
+- **Found by:** A model tester.
+- **How it showed:** A pool with both families, no UDP and no `--bind` got no tip. The live server had only IPv6, and was listed by name or beside a dead IPv4 one.
+- **Cause:** [client-179](client-179-ipv6-pool-and-listed-servers.md) chose the family by the host's routes alone.
+- **Fix:** Until a server has accepted a connection, the families take turns. Attempts in the other family stop at each change.
+- **Cost:** A server that refuses the pool in one family, while no other accepts it there, can see its attempts in both.
+- **Test:** `Cases.pool_ignores_live_ipv6_server`, which failed before.
