@@ -1,7 +1,8 @@
-# deadline-222: a client behind a policer draws many copies
+# deadline-222: a client behind a policer drew many copies
 
-- **Found by:** A model tester. It is open.
-- **How it showed:** At 20 Mbit/s with a burst of ten datagrams, the relays sent 13 copies of each block. With a burst of three, 900 KB took 8 s. The round trip was near zero.
-- **Cause:** By reading, the link is timed by the datagrams that pass at the wire's speed, and a reply is one burst.
-- **Fix:** None has been tried.
-- **Test:** `Cases.policer_draws_many_copies`, which is expected to fail.
+- **Found by:** A model tester.
+- **How it showed:** At 20 Mbit/s with a burst of ten datagrams, the relays sent 13 copies of each block. With a burst of three, 900 KB took 8 s.
+- **Cause:** The link was timed by the datagrams that pass at the wire's speed. Loss could shrink a request only by lowering the rate, and never below four datagrams.
+- **Fix:** `transfer::Bucket` tells a token bucket from chance by where in each reply the losses lie. It then limits the rate and the size of a request apart. The relays now send 1.8 to 2.1 copies, and the blocks take at most 1.3 and 3.1 s.
+- **Cost:** A supplier that cuts the ends off its replies can hold a client's link to 4 Mbit/s meanwhile.
+- **Test:** `Cases.policer_draws_many_copies` and `BehindABucket.*`, which failed before.

@@ -1,6 +1,5 @@
 // Paths that only just count as paths, since they lose nearly half of their datagrams.
 #include "story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -44,9 +43,7 @@ TEST_P(HeavyLoss, ABacklogComesInTime) {
   set_links(node, lossy);
   away.lift();
   const auto held = [&](const Block* block) { return node.holds(*block); };
-  const bool came = world.run_until([&] { return std::ranges::all_of(missed, held); }, 4900ms);
-  const auto expect_all = [&] { EXPECT_TRUE(came); };
-  GetParam() > 40 ? known_bug("deadline-202", expect_all) : expect_all();
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, held); }, 4900ms));
 }
 
 TEST_P(HeavyLoss, APoolsBlockGetsOutInTime) {
@@ -57,6 +54,39 @@ TEST_P(HeavyLoss, APoolsBlockGetsOutInTime) {
     EXPECT_TRUE(reaches_a_relay(block, 2s));
     world.run_for(3s);
   }
+}
+
+class LossyStart : public Story {
+ protected:
+  LossyStart() : Story({.block_bytes = 900'000}) {}
+
+  // Of each relay's answers of that type to a new client, the first are lost.
+  void expect_a_tip_despite(wire::Type type, int lost) {
+    const Block& tip = publish(mine());
+    ClientHost& client = world.add_client();
+    std::map<HostId, int> sent;
+    const auto passes = [&](const Packet& packet) {
+      return wire::type_of(packet.bytes) != type || ++sent[packet.from] > lost;
+    };
+    const auto tap = apply({{relays(), only(client.host()), Harm::none, passes}});
+    client.start();
+    EXPECT_TRUE(arrives(tip, 5s));
+  }
+};
+
+TEST_F(LossyStart, LostWelcomesAreSoonMadeGood) { expect_a_tip_despite(wire::Type::welcome, 10); }
+TEST_F(LossyStart, SoAreLostReplies) { expect_a_tip_despite(wire::Type::poll_reply, 14); }
+
+TEST_F(LossyStart, TwoDozenClientsHaveTheTipInTimeAt45Percent) {
+  const Block* tip = nullptr;
+  for (int count = 0; count < 3; ++count) tip = &publish(mine({.bytes = 900'000}));
+  for (int count = 0; count < 24; ++count) {
+    ClientHost& client = world.add_client({.line = {.down_mbit = 100}});
+    for (const RelayHost& relay : world.relays)
+      world.network.link(client.host(), relay.id()) = {.delay = 1ms, .loss = 0.45};
+    client.start();
+  }
+  EXPECT_TRUE(arrives(*tip, 5s));
 }
 
 }  // namespace

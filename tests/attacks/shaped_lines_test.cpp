@@ -4,6 +4,62 @@
 namespace tessera::sim {
 namespace {
 
+// With no queue it is a policer.
+struct Shape {
+  double mbit = 3;
+  size_t burst_bytes = 65'536;
+  Duration queue = 100ms;
+};
+
+// As `tc qdisc add tbf` does, whose queue holds the burst as well.
+Tap shaper(World& world, Hosts from, Hosts to, const Shape& shape) {
+  const auto pass = [&world, shape, free_at = Time{}](Packet& packet) mutable {
+    const auto time_for = [&](size_t bytes) {
+      return from_seconds(static_cast<double>(bytes) * 8e-6 / shape.mbit);
+    };
+    const Duration burst = time_for(shape.burst_bytes);
+    if (free_at > world.now() + (shape.queue > 0s ? burst + shape.queue : 0s)) return false;
+    free_at = std::max(free_at, world.now() - burst) + time_for(packet.bytes.size() + 42);
+    world.network.inject(packet, std::max<Duration>(free_at - world.now(), 0s) +
+                                     world.network.link(packet.from, packet.to).delay);
+    return false;
+  };
+  return {from, to, Harm::none, pass};
+}
+
+class BehindABucket : public Story {
+ protected:
+  static constexpr size_t kBytes = 1'000'000;
+  static constexpr int kBlocks = 3;
+
+  BehindABucket() : Story({.block_bytes = kBytes}) {}
+
+  // Returns how many copies of each block were sent into the bucket.
+  double copies(ClientHost& miner, Hosts from, Hosts to, const Shape& shape) {
+    size_t bytes = 0;
+    const auto count = [&](const Packet& packet) {
+      bytes += packet.bytes.size();
+      return true;
+    };
+    const auto line = apply({{from, to, Harm::none, count}, shaper(world, from, to, shape)});
+    for (int each = 0; each < kBlocks; ++each) {
+      const Block& block = mine({.bytes = kBytes});
+      miner.submit(block);
+      EXPECT_TRUE(arrives(block, 5s));
+      world.run_for(3s);
+    }
+    return static_cast<double>(bytes) / kBlocks / kBytes;
+  }
+  double copies_down(const Shape& shape) {
+    return copies(pool, relays(), only(node.host()), shape);
+  }
+};
+
+TEST_F(BehindABucket, AShaperDrawsFewCopies) { EXPECT_LT(copies_down({}), 2); }
+TEST_F(BehindABucket, SoDoesAPolicerThatPassesThreeDatagrams) {
+  EXPECT_LT(copies_down({20, 3000, 0s}), 2.5);
+}
+
 // Sixteen cut-off clients on 3 Mbit/s share a server whose own line is free.
 class ShapedClients : public Story, public testing::WithParamInterface<int> {
  protected:
@@ -14,23 +70,8 @@ class ShapedClients : public Story, public testing::WithParamInterface<int> {
       const HostId user = world.add_client().host();
       users.set(user);
       world.network.link(user, server.host()).delay = delay;
-      shapers.push_back(shaper_before(user));
+      shapers.push_back(shaper(world, only(server.host()), only(user), {}));
     }
-  }
-
-  // As `tc qdisc add tbf rate 3mbit burst 64kb latency 100ms` does.
-  Tap shaper_before(HostId user) {
-    const auto shape = [this, free_at = Time{}](Packet& packet) mutable {
-      const auto time_for = [](size_t bytes) {
-        return from_seconds(static_cast<double>(bytes) * 8e-6 / 3);
-      };
-      const Duration burst = time_for(65'536);
-      if (free_at > world.now() + burst + 100ms) return false;
-      free_at = std::max(free_at, world.now() - burst) + time_for(packet.bytes.size() + 42);
-      world.network.inject(packet, std::max<Duration>(free_at - world.now(), 0s) + delay);
-      return false;
-    };
-    return {only(server.host()), only(user), Harm::none, shape};
   }
 
   const Duration delay = 100us + GetParam() * 1ms;

@@ -163,19 +163,37 @@ TEST_F(ThinLinks, BlocksThatPiledUpDuringACutLeaveOldestFirst) {
   }
 }
 
-using FarSubmitter = ThinLinks;
+class FarStart : public ThinLinks {
+ protected:
+  ClientHost& start(Duration rtt) {
+    ClientHost& far = world.add_client();
+    for (const RelayHost& relay : world.relays)
+      world.network.link(far.host(), relay.id()).delay = rtt / 2;
+    far.start();
+    return far;
+  }
+  bool a_block_gets_out(Duration rtt) {
+    const Block& block = mine({.bytes = kFullBytes});
+    start(rtt).submit(block);
+    const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+    return world.run_until([&] { return std::ranges::any_of(world.relays, held); }, 1990ms);
+  }
+};
 
-TEST_F(FarSubmitter, ThatHasJustStartedGetsItsBlockOutInTime) {
-  ClientHost& far = world.add_client();
-  for (const RelayHost& relay : world.relays)
-    world.network.link(far.host(), relay.id()).delay = 450ms;
-  far.start();
-  const Block& block = mine({.bytes = kFullBytes});
-  far.submit(block);
-  const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
-  known_bug("deadline-202", [&] {
-    EXPECT_TRUE(world.run_until([&] { return std::ranges::any_of(world.relays, held); }, 1990ms));
-  });
+// Hello, join, poll, headers and the body each take a round trip.
+TEST_F(FarStart, AClientHasItsTipInTime) {
+  publish(mine());
+  const Block& tip = publish(mine({.bytes = kFullBytes}));
+  start(900ms);
+  EXPECT_TRUE(arrives(tip, 4990ms));
+}
+
+TEST_F(FarStart, ASubmitterBySatelliteGetsItsBlockOutInTime) {
+  EXPECT_TRUE(a_block_gets_out(600ms));
+}
+
+TEST_F(FarStart, SoDoesOneThatIsStillFurther) {
+  known_bug("deadline-202", [&] { EXPECT_TRUE(a_block_gets_out(900ms)); });
 }
 
 // Relays ask again and again for what never reaches them. The one that it does reach is farthest.

@@ -523,7 +523,8 @@ void Client::Impl::update_budget(Instant now) {
       .neighbours = neighbours_.all().neighbourhood().members().size(),
       .seeks_carriers = !carriers_.empty(),
       .has_carrier = !carriers_.empty() && neighbours_.one_way() && submitter_.idle(),
-      .submits = options_.pool_key || !submitter_.idle()};
+      .submits = options_.pool_key || !submitter_.idle(),
+      .lossy = context_.downlink->is_lossy()};
   for (const Contact& contact : contacts_) {
     duties.relay_paths += contact.sources().size();
     duties.addresses += contact.addresses();

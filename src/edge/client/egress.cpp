@@ -22,6 +22,8 @@ constexpr double kChainPerS = 6;
 constexpr double kLeastDepth = 28;
 // Silent relays are polled four times as often, and offered each block twice a second.
 constexpr double kSubmittersFactor = 8;
+// Where half is lost each way, an answer takes so many questions.
+constexpr double kLossyFactor = 4;
 constexpr Duration kCreditLife = 1s;
 // The least rate brings two tokens in this time.
 constexpr Duration kRequestGap = 400ms;
@@ -68,7 +70,7 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   const auto neighbours = static_cast<double>(duties.neighbours);
   const double sweep = (paths + (addresses - paths) / kPeriodsPerSweep) / to_seconds(kPollPeriod) +
                        paths / to_seconds(duties.admitted ? kDoubtPeriod : kUrgentHelloPeriod);
-  const double factor = duties.submits ? kSubmittersFactor : 1;
+  const double factor = duties.submits ? kSubmittersFactor : duties.lossy ? kLossyFactor : 1;
   const auto carried = [&](size_t tried) {
     return duties.seeks_carriers ? paths * static_cast<double>(std::min(tried, duties.neighbours))
                                  : 0;

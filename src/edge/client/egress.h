@@ -5,7 +5,8 @@
 // 2. Each useful answer gives a token back; `busy` does not. What answers put in above the
 //    bucket's depth lasts about a second, which is enough to pay for the next question.
 // 3. Otherwise the bucket fills at a steady rate, which follows from the client's duties, and holds
-//    one sweep of every address. So the more is lost, the less is sent.
+//    one sweep of every address. So the more is lost, the less is sent, unless the loss is the
+//    line's own.
 // 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
 //    But a request for data and a question about blocks may each borrow a token every 400 ms, and
@@ -37,6 +38,7 @@ class Egress final : public wire::Outbox {
     bool admitted = false;        // by some relay
     bool served = false;          // A relay that hears half of the roster has answered lately.
     bool submits = false;         // It is a pool, or has a block on its way.
+    bool lossy = false;           // Its line loses much, however little is sent.
 
     bool operator==(const Duties&) const = default;
   };

@@ -152,6 +152,7 @@ class Download {
   bool would_collide(const Source& source, uint32_t bytes, Instant now) const;
   bool has_room(const Feed& feed, uint32_t bytes, Instant now) const;
   void send_spare(const Flight& flight, wire::Request request, Instant now);
+  bool goes_twice(const Flight& flight) const;
   void send(Flight& flight, Instant now);
   void start_flight(Feed& feed, uint32_t bytes, Instant now);
   const RangeSet& unasked();

@@ -25,6 +25,8 @@ class PathEstimator {
   Duration rtt() const { return least_; }
   // The least that has ever been measured. A queue that stands for long creeps into rtt().
   Duration best_rtt() const { return std::min(best_, least_); }
+  // Further than any two places on land. A deadline then leaves no round trip for trying it out.
+  bool is_very_far() const { return best_rtt() > 400ms; }
   // How much later than expected a datagram may be before it counts as lost.
   Duration margin() const;
   // How long to leave the path alone after its latest timeout. It doubles with each in a row.

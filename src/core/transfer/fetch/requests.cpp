@@ -2,6 +2,7 @@
 #include "transfer/coding/packer.h"
 #include "transfer/coding/repair.h"
 #include "transfer/fetch/download.h"
+#include "transfer/serve/request_table.h"
 
 namespace tessera::transfer {
 namespace {
@@ -34,6 +35,11 @@ constexpr Duration kMendsPatience = 250ms;
 constexpr size_t kLeastScattered = 16;
 constexpr Duration kLinksQueue = 100ms;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
+
+// Its silence is neither a cut nor a queue, and so no reason to ask less.
+bool loses_by_chance(const Source& source, Instant now) {
+  return source.link->is_lossy() && source.wait <= kAtOnce && now < source.replied + kRetryLimit;
+}
 
 }  // namespace
 
@@ -156,6 +162,14 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
   feed.send(request);
 }
 
+bool Download::goes_twice(const Flight& flight) const {
+  const Source& source = *feeds_[flight.feed].source;
+  if (loses_by_chance(source, flight.sent)) return true;
+  // No repair data makes good scattered ranges.
+  return urgent_ && source.neighbour && source.path.rtt() > 2 * kDistancePerRequest &&
+         flight.ranges.size() > kLeastScattered && !unanswered();
+}
+
 void Download::send(Flight& flight, Instant now) {
   const Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
@@ -166,7 +180,8 @@ void Download::send(Flight& flight, Instant now) {
   flight.retry.on_asked(now);
   flight.sent = now;
   flight.answered = false;
-  flight.deadline = flight.retry.due(timeout, std::max(timeout, kRetryLimit));
+  flight.deadline = flight.retry.due(
+      timeout, loses_by_chance(source, now) ? timeout : std::max(timeout, kRetryLimit));
 
   const wire::Request request{
       .block = hash_,
@@ -176,16 +191,12 @@ void Download::send(Flight& flight, Instant now) {
           static_cast<uint8_t>((flight.lost * UINT8_MAX + flight.datagrams - 1) / flight.datagrams),
       .patience_ms = UINT16_MAX,
       .ranges = {flight.ranges.begin(), flight.ranges.end()}};
-  if (source.channel.to_client) {
-    source.channel.send(wire::UploadRequest{request, bytes_received_});
-  } else {
-    feed.send(request);
-    // No repair data makes good scattered ranges. A serving port drops the second of two copies.
-    if (urgent_ && source.neighbour && rtt > 2 * kDistancePerRequest &&
-        flight.ranges.size() > kLeastScattered && !unanswered()) {
-      --source.channel.counter;
-      feed.send(request);
-    }
+  // Every supplier drops the second of two copies.
+  const uint32_t counter = source.channel.counter;
+  for (int copies = goes_twice(flight) ? 2 : 1; copies > 0; --copies) {
+    source.channel.counter = counter;
+    source.channel.to_client ? source.channel.send(wire::UploadRequest{request, bytes_received_})
+                             : feed.send(request);
   }
   ++counters_.requests;
   send_spare(flight, request, now);
@@ -209,7 +220,7 @@ void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
   for (const Range& range : flight.ranges) flight.bytes += range.size();
   flight.bytes_due = flight.bytes;
   feed.source->bytes_due += flight.bytes;
-  feed.source->link->on_request(flight.bytes, now);
+  flight.train = feed.source->link->on_request(flight.bytes, now);
   flight.lost = std::min(std::exchange(feed.lost, 0), flight.datagrams);
   send(flight, now);
 }
@@ -249,8 +260,9 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     if (feed == nullptr) return best.next_ready;
     const Source& source = *feed->source;
     const Link& link = *source.link;
-    // A neighbour that has claimed a new tip has as good as answered.
-    const bool sure = urgent_ && source.neighbour && link.measured_rate() > 0 && !in_doubt();
+    // A neighbour that has claimed a new tip has as good as answered. So has a very far relay.
+    const bool sure = urgent_ && !in_doubt() &&
+                      (source.neighbour ? link.measured_rate() > 0 : source.path.is_very_far());
     if (untried && asked > 1 && !sure) return kNever;
     // A backlog's window is small, and one lying or dead source would fill it.
     const bool barren = link.in_bulk() && source.backoff.failing && !source.delivers(now);

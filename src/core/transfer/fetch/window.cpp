@@ -62,7 +62,8 @@ void Link::start_over(double bytes_per_s) {
 }
 
 void Link::update_rate() {
-  pacer_.set_rate(std::clamp(measured_ * backoff_, kLeastRate, bulk_ ? ceiling_ : kMostRate) *
+  pacer_.set_rate(std::clamp(std::min(measured_ * backoff_, bucket_.rate()), kLeastRate,
+                             bulk_ ? ceiling_ : kMostRate) *
                   kPayloadShare);
   double pieces = pacer_.rate() * kRequestSeconds / wire::kPieceBytes;
   // On a slow link, smaller requests keep its queue more even.
@@ -72,7 +73,8 @@ void Link::update_rate() {
   least_train_ =
       static_cast<uint32_t>(std::clamp<double>(2 * pieces, kLeastTrain / 2.0, kLeastTrain));
   request_bytes_ =
-      std::min(std::max(static_cast<uint32_t>(pieces), least_train_) * wire::kPieceBytes,
+      std::min(std::min(std::max(static_cast<uint32_t>(pieces), least_train_), bucket_.burst()) *
+                   wire::kPieceBytes,
                wire::kMaxRequestBytes);
 }
 
@@ -135,9 +137,10 @@ void Link::on_overhead(uint32_t bytes, Instant now) {
   if (free_at() < now + kLongestDebt) pacer_.charge(bytes, now);
 }
 
-void Link::on_request(uint32_t bytes, Instant now) {
+Link::Train Link::on_request(uint32_t bytes, Instant now) {
   in_flight_ += bytes;
   pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
+  return {.asked = now, .asked_rate = pacer_.rate() / kPayloadShare};
 }
 
 uint32_t Link::request_bytes(double bytes_per_s) const {
@@ -172,6 +175,7 @@ void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> po
   // A longer reply is several bursts, and other clients' may come between them.
   const uint32_t place = position.value_or(train.received);
   const uint32_t burst = place / wire::kTrainPieces;
+  train.places += place;
   if (train.received++ == 0) train.burst = burst;
   if (position) train.of_start = train.of_start.value_or(0) + (place < kStartDatagrams ? 1 : 0);
   if (burst != train.burst) return;
@@ -200,6 +204,7 @@ void Link::on_late_datagram(const wire::DataHeader& header, Instant arrived) {
 
 void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.received == 0) return;
+  bucket_.on_reply({train.asked, train.asked_rate, expected, train.received, train.places}, now);
   if (train.timed >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }

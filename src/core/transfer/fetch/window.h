@@ -7,15 +7,15 @@
 // A full queue or a shaper lets the start of a reply pass. So what is lost even there is the path's
 // *own loss*, which no lower rate would cure, and only loss beyond that counts.
 //
-// A shaper that saves up credit lets a reply pass far faster than its rate. One block can afford
-// that mistake, but a backlog would keep the link flooded. So in *bulk* there is a slow start: the
-// rate is at most twice what has been seen to come, and after a loss less than comes now. New
-// blocks that interrupt a backlog keep to that too, if it has met a loss.
+// A shaper that saves up credit lets a reply pass far faster than its rate. Bucket finds that out
+// from the losses. One block can afford those, but a backlog must not flood the link. So in *bulk*
+// there is a slow start: the rate is at most twice what has been seen to come, and after a loss
+// less than comes now. New blocks that interrupt a backlog keep to that too, if it has met a loss.
 #pragma once
 
 #include <array>
 
-#include "transfer/serve/pacer.h"
+#include "transfer/fetch/bucket.h"
 #include "wire/messages.h"
 
 namespace tessera::transfer {
@@ -36,6 +36,8 @@ class Link {
 
   // The share of datagrams that its own loss leaves.
   double passing() const;
+  // So many are lost that silence says little of a source.
+  bool is_lossy() const { return passing() < 0.8; }
 
   uint32_t request_bytes() const { return request_bytes_; }
   // The same for a source that sends no faster than this, and so in no one burst.
@@ -59,7 +61,6 @@ class Link {
   void on_loss(uint32_t bytes) { period_.lost_bytes += bytes; }
   // They were asked of a source that lacks them.
   void on_denied(uint32_t bytes);
-  void on_request(uint32_t bytes, Instant now);
   // Something else takes this much of the link.
   void on_overhead(uint32_t bytes, Instant now);
   // They have come, or never will.
@@ -67,11 +68,14 @@ class Link {
 
   // Times one reply. Other replies' datagrams in between count too, as they shared the link.
   struct Train {
+    Instant asked = kLongAgo;  // unless it was pushed
+    double asked_rate = 0;
     Instant first = kNever;
     Instant last{};
     uint64_t count_at_first = 0;
     uint64_t count_at_last = 0;
     uint32_t received = 0;
+    uint32_t places = 0;               // the sum of their positions
     uint32_t timed = 0;                // of those
     uint32_t burst = 0;                // that is timed
     std::optional<uint32_t> of_start;  // received, if their positions are known
@@ -79,6 +83,8 @@ class Link {
     // Of its own datagrams, in bytes a second; 0 if they are too few to tell.
     double rate() const;
   };
+  // Returns the train of its reply.
+  Train on_request(uint32_t bytes, Instant now);
   // `position` is within its reply, if that is known.
   void on_datagram(Train& train, Instant arrived, std::optional<uint32_t> position = {});
   // A reply may be late because the link is far slower than assumed, so it gives the first measure.
@@ -94,6 +100,7 @@ class Link {
   void review_period(Instant now);
 
   Pacer pacer_;
+  Bucket bucket_;
   double measured_ = 0;
   double backoff_ = 1;
   // The datagrams at the starts of the last replies. Before any, a few are taken to have come.

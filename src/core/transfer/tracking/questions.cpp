@@ -22,8 +22,10 @@ void Questions::describe(HolderId id, std::span<const ledger::Hash> blocks, Inst
 void Questions::send(HolderId id, Source& path, wire::Type type, ByteView payload) const {
   const uint64_t dropped = owner_.questions_dropped();
   path.channel.send(payload, type);
+  const bool left = owner_.questions_dropped() == dropped;
+  if (path.link->is_lossy()) path.channel.send(payload, type);
   const bool of_blocks = type == wire::Describe::kType || type == wire::AskBlocks::kType;
-  if (!of_blocks || owner_.questions_dropped() != dropped) return;
+  if (!of_blocks || !left) return;
   const wire::Describe question = wire::parse<wire::Describe>(payload).value();
   owner_.on_sent(id, {question.blocks.data(), question.blocks.size()});
 }

@@ -11,7 +11,21 @@ constexpr uint32_t kUrgentHellos = 500;
 // To all relays together: 90 a second, of the 100 datagrams that a node may send.
 constexpr Duration kUrgentHelloGap = 11ms;
 constexpr uint32_t kJoinTries = 12;  // while the cookie lasts
+// A hello's nonce has its path in 8 bits, and its time in 12, as milliseconds. The rest is secret.
 constexpr uint64_t kPathMask = 0xff;
+constexpr uint64_t kTimeMask = 0xfff00;
+constexpr uint64_t kSecretMask = ~(kTimeMask | kPathMask);
+// With more, it is no path.
+constexpr Duration kLongestRtt = 1s;
+
+uint64_t time_bits(Instant now) {
+  return static_cast<uint64_t>(now.time_since_epoch() / 1ms) * (kPathMask + 1) & kTimeMask;
+}
+
+Duration age_of(uint64_t nonce, Instant now) {
+  const uint64_t bits = (time_bits(now) - (nonce & kTimeMask)) & kTimeMask;
+  return static_cast<int>(bits / (kPathMask + 1)) * 1ms;
+}
 
 bool sealed_in(const wire::Sealed& sealed, const wire::Session& session) {
   return sealed.envelope.id == session.credential.id &&
@@ -77,11 +91,12 @@ void Admission::on_answered(const wire::Sealed& sealed) {
   if (is_pool_ && sealed.envelope.id != session_->credential.id) std::swap(session_, other_);
   joining_.reset();
   doubts_ = 0;
-  hellos_ = 0;
+  hellos_ = quick_joins_ = 0;
 }
 
 bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
-  if ((cookie.nonce & ~kPathMask) != hello_nonce_) return false;
+  if (((cookie.nonce ^ hello_nonce_) & kSecretMask) != 0) return false;
+  rtt_ = std::min(age_of(cookie.nonce - hello_nonce_, now), kLongestRtt);
   // Otherwise old cookies, replayed in turn, would each call for another join at once.
   hello_nonce_ = entropy_.word() & ~kPathMask;
   if (joining_ && joining_->message.epoch == cookie.epoch) {
@@ -122,6 +137,12 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
                            Instant now) {
   if (now < send_at_) return send_at_;
   wire::DatagramBuffer buffer;
+  // The sum hides the host's uptime, which would tie a hidden address to its pool.
+  const uint64_t nonce =
+      (hello_nonce_ & kSecretMask) | ((hello_nonce_ + time_bits(now)) & kTimeMask);
+  const bool is_urgent = urgent > 0 && !session_ && hellos_ < kUrgentHellos;
+  const Duration turn =
+      std::clamp(static_cast<int>(urgent) * kUrgentHelloGap, kUrgentHelloPeriod, kHelloRetry);
   if (joining_ && joining_->tries++ < kJoinTries) {
     const size_t path = joining_->path % paths.size();
     outbox.send(paths[path], wire::frame(buffer, joining_->message));
@@ -129,18 +150,20 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
     // Or its address has been taken since.
     for (size_t i = 0; joining_->tries > 1 && i < paths.size(); ++i) {
       const size_t each = (path + i) % paths.size();
-      outbox.send(paths[each], wire::frame(buffer, wire::Hello{hello_nonce_ | each}));
+      outbox.send(paths[each], wire::frame(buffer, wire::Hello{nonce | each}));
     }
-    return send_at_ = now + kHelloRetry + entropy_.below(kHelloRetry);
+    // A first join may only be waiting in a herd's queue.
+    const bool hurry = is_urgent && joining_->tries > 1 && quick_joins_++ < kJoinTries;
+    const Duration wait =
+        hurry ? std::min(turn * static_cast<int>(1 + paths.size()), kHelloRetry) : kHelloRetry;
+    return send_at_ = now + std::max(wait, rtt_) + entropy_.below(wait);
   }
   joining_.reset();
   // As polls do, joins spread over more than two addresses, which may be those of fronts.
   const size_t first = paths.size() > 2 ? hello_nonce_ / (kPathMask + 1) : 0;
   const size_t path = (first + hellos_++) % paths.size();
-  outbox.send(paths[path], wire::frame(buffer, wire::Hello{hello_nonce_ | path}));
-  const bool hurry = urgent > 0 && !session_ && hellos_ > kCalmHellos && hellos_ < kUrgentHellos;
-  const Duration turn =
-      std::clamp(static_cast<int>(urgent) * kUrgentHelloGap, kUrgentHelloPeriod, kHelloRetry);
+  outbox.send(paths[path], wire::frame(buffer, wire::Hello{nonce | path}));
+  const bool hurry = is_urgent && hellos_ > kCalmHellos;
   const Duration wait = hellos_ < paths.size() ? kUrgentHelloPeriod
                         : hurry                ? turn
                         : session_             ? kDoubtPeriod

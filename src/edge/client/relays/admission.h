@@ -36,6 +36,8 @@ class Admission {
 
   // False if the cookie answers no hello of ours.
   bool on_cookie(const wire::Cookie& cookie, Instant now);
+  // Of the last hello that was answered; 0 before that.
+  Duration rtt() const { return rtt_; }
   // True if the session changed.
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome);
 
@@ -60,7 +62,9 @@ class Admission {
   std::optional<wire::Session> former_;
   std::unique_ptr<Joining> joining_;
   uint64_t hello_nonce_;
+  Duration rtt_{};
   uint32_t hellos_ = 0;
+  uint32_t quick_joins_ = 0;
   uint32_t doubts_ = 0;  // cookies that named another key since the ticket last worked
   Instant send_at_ = kLongAgo;
 };

@@ -14,6 +14,9 @@ constexpr Duration kPathLife = 8500ms;
 // that has another way asks every 30 to 90 s.
 constexpr uint32_t kPollsPerHello = 30;
 constexpr Duration kReplyLife = 3s;
+// A relay that has shown a sign of life is polled in a hurry while no other serves. Where half is
+// lost each way, so many polls fail once in a thousand times.
+constexpr uint32_t kMostFutilePolls = 24;
 constexpr Duration kLeastMargin = 100ms;
 // Anyone can send stray data to every client. Until there is a new tip, it provokes a poll no more
 // often than this, or the clients would flood their relays for the sender.
@@ -160,8 +163,9 @@ void Contact::adopt_session() {
 }
 
 bool Contact::answers(size_t path, Instant now) const {
-  return now < polling_[path].answered + kPathLife &&
-         polling_[path].unanswered <= kQuickRepeats + 1;
+  // Where half is lost each way, seven polls in a row are lost one time in eight.
+  const uint32_t most = sources_[path]->link->is_lossy() ? 2 * kQuickRepeats : kQuickRepeats;
+  return now < polling_[path].answered + kPathLife && polling_[path].unanswered <= most + 1;
 }
 
 void Contact::update_steady() {
@@ -226,13 +230,24 @@ void Contact::on_other_version(const wire::Path& path, Instant now) {
   if (std::ranges::count(routes_, path) > 0) symptoms_.on_other_version(now);
 }
 
+void Contact::on_short_answer(Instant now) {
+  symptoms_.on_short_answer(now);
+  sign_of_life_ = now;
+}
+
 bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
   if (!identity_.on_cookie(cookie, now)) return false;
   cookie_came_ = now;
   if (!knows_key(cookie.epoch)) {
     symptoms_.on_unknown_key(now);
   } else if (identity_.ticket()) {
-    symptoms_.on_short_answer(now);
+    on_short_answer(now);
+  }
+  // Offers and requests leave before a poll has timed the path.
+  for (const transfer::SourcePtr& source : sources_) {
+    if (!has_session() && !source->path.measured())
+      source->path =
+          transfer::PathEstimator(std::max(identity_.rtt(), transfer::PathEstimator().rtt()));
   }
   due_ = kLongAgo;
   return true;
@@ -240,7 +255,7 @@ bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
 
 void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
   if (!identity_.on_welcome(sealed, welcome)) return;
-  symptoms_.on_short_answer(now);
+  on_short_answer(now);
   due_ = kLongAgo;
   if (is_pool()) {  // The ticket is only there to compare with.
     return poll_by(now);
@@ -320,13 +335,13 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   if (std::exchange(polling.unanswered, 0) > 0) polling.poll_at = polling.phase;
   due_ = kLongAgo;
   if (reply.state == State::unproven) {
-    symptoms_.on_short_answer(arrived);
+    on_short_answer(arrived);
     if (++polling.unproven <= kQuickRepeats) polling.poll_at = arrived;
     subscribed_on_ = nullptr;  // The port changed, or the relay restarted.
     doubt_spare_of(path);      // Its pass is as bad.
     return false;
   }
-  polling.unproven = 0;
+  polling.unproven = futile_polls_ = 0;
   polling.answered = *sent;
   symptoms_.on_full_answer(reply);
   if (reply.state == State::silent) {
@@ -460,7 +475,11 @@ Instant Contact::next_poll(size_t path) const {
            : polling.unanswered == 1 ? polling.poll_at
                                      : polling.polled + kSparePeriods * kPollPeriod;
   }
-  if (submitting_ && polling.unanswered > 1)
+  const bool is_there =
+      polling.polled < sign_of_life_ + kReplyLife && futile_polls_ < kMostFutilePolls;
+  const bool unlucky =
+      context_.downlink->is_lossy() && !covered_ && polling.polled < polling.answered + kPathLife;
+  if ((submitting_ || (alone_ && is_there) || unlucky) && polling.unanswered > 1)
     return std::min(polling.poll_at, polling.polled + kHurriedPeriod);
   if (!covered_ || polling.unproven > 0 ||
       (polling.unanswered == 0 && polling.poll_at != polling.phase))
@@ -488,8 +507,12 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   context_.outbox.send(
       remote, channel.seal(buffer, wire::Upkeep{message, ride ? riders.bytes() : ByteView()}));
   ride ? riders.clear() : riders.send_apart(channel);
+  // A comparison triples the polls, so those in a hurry have it only if the relay seems to be
+  // there.
+  const bool compares = stamped >= polling_[path].phase - kHurriedPeriod ||
+                        stamped < sign_of_life_ + kReplyLife || identity_.key_in_doubt();
   for (const wire::Session& session :
-       identity_.trials(unanswered >= 2, unanswered > kQuickRepeats)) {
+       identity_.trials(unanswered >= 2, unanswered > kQuickRepeats && compares)) {
     wire::Channel{&context_.outbox, remote, session, false, 0, channel.counter}.send(message);
   }
 }
@@ -519,6 +542,7 @@ void Contact::poll(size_t path, Instant now) {
   transfer::Source& source = *sources_[path];
   const size_t remotes = remotes_of(path).size();
   const bool repeat = polling.unanswered < kQuickRepeats;
+  futile_polls_ += now < sign_of_life_ + kReplyLife ? 1 : 0;
   size_t count = 1;
   if (polling.unanswered > 0 && !polling.spare) {
     count = polling.unanswered <= kQuickRepeats ? remotes : (remotes - 1) / kPeriodsPerSweep + 1;
@@ -550,6 +574,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
+  if (std::exchange(alone_, company.serving == 0) != alone_) due_ = kLongAgo;
   routeless_ = company.routeless;
   another_serves_ = company.serving > (serves_ ? 1 : 0);
   asks_age_ = company.lacks_a_block && undated_;

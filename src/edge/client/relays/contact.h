@@ -185,6 +185,7 @@ class Contact {
   void update_steady();
   bool covered_by(const Contact& near) const;
   void adopt_session();
+  void on_short_answer(Instant now);
   void doubt_vouchers();
   void doubt_spare_of(size_t path);
   bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
@@ -216,6 +217,9 @@ class Contact {
   bool covered_ = false;
   bool dispensable_ = false;  // It is out of reach, and the whole mesh covers it.
   Instant cookie_came_ = kLongAgo;
+  Instant sign_of_life_ = kLongAgo;  // a cookie, a welcome or a pass
+  uint32_t futile_polls_ = 0;        // after such a sign, and since the last full answer
+  bool alone_ = false;
   bool serves_ = false;
   bool serves_directly_ = false;
   bool another_serves_ = false;

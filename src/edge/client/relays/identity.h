@@ -44,8 +44,9 @@ class Identity {
   // For an answer to a recent poll, which was sent at `sent`.
   Answer on_answer(const wire::Sealed& sealed, Instant sent);
 
-  // These three are Admission's, for the ticket.
+  // These four are Admission's, for the ticket.
   bool on_cookie(const wire::Cookie& cookie, Instant now) { return node_.on_cookie(cookie, now); }
+  Duration rtt() const { return node_.rtt(); }
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
     return node_.on_welcome(sealed, welcome);
   }

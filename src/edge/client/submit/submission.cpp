@@ -188,7 +188,7 @@ Instant Submission::starts(const Target& target, const Company& company, Instant
       company.parent->was_answered_by(*target.taker))
     return now;
   const std::optional<Route> holder = uploads_.holder(now);
-  if (!holder) {
+  if (!holder || (options_.only_first && !is_first(*holder->taker))) {
     const Submission* parent = company.parent;
     const bool parent_may_come =
         parent != nullptr && (!parent->options_.only_first || parent->is_first(*target.taker));
@@ -244,6 +244,22 @@ void Submission::push(const Route& route, transfer::SendPlanPtr plan, Priority p
   uploads_.push(priority, route, std::move(plan), offer, now);
 }
 
+// Neither a probe nor a request would be back in time, and the uplink would idle meanwhile.
+bool Submission::has_no_time_to_ask(const Route& route) const {
+  return route.path->path.is_very_far() && route.taker->relay() && !uploads_.uplink().rate() &&
+         large() && !carried && !is_carried(route);
+}
+
+// The taker asks for what overflows the uplink.
+void Submission::push_whole(const Route& route, Instant now) {
+  transfer::SendPlanPtr plan = first_plan(UINT32_MAX);
+  const double bytes = static_cast<double>(plan->datagrams()) * transfer::kWireBytesPerDatagram;
+  wire::Offer offer = offer_to(route, now);
+  offer.data_follows = true;
+  uploads_.push(Priority::push, route, std::move(plan), offer, now,
+                bytes / to_seconds(kLongestPush));
+}
+
 void Submission::first_pushes(std::vector<Route> routes, Instant now) {
   const std::optional<Route> holder = uploads_.holder(now);
   std::ranges::stable_sort(routes, {}, [&](const Route& route) {
@@ -264,6 +280,9 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
       const bool whole = route.taker == receiver_ && route.taker->relay() &&
                          unconfirmed_.bytes() <= longest_push();
       plan = whole ? first_plan(UINT32_MAX) : std::make_shared<transfer::SendPlan>(prepared_);
+    } else if (route.taker == receiver_ && has_no_time_to_ask(route)) {
+      push_whole(route, now);
+      continue;
     } else if (route.taker == receiver_) {
       // On any but a wide uplink, the taker's own pacing is the faster.
       const uint32_t most = uplink.rate() ? longest_push() : kSharedBytes;

@@ -119,6 +119,8 @@ class Submission {
   wire::Offer offer_to(const Route& route, Instant now) const;
   void push(const Route& route, transfer::SendPlanPtr plan, Uploads::Priority priority,
             Instant now);
+  bool has_no_time_to_ask(const Route& route) const;
+  void push_whole(const Route& route, Instant now);
   void first_pushes(std::vector<Route> routes, Instant now);
   void repeat_offer(const Target& target, transfer::Source& best, const Company& company,
                     Instant now) const;

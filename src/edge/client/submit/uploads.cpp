@@ -54,16 +54,21 @@ double share_due(const TakerPath& route, const Uploads::Item& item, double rate)
   return on_trial ? 0.75 : 1.0 / 3;
 }
 
+bool is_furthest(const TakerPath& route, const Uploads::Item& item) {
+  return std::ranges::none_of(item.accounts, [&](const auto& other) {
+    return other.second.acknowledged > item.accounts.at(route.path).acknowledged;
+  });
+}
+
 // Every taker that asks has had the lease, and none has got further than this path.
 bool is_best_of_all(const TakerPath& route, const Uploads::Item& item) {
   std::set<const Taker*> asking;
   std::set<const Taker*> tried;
   for (const auto& [path, account] : item.accounts) {
-    if (account.acknowledged > item.accounts.at(route.path).acknowledged) return false;
     if (account.first_asked != kNever) asking.insert(account.taker);
     if (account.leased) tried.insert(account.taker);
   }
-  return tried.size() > 1 && tried == asking;
+  return tried.size() > 1 && tried == asking && is_furthest(route, item);
 }
 
 // A relay asks again after a third of the wait.
@@ -203,7 +208,7 @@ void Uploads::send(Priority priority, Transmission transmission, Instant now) {
 }
 
 void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
-                   const wire::Offer& offer, Instant now) {
+                   const wire::Offer& offer, Instant now, std::optional<double> bytes_per_s) {
   const ledger::Hash hash = plan->prepared().hash();
   Item& item = items_.at(hash);
   if (!affords(hash, plan->datagrams() + 1)) return;
@@ -213,6 +218,7 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
   const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
   Transmission transmission = push_behind(offer, once, route.path->channel, std::move(plan));
   transmission.owner = route.taker;
+  transmission.bytes_per_s = bytes_per_s;
   send(priority, std::move(transmission), now);
   if (!takes_turn) return;
   item.turn_of = route.taker;
@@ -258,8 +264,10 @@ void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Insta
     return;
   }
   if (!own.renewed || !own.has_measured() || bars(route, item, now)) return;
-  // One that fell behind lets the others try first.
-  if (own_lease && lease_->earned < lease_->silent_at && now < lease_->earned + kPatience) return;
+  // After a holder has fallen behind, those that have not had the lease try first.
+  const bool fell_behind =
+      lease_ && lease_->earned < lease_->silent_at && now < lease_->earned + kPatience;
+  if (fell_behind && (own_lease || own.leased) && !is_best_of_all(route, item)) return;
   own.renewed = false;
   own.leased = true;
   grant(route, item.urgent(), now);
@@ -334,8 +342,10 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   // A thin uplink's queue may be nearly full with the last train of a push.
   const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
   // A neighbour is offered a block when the relays take none, so it must not wait for their
-  // samples.
-  const bool doubtful = account.awaited && route.taker->relay();
+  // samples. Nor must they wait for long for a neighbour's that never arrive.
+  const bool doubtful =
+      account.awaited && (route.taker->relay() || (account.acknowledged == 0 &&
+                                                   now > account.first_asked + kLongestSampleGap));
   if (at_once) {
     send(crowded ? Priority::push : Priority::burst, std::move(reply), now);
   } else if (!queue_.on_request(path.channel, granted,
@@ -343,7 +353,10 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
                                 std::move(reply), now)) {
     return;
   }
+  const bool lacked = account.sent < item->info.body_bytes;
   account.note_sent(route, datagrams);
+  // Only requests acknowledge, and a holder that has asked for all makes none for a round trip.
+  if (leased && lacked && account.sent >= item->info.body_bytes) lease_->earned += path.path.rtt();
 }
 
 // What was sent last may yet win its taker the lease.

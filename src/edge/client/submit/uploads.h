@@ -114,9 +114,9 @@ class Uploads {
   // Nothing refers to the taker or its paths afterwards.
   void forget(const Taker& taker);
 
-  // Sends a held block's data unasked, behind its offer.
+  // Sends a held block's data unasked, behind its offer, at the queue's rate or the given one.
   void push(Priority priority, const Route& route, transfer::SendPlanPtr plan,
-            const wire::Offer& offer, Instant now);
+            const wire::Offer& offer, Instant now, std::optional<double> bytes_per_s = {});
   // The offer of a held block, with nothing behind it.
   void offer(const Route& route, const wire::Offer& offer);
   // Whether the route may be pushed the plan although another is given the block first.
