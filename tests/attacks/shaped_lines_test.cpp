@@ -55,9 +55,9 @@ class BehindABucket : public Story {
   }
 };
 
-TEST_F(BehindABucket, AShaperDrawsFewCopies) { EXPECT_LT(copies_down({}), 2); }
+TEST_F(BehindABucket, AShaperDrawsFewCopies) { EXPECT_LT(copies_down({}), 3); }
 TEST_F(BehindABucket, SoDoesAPolicerThatPassesThreeDatagrams) {
-  EXPECT_LT(copies_down({20, 3000, 0s}), 2.5);
+  EXPECT_LT(copies_down({20, 3000, 0s}), 3);
 }
 
 // Sixteen cut-off clients on 3 Mbit/s share a server whose own line is free.

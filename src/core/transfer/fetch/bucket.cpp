@@ -23,10 +23,22 @@ constexpr uint32_t kMostWholeRounds = 6;
 constexpr Duration kMemory = 1min;
 // A bucket is full again after this.
 constexpr Duration kIdle = 1s;
-// A reply of one datagram has no end to lose.
-constexpr uint32_t kLeastBurst = 2;
+// About what a node may send. At kLeastRate that is three datagrams for each.
+constexpr double kMostRequestsPerS = 120;
 
 }  // namespace
+
+uint32_t Bucket::burst() const {
+  if (limits_.burst == UINT32_MAX) return limits_.burst;
+  return std::max(limits_.burst,
+                  static_cast<uint32_t>(limits_.rate / kWireBytesPerDatagram / kMostRequestsPerS));
+}
+
+bool Bucket::turn_to(Supplier supplier) {
+  const bool lifts = !std::isinf(limits_.rate) && !limits_.confirmed && supplier != suspect_;
+  if (lifts) limits_ = {};
+  return lifts;
+}
 
 void Bucket::grow() {
   limits_.rate *= kGrowth;
@@ -60,8 +72,11 @@ void Bucket::on_reply(const Reply& reply, Instant now) {
     // idled.
     const double came = (round_.datagrams + round_.of_earlier) * kWireBytesPerDatagram /
                         to_seconds(std::max<Duration>(now - round_.first_asked, 1ms));
-    limits_ = {std::max(kSurplus * std::min(reach * rate, came), kLeastRate),
-               std::max(most_received_, kLeastBurst), now};
+    const Supplier former = std::exchange(suspect_, reply.supplier);
+    limits_ = {.rate = std::max(kSurplus * std::min(reach * rate, came), kLeastRate),
+               .burst = std::isinf(limits_.rate) ? limits_.burst : most_received_,
+               .cut = now,
+               .confirmed = limits_.confirmed || (former != nullptr && former != suspect_)};
   } else if (reach > kWhole && length >= kShortestRound) {
     if (rate > kWhole * limits_.rate) grow();
   } else if (length < kLongestRound * kShortestRound) {

@@ -5,9 +5,11 @@
 //
 // 1. Replies are judged in *rounds*, each of those that were asked for since the last.
 // 2. A round is *cut* if what came of it lies nearer to the replies' starts than chance explains.
-//    The rate then falls to a little over what passed, and a reply to the most that one has
-//    brought.
+//    The rate then falls to a little over what passed. If that does not help, a reply is also kept
+//    to the most that one has brought.
 // 3. After a whole round the rate grows. After several, or a minute, the limits are forgotten.
+// 4. The bucket may be at a supplier's port. So the limits last beyond a change of supplier only
+//    once two have been cut.
 //
 // A supplier that cuts its own replies can thus hold a link to kLeastRate, at which P2 holds.
 #pragma once
@@ -22,7 +24,10 @@ class Bucket {
  public:
   static constexpr double kLeastRate = mbit_to_bytes_per_s(4);
 
+  using Supplier = const void*;  // only ever compared
+
   struct Reply {
+    Supplier supplier = nullptr;
     Instant asked;
     double rate = 0;  // at which it was asked for; all rates are bytes a second on the wire
     uint32_t expected = 0;
@@ -30,10 +35,12 @@ class Bucket {
     uint32_t places = 0;  // the sum of their positions
   };
   void on_reply(const Reply& reply, Instant now);
+  // It is about to be asked. Returns whether that lifts the limits.
+  bool turn_to(Supplier supplier);
 
   double rate() const { return limits_.rate; }
   // In datagrams.
-  uint32_t burst() const { return limits_.burst; }
+  uint32_t burst() const;
 
  private:
   void grow();
@@ -42,6 +49,7 @@ class Bucket {
     double rate = std::numeric_limits<double>::infinity();
     uint32_t burst = UINT32_MAX;
     Instant cut = kLongAgo;
+    bool confirmed = false;
     uint32_t whole_rounds = 0;  // since then
   } limits_;
   // The sums are over the datagrams that came.
@@ -55,6 +63,7 @@ class Bucket {
     double rate = 0;
   } round_;
   uint32_t most_received_ = 0;  // of one reply, since the link was idle
+  Supplier suspect_ = nullptr;  // of the last cut
   Instant replied_ = kLongAgo;
 };
 

@@ -259,7 +259,8 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     Feed* const feed = bound != feeds_.end() ? &*bound : best.feed;
     if (feed == nullptr) return best.next_ready;
     const Source& source = *feed->source;
-    const Link& link = *source.link;
+    Link& link = *source.link;
+    link.turn_to(&source);
     // A neighbour that has claimed a new tip has as good as answered. So has a very far relay.
     const bool sure = urgent_ && !in_doubt() &&
                       (source.neighbour ? link.measured_rate() > 0 : source.path.is_very_far());

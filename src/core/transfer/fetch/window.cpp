@@ -32,6 +32,7 @@ constexpr double kCongestedLoss = 0.35;
 // The start of a reply, and how much of each is remembered at the next.
 constexpr uint32_t kStartDatagrams = Link::kLeastTrain / 2;
 constexpr double kStartsMemory = 15.0 / 16;
+constexpr double kHeavyLoss = 0.2;
 // With more, it is no path.
 constexpr double kMostOwnLoss = 0.5;
 // The slowest link spaces datagrams 40 ms apart. Separate pushes share a token, but not a train.
@@ -56,6 +57,8 @@ void Link::start_over(double bytes_per_s) {
   if (bytes_per_s > 0) samples_[samples_taken_++] = static_cast<float>(measured_);
   backoff_ = 1;
   starts_ = {};
+  scatter_ = {};
+  bucket_ = {};
   ceiling_ = kFirstCeiling;
   period_ = {.datagrams = datagrams_};
   update_rate();
@@ -79,6 +82,13 @@ void Link::update_rate() {
 }
 
 double Link::passing() const { return 1 - std::min(starts_.lost / starts_.sent, kMostOwnLoss); }
+
+// If chance loses a share p, then p of the datagrams that come follow a hole.
+bool Link::is_lossy() const {
+  const double share = scatter_.lost / (scatter_.lost + scatter_.received);
+  return share > kHeavyLoss && share < kHeavyLoss + kMostOwnLoss &&
+         scatter_.holes > 0.75 * share * scatter_.received;
+}
 
 double Link::window(Duration rtt) const {
   return pacer_.rate() * to_seconds(rtt + std::max(kWindowMargin, time_for(request_bytes())));
@@ -137,10 +147,15 @@ void Link::on_overhead(uint32_t bytes, Instant now) {
   if (free_at() < now + kLongestDebt) pacer_.charge(bytes, now);
 }
 
+void Link::turn_to(Bucket::Supplier supplier) {
+  supplier_ = supplier;
+  if (bucket_.turn_to(supplier)) update_rate();
+}
+
 Link::Train Link::on_request(uint32_t bytes, Instant now) {
   in_flight_ += bytes;
   pacer_.charge(static_cast<size_t>(bytes / kPacingGain), now);
-  return {.asked = now, .asked_rate = pacer_.rate() / kPayloadShare};
+  return {.asked = now, .supplier = supplier_, .asked_rate = pacer_.rate() / kPayloadShare};
 }
 
 uint32_t Link::request_bytes(double bytes_per_s) const {
@@ -176,6 +191,7 @@ void Link::on_datagram(Train& train, Instant arrived, std::optional<uint32_t> po
   const uint32_t place = position.value_or(train.received);
   const uint32_t burst = place / wire::kTrainPieces;
   train.places += place;
+  train.holes += place > std::exchange(train.next_place, place + 1) ? 1 : 0;
   if (train.received++ == 0) train.burst = burst;
   if (position) train.of_start = train.of_start.value_or(0) + (place < kStartDatagrams ? 1 : 0);
   if (burst != train.burst) return;
@@ -204,7 +220,8 @@ void Link::on_late_datagram(const wire::DataHeader& header, Instant arrived) {
 
 void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.received == 0) return;
-  bucket_.on_reply({train.asked, train.asked_rate, expected, train.received, train.places}, now);
+  bucket_.on_reply(
+      {train.supplier, train.asked, train.asked_rate, expected, train.received, train.places}, now);
   if (train.timed >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }
@@ -212,6 +229,9 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
     starts_ = {starts_.sent * kStartsMemory + kStartDatagrams,
                starts_.lost * kStartsMemory + kStartDatagrams -
                    std::min(*train.of_start, kStartDatagrams)};
+    scatter_ = {scatter_.received * kStartsMemory + train.received,
+                scatter_.lost * kStartsMemory + (expected - std::min(train.received, expected)),
+                scatter_.holes * kStartsMemory + train.holes};
   }
   if (expected >= least_train_ && train.received < (1 - kCongestedLoss) * passing() * expected) {
     // The loss of an oversize reply says nothing against the rate that has since been measured.

@@ -36,8 +36,8 @@ class Link {
 
   // The share of datagrams that its own loss leaves.
   double passing() const;
-  // So many are lost that silence says little of a source.
-  bool is_lossy() const { return passing() < 0.8; }
+  // It loses so many, and one by one as no full port does, that silence says little of a source.
+  bool is_lossy() const;
 
   uint32_t request_bytes() const { return request_bytes_; }
   // The same for a source that sends no faster than this, and so in no one burst.
@@ -69,13 +69,16 @@ class Link {
   // Times one reply. Other replies' datagrams in between count too, as they shared the link.
   struct Train {
     Instant asked = kLongAgo;  // unless it was pushed
+    Bucket::Supplier supplier = nullptr;
     double asked_rate = 0;
     Instant first = kNever;
     Instant last{};
     uint64_t count_at_first = 0;
     uint64_t count_at_last = 0;
     uint32_t received = 0;
-    uint32_t places = 0;               // the sum of their positions
+    uint32_t places = 0;  // the sum of their positions
+    uint32_t next_place = 0;
+    uint32_t holes = 0;                // runs of datagrams that were passed over
     uint32_t timed = 0;                // of those
     uint32_t burst = 0;                // that is timed
     std::optional<uint32_t> of_start;  // received, if their positions are known
@@ -83,6 +86,8 @@ class Link {
     // Of its own datagrams, in bytes a second; 0 if they are too few to tell.
     double rate() const;
   };
+  // The next requests are for this one.
+  void turn_to(Bucket::Supplier supplier);
   // Returns the train of its reply.
   Train on_request(uint32_t bytes, Instant now);
   // `position` is within its reply, if that is known.
@@ -101,6 +106,7 @@ class Link {
 
   Pacer pacer_;
   Bucket bucket_;
+  Bucket::Supplier supplier_ = nullptr;
   double measured_ = 0;
   double backoff_ = 1;
   // The datagrams at the starts of the last replies. Before any, a few are taken to have come.
@@ -108,6 +114,12 @@ class Link {
     double sent = kLeastTrain;
     double lost = 0;
   } starts_;
+  // Likewise of whole replies.
+  struct Scatter {
+    double received = 4 * kLeastTrain;
+    double lost = 0;
+    double holes = 0;
+  } scatter_;
   uint64_t late_token_ = 0;
   Train late_;
   std::array<float, 7> samples_{};
