@@ -3,6 +3,7 @@
 - **Found by:** A model, by reading for operator-282.
 - **How it showed:** Three relays retained 150 of 400 blocks, and the snapshot was 100 deep. After each had been emptied in turn, blocks 251 to 300 were on none.
 - **Cause:** A relay that cannot replay the chain counts as stranded, and a stranded one took a snapshot of any depth.
-- **Fix:** One that has lost its blocks takes no shallow snapshot while just one peer holds all that it is to retain. It names that peer and the depth that it needs.
-- **Cost:** It then waits for the operator, or for the chain to grow.
-- **Test:** `Cases.restored_key_jumps_to_snapshot`, with `--pruned`.
+- **Wrong guess:** That it is enough to wait while just one peer holds all the retained blocks. A model tester lost them where no peer had all.
+- **Fix:** One that has lost its blocks takes no snapshot that skips a block which it is to retain and a peer holds above any lasting damage. It names the block and the peer for a deep enough one.
+- **Cost:** It then waits for the operator, or for the chain to grow, where it used to come back by itself.
+- **Test:** `Cases.restored_key_jumps_to_snapshot`, with `--pruned` and `--raised`.

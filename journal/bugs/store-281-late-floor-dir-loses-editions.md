@@ -14,6 +14,7 @@ its first read failed, and ignored if the bare mount point could be written. `fl
 record knows the folder that it was read from. If another is at that path, nothing is written, and the slow path starts
 again and reads them all. `validated-*` is read after its folder is opened, and also where it cannot be written.
 A model tester found that a relay which writes nothing missed the mount, so the folder is also watched.
+Another showed that the guard by content is still needed, for files that are copied into the same folder.
 
-**Test.** `Cases.late_floor_dir_loses_editions` and its variants; `Cases.late_floor_dir_is_overwritten`, with `--unreadable` and
+**Test.** `Cases.late_floor_dir_loses_editions` and its variants; `Cases.late_floor_dir_is_overwritten`, with `--copied`, `--unreadable` and
 `--writable`.

@@ -7,14 +7,24 @@ mounts it. --control: it is mounted before the start.
 
 With --unreadable the floor's copy cannot be read at first, and a block comes meanwhile. With
 --writable the bare mount point can be written, so only the mount tells the relay of its floor.
+With --copied the operator copies the files to the bare mount point, and makes that writable.
 """
+# Variant: --copied
 # Variant: --unreadable
 # Variant: --writable
 import sys
 import time
 
-from kit.floors import DISK, give_floor_disk, mount, start_and_back_up, stop_and_restore, unmount
-from kit.harness import CONTROL, DIR, init, relay, until, verdict
+from kit.floors import (
+    DISK,
+    MOUNT,
+    give_floor_disk,
+    mount,
+    start_and_back_up,
+    stop_and_restore,
+    unmount,
+)
+from kit.harness import CONTROL, DIR, init, relay, sh, until, verdict
 from kit.operators import headline, save, send
 from kit.stores import failing_reads, status
 
@@ -38,12 +48,18 @@ before = headline(0)
 assert WRITABLE or not status(0).get("advertising")
 if UNREADABLE:
     fault.touch()
-if not CONTROL:
+if "--copied" in sys.argv:
+    (DIR / "view").mkdir()
+    sh(f"mount --bind {DIR} {DIR}/view && cp {DISK}/* {DIR}/view/mnt && umount {DIR}/view")
+    sh(f"mount -o remount,bind,rw {MOUNT}")
+elif not CONTROL:
     mount()
-if UNREADABLE or WRITABLE:
+if UNREADABLE:
     send(later[:1], timeout=2)
     time.sleep(2)
-    fault.unlink(missing_ok=True)
+    fault.unlink()
+if WRITABLE:
+    until(lambda: not status(0).get("advertising"), 5)
 falls = until(lambda: status(0).get("advertising"), 5)
 verdict(
     not falls and later[-1].raw in newest.read_bytes(),

@@ -3,9 +3,12 @@
 
 Two relays announce height 5, and both data directories are restored from height 2. Before that,
 `check` must refuse to have that folder set as `floor_dir`. --control: it can be written.
+--unlocked: it can be written after the restore.
 """
+# Variant: --unlocked
 import atexit
 import subprocess
+import sys
 
 from kit.floors import start_and_back_up, stop_and_restore
 from kit.harness import CONTROL, init, relay, settings, sh, until, verdict
@@ -26,6 +29,8 @@ settings(0).write_text(unset)
 relays, later = start_and_back_up()
 save(later)
 stop_and_restore(relays)
+if "--unlocked" in sys.argv:
+    sh(f"mount -o remount,bind,rw {keys}")
 relay(0)
 relay(1)
 assert until(lambda: status(0).get("advertising") or "it is at height 2" in headline(0), 20)

@@ -7,17 +7,19 @@ before the next. All must get every block back. With --removed it is off the ros
 --control names no snapshot.
 
 With --pruned they retain 150, so that none can replay the chain, and the operator makes a deeper
-snapshot if one asks for that. Two must then have every retained block.
+snapshot if one asks for that. With --raised they come back to retain 1,000, which no peer has.
 """
 # Variant: --new-key
 # Variant: --new-key --removed
 # Variant: --pruned
 # Variant: --pruned --new-key
+# Variant: --pruned --raised
+import re
 import shutil
 import sys
 
 from kit import chain, operators
-from kit.harness import CONTROL, ready, relay, verdict
+from kit.harness import CONTROL, ready, relay, settings, verdict
 from kit.operators import command, edit, headline, height, home, lowest_block, own, reload, soon
 
 
@@ -28,9 +30,10 @@ def hand_out_roster(source, others):
 
 
 def is_ready_or_advised(i):
-    if f"only relay 2 holds; make one there with --depth {RETAINED}" in headline(i):
-        assert command(2, "snapshot", "--update-roster", "--depth", RETAINED).returncode == 0
-        hand_out_roster(2, range(3))
+    if advice := re.search(r"--block (\w+) on relay (\d)", headline(i)):
+        holder = int(advice[2])
+        assert command(holder, "snapshot", "--update-roster", "--block", advice[1]).returncode == 0
+        hand_out_roster(holder, range(3))
         assert command(i, "status", "--wait", 30).returncode == 0
     return ready(0, 3)
 
@@ -61,8 +64,9 @@ for i in range(3):
         edit(own(i), "next-key", "--key", operators.keygen(key), "--relay", i)
         edit(own(i), "promote", "--relay", i)
         hand_out_roster(i, {0, 1, 2} - {i})
+    if "--raised" in sys.argv:
+        settings(i).write_text(settings(i).read_text().replace("blocks = 150", "blocks = 1000"))
     relay(i)
     assert soon(lambda: is_ready_or_advised(i), 30)
 lowest = [lowest_block(i) for i in range(3)]
-whole = sum(each <= max(1, 401 - RETAINED) for each in lowest)
-verdict(whole >= (3 if RETAINED > 400 else 2), f"the relays keep blocks from {lowest}")
+verdict(max(lowest) <= max(1, 401 - RETAINED), f"the relays keep blocks from {lowest}")

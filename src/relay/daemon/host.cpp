@@ -30,6 +30,29 @@ Bytes read_memo(const std::filesystem::path& file, size_t most_bytes) try {
   return {};
 }
 
+// The floor's own copy goes last, so the next start ends a move that is cut short.
+void move_copies_to_keys(const settings::RelayConfig& config) try {
+  namespace fs = std::filesystem;
+  const ledger::ChainParams& chain = config.roster->chain;
+  const fs::path floor = config.copy_of("floor", chain);
+  const auto former = [&](const fs::path& copy) {
+    return config.spare_floor_dir / copy.filename();
+  };
+  if (config.spare_floor_dir.empty() || former(floor) == floor || !exists(former(floor)) ||
+      exists(floor))
+    return;
+  for (const fs::path& copy :
+       {config.copy_of("validated", chain), config.copy_of(config::kKeptRoster, chain),
+        fs::path(floor) += "-block", floor}) {
+    if (!exists(former(copy))) continue;
+    write_file(copy, read_file(former(copy), file_size(former(copy))));
+    std::error_code read_only;
+    remove(former(copy), read_only);
+  }
+} catch (const std::runtime_error& error) {
+  throw store::DiskError(error.what());
+}
+
 }  // namespace
 
 Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailbox& mailbox,
@@ -55,8 +78,10 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
       witness_("witness", store::kBackgroundNiceness, mailbox),
       floor_writer_("floor", 0, mailbox) {
+  opening.read("the copies beside its settings", [&] { move_copies_to_keys(config); });
   KeptRecord::read_all(
       {&floor_, &candidate_, &memos_.at(0), &memos_.at(1), &memos_.at(2), &memos_.at(3)}, opening);
+  floor_.guard_unseen_content();
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(
       checked(open(config.lab.trace.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
@@ -109,7 +134,8 @@ void Host::copy_floor(const Bytes& record, const OnWritten& done) {
 
 void Host::keep_candidate(const std::function<Bytes()>& record, const OnWritten& done) {
   const auto copy = [this, record, folder = config_.floor_dir] {
-    return candidate_.write(folder, record());
+    return floor_.is_failing() ? Written{"it counts only beside the floor's copy"}
+                               : candidate_.write(folder, record());
   };
   write_on(floor_writer_, copy, done);
 }

@@ -55,21 +55,33 @@ void KeptRecord::check_folder() const {
                              " is another folder now, which the next start reads");
 }
 
+bool KeptRecord::has_unseen_content() try {
+  return !seen_.empty() && !seen_.contains(file_->read());
+} catch (const store::DiskError&) {
+  return false;  // A bad sector must not keep the file from being replaced.
+}
+
 slowpath::Written KeptRecord::write(const std::filesystem::path& folder, ByteView record) {
   const std::filesystem::path path = folder / path_.filename();
   const bool moved = std::exchange(path_, path) != path;
   if (moved) folder_id_.reset();
   // After a failure the same folder may have been mounted anew.
   const bool anew = moved || log_.failing;
+  if (!seen_.empty()) seen_.emplace(record.begin(), record.end());
+  bool unseen = false;
   slowpath::Written written = log_.attempt([&] {
     if (anew) {
       disk_.reset();
       open();
     }
     check_folder();
+    unseen = anew && !moved && has_unseen_content();
+    if (unseen) throw std::runtime_error("another has turned up, which the next start reads");
     anew ? file_->replace(record) : file_->write(record);
   });
+  if (unseen) throw std::runtime_error(written.failure);
   if (!written.durable()) check_folder();
+  if (written.durable() && !seen_.empty()) seen_ = {Bytes(), Bytes(record.begin(), record.end())};
   return written;
 }
 

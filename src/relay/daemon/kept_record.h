@@ -4,6 +4,8 @@
 
 #include <sys/types.h>
 
+#include <set>
+
 #include "daemon/opening.h"
 #include "slowpath/slow_path.h"
 #include "store/slot_file.h"
@@ -31,6 +33,9 @@ class KeptRecord {
 
   // As it was at the start.
   const Bytes& found() const { return found_; }
+  // After a failure, a write then throws rather than replace a record that has been put there.
+  void guard_unseen_content() { seen_ = {Bytes(), found_}; }
+  bool is_failing() const { return log_.failing; }
   // One thread at a time may call these two. They throw if another folder has taken the old one's
   // path, as when a disk is mounted late: nothing there is replaced before the next start has read
   // it.
@@ -40,6 +45,7 @@ class KeptRecord {
 
  private:
   void open();
+  bool has_unseen_content();
 
   std::filesystem::path path_;
   ledger::ChainParams params_;
@@ -48,6 +54,7 @@ class KeptRecord {
   std::unique_ptr<store::Disk> disk_;
   std::optional<store::SlotFile> file_;
   Bytes found_;
+  std::set<Bytes> seen_;  // All that the file may hold, if it is guarded.
   std::optional<std::pair<dev_t, ino_t>> folder_id_;
 };
 

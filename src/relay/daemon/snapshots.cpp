@@ -133,10 +133,16 @@ snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const 
   for (const ledger::Hash& block : ask.blocks) shared = std::max(shared, height_of(block));
   const bool at_hole = shared && holes_.contains(*shared + 1);
   const std::optional<ledger::Height> snapshot = height_of(ask.snapshot);
+  // An empty relay can begin only above all damage.
+  const ledger::Hash genesis = setup_.config.roster->chain.genesis.hash();
+  const bool has_none =
+      !shared && std::ranges::count(ask.blocks, genesis) == std::ssize(ask.blocks);
+  const ledger::Height start =
+      has_none && !holes_.empty() ? std::max(*holes_.rbegin(), base.height) : base.height;
   return {.nonce = ask.nonce,
           .continues = shared && !at_hole,
           .continues_snapshot = snapshot && holes_.upper_bound(*snapshot) == holes_.end(),
-          .lowest_block = (at_hole ? *shared + 1 : base.height) + 1};
+          .lowest_block = (at_hole ? *shared + 1 : start) + 1};
 }
 
 // A question about the snapshot alone has its name for a nonce.
@@ -219,10 +225,10 @@ void Snapshots::inquire(Instant now) {
   }
 }
 
-std::optional<wire::RelayId> Snapshots::only_holder_of_skipped_blocks() const {
+bool Snapshots::has_snapshot_for(const snapshot::HistoryCheck::Stranded& stranded) const {
   const wire::RosterSnapshot* snapshot = usable_snapshot();
-  const bool skips = snapshot != nullptr && snapshot->anchor.height >= first_retained_;
-  return skips && refilling_ ? history_.only_holder(first_retained_) : std::nullopt;
+  return snapshot != nullptr && stranded.snapshot_helps &&
+         (!refilling_ || snapshot->anchor.height < first_owed(stranded));
 }
 
 Instant Snapshots::advance(Instant now) {
@@ -230,8 +236,7 @@ Instant Snapshots::advance(Instant now) {
   if (!fetch_) {
     const auto stranded = history_.stranded();
     const bool needed =
-        spares_replay_ || (stranded && stranded->snapshot_helps && awaited_peers_.empty() &&
-                           !only_holder_of_skipped_blocks());
+        spares_replay_ || (stranded && has_snapshot_for(*stranded) && awaited_peers_.empty());
     if (!starting_ && !(needed && now >= fetch_at_)) return kNever;
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
@@ -271,17 +276,20 @@ std::string Snapshots::remedy(const snapshot::HistoryCheck::Stranded& stranded) 
   if (setup_.config.validator) {
     return "copy the data directory of a relay with the same kind of validator";
   }
-  if (!stranded.snapshot_helps) {
-    return "name a recent snapshot in the roster (tessera-relay snapshot --update-roster on a "
-           "peer) and reload";
+  if (!stranded.snapshot_helps || (awaited_peers_.empty() && !has_snapshot_for(stranded))) {
+    std::string how = "on a peer";
+    if (const auto block =
+            refilling_ ? setup_.logic.value().header_at(first_owed(stranded) - 1) : std::nullopt) {
+      how =
+          fmt::format("--block {} on relay {}; a higher one would skip blocks that it is to retain",
+                      block->hex(), stranded.holder);
+    }
+    return fmt::format(
+        "name a recent snapshot in the roster (tessera-relay snapshot --update-roster {}) and "
+        "reload",
+        how);
   }
   if (awaited_peers_.empty()) {
-    if (const std::optional<wire::RelayId> holder = only_holder_of_skipped_blocks()) {
-      return fmt::format(
-          "the roster's snapshot would skip blocks that only relay {} holds; make one there with "
-          "--depth {}, and reload",
-          *holder, setup_.config.retain_blocks);
-    }
     if (!fetch_fault_.empty()) return fetch_fault_;
     return "no peer gives the roster's snapshot; make it on one that has its block";
   }

@@ -8,9 +8,8 @@
 // refills an empty disk, or if it would give up blocks that it is to retain. If it is new, by its
 // own disks and by its peers' word, it asks for the snapshot before its slow path starts. If some
 // answer and none has the right bytes, it replays the chain instead. While none that runs answers
-// it keeps asking. One that has lost its blocks is owed them back, so it cuts its replay short only
-// by a snapshot below all that it is to retain. Stranded, it takes no higher one either while just
-// one peer holds all that, or emptying the relays in turn would leave no copy.
+// it keeps asking. One that has lost its blocks is owed them back, so it takes no snapshot, even
+// when it is stranded, that skips a block which it is to retain and a peer holds.
 #pragma once
 
 #include <set>
@@ -72,7 +71,10 @@ class Snapshots {
   void ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const;
   const wire::RosterSnapshot* usable_snapshot() const;
   void inquire(Instant now);
-  std::optional<wire::RelayId> only_holder_of_skipped_blocks() const;
+  ledger::Height first_owed(const snapshot::HistoryCheck::Stranded& stranded) const {
+    return std::max(first_retained_, stranded.lowest_block);
+  }
+  bool has_snapshot_for(const snapshot::HistoryCheck::Stranded& stranded) const;
   void on_fetch_ended(Instant now);
 
   Setup setup_;

@@ -36,10 +36,11 @@ void read_floor_dir(const Table& top, const ledger::ChainParams& chain, RelayCon
   config.floor_dir = top.get("floor_dir", fs::path());
   if (!config.floor_dir.empty() || keys.empty()) return;
   config.floor_dir = keys.front().as<fs::path>().parent_path();
+  config.spare_floor_dir = config.file.parent_path();
   const bool is_read_only =
       !is_writable(config.floor_dir) && (errno == EROFS || errno == EACCES || errno == EPERM);
   if (is_read_only && access(config.copy_of("floor", chain).c_str(), F_OK) != 0 && errno == ENOENT)
-    config.floor_dir = config.file.parent_path();
+    config.floor_dir = config.spare_floor_dir;
 }
 
 fs::path read_control_socket(const Table& top, const fs::path& file) {

@@ -45,6 +45,8 @@ struct RelayConfig : MachineConfig {
   std::string awaits_key_because;
   std::filesystem::path data_dir;
   std::filesystem::path floor_dir;  // For the copies that outlive `data_dir`.
+  // If none is set: where they are while the key's folder is read-only.
+  std::filesystem::path spare_floor_dir;
 
   // As `listen`, the roster's addresses unless the file names others.
   std::vector<wire::Endpoint> mesh_listen;

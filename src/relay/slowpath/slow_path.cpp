@@ -85,6 +85,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
     }
     return held->hash;
   }
+  const ledger::HeaderTree& tree() const { return inventory_.tree(); }
   Listing& listing() { return listing_; }
   Lookout& lookout() { return lookout_; }
   void count_drop(std::string_view reason) {
@@ -601,6 +602,10 @@ overview::Overview& SlowPath::overview() const { return impl_->lookout().overvie
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
 std::optional<ledger::Height> SlowPath::height_on_best_chain(const Hash& block) const {
   return impl_->height_on_best_chain(block);
+}
+std::optional<Hash> SlowPath::header_at(ledger::Height height) const {
+  const Entry* entry = ledger::HeaderTree::ancestor(impl_->tree().best(), height);
+  return entry != nullptr ? std::optional(entry->hash) : std::nullopt;
 }
 Hash SlowPath::last_held_of(wire::RelayId peer) const { return impl_->last_held_of(peer); }
 

@@ -217,6 +217,8 @@ class SlowPath {
   std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const;
   // Of that peer's best chain, the highest block that is held. The tip, if that chain is unknown.
   ledger::Hash last_held_of(wire::RelayId peer) const;
+  // On the chain of the best header, whether held or not.
+  std::optional<ledger::Hash> header_at(ledger::Height height) const;
 
  private:
   class Impl;

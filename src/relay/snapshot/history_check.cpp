@@ -33,16 +33,11 @@ std::optional<HistoryCheck::Stranded> HistoryCheck::stranded() const {
   for (const wire::RelayId peer : situation_.peers_ahead) {
     const auto answer = answers_.find(peer);
     if (answer == answers_.end() || answer->second.continues) return std::nullopt;
+    if (answer->second.lowest_block < stranded.lowest_block) stranded.holder = peer;
     stranded.lowest_block = std::min(stranded.lowest_block, answer->second.lowest_block);
     stranded.snapshot_helps |= answer->second.continues_snapshot;
   }
   return stranded;
-}
-
-std::optional<wire::RelayId> HistoryCheck::only_holder(ledger::Height from) const {
-  const auto holds = [&](const auto& answer) { return answer.second.lowest_block <= from; };
-  if (std::ranges::count_if(answers_, holds) != 1) return std::nullopt;
-  return std::ranges::find_if(answers_, holds)->first;
 }
 
 }  // namespace tessera::snapshot

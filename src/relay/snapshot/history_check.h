@@ -46,6 +46,7 @@ class HistoryCheck {
   };
   struct Stranded {
     uint32_t lowest_block = 0;  // that any of the peers has
+    wire::RelayId holder = 0;   // of that one
     bool snapshot_helps = false;
   };
   // The question must name the block below the height `lowest_block`, if the relay has one.
@@ -57,8 +58,6 @@ class HistoryCheck {
   void observe(Situation situation, Instant now, const Ask& ask);
   void receive(wire::RelayId peer, const History& answer);
   std::optional<Stranded> stranded() const;
-  // Of the blocks from this height up, if just one of the peers that have answered holds them.
-  std::optional<wire::RelayId> only_holder(ledger::Height from) const;
 
  private:
   uint64_t nonce_for(uint32_t lowest_block) const {
