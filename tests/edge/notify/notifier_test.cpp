@@ -93,6 +93,18 @@ TEST_F(NotifierTest, EachTipsBodyIsPublishedThoughItsChildCameFirst) {
   for (const auto& block : blocks) ASSERT_EQ(next_of("rawblock"), to_hex(block->bytes()));
 }
 
+TEST_F(NotifierTest, ALongRunThatHasWaitedForOneSyncIsPublishedWhole) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t count = subscribe(notifier);
+  notifier.on_tip(add(chain[count - 1]));
+  const auto run = std::span(chain).subspan(count);
+  for (const ledger::BlockPtr& block : run) add(block);
+  notifier.on_tip_announced(add(run.back()));
+  for (const ledger::BlockPtr& block : run) notifier.on_block(block, add(block));
+  notifier.on_tip(add(run.back()));
+  for (const ledger::BlockPtr& block : run) ASSERT_EQ(next_of("rawblock"), to_hex(block->bytes()));
+}
+
 TEST_F(NotifierTest, ARivalIsNewsUntilOneOfThemIsTheTip) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);
