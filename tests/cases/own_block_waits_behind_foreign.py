@@ -5,7 +5,10 @@ seconds, also if only the node is given it.
 The node (bcoin) has had others' blocks since the hijack began, with one race among them. --long: no
 race; two such blocks came 30 s apart, and the pool's comes 38 s after the second. --rpc: the node
 is no peer of the bridge. --control: no race, and no long wait.
+
+--many: it builds on 110 foreign blocks.
 """
+# Variant: --rpc --many
 # Variant: --long
 # Variant: --rpc
 import sys
@@ -18,6 +21,7 @@ from kit.harness import CONTROL, DIR, output, until, verdict
 from kit.neighbours import RELAYS, cut, relays
 
 PUBLIC, HIDDEN, LONG = "127.9.0.2", "127.7.0.9", "--long" in sys.argv
+MANY = "--many" in sys.argv
 
 relays()
 flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
@@ -32,7 +36,7 @@ assert until(lambda: "route: hidden" in output("bridge"), 30)
 
 with patch.object(chain, "key", return_value=chain.key(1)):
     first, second = chain.empty_chain(2, last)
-    rivals = chain.empty_chain(2, second if CONTROL else first, tag=1)
+    rivals = chain.empty_chain(110 if MANY else 2, second if CONTROL else first, tag=1)
 steps = [([first], 30), ([second], 38)] if LONG else [([first, second], 4), (rivals, 4)]
 for others, pause in steps:
     give(9000, others)
@@ -43,4 +47,7 @@ assert call(9000, "getbestblockhash") == own.hash
 began = time.monotonic()
 out = until(lambda: relay_height(0) == own.height, 130)
 took = time.monotonic() - began
-verdict(took < 15, f"the pool's block was {'out' if out else 'still not out'} after {took:.1f} s")
+verdict(
+    took < 15,
+    f"the pool's block was {'out' if out else 'still not out'} after {took:.1f} s",
+)

@@ -3,8 +3,10 @@
 
 The pool's blocks pay it 99.5%, and 0.5% to its software's author. So does another pool's block.
 --dust: the pool has one payee, and the other's block pays that one unit. --control: no such output.
+--solo: the reverse. The pool keeps 2%, and a new miner finds its block, which must get out.
 """
 # Variant: --dust
+# Variant: --solo
 import sys
 
 from kit import chain
@@ -15,7 +17,8 @@ from kit.neighbours import RELAYS, cut, relays
 from kit.peer_node import PeerNode
 
 PUBLIC, HIDDEN, DUST = "127.9.0.2", "127.7.0.9", "--dust" in sys.argv
-POOL, OTHER, AUTHOR, GIFT = 0, 1, 2, chain.COIN // 4
+SOLO = "--solo" in sys.argv
+POOL, OTHER, AUTHOR, GIFT = 0, 1, 2, chain.COIN if SOLO else chain.COIN // 4
 
 
 def paying(parent, miner, others):
@@ -37,4 +40,4 @@ cut(PUBLIC, RELAYS)
 assert until(lambda: "route: hidden" in output("bridge"), 30)
 node.take(paying(tip, OTHER, {} if CONTROL else {POOL: 1} if DUST else {AUTHOR: GIFT}).raw)
 exposed = until(lambda: "exposed" in output("bridge"), 12)
-verdict(not exposed, f"another's block exposed the hidden address: {exposed}")
+verdict(exposed == SOLO, f"the block exposed the hidden address: {exposed}")

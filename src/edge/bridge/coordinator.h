@@ -73,7 +73,7 @@ class Coordinator : private client::Listener {
   void record_tip(const ledger::Hash& tip, ledger::Height height, Instant heard);
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
   const ledger::Entry* settled_relays_tip() const;
-  bool submit_from_rpc(ledger::BlockPtr block);
+  bool submit_from_rpc(ledger::BlockPtr block, bool foreign);
   void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
   void on_loan_ended(const Handover::EndedLoan& loan);

@@ -91,12 +91,16 @@ const ledger::Entry* Coordinator::settled_relays_tip() const {
   return best != nullptr ? best : &chain_.tip();
 }
 
-bool Coordinator::submit_from_rpc(ledger::BlockPtr block) {
-  if (under_way_.contains(block->hash())) return true;
+bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
+  if (under_way_.contains(block->hash())) {
+    // It may be held back as foreign, and a second submitter ends that.
+    if (!foreign && payouts_.is_anothers(*block))
+      runner_.submit(std::move(block), [](const auto&) {}, {}, ++last_id_);
+    return true;
+  }
   const auto parent = under_way_.find(block->header().parent);
   const uint64_t lane = parent != under_way_.end() ? parent->second : ++last_id_;
   const auto done = [share = submitted_.take(block->bytes().size())](const auto&) { return true; };
-  const bool foreign = payouts_.is_anothers(*block);
   submit_in(lane, std::move(block), Way::node, "a node's RPC", done, {.foreign = foreign});
   return submitted_.has_room();
 }

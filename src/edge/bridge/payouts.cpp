@@ -5,9 +5,9 @@
 namespace tessera::bridge {
 namespace {
 
-// A payee with less than this part of the largest one's share may be paid by other pools too, as
-// their software's author is.
-constexpr double kLeastOfMainPayee = 0.04;
+// A pool's fee is mostly 1% or more. A payee with less may be paid by other pools too, as their
+// software's author is, and so counts only if no other is common.
+constexpr double kLeastMainShare = 0.009;
 
 std::map<Bytes, double> shares_of(const ledger::Block& block) {
   const ledger::BlockTx& coinbase = block.transactions().front();
@@ -43,7 +43,8 @@ bool Payouts::is_anothers(const ledger::Block& block) const {
   double largest = 0;
   for (const auto& [payee, least] : common_) largest = std::max(largest, least);
   return std::ranges::none_of(common_, [&](const auto& each) {
-    return each.second >= kLeastOfMainPayee * largest && shares[each.first] >= each.second / 2;
+    return each.second >= std::min(kLeastMainShare, largest) &&
+           shares[each.first] >= each.second / 2;
   });
 }
 

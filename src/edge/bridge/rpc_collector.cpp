@@ -82,16 +82,29 @@ asio::awaitable<std::optional<ledger::Height>> RpcCollector::find_fork(NodeRpc& 
   co_return std::nullopt;
 }
 
+asio::awaitable<ledger::BlockPtr> RpcCollector::block_at(NodeRpc& node,
+                                                         ledger::Height height) const {
+  const std::optional<ledger::Hash> hash = co_await node.hash_at(height, NodeFeed::kTurnTime);
+  if (!hash) co_return nullptr;
+  Bytes bytes = co_await node.bytes_of_block(*hash, NodeFeed::kTurnTime);
+  ledger::BlockPtr block = ledger::parse_block(std::move(bytes), {}, witness_time_).block;
+  co_return block && block->hash() == *hash ? block : nullptr;
+}
+
 asio::awaitable<bool> RpcCollector::collect(NodeRpc& node, ledger::Height top, NodeTip theirs) {
   const std::optional<ledger::Height> fork = co_await find_fork(node, top, theirs);
   if (!fork) co_return false;
+  // In a hijack, foreign blocks wait until one of the pool's needs them.
+  bool is_for_the_pool = false;
+  if (top > *fork + kMostInRound) {
+    const ledger::BlockPtr tip = co_await block_at(node, top);
+    is_for_the_pool = tip && !handlers_.is_foreign(*tip);
+  }
   for (ledger::Height height = *fork + 1; height <= std::min(top, *fork + kMostInRound); ++height) {
-    const std::optional<ledger::Hash> hash = co_await node.hash_at(height, NodeFeed::kTurnTime);
-    if (!hash) co_return false;
-    Bytes bytes = co_await node.bytes_of_block(*hash, NodeFeed::kTurnTime);
-    ledger::BlockPtr block = ledger::parse_block(std::move(bytes), {}, witness_time_).block;
-    if (!block || block->hash() != *hash) co_return false;
-    if (!handlers_.submit(std::move(block))) break;
+    ledger::BlockPtr block = co_await block_at(node, height);
+    if (!block) co_return false;
+    const bool foreign = !is_for_the_pool && handlers_.is_foreign(*block);
+    if (!handlers_.submit(std::move(block), foreign)) break;
   }
   co_return true;
 }

@@ -18,7 +18,8 @@ class RpcCollector {
     std::function<const ledger::Entry*()> relays_tip;
     std::function<bool()> is_idle;  // No block awaits its result.
     // In order. It skips a block that is under way. Returns whether there is room for more.
-    std::function<bool(ledger::BlockPtr)> submit;
+    std::function<bool(ledger::BlockPtr, bool foreign)> submit;
+    std::function<bool(const ledger::Block&)> is_foreign;
   };
   RpcCollector(const boost::asio::any_io_executor& executor, RpcNodes& nodes,
                const ChainView& chain, uint32_t witness_time, Handlers handlers);
@@ -28,6 +29,8 @@ class RpcCollector {
   boost::asio::awaitable<void> watch(RpcNodes::Node& node);
   boost::asio::awaitable<std::optional<ledger::Height>> find_fork(NodeRpc& node, ledger::Height top,
                                                                   NodeTip theirs);
+  // Null if the node does not give it.
+  boost::asio::awaitable<ledger::BlockPtr> block_at(NodeRpc& node, ledger::Height height) const;
   // Returns false if the node does not show what they lack.
   boost::asio::awaitable<bool> collect(NodeRpc& node, ledger::Height top, NodeTip theirs);
 

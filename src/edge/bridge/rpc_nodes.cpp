@@ -5,6 +5,8 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "wire/statements.h"
+
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 namespace tessera::bridge {
@@ -40,10 +42,15 @@ RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAc
   }
 }
 
+const ledger::Entry* RpcNodes::deepest_fork() const {
+  const std::optional<ledger::Hash> hash = chain_.ancestor(chain_.tip().hash, wire::kForkWindow);
+  return hash ? chain_.find(*hash) : nullptr;
+}
+
 const ledger::Entry* RpcNodes::strays_from(const Node& node) const {
-  return node.rejected_ && chain_.find(node.tip_.hash) == nullptr
-             ? rejected_.fork_of(*node.rejected_)
-             : nullptr;
+  if (chain_.find(node.tip_.hash) != nullptr) return nullptr;
+  if (node.rejected_) return rejected_.fork_of(*node.rejected_);
+  return node.forks_deep_ ? deepest_fork() : nullptr;
 }
 
 // A tip that the relays do not know is placed by its height.
@@ -191,6 +198,16 @@ asio::awaitable<std::optional<ledger::Header>> RpcNodes::find_rejected(Node& nod
   co_return std::nullopt;
 }
 
+asio::awaitable<bool> RpcNodes::forks_deep(Node& node, NodeTip tip) {
+  const ledger::Entry* deepest = deepest_fork();
+  if (size() == 1 || deepest == nullptr || tip.height < chain_.tip().height ||
+      chain_.find(tip.hash) != nullptr)
+    co_return false;
+  const NodeTip theirs{deepest->hash, deepest->height};
+  const auto there = co_await node.rpc.hash_at(theirs.height, NodeFeed::kTurnTime);
+  co_return there ? *there != theirs.hash : node.forks_deep_;
+}
+
 // bcoin gives its reason for a rejection once, perhaps to a peer, and from then on says
 // "duplicate". It also says that of a block which it is about to validate, but a second call waits
 // for the end of that.
@@ -212,7 +229,10 @@ asio::awaitable<void> RpcNodes::watch(Node& node) {
     node.asked_ = monotonic_now();
     const ledger::Hash before = node.tip_.hash;
     const std::optional<NodeTip> tip = co_await ask_tip(node);
-    if (tip) node.rejected_ = co_await find_rejected(node, *tip);
+    if (tip) {
+      node.rejected_ = co_await find_rejected(node, *tip);
+      node.forks_deep_ = co_await forks_deep(node, *tip);
+    }
     node.asked_ = kNever;
     // A verdict may have overtaken the answer.
     if (node.tip_.hash == before) set_tip(node, tip);

@@ -4,7 +4,7 @@
 // is not safe to repeat may be about one node's wallet, so it stays with a node that is merely a
 // moment behind. A node that has fallen silent gives way to one with a worse tip only once its
 // question has timed out: old work is worse than late work. A chain counts only up to a block that
-// the relays have rejected.
+// the relays have rejected, or up to a fork that is too deep for RpcCollector to put before them.
 //
 // Each is asked for its tip every second, since it may lose blocks, or get them elsewhere.
 // Everything happens on the executor's thread.
@@ -51,6 +51,7 @@ class RpcNodes {
     ledger::BlockPtr doubted_;  // See has_discarded().
     // A block of its chain that the relays have rejected.
     std::optional<ledger::Header> rejected_;
+    bool forks_deep_ = false;  // See forks_deep().
     boost::asio::steady_timer pause_;
   };
   using Tried = std::vector<const Node*>;
@@ -95,7 +96,7 @@ class RpcNodes {
   // Whether it has answered, its work, whether its chain has no rejected block, and its height.
   using Rank = std::tuple<bool, ledger::Work, bool, ledger::Height>;
 
-  // The parent of the rejected block in its chain. Null if there is none.
+  // The last block of its chain that counts. Null if all do.
   const ledger::Entry* strays_from(const Node& node) const;
   // By its last tip, and then also by whether it is up.
   Rank rank_of(const Node& node) const;
@@ -106,6 +107,8 @@ class RpcNodes {
   void set_tip(Node& node, const std::optional<NodeTip>& tip);
   boost::asio::awaitable<std::optional<NodeTip>> ask_tip(Node& node);
   boost::asio::awaitable<std::optional<ledger::Header>> find_rejected(Node& node, NodeTip tip);
+  const ledger::Entry* deepest_fork() const;
+  boost::asio::awaitable<bool> forks_deep(Node& node, NodeTip tip);
   static boost::asio::awaitable<bool> has_discarded(Node& node, ledger::BlockPtr block);
   boost::asio::awaitable<void> watch(Node& node);
 
