@@ -27,5 +27,14 @@ It costs the node two reorganisations for each race.
 |---|---|
 | `getblocktemplate` in `proposal` mode, and bcoin's `verifyblock` | They judge only a child of the tip. |
 | `invalidateblock` on the winner, then `reconsiderblock` | If the relay dies in between, the operator's node holds the best chain for invalid. |
-| One batch that outlives the relay: `invalidateblock` and `reconsiderblock` on the winner, `verifyblock` on the loser, and both submitted again | Tried on bcoin 1.0.2, where it judged two valid losers and an invalid one rightly. But each time bcoin dropped all its side blocks, and then refused the child of an earlier loser as `bad-prevblk`, so a relay would miss the best chain. By its code it also empties its mempool, and refuses when pruned. |
+| One batch that outlives the relay: `invalidateblock` and `reconsiderblock` on the winner, `verifyblock` on the loser, and both submitted again | Tried on bcoin 1.0.2, where it judged two valid losers and an invalid one rightly. But each time bcoin dropped all its side blocks, and then refused the child of an earlier loser as `bad-prevblk`, so a relay would miss the best chain. Tried again: giving it the earlier loser anew mends that, and a transaction stayed in its mempool. But the call deletes the winner too (`Block not found`), so the relay would delete blocks in the operator's node at each race, and any rival would undo a deep fork that the node is being shown. By its code it refuses when pruned. |
 | The word of a peer whose node saw the loser first | One stolen key could then make every relay serve an invalid block. |
+| The loser's transactions in a made-up child of the tip, for `verifyblock` | Tried on bcoin: a spend that is premature at the loser's height passed that rule one block higher. So the verdict is not the loser's. |
+
+## Replaced blocks, after `floor_dir` is lost too
+
+**Still open.** Only the relay's own earlier word can stand in for its node. So its peers would have to keep a mirror of `validated-*`
+under its key, of every recent block, since one may be replaced while it is down. That takes new mesh messages, a wait for them in
+readiness, and a way to revoke the mirror after a node has judged wrongly. It was designed that far, and not built.
+
+**Tests,** both expected to fail: `Cases.bcoin_withholds_race_loser`, and `Cases.validator_forgets_replaced_blocks` with `--whole-disk`.

@@ -3,16 +3,20 @@
 
 Each relay has a real bcoin, which runs throughout. A block is saved as the tip, with no race, and a
 longer branch later replaces it. Each relay is then emptied, and has 15 s after it is ready.
---control uses the built-in rules.
+--control uses the built-in rules. --whole-disk: `floor_dir` is lost too.
 """
+# Variant: --whole-disk
 import shutil
+import sys
 
 from kit import chain
 from kit.bridges import node, validate_by
-from kit.harness import CONTROL, init, ready, relay, until, verdict
-from kit.operators import save, stop
+from kit.harness import CONTROL, init, known_bug, ready, relay, until, verdict
+from kit.operators import home, save, stop
 from kit.stores import data, logs
 
+if WHOLE_DISK := "--whole-disk" in sys.argv:
+    known_bug("bridge-12")
 init()
 for i in range(0 if CONTROL else 2):
     node(9000 + i)
@@ -32,6 +36,8 @@ seen = [holders()]
 for i in 0, 1:
     stop(relays[i])
     shutil.rmtree(data(i))
+    for copy in [*home(i).glob("floor-*"), *home(i).glob("validated-*")] if WHOLE_DISK else ():
+        copy.unlink()
     relay(i)
     assert ready(20)
     until(lambda: i in holders(), 15)
