@@ -113,7 +113,9 @@ class NeighbourSide final : neighbours::Host {
   bool has_handed_on(const ledger::Hash& block) const override {
     return parts_.submitter.has_handed_on(block);
   }
-  std::optional<ledger::Height> lowest_block() override { return parts_.anchoring.lowest_block(); }
+  std::optional<transfer::LowestBlock> lowest_block() override {
+    return parts_.anchoring.dated_lowest_block();
+  }
   void reach_back(std::optional<ledger::Height> height) override {
     parts_.anchoring.reach_back_for_others(height.value_or(UINT32_MAX));
   }

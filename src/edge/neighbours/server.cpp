@@ -122,9 +122,12 @@ void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
     return channel.send(
         wire::ChainAnchor{request.from, setup_.tree.anchor_at(root), root->height, tip.height});
   }
-  // It can fetch what the relays hold. Only a survey asks for that.
+  // It can fetch what the relays hold. Only a survey asks for that, and the anchor dates it.
   const auto lowest = request.from == UINT32_MAX ? setup_.host.lowest_block() : std::nullopt;
-  transfer::send_chain(channel, setup_.tree, tip, lowest.value_or(tip.height), request);
+  const ledger::Entry* then =
+      lowest ? ledger::HeaderTree::ancestor(&tip, std::min(lowest->said_at, tip.height)) : nullptr;
+  transfer::send_chain(channel, setup_.tree, then != nullptr ? *then : tip,
+                       lowest && then != nullptr ? lowest->height : tip.height, request);
 }
 
 void Server::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry, Instant now) {

@@ -1,6 +1,7 @@
 // What dealing with neighbours needs from the rest of a client.
 #pragma once
 
+#include "transfer/tracking/lowest_block.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/by_stream.h"
 #include "wire/checkpoint.h"
@@ -83,7 +84,7 @@ class Host {
   // A neighbour needs headers below the tree's root: those above this height, if that is known.
   virtual void reach_back(std::optional<ledger::Height> height) = 0;
   // Where the relays' blocks begin. The first call starts asking.
-  virtual std::optional<ledger::Height> lowest_block() = 0;
+  virtual std::optional<transfer::LowestBlock> lowest_block() = 0;
 };
 
 // Everything referred to must outlive what is set up with it.

@@ -17,7 +17,7 @@ struct NoClient : Host, transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MOCK_METHOD(Instant, direct_until, (), (const, override));
   MOCK_METHOD(bool, is_in_want, (Instant), (const, override));
   MOCK_METHOD(bool, upload_stalled, (Instant), (const, override));
-  MOCK_METHOD(std::optional<ledger::Height>, lowest_block, (), (override));
+  MOCK_METHOD(std::optional<transfer::LowestBlock>, lowest_block, (), (override));
   MOCK_METHOD(const ledger::Entry&, tip, (), (const, override));
   MOCK_METHOD(const wire::Certificate&, certificate, (), (const, override));
   MOCK_METHOD(bool, lacks, (const ledger::Entry&), (const, override));

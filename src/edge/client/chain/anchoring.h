@@ -19,6 +19,7 @@
 #include "client/chain/kept_runs.h"
 #include "client/chain/older_headers.h"
 #include "client/chain/progress.h"
+#include "transfer/tracking/lowest_block.h"
 #include "transfer/tracking/tracker.h"
 #include "wire/checkpoint.h"
 
@@ -54,6 +55,10 @@ class Anchoring {
   std::optional<ledger::Height> lowest_block() {
     surveys_ = true;
     return older_.lowest_block();
+  }
+  std::optional<transfer::LowestBlock> dated_lowest_block() {
+    const std::optional<ledger::Height> lowest = lowest_block();
+    return lowest ? std::optional(transfer::LowestBlock{*lowest, older_.said_at()}) : std::nullopt;
   }
   const KeptRuns& kept() const { return kept_; }
   // One with no signatures, unless it has a complete one on the chain of its tip.

@@ -25,6 +25,8 @@ constexpr uint64_t kMostReviewsInReach = transfer::Hearing::kMostIgnored;
 constexpr uint64_t kLeastTurn = 6;
 // A node fetches no block at all from a bridge that says it has fewer (BIP 159).
 constexpr Height kLeastByHearsay = 288;
+// Word ages by up to a survey's period at each server.
+constexpr Height kOutdated = 5 * kSurveyPeriod;
 
 }  // namespace
 
@@ -44,8 +46,15 @@ void OlderHeaders::on_neighbours_anchor(const wire::ChainAnchor& message) {
 // One that does not know names its tip.
 void OlderHeaders::on_hearsay(const wire::ChainAnchor& message) {
   if (hearsay_.asked == 0 || message.lowest_block >= message.anchor.height) return;
-  if (!std::exchange(hearsay_.answered, true) || message.lowest_block < hearsay_.lowest_block)
-    hearsay_.lowest_block = message.lowest_block;
+  const Height said_at = std::min(message.anchor.height, tree_.best()->height);
+  said_at_ = std::min(said_at_, tree_.best()->height);
+  if (said_at + kOutdated < said_at_) return;
+  const bool is_first = !std::exchange(hearsay_.answered, true);
+  if (!is_first && message.lowest_block > hearsay_.lowest_block && said_at <= said_at_ + kOutdated)
+    return;
+  const bool is_same =
+      std::exchange(hearsay_.lowest_block, message.lowest_block) == message.lowest_block;
+  said_at_ = is_same ? std::max(said_at_, said_at) : said_at;
 }
 
 bool OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& message) {
@@ -56,6 +65,7 @@ bool OlderHeaders::on_anchor(transfer::HolderId id, const wire::ChainAnchor& mes
   }
   const bool first = !relays_.contains(id) || !relays_[id].answered;
   hearsay_ = {};
+  said_at_ = std::max(tree_.best()->height, message.anchor.height);
   Relay& relay = relays_[id];
   relay = {message.root_height, message.lowest_block, relay.failures};
   if (stretch_ && id == reading_) stretch_->on_anchor(message);

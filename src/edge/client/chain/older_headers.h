@@ -11,7 +11,8 @@
 // against nobody.
 //
 // With no relay in reach, neighbours pass on where the relays' blocks begin. The lowest claim of a
-// survey counts, and none may deny the newest blocks.
+// survey counts, unless another is much newer: two servers would else echo an old one for ever.
+// None may deny the newest blocks.
 #pragma once
 
 #include <set>
@@ -47,6 +48,8 @@ class OlderHeaders {
   // In each review, for a client that wants lowest_block().
   void ask_neighbours(uint64_t turn, Instant now);
   std::optional<ledger::Height> lowest_block() const;
+  // The chain's height when a relay said that.
+  ledger::Height said_at() const { return said_at_; }
 
  private:
   struct Relay {
@@ -78,6 +81,7 @@ class OlderHeaders {
     uint64_t asked = 0;  // in this survey
     bool answered = false;
   } hearsay_;
+  ledger::Height said_at_ = 0;
   std::optional<transfer::Stretch> stretch_;
   transfer::HolderId reading_ = 0;
   std::map<transfer::HolderId, uint32_t> turns_;  // that each neighbour has had
