@@ -6,9 +6,17 @@
 
 **Cause.** A header with real work counted against every relay's answers, for ever.
 
-**Open.** Commit 0d73bd75 tried this: once nothing has come for 10 s, and every other relay of a whole mesh has said that it lacks the block, it spoils only that relay's answers.
-That needed a weaker P8 and a looser checker, and did nothing for a pool with a hidden address. A model tester then showed a false `fresh` with honest relays: after one block had lapsed, that relay's later ones counted for nothing. So it was undone.
+**Fix.** P8 says that blocks which no relay has do not count. A header is now a bare claim again while every listed relay has said, since it was heard and within 4.5 s, that it holds no more than the client.
+The announcer says so by falling silent with a lower tip, or by denying the block. Nothing lapses by time, and any relay's word of more work ends it at once. A pool's addresses share that finding.
 
-**A wrong guess.** That it is enough that no other relay has announced it. An overloaded crowd then had a false `fresh`.
+**Wrong guesses.** Commit 0d73bd75 let a block lapse once nothing of it had come for 10 s. That needed a weaker P8, and gave a false `fresh` beside an honest relay on a narrow path, so it was undone.
+Nor is it enough that no other relay has announced it: an overloaded crowd then had a false `fresh`.
 
-**Tests.** `Staleness.ABlockThatOneRelayWithholdsKeepsNobodyStaleForGood` is expected to fail. Seed 910001484 has the same cause.
+**What is left.** A relay that goes on claiming a block and never sends it looks like that honest one, beside which P8 demands `stale`. A relay that is out of reach may hold the block.
+In both cases the client is `stale` until the next block, which P2 brings it. A liar pays a block's work for each such spell.
+
+**Cost.** Meanwhile a node polls every relay each second, as a pool always does.
+
+**The checker** had demanded `stale` for good even after every copy was lost, against P8's words. It now leaves out the time in which no relay's disk has a block that one had.
+
+**Tests.** `LoneBlock.*`, which replaces the story that was expected to fail, and `Seed.AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip`.

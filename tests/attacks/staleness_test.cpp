@@ -1,7 +1,6 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
 #include "attacks/story.h"
 #include "client/freshness.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -93,16 +92,81 @@ TEST_F(Staleness, AReorganisationFromBelowAClientsStartIsNoReasonForIt) {
   EXPECT_EQ(joiner.tip(), branch);
 }
 
-TEST_F(Staleness, ABlockThatOneRelayWithholdsKeepsNobodyStaleForGood) {
+// Relay 2 announces a block that nobody else gets.
+class LoneBlock : public Staleness {
+ protected:
+  void SetUp() override {
+    Staleness::SetUp();
+    ASSERT_TRUE(becomes(hider, Status::fresh, 6s));
+  }
+  void expect_all_become(Status status, Duration limit) {
+    const auto all_are = [&] { return node.status() == status && hider.status() == status; };
+    world.run_for(limit);
+    EXPECT_FALSE(world.run_until(std::not_fn(all_are), 30s));
+  }
+  const Block& give_to_relay_2_alone() {
+    const Block& block = mine();
+    pool.submit(block, {.first = {2}, .only_first = true});
+    EXPECT_TRUE(world.run_until([&] { return world.relay(2).holds(block); }, 2s));
+    pool.stop(false);
+    return block;
+  }
+  Interference keep_bodies_at_relay_2() {
+    return apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
+  }
+
   ClientHost& hider = world.add_client({.pool_key = 1, .hidden_addresses = 1});
-  hider.start();
-  ASSERT_TRUE(becomes(hider, Status::fresh, 6s));
+};
+
+TEST_F(LoneBlock, ThatItsRelayNeverHadKeepsNobodyStale) {
   const auto lies = apply({lying_relay(world, 2, Lie::withheld_tip)});
   pool.submit(mine());
-  for (ClientHost* client : {&node, &hider}) EXPECT_TRUE(becomes(*client, Status::stale, 10s));
-  known_bug("client-109", [&] {
-    for (ClientHost* client : {&node, &hider}) EXPECT_TRUE(becomes(*client, Status::fresh, 12s));
-  });
+  expect_all_become(Status::fresh, 6s);
+}
+
+TEST_F(LoneBlock, ThatItsRelayNeverHadHidesNoLaterOne) {
+  const auto lies = apply({lying_relay(world, 2, Lie::withheld_tip)});
+  const Block& tip = publish(mine());
+  expect_all_become(Status::fresh, 6s);
+  const auto starved = apply({block_bodies(relays(), ~relays())});
+  pool.submit(mine_on(tip));
+  expect_all_become(Status::stale, kStaleDeadline);
+}
+
+TEST_F(LoneBlock, ThatItsRelayDeniesAndStillAnnouncesKeepsNobodyStale) {
+  const auto heed_no_witness = [forger = Forger(world)](Packet& packet) mutable {
+    auto upkeep = sealed_message<wire::Upkeep>(packet);
+    if (!upkeep) return true;
+    upkeep->poll.heard_work = {};
+    return forger.reseal(packet, wire::Type::poll, encoded(*upkeep));
+  };
+  const auto lies = apply({lying_relay(world, 2, Lie::withheld_tip),
+                           {~relays(), only(2), Harm::none, heed_no_witness}});
+  pool.submit(mine());
+  expect_all_become(Status::fresh, 6s);
+}
+
+// An honest relay on a narrow path looks the same as one that withholds.
+TEST_F(LoneBlock, CountsWhileItsRelayHasItAndNoLonger) {
+  auto narrow = keep_bodies_at_relay_2();
+  give_to_relay_2_alone();
+  expect_all_become(Status::stale, 6s);
+  world.relay(2).harm_disk(DiskFault::old);
+  narrow.lift();
+  world.relay(2).start();
+  expect_all_become(Status::fresh, 6s);
+}
+
+TEST_F(LoneBlock, ThatItsRelayHasLostCountsWhileAnotherMayHaveIt) {
+  const auto hijack = separate(only(1), ~relays());
+  const auto narrow = apply({block_bodies(~Hosts{}, ~(only(1) | only(2)))});
+  const Block& block = give_to_relay_2_alone();
+  world.run_for(4s);
+  ASSERT_TRUE(world.relay(1).holds(block));
+  const auto split = separate(only(1), relays());
+  world.relay(2).harm_disk(DiskFault::old);
+  world.relay(2).start();
+  expect_all_become(Status::stale, 2s);
 }
 
 // The node polls relay 2 seldom, and its notices are lost. The other relays hear it, but never get

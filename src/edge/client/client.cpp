@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "client/chain/anchoring.h"
 #include "client/chain/progress.h"
+#include "client/chain/unsurpassed.h"
 #include "client/diagnoser.h"
 #include "client/egress.h"
 #include "client/forecast_follower.h"
@@ -565,8 +566,9 @@ Instant Client::Impl::advance_contacts(Instant now) {
       .routeless = !neighbours_.hops(now),
       .one_way = neighbours_.one_way(),
       .near = subscriptions_.nearest(),
-      .needs_all =
-          options_.pool_key || !submitter_.idle() || freshness_.doubts_a_tip(progress_.tip().work)};
+      .needs_all = options_.pool_key || !submitter_.idle() ||
+                   freshness_.doubts_a_tip(progress_.tip().work) ||
+                   freshness_.disowned_until() != kNever};
   // The near relay's news decides how the others are polled, so it goes first. They take turns.
   boost::container::small_vector<Contact*, 16> rota;
   for (Contact& contact : contacts_) rota.push_back(&contact);
@@ -580,6 +582,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   for (size_t i = 0; const Contact& contact : contacts_)
     freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
   complete_work_ = progress_.complete_work();
+  freshness_.set_unsurpassed(client::unsurpassed_as_of(complete_work_, contacts_, tree_, tracker_));
   contacts_due_ = std::min(contacts_due_, freshness_.update(complete_work_, now));
   if (freshness_.status() == Status::fresh) progress_.keep_start();
   return contacts_due_;
@@ -815,6 +818,9 @@ std::optional<ledger::Height> Client::start() const {
 const Verdicts& Client::verdicts() const { return impl_->progress_.verdicts(); }
 std::optional<Diagnosis> Client::proven_with(const ledger::Work& complete, Instant now) {
   return impl_->freshness_.proven_with(complete, now);
+}
+Instant Client::unsurpassed_as_of(const ledger::Work& work) const {
+  return client::unsurpassed_as_of(work, impl_->contacts_, impl_->tree_, impl_->tracker_);
 }
 std::optional<Status> Client::status() const { return impl_->freshness_.status(); }
 std::optional<Diagnosis> Client::diagnosis() const { return impl_->diagnoser_.diagnosis(); }

@@ -350,6 +350,8 @@ class Client {
   // What it proves for a user who lacks no block of a chain with this much work, unless that is
   // `stale`. It changes nothing that the client sends. Call it after each advance().
   std::optional<Diagnosis> proven_with(const ledger::Work& complete, Instant now);
+  // See chain/unsurpassed.h.
+  Instant unsurpassed_as_of(const ledger::Work& work) const;
   std::optional<Route> route() const;
   // The neighbour that is its way to the relays, if none is in reach.
   std::optional<wire::Endpoint> guide() const;

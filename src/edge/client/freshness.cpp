@@ -132,6 +132,15 @@ void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, 
   relays_[relay].prove(attestation.work, until);
 }
 
+void Freshness::set_unsurpassed(Instant as_of) {
+  if (twin_) twin_->set_unsurpassed(as_of);
+  unsurpassed_ = as_of;
+}
+
+Instant Freshness::disowned_until() const {
+  return disowned_before_ != kLongAgo ? disowned_before_ + kWordLife : kNever;
+}
+
 void Freshness::reset(size_t relay) {
   if (twin_) twin_->reset(relay);
   relays_.resize(std::max(relays_.size(), relay + 1));
@@ -163,8 +172,8 @@ std::optional<Freshness::Tip> Freshness::first_proven_lacking() const {
   std::optional<Tip> first;
   for (const Relay& relay : relays_) {
     for (const Tip& tip : relay.tips) {
-      if (tip.work > held_ && (!first || tip.heard < first->heard) &&
-          transfer::proven_work(tree_, tip.header) > held_)
+      if (tip.work > held_ && tip.heard >= disowned_before_ &&
+          (!first || tip.heard < first->heard) && transfer::proven_work(tree_, tip.header) > held_)
         first = tip;
     }
   }
@@ -235,6 +244,10 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
   if (const Instant due = std::exchange(answer_due_, kLongAgo); due > kLongAgo)
     direct_until_ = std::max(direct_until_, std::min(due, confirmed_.well - kSearchTime));
 
+  disowned_before_ = kLongAgo;
+  if (now < unsurpassed_ + kWordLife && first_heard_of_more() < unsurpassed_)
+    disowned_before_ = unsurpassed_;
+
   Until until;
   bool answered = false;
   const std::optional<Tip> lacking = first_proven_lacking();
@@ -261,6 +274,7 @@ Instant Freshness::update(const ledger::Work& held, Instant now) {
                                 : std::min(heard + kWordLife, silence_counts_at(*lacking, now));
   behind_ = behind_at <= now || (lacking && now >= std::max(heard + kTimeToAgree, until.any));
   until.limit({behind_at, behind_at});
+  until.limit({disowned_until(), disowned_until()});
 
   if ((status_ == Status::stale ? now + kPollPeriod : now) < until.any) {
     status_ = now < until.well ? Status::fresh : Status::isolated;

@@ -19,6 +19,8 @@
 //   4. A client that has started or is stale stays so until it has every such header's block.
 //      A stale one also waits for a proof that outlasts the next poll, so its status cannot flap.
 //   5. A polled relay must also go on answering: see Proof.
+//   6. A header is a bare claim again while every relay has said, since it was heard and within
+//      kWordLife, that it holds no more than the client: see chain/unsurpassed.h.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
 // freshness earlier than it must, by 0.4 s, or by the time between two attestations. It keeps 16
@@ -53,6 +55,8 @@ class Freshness {
   void on_polled(size_t relay, const Proof& proof, bool hears_half, Instant answer_due);
   // It was signed after `asked`.
   void on_attested(size_t relay, const wire::Attestation& attestation, Instant asked, Instant now);
+  // By rule 6, for the work of the next update().
+  void set_unsurpassed(Instant as_of);
   // What was heard from that relay counts no more. It may be one behind the last.
   void reset(size_t relay);
 
@@ -63,6 +67,8 @@ class Freshness {
   // Nothing if that user is not known to be fresh or isolated.
   std::optional<Diagnosis> proven_with(const ledger::Work& held, Instant now);
   std::optional<Status> status() const { return status_; }
+  // When rule 6 needs new answers. kNever if it applies to nothing.
+  Instant disowned_until() const;
   // When that status needs a new proof. kNever if it is `stale`.
   Instant proven_until() const { return proven_until_; }
   // A relay has announced a tip with more work than this, whose header does not connect.
@@ -130,7 +136,9 @@ class Freshness {
   Until confirmed_;
   Instant direct_until_ = kLongAgo;
   Instant answer_due_ = kLongAgo;
-  bool behind_ = false;  // by rules 2 to 4
+  Instant unsurpassed_ = kLongAgo;
+  Instant disowned_before_ = kLongAgo;  // Tips that were heard before this fall under rule 6.
+  bool behind_ = false;                 // by rules 2 to 4
   std::optional<Status> status_;
   Instant proven_until_ = kNever;
   std::shared_ptr<Freshness> twin_;  // It hears the same, for proven_with().

@@ -116,6 +116,16 @@ class StatusRules {
  private:
   enum class Miss : uint8_t { too_trusting, too_doubtful };
 
+  // Every relay that had it has lost it, so that by P8 nobody lacks it. If one regains it, a client
+  // has its time to hear of that.
+  Spans lost(const BlockFacts& block) const {
+    Spans held;
+    for (const Spans& on_disk : duties_.blocks[&block - facts_.blocks.data()].on_disk)
+      held |= on_disk;
+    if (held.empty()) return {};
+    return ~(held | Span{-kForever, held.begin()->begin}).settled(stale_time_);
+  }
+
   // When no relay that runs could truly tell a client of less work.
   Spans announced_by_all(const ledger::Work& work) const {
     Spans by_all = ~conditions_.relay_lies;
@@ -175,7 +185,7 @@ class StatusRules {
       const Spans can_tell =
           (its.running & Span{said.knew_header(tip->parent)}).settled(conditions_.leeway.timer);
       require(client, Span{lacking.begin, std::min(lacking.end, owed.at(news->work))}, stale_time_,
-              ~(said.fresh & can_tell),
+              ~(said.fresh & can_tell) | lost(*tip),
               "a client said fresh though a tip that it had heard of had not come");
     }
     require(client, could_be_fresh, kFreshDeadline + conditions_.leeway.backlog,

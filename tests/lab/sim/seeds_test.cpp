@@ -144,7 +144,8 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
 }
 
 TEST(Seed, AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip) {
-  expect_known_bug("client-109", Family::relays, {910201888});
+  for (const uint64_t seed : {910201888, 910001484})
+    EXPECT_THAT(run_seed(seed, {}, Family::relays).violations, testing::IsEmpty());
 }
 
 TEST(Seed, ReplaysDrawNoStormOfUploadsFromAPool) {

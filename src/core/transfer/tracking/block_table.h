@@ -105,6 +105,10 @@ class BlockTable {
   bool denied(const ledger::Entry& entry, HolderId id) const {
     return said(entry, id, Word::denied);
   }
+  bool says_no_more(const ledger::Entry& entry, HolderId id) const {
+    const Row* row = find(entry);
+    return row != nullptr && row->said.says_no_more(id);
+  }
   bool described(const ledger::Entry& entry, HolderId id) const {
     return said(entry, id, Word::described);
   }

@@ -113,6 +113,10 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void ask_after(const RangeSet& given_up, Instant now);
   bool scanning(HolderId id) const { return sync_.reading(id); }
   bool seeks(const ledger::Entry& entry) const { return table_.contains(entry); }
+  // The block is sought, and that relay has denied it since it announced it.
+  bool is_disowned(const ledger::Entry& entry, wire::RelayId relay) const {
+    return table_.says_no_more(entry, relay);
+  }
   bool seeks_a_loser() const { return sync_.seeks_a_side() || table_.has_rival(*this); }
   // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
   void add_branch(const ledger::Entry& tip);

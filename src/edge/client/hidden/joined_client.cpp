@@ -283,9 +283,14 @@ void JoinedClient::check() const {
 // that another has heard of and that is overdue.
 Instant JoinedClient::review_status(Instant now) {
   const ledger::Work complete = chain_->progress().complete_work();
+  Instant unsurpassed = kLongAgo;
+  for (const auto& member : members_)
+    unsurpassed = std::max(unsurpassed, member->client->unsurpassed_as_of(complete));
+  heard_->set_unsurpassed(unsurpassed);
   heard_->update(complete, now);
   const Instant heard = heard_->first_heard_of_more();
-  const Instant overdue_at = heard == kNever ? kNever : heard + wire::kWordLife;
+  const Instant overdue_at =
+      std::min(heard_->disowned_until(), heard == kNever ? kNever : heard + wire::kWordLife);
   Instant review_at = now < overdue_at ? overdue_at : kNever;
   std::optional<Diagnosis> best;
   for (size_t index = 0; index < members_.size(); ++index) {

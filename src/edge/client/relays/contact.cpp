@@ -347,6 +347,8 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   if (reply.state == State::silent) {
     if (const auto silence = wire::parse<wire::Silence>(reply.rest)) {
       on_silence(*silence, path, arrived);
+      // A front that is not fed tells of an old tip, though its relay has lost nothing.
+      floor_ = reply.overdue ? silence->floor : std::max(silence->floor, heard_work_);
     }
     return false;
   }

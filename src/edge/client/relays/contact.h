@@ -148,6 +148,10 @@ class Contact {
   Instant answer_due() const { return answer_due_; }
   // The best block that the relay holds, and when it last said so.
   const ledger::Hash& held_tip() const { return held_tip_; }
+  // It is silent, and knows that it has announced more work than this.
+  bool is_silent_with_floor_above(const ledger::Work& work) const {
+    return silent_since_ != kNever && floor_ > work;
+  }
   Instant last_answered() const {
     if (polling_.empty()) return kLongAgo;
     return std::ranges::max(polling_, {}, &Polling::answered).answered;
@@ -239,6 +243,7 @@ class Contact {
   uint32_t proofless_replies_ = 0;  // in a row
   Instant silent_since_ = kNever;
   ledger::Hash held_tip_;
+  ledger::Work floor_{};  // as of its last silence
 
   std::optional<wire::Subscribe> terms_;
   const transfer::Source* subscribed_on_ = nullptr;
