@@ -1,7 +1,10 @@
 #!/usr/bin/python3
 """A line that loses a fifth of its packets counts as a path. So a client that has only TCP over it
-must get 1 MB within 5 s. With --control it loses none.
+must get 1 MB within 5 s. With --milder it loses an eighth, and with --control none.
 """
+# Variant: --milder
+import sys
+
 from kit import chain
 from kit.bridges import save
 from kit.followers import padded_chain, relays_for_other_hosts
@@ -9,7 +12,9 @@ from kit.harness import CONTROL, known_bug, other_host, sh, state, until, verdic
 from kit.neighbours import tip_of
 from kit.tcp import PORT, block_udp, follower, volunteer
 
-known_bug("deadline-221")
+MILDER = "--milder" in sys.argv
+if not MILDER:
+    known_bug("deadline-221")
 relays_for_other_hosts()
 there = other_host()
 volunteer("server", "10.7.0.1")
@@ -20,10 +25,11 @@ assert until(lambda: state("client") == "fresh", 20)
 for host, device in (" ".join(there), "eth0"), ("", "v0"):
     sh(
         f"{host} nft 'add table ip loss; add chain ip loss in {{ type filter hook input priority"
-        f" 0; }}; add rule ip loss in iif {device} numgen random mod 5 < {int(not CONTROL)} drop'"
+        f" 0; }}; add rule ip loss in iif {device} numgen random"
+        f" mod {8 if MILDER else 5} < {int(not CONTROL)} drop'"
     )
-for block in padded_chain(3, 990_000, chain.GENESIS):
+for block in padded_chain(5, 990_000, chain.GENESIS):
     assert save([block]).returncode == 0
     if not until(lambda: tip_of("client") == block.hash, 5):
         verdict(False, f"the client lacks {block} 5 s after it was saved")
-verdict(True, "three blocks came in time")
+verdict(True, "five blocks came in time")

@@ -9,10 +9,15 @@ Connection::Connection(Descriptor socket, const wire::Path& path, Instant now, b
     : socket_(std::move(socket)), path_(path), stream_(now, by_proxy) {
   // What waits in the kernel cannot be overtaken.
   constexpr int kMostUnsentBytes = 32 << 10;
-  for (const auto& [name, value] :
-       {std::pair{TCP_NODELAY, 1}, {TCP_NOTSENT_LOWAT, kMostUnsentBytes}}) {
+  for (const auto& [name, value] : {std::pair{TCP_NODELAY, 1},
+                                    {TCP_NOTSENT_LOWAT, kMostUnsentBytes},
+                                    {TCP_THIN_LINEAR_TIMEOUTS, 1}}) {
     if (setsockopt(socket_.get(), IPPROTO_TCP, name, &value, sizeof value) != 0) on_errno();
   }
+  // Under heavy loss a connection spends its time in timeouts. Linux knows this from 6.15 on.
+  constexpr int kTcpRtoMinUs = 45;
+  constexpr int kLeastTimeoutUs = 20'000;
+  setsockopt(socket_.get(), IPPROTO_TCP, kTcpRtoMinUs, &kLeastTimeoutUs, sizeof(int));
 }
 
 void Connection::on_errno() {

@@ -58,6 +58,7 @@ class Stream {
 
   // The other end's opening has come.
   bool is_open() const { return open_; }
+  bool is_within_frame() const { return !input_.empty(); }
   // Since when it has owed a confirmation, and sent nothing. kNever if it owes none.
   Instant silent_since() const { return unconfirmed_ > 0 ? std::max(progress_, heard_) : kNever; }
   size_t bulk_bytes() const { return bulk_.bytes + history_.bytes; }

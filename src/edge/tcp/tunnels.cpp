@@ -15,6 +15,10 @@ constexpr size_t kMostDoublings = 5;
 constexpr Duration kFurtherAttempt = 4s;
 // A client with no way greets a server within 2 s of any question, and that is answered at once.
 constexpr Duration kSilence = 2500ms;
+// With a fifth of the packets lost, a connection carries about 100 KB a second.
+constexpr size_t kHelpers = 7;
+// They take a volunteer's places, so they are kept for only a few blocks.
+constexpr Duration kHelpLasts = 2min;
 // At once, from one connection.
 constexpr size_t kMostReads = 32;
 
@@ -28,6 +32,7 @@ Tunnels::Tunnels(const Options& options, Instant now)
     if (std::ranges::count(tunnels_, std::optional(server), &Tunnel::server) == 0)
       tunnels_.emplace_back().server = server;
   }
+  for (size_t count = 0; count < kHelpers; ++count) tunnels_.emplace_back().helps = true;
   for (uint8_t index = 0; Tunnel & tunnel : tunnels_) tunnel.stand_in = wire::stand_in(index++, 0);
 }
 
@@ -51,14 +56,16 @@ void Tunnels::set_listed(std::span<const wire::HostPort> listed) {
 }
 
 bool Tunnels::is_listed(const wire::Endpoint& stand_in) const {
-  return std::ranges::find(tunnels_, stand_in, &Tunnel::stand_in) <
-         tunnels_.begin() + Fallback::kPlaces;
+  const auto tunnel = std::ranges::find(tunnels_, stand_in, &Tunnel::stand_in);
+  return tunnel != tunnels_.end() && tunnel->helps
+             ? std::ranges::count(fallback_.choice(), tunnel->server) > 0
+             : tunnel < tunnels_.begin() + Fallback::kPlaces;
 }
 
 std::vector<TunnelView> Tunnels::views() const {
   std::vector<TunnelView> views;
   for (const Tunnel& each : tunnels_) {
-    if (!each.server) continue;
+    if (!each.server || each.helps) continue;
     views.push_back({*each.server, is_listed(each.stand_in),
                      each.connection ? std::optional(each.stand_in) : std::nullopt, each.failure});
   }
@@ -80,7 +87,8 @@ void Tunnels::Tunnel::fail(std::string cause, Instant now) {
     failures = 0;
     logged.clear();
   }
-  if (server && logged.insert(cause).second) log_line("cannot use {}: {}", server->url(), cause);
+  if (server && !helps && logged.insert(cause).second)
+    log_line("cannot use {}: {}", server->url(), cause);
   failure = std::move(cause);
   dial_at = now + kFirstRest * (1 << std::min(failures++ / servers, kMostDoublings));
   connection.reset();
@@ -141,13 +149,19 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
       const size_t bytes = connection.receive(polled, now, count_and_take);
       tunnel.record.bytes += bytes;
       if (bytes > 0 && !tunnel.moves) tunnel.dials.clear();
+      if (bytes > 0 && !proxy_ &&
+          tunnel.stalls.on_read(bytes, connection.stream().is_within_frame(), tunnel.standing.rtt,
+                                now)) {
+        if (!helped_) helped_ = tunnel.server;
+        helped_until_ = now + kHelpLasts;
+      }
       if (bytes < Connection::kReadBytes) break;
     }
     if (!connection.failure().empty()) {
       tunnel.fail(connection.failure(), now);
     } else if (!was_open && connection.stream().is_open()) {
       const std::string news = "connected to " + tunnel.server->url();
-      if (tunnel.logged.insert(news).second) write_log(news);
+      if (!tunnel.helps && tunnel.logged.insert(news).second) write_log(news);
       tunnel.failure.clear();
       tunnel.standing.rtt = now - tunnel.record.connected;
     }
@@ -172,6 +186,14 @@ void Tunnels::flush(Instant now) {
   }
 }
 
+void Tunnels::direct_helpers(Instant now) {
+  const auto is_helped = [&](const Tunnel& each) { return !each.helps && each.server == helped_; };
+  if (now >= helped_until_ || std::ranges::none_of(tunnels_, is_helped)) helped_.reset();
+  for (Tunnel& tunnel : tunnels_) {
+    if (tunnel.helps) tunnel.turn_to(helped_);
+  }
+}
+
 Instant Tunnels::advance(Fallback::Way way, bool fresh, bool in_want,
                          const std::optional<wire::Endpoint>& guide, Instant now) {
   std::array<Fallback::Record, Fallback::kPlaces> records;
@@ -182,6 +204,7 @@ Instant Tunnels::advance(Fallback::Way way, bool fresh, bool in_want,
   Instant next = fallback_.update(way, fresh, records, now);
   for (size_t place = 0; place < records.size(); ++place)
     tunnels_[place].turn_to(fallback_.choice()[place]);
+  direct_helpers(now);
   for (Tunnel& tunnel : tunnels_) {
     if (!tunnel.server) continue;
     Instant earliest = kLongAgo;

@@ -12,6 +12,9 @@
 // A connection whose line or address has gone says nothing. So one that falls silent while the
 // client has no way is dialled again, with another line first, and yields if that is the quicker.
 // One whose line is slow yields to one by a better line (see Lines).
+//
+// Under heavy loss one connection carries too little (see Stalls). Further tunnels then *help*, by
+// connecting to the same server.
 #pragma once
 
 #include <set>
@@ -19,6 +22,7 @@
 #include "tcp/dial.h"
 #include "tcp/fallback.h"
 #include "tcp/lines.h"
+#include "tcp/stalls.h"
 
 namespace tessera::tcp {
 
@@ -60,6 +64,8 @@ class Tunnels {
     std::optional<Connection> connection;
     Lines::Standing standing;
     Lines lines;
+    Stalls stalls;
+    bool helps = false;
     bool moves = false;  // Its attempt is by a better line.
     bool told = false;   // The client takes `stand_in` for connected.
     Fallback::Record record;
@@ -77,11 +83,15 @@ class Tunnels {
     void turn_to(const std::optional<wire::HostPort>& next);
   };
 
+  void direct_helpers(Instant now);
+
   std::optional<Proxy> proxy_;
   std::vector<wire::Endpoint> from_;
   std::deque<Tunnel> tunnels_;  // The first Fallback::kPlaces are for listed servers.
   Fallback fallback_;
   uint64_t listed_bulk_ = 0;
+  std::optional<wire::HostPort> helped_;
+  Instant helped_until_ = kLongAgo;
 };
 
 }  // namespace tessera::tcp
