@@ -1,11 +1,11 @@
 # test-3: checks that were relaxed after 0.2.0
 
-**Found by** a model that read the history, and judged by another that wrote none of the tests. Two strict checks still fail.
+**Found by** a model that read the history, and judged by another that wrote none of the tests. One strict check still fails.
 
 | Check | Verdict | Now |
 |---|---|---|
 | `saved` through a hidden way (b25dfea) | Weaker: it was owed only once *every* hidden address had sent the block. | The old rule is back: it is owed over any hidden way. One story failed, and 6 of 2,000 `--pools` seeds. Those are mended, and two new stories are **open**. The tests expect only the misses that b25dfea had excused, which the checker names. |
-| The far client of `thin_links_test.cpp` | Weaker: 1.4 s for 1 s, time-outs allowed, and another pattern of loss. | The old test runs beside the new. **Open:** it takes 1.53 s. |
+| The far client of `thin_links_test.cpp` | Weaker: 1.4 s for 1 s, time-outs allowed, and another pattern of loss. | The old test runs beside the new. It took 1.53 s, and passes now that a node over 150 ms away sends its large requests twice, unless the relay has a queue. |
 | The bound on sends with neighbours | 0.2.0 had none, and it was never raised. But it was fitted to the storms: 500 a second, for 100 elsewhere. | `Seed.AlongChainsKeepsTheTightBoundsOnSends` asks for the tight one, and is expected to fail as deadline-9. |
 | A `SmallCrowd` port (f8ba53d) | Another workload, for a sound reason: the test wants P2 to be seen broken, which needs a relay that has the block. | The first workload is back as `SmallCrowd.SoItDoesOnStillSmallerPorts`, which wants P1 broken instead. P2 was too, but on one port only twice. On the port that counts bytes it wants P2: with [rarer reports of usage](../many-clients.md) the mesh takes 1.9 s there, so P1 holds. |
 | `ObviousWays` | As strict for what the planner still computes: each client's standing, with and without one-way paths. It compared the lengths of chains, which the planner no longer has. | Unchanged. |
@@ -25,6 +25,3 @@
 
 - **`saved`.** Blocks that got out while the pool heard nothing are not all reported as saved once its hidden line is back. Relays may have pruned those over 100 deep.
   [hidden-20](hidden-20-saved-and-not-told.md) has mended the other causes that were traced, and names two more that stay. Only asking for receipts would tell, and that exposes the address. Tests: `HiddenUnsaved.*`.
-- **The far client** is 100 ms away and loses every other request. A spare is now sent only for the end of a body, or for a small request after a loss
-  (`Download::send_spare`), so other losses cost a time-out each. P2 holds, and is enforced in the same test.
-  Test: `ThinLinks.AFarClientsLastRequestsHaveSparesThatAreServedOnce`. No fix was tried.

@@ -87,10 +87,8 @@ TEST_F(ThinLinks, AFarClientsLastRequestsHaveSparesThatAreServedOnce) {
   ASSERT_TRUE(arrives(block, 5s));
   EXPECT_GT(seen.size(), 5U);
   EXPECT_LT(far.client().counters().duplicate_bytes, kFullBytes / 10);
-  known_bug("test-3", [&] {
-    EXPECT_LE(to_seconds(world.now() - began), 1);
-    EXPECT_EQ(far.client().counters().timeouts, 0U);
-  });
+  EXPECT_LE(to_seconds(world.now() - began), 1);
+  EXPECT_EQ(far.client().counters().timeouts, 0U);
 }
 
 TEST_F(ThinLinks, AFarClientThatLosesEveryOtherRequestIsServedOnceAndSoon) {

@@ -27,6 +27,7 @@ constexpr uint32_t kMostQueuedRequests = 2;
 // A spare takes no more than a train of its supplier's port, and this much of the link.
 constexpr Duration kLongestSpare = 12ms;
 constexpr Duration kFarRelay = 50ms;
+constexpr Duration kFarthest = 150ms;
 // Behind a queue a lost datagram costs half a second, and what reports a loss passes the queue.
 constexpr uint32_t kMostSparedMend = 2;
 // It still waits for a reply that has begun, and for other mends.
@@ -165,6 +166,11 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
 bool Download::goes_twice(const Flight& flight) const {
   const Source& source = *feeds_[flight.feed].source;
   if (loses_by_chance(source, flight.sent)) return true;
+  // A lost request would cost a long round trip, and beside a train a second one costs nothing.
+  if (urgent_ && !source.neighbour && !suppliers_.first_in_line &&
+      source.path.best_rtt() > kFarthest && source.wait <= kAtOnce && !unanswered() &&
+      flight.datagrams >= wire::kTrainPieces)
+    return true;
   // No repair data makes good scattered ranges.
   return urgent_ && source.neighbour && source.path.rtt() > 2 * kDistancePerRequest &&
          flight.ranges.size() > kLeastScattered && !unanswered();
