@@ -22,5 +22,8 @@ the lease was seen to move at each short pause. That is what a path that dies no
 **Open.** A path that is throttled only later is still kept at a third. The next relay would start from nothing, so a strict rule throughout would send
 the block to each relay in turn wherever all paths are slow. `LateThrottle.*` is expected to fail.
 
-Behind that shaper a model tester still saw 4 of 20 uploads late, by up to 3.3 s, where 10 of 20 had been. That is not traced. `Cases.shaped_upload_is_late` is expected to fail. It passed with all of 32 later uploads, in 3.0 to 4.1 s.
-The relay still takes the burst for the rate: in the simulator, at a round trip of 120 ms, it asks for eight times the block, and has it after 4.8 s where P1 allows 4.7.
+No rule for the lease can mend that. Of an upload of 4 s, throttled to two fifths after 2.5 s, the rest ends at 6.25 s and a new start at 6.5 s, where P1 allows 6. Relays would have to share parts of a body.
+
+**A shaper's burst** was taken for the rate, so that a relay asked for up to eight times the block. It now [finds the bucket](deadline-222-policer-draws-many-copies.md). And two relays could pass the lease
+back and forth while a third never had it, so those that have not had it now go first. In the simulator the worst of 1 MB fell from 6.0 to 4.8 s, which at a round trip of 120 ms is still 0.1 s late.
+`Cases.shaped_upload_is_late` must now pass.

@@ -36,6 +36,9 @@ In real time, on a busy machine, the eight clients took 4.0 to 6.3 s in one run 
 | Any room in the queue is an opening, and a renewed request is a loss. | Openings of two datagrams were lost, and renewals crossed their replies. Twenty clients again took up to 20 s. |
 | Losses before the first lost opening are forgotten. | The first block of `HomeServer.*` cost 2.78 times its bytes. |
 
-**Open.** A client still takes its bucket's burst for its line's rate, and asks for up to three times a block's bytes. With twenty such clients, a stray cut can make two blocks late.
+**A third cause.** Word of one lost push made the server count all the repeats that it had just laid to its askers' lines, and cut its rate again. Now only lost pushes count there.
+Clients also [find their bucket's rate](deadline-222-policer-draws-many-copies.md), and draw under twice a block's bytes. Twenty on 5 Mbit/s then had each of 20 blocks within 4.7 s, where 9 had been late.
 
-**Tests.** `ShapedClients.DoNotSlowTheirServer`, which failed before. `tests/cases/shaped_clients_slow_their_server.py` now mostly passes, and keeps its mark.
+**Open.** The first pushes over lines that were overrated still cut the server's rate to a third. Where the shapers' queues hold only 100 ms, 3 of 12 blocks were late for twenty clients, by up to 1.4 s. It was 8.
+
+**Tests.** `ShapedClients.DoNotSlowTheirServer` and `TwentyShapedClients.*`, which failed before. `tests/cases/shaped_clients_slow_their_server.py` now mostly passes, and keeps its mark.

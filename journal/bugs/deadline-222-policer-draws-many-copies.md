@@ -4,5 +4,6 @@
 - **How it showed:** At 20 Mbit/s with a burst of ten datagrams, the relays sent 13 copies of each block. With a burst of three, 900 KB took 8 s.
 - **Cause:** The link was timed by the datagrams that pass at the wire's speed. Loss could shrink a request only by lowering the rate, and never below four datagrams.
 - **Fix:** `transfer::Bucket` tells a token bucket from chance by where in each reply the losses lie. It then limits the rate and the size of a request apart. The relays now send 1.8 to 2.1 copies, and the blocks take at most 1.3 and 3.1 s.
-- **Cost:** A supplier that cuts the ends off its replies can hold a client's link to 4 Mbit/s meanwhile.
+- **Wrong guess:** The first version laid one relay's full port to the client's link, which then sent the other relays hundreds of tiny requests (`Crowds.AnEntryThatDropsPackets*`). So limits outlast a change of supplier only once two have been cut, and requests stay near 120 a second.
+- **Cost:** A burst of ten datagrams so carries about 10 Mbit/s at most. In the simulator a backlog of five blocks of 1.5 MB takes 11 s there, against 13 s before. A supplier that cuts the ends off its replies can hold a client's link to 4 Mbit/s meanwhile.
 - **Test:** `Cases.policer_draws_many_copies` and `BehindABucket.*`, which failed before.

@@ -65,12 +65,13 @@ class ShapedClients : public Story, public testing::WithParamInterface<int> {
  protected:
   static constexpr size_t kBytes = 1'000'000;
 
-  ShapedClients() : Story({.relays = 4, .block_bytes = kBytes, .has_deadlines = false}) {
-    while (users.count() < 16) {
+  explicit ShapedClients(size_t count = 16, const Shape& shape = {})
+      : Story({.relays = 4, .block_bytes = kBytes, .has_deadlines = false}) {
+    while (users.count() < count) {
       const HostId user = world.add_client().host();
       users.set(user);
       world.network.link(user, server.host()).delay = delay;
-      shapers.push_back(shaper(world, only(server.host()), only(user), {}));
+      shapers.push_back(shaper(world, only(server.host()), only(user), shape));
     }
   }
 
@@ -94,6 +95,25 @@ TEST_P(ShapedClients, DoNotSlowTheirServer) {
   }
 }
 INSTANTIATE_TEST_SUITE_P(NearAndFar, ShapedClients, testing::Values(5, 60));
+
+class TwentyShapedClients : public ShapedClients {
+ protected:
+  TwentyShapedClients() : ShapedClients(20, {.mbit = 5}) {}
+};
+
+TEST_P(TwentyShapedClients, HaveEachBlockInTime) {
+  const auto lines = apply(shapers);
+  world.run_for(3s);
+  const auto attack = separate(users, relays());
+  world.run_for(5s);
+  for (int count = 0; count < 4; ++count) {
+    const Block& block = mine({.bytes = kBytes});
+    pool.submit(block);
+    EXPECT_TRUE(arrives(block, 5s));
+    world.run_for(3s);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Far, TwentyShapedClients, testing::Values(40));
 
 }  // namespace
 }  // namespace tessera::sim

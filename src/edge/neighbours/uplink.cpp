@@ -82,7 +82,7 @@ void Uplink::on_request(const wire::Channel& asker,
   lost_since_cut_.charge(kAnyone, lost.at_present_rate, now);
   if (openings_lost_.total(now) <= kOpeningLoss * openings_.total(now)) return;
   cap_.on_lost(lost.at_present_rate);
-  cut_if_heavy(now);
+  cut_if_heavy(lost_since_cut_.total(now), now);
 }
 
 void Uplink::on_pushed(wire::Network network, uint32_t datagrams, Instant now) {
@@ -97,12 +97,12 @@ void Uplink::on_push_lost(wire::Network network, uint32_t datagrams, Instant now
   // take the search further.
   if (most <= 0 || cap_.rate() <= cap_.ceiling() / 2) return;
   lost_since_cut_.charge(network, std::min<double>(datagrams, most), now);
-  cut_if_heavy(now);
+  // Repeats count only by rule 3.
+  cut_if_heavy(lost_since_cut_.total(now) - lost_since_cut_.of(kAnyone, now), now);
 }
 
-void Uplink::cut_if_heavy(Instant now) {
-  if (lost_since_cut_.total(now) <
-      std::max(kLeastHeavyDatagrams, kHeavyLoss * sent_since_cut_.total(now))) {
+void Uplink::cut_if_heavy(double lost, Instant now) {
+  if (lost < std::max(kLeastHeavyDatagrams, kHeavyLoss * sent_since_cut_.total(now))) {
     return;
   }
   const bool searches =

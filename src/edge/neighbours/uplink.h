@@ -64,7 +64,7 @@ class Uplink {
   };
 
   uint32_t fill_queue(wire::Network network, uint32_t datagrams, Instant now);
-  void cut_if_heavy(Instant now);
+  void cut_if_heavy(double lost, Instant now);
   Repeats take_repeats(const wire::Channel& asker, const wire::Request& request, Instant now);
 
   transfer::Port& cap_;

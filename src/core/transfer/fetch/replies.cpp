@@ -199,6 +199,8 @@ void Download::end_flight(size_t index, Instant now) {
   const bool overtaken = end_came && flight.datagrams <= 2 * Link::kLeastTrain && !flight.pushed();
   const uint32_t expected =
       source.wait > kAtOnce || overtaken ? flight.train.received : flight.datagrams;
+  // A neighbour would take this link's losses for its own, and slow all its askers.
+  link.on_reply(flight.train, source.neighbour && !overtaken ? flight.datagrams : expected, now);
   if (source.neighbour) {
     link.on_slowed_train(flight.train, expected, now);
     // A reply that came all at once has no spacing, but it was no slower than this.

@@ -218,10 +218,14 @@ void Link::on_late_datagram(const wire::DataHeader& header, Instant arrived) {
   if (header.left == 0) on_train_ended(late_, 0, arrived);
 }
 
-void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
-  if (train.received == 0) return;
+void Link::on_reply(const Train& train, uint32_t expected, Instant now) {
   bucket_.on_reply(
       {train.supplier, train.asked, train.asked_rate, expected, train.received, train.places}, now);
+  update_rate();
+}
+
+void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
+  if (train.received == 0) return;
   if (train.timed >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }

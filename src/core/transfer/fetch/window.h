@@ -94,6 +94,8 @@ class Link {
   void on_datagram(Train& train, Instant arrived, std::optional<uint32_t> position = {});
   // A reply may be late because the link is far slower than assumed, so it gives the first measure.
   void on_late_datagram(const wire::DataHeader& header, Instant arrived);
+  // For Bucket. Some of it must have come.
+  void on_reply(const Train& train, uint32_t expected, Instant now);
   void on_train_ended(const Train& train, uint32_t expected, Instant now);
   // The same, if the sender's own uplink may have slowed it. The link is at least that fast.
   void on_slowed_train(const Train& train, uint32_t expected, Instant now);
