@@ -81,6 +81,11 @@ class CommandLine {
       command->add_flag("--keep", run_.keep, "Keep the relays' and clients' files there too");
       command->add_option("--serving-threads", run_.relays.serving, "For each relay");
       command->add_option("--validation-threads", run_.relays.validation, "For each relay");
+      command
+          ->add_option("--fast-cores", run_.relays.fast_cores,
+                       "That the threads of each fast path share")
+          ->check(CLI::Range(0.001, 1000.0))
+          ->needs("--virtual");
       command->add_flag("--xdp", run_.relays.xdp, "Put each relay's gate in its port's driver too");
       command->add_option("--swarm-threads", run_.swarm_threads,
                           "For the clients; with --virtual, for everything");

@@ -14,7 +14,8 @@ namespace tessera::lab {
 struct RelayOptions {
   unsigned serving = 0;
   unsigned validation = 0;
-  bool xdp = false;  // The gate also runs in the port's driver.
+  bool xdp = false;       // The gate also runs in the port's driver.
+  double fast_cores = 0;  // In virtual time, a fast path's threads share so many. 0: one each.
 };
 
 class Relays {

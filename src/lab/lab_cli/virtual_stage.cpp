@@ -68,7 +68,7 @@ class VirtualRelays final : public Relays {
                             machine == id ? deployment().relay_file(id)
                                           : front_file(scenario, deployment(), machine),
                             [&clock](Instant time) { return clock.at(time); }, bytes_of, signatures,
-                            asked > 0 ? asked : kReplayThreads})});
+                            asked > 0 ? asked : kReplayThreads, setup.options.relays.fast_cores})});
     }
   }
   // Their files are about to go.

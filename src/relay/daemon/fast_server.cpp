@@ -33,7 +33,9 @@ class FastServer {
       epoll_event ready{};
       if (epoll_wait(watcher.get(), &ready, 1, patience_ms) != 1) continue;
       if (!read_batch(reading, static_cast<uint16_t>(ready.data.u32))) {
-        std::this_thread::sleep_for(reader.nap_after(std::exchange(reading.since_nap, {})));
+        const bool is_short = resources_.shared().fast.is_short(monotonic_now());
+        std::this_thread::sleep_for(
+            reader.nap_after(std::exchange(reading.since_nap, {}), is_short));
       } else if (reader.helped) {
         ++reading.backlogs;
         reading.backlogs.notify_one();

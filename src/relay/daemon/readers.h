@@ -35,9 +35,10 @@ struct QueueReader {
   unsigned helpers(unsigned serving_threads) const {
     return helped ? std::max(serving_threads, 2U) - 1 : 0;
   }
-  // Pools time their uplinks by their polls, which come with the seniors' requests.
-  Duration nap_after(const Batch& batch) const {
-    return helped && batch.polls > 1 && batch.others == 0 ? kPollsNap : nap;
+  // Pools time their uplinks by their polls, which come with the seniors' requests. A relay that is
+  // short of processor time has a long queue, and none to spare for wake-ups.
+  Duration nap_after(const Batch& batch, bool is_short) const {
+    return is_short || (helped && batch.polls > 1 && batch.others == 0) ? kPollsNap : nap;
   }
   gate::Queue replies_through() const { return queue == kDataQueue ? gate::Queue::polls : queue; }
 };

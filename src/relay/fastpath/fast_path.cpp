@@ -96,7 +96,7 @@ class FastPath::Impl {
  private:
   // It is held for microseconds, and a thread that sleeps on a busy host is gone for milliseconds.
   std::unique_lock<std::mutex> lock_scheduler() {
-    constexpr int kTries = 2000;
+    constexpr int kTries = 20'000;
     for (int i = 0; i < kTries; ++i) {
       if (mutex_.try_lock()) return {mutex_, std::adopt_lock};
     }

@@ -266,8 +266,16 @@ bool Scheduler::steps_back(Entry& first, Instant now) {
   return true;
 }
 
+void Scheduler::note_lateness(const Entry& entry, Instant now) {
+  if (!entry.job.in_share || entry.job.place >= Order::kLateBlocks) return;
+  shortage_.on_served(entry.job.session.credential.admitted,
+                      now - std::min(std::max(idle_from_, entry.arrived), now),
+                      pace(now).time_for(table_.ahead_of(entry.lane)), now);
+}
+
 // A slow port gets a request a train at a time, since a burst would overflow its queue.
 Scheduler::Turn Scheduler::start(Entry& entry, Instant now) {
+  note_lateness(entry, now);
   if (!entry.job.paid_at) {
     charge(entry.job, entry.datagrams, now);
     entry.job.paid_at = entry.job.place;
@@ -325,6 +333,7 @@ Scheduler::Turn Scheduler::take(Instant now) {
   if (first != nullptr && next_start(*first, now) <= now + lead_of(first->job.place) &&
       !steps_back(*first, now))
     turn = start(*first, now);
+  idle_from_ = std::max({idle_from_, setup_.port.free_at(), now});
   tidy(now);
   first = table_.first();
   if (first == nullptr || in_background(first->job.place)) busy_since_.reset();

@@ -27,6 +27,7 @@
 #pragma once
 
 #include "fastpath/fast_path.h"
+#include "fastpath/shortage.h"
 #include "transfer/serve/request_table.h"
 
 namespace tessera::fastpath {
@@ -96,6 +97,7 @@ class Scheduler {
   Instant next_start(const Entry& first, Instant now) const;
   void steps_forward(Entry& entry, Instant now);
   bool steps_back(Entry& first, Instant now);
+  void note_lateness(const Entry& entry, Instant now);
   Turn start(Entry& entry, Instant now);
 
   Setup setup_;
@@ -106,6 +108,8 @@ class Scheduler {
   std::array<std::atomic<uint16_t>, kLanes> waits_ms_{};
   Instant tidied_ = kLongAgo;
   Instant rest_from_ = kLongAgo;  // of a reply that has begun
+  Instant idle_from_ = kLongAgo;  // unless take() is called again by then
+  Shortage shortage_{setup_.state};
 
   // The oldest ticket that was lately a block over its share.
   uint32_t doubted_from_ = 0;

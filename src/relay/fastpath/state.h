@@ -104,6 +104,8 @@ struct State {
   uint32_t admission_time(Instant now) const {
     return static_cast<uint32_t>(now.time_since_epoch() / kAdmissionTick + admission_offset);
   }
+  // Of processor time: see Shortage.
+  bool is_short(Instant now) const { return now < shed_until.load(); }
 
   Counters<Event, kEventNames.size()> events;
   VerdictCounters verdicts;
@@ -112,6 +114,9 @@ struct State {
   Cohorts cohorts;
   // Tickets admitted before this time have the gate's first queues.
   std::atomic<uint32_t> gate_senior_before{UINT32_MAX};
+  // Until then the gate lets in little from tickets admitted at that time or later: see Shortage.
+  std::atomic<Instant> shed_until{kLongAgo};
+  std::atomic<uint32_t> shed_from{UINT32_MAX};
   // Tickets in use and the seniors among them, as last estimated; and standing requests.
   std::atomic<uint32_t> tickets{0};
   std::atomic<uint32_t> seniors{0};

@@ -89,6 +89,11 @@ void Controls::set_senior_before(uint32_t admitted) {
   std::atomic_ref(state_->senior_before) = admitted;
 }
 
+void Controls::shed(uint32_t admitted, Instant until) {
+  std::atomic_ref(state_->shed_from) = admitted;
+  std::atomic_ref(state_->shed_until_ns) = std::max(until, Instant{}).time_since_epoch() / 1ns;
+}
+
 void Controls::set_overdrawn(uint64_t ticket, Instant until) {
   state_->overdrawn_slot(ticket) = {ticket, static_cast<uint64_t>(until.time_since_epoch() / 1ns)};
 }

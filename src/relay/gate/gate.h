@@ -28,6 +28,8 @@ class Controls {
  public:
   void load_keys(const fastpath::Keyring& keyring);
   void set_senior_before(uint32_t admitted);
+  // Until then, tickets admitted at that time or later share a small budget.
+  void shed(uint32_t admitted, Instant until);
   // Sends the ticket's datagrams to the lowest queues until then.
   void set_overdrawn(uint64_t ticket, Instant until);
   uint64_t count(fastpath::Verdict verdict) const;

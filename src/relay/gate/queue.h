@@ -24,5 +24,8 @@ enum class Queue : uint8_t {
 inline constexpr size_t kQueues = 10;
 // The budget of Queue::juniors.
 inline constexpr uint64_t kJuniorsPerS = 300'000;
+// That of all who are shed: see fastpath/shortage.h. It takes a hundredth of a thread.
+inline constexpr uint64_t kShedPerS = 2000;
+inline constexpr uint64_t kShedBurst = 256;
 
 }  // namespace tessera::gate

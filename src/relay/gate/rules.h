@@ -219,15 +219,29 @@ inline Queue charge(const Claim& claim, uint64_t now) {
   return over_share(&claim.payer, &claim.tariff, now) != 0 ? claim.overflow : claim.queue;
 }
 
-template <Queue Which, bool Spend>
-bool spend(uint64_t per_s, uint64_t burst, uint64_t now) {
+template <bool Spend>
+bool spend(State::Budget& budget, uint64_t per_s, uint64_t burst, uint64_t now) {
   const uint64_t cost = kSecond / per_s;
-  uint64_t& clear_at = state().budgets[static_cast<size_t>(Which)].clear_at;
+  uint64_t& clear_at = budget.clear_at;
   if (clear_at > now + burst * cost) return false;
   if (!Spend) return true;
   if (clear_at < now) clear_at = now;
   __sync_fetch_and_add(&clear_at, cost);
   return true;
+}
+
+template <Queue Which, bool Spend>
+bool spend(uint64_t per_s, uint64_t burst, uint64_t now) {
+  return spend<Spend>(state().budgets[static_cast<size_t>(Which)], per_s, burst, now);
+}
+
+// A new block must get in, whoever has it.
+template <bool Spend>
+bool is_shed(const wire::Envelope& envelope, uint64_t now) {
+  const auto type = static_cast<Type>(envelope.type);
+  return now < state().shed_until_ns && envelope.epoch != 0 &&
+         envelope.admitted >= state().shed_from && type != Type::offer && type != Type::upload &&
+         !spend<Spend>(state().shed_budget, kShedPerS, kShedBurst, now);
 }
 
 // Bounds the work that strangers can cause. Joins, and the queues of senior senders within their
@@ -269,6 +283,7 @@ Verdict judge_client(Datagram packet) {
     return packet.size() == wire::kJoinBytes ? budgeted(charge(claim, now)) : Verdict::malformed;
   }
 
+  if (is_shed<false>(claim.envelope, now)) return Verdict::over_budget;
   uint64_t mac = 0;
   const Verdict genuine = authenticate(packet, claim.envelope, false, mac);
   if (genuine != Verdict::accepted) return genuine;
@@ -278,6 +293,7 @@ Verdict judge_client(Datagram packet) {
   const bool copied = sighting.came_by_any_path();
   if (copied) sighting = Sighting(mac, uint64_t{path} << 2 | 2);
   if (copied && sighting.is_repeat()) return Verdict::repeated;
+  if (is_shed<Datagram::kLastCheck>(claim.envelope, now)) return Verdict::over_budget;
   const Verdict verdict = budgeted(copied ? Queue::over_share : charge(claim, now));
   // Only what is let in is recorded, or a flood with a real ticket could flush the table.
   if (Datagram::kLastCheck && verdict == Verdict::accepted) sighting.record();

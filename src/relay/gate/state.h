@@ -31,6 +31,9 @@ struct State {
   int64_t clock_offset_ns;  // of the relay's monotonic clock from the kernel's
   Addresses clients;
   Addresses mesh;
+  // Until then, tickets admitted at that time or later share `shed_budget`.
+  uint64_t shed_until_ns;
+  uint64_t shed_from;
   uint32_t senior_before;
   uint32_t current_keys;
   fastpath::KeyTable keys[2];
@@ -44,7 +47,7 @@ struct State {
   // The kernel writes these.
   struct alignas(64) Budget {
     uint64_t clear_at;
-  } budgets[kQueues];
+  } budgets[kQueues], shed_budget;
   struct alignas(64) Counts {
     uint64_t of[fastpath::kVerdicts];
   } counts[kCpus];

@@ -54,6 +54,7 @@ void load_fed_keys(gate::Controls* gate, const fastpath::Keyring& keyring, Share
 
 void exchange(gate::Controls& gate, SharedState& shared, Instant now) {
   gate.set_senior_before(shared.fast.gate_senior_before);
+  gate.shed(shared.fast.shed_from, shared.fast.shed_until);
   for (uint64_t ticket = 0; shared.fast.overdrawn.pop(ticket);)
     gate.set_overdrawn(ticket, now + fastpath::kDeadline);
   for (size_t i = 0; i < fastpath::kVerdicts; ++i) {

@@ -180,6 +180,21 @@ TEST_F(VirtualLab, NewcomersWhoPoseAsServersMakeNoAdmittedNodeLate) {
   EXPECT_GE(summary()["attacks"][0]["received_bytes"], 10'000'000);
 }
 
+// The nodes need 2.3 s of the port. The fast path has too little time both to fill that and to
+// answer the crowd.
+TEST_F(VirtualLab, NewcomersDoNotTakeTheProcessorTimeThatAdmittedNodesNeed) {
+  EXPECT_EQ(play(R"(relays = 1
+      relay_uplink_mbit = 200
+      nodes = 34
+      pools = 1
+      client_class = [{rtt_ms = [20, 120]}]
+      block = [{at_s = 0, bytes = 1500000}]
+      event = [{at_s = -2, do = "greedy", clients = 4000, quiet_s = 2, modest = true}])",
+                 1, {.fast_cores = 0.05}),
+            0);
+  EXPECT_EQ(summary()["attacks"][0]["admitted"], 4000);
+}
+
 TEST_F(VirtualLab, ARevocationReachesRelaysThatWereNotReloadedAndEveryClient) {
   ASSERT_EQ(play(R"(relays = 3
       nodes = 4

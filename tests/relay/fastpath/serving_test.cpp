@@ -734,6 +734,41 @@ TEST_F(SentTwice, AnElderGetsTheNextBlockBeforeNewcomers) {
   EXPECT_LT(elders_wait_for(kBlockBytes) / 1ms, 50);
 }
 
+class Shedding : public Serving {
+ protected:
+  Shedding() {
+    for (; by_age.size() < 600; run(250ms))
+      std::ranges::move(admit_many(25), std::back_inserter(by_age));
+  }
+
+  bool is_shed(const Caller& caller) const {
+    return state.is_short(now) && caller.session.credential.admitted >= state.shed_from;
+  }
+  // The eldest ask, and the serving thread then stalls.
+  void stall_beside(size_t requests, Duration stall) {
+    for (Caller& caller : std::span(by_age).first(requests)) ask(caller, 5000);
+    now += stall;
+    run(20ms);
+  }
+
+  std::vector<Caller> by_age;
+};
+
+TEST_F(Shedding, ALateThreadShedsAllButTheSeniorsAndTheNextCohortUntilTheQueueIsGone) {
+  stall_beside(50, 50ms);
+  EXPECT_FALSE(is_shed(by_age.at(state.seniors)));
+  EXPECT_TRUE(is_shed(by_age.at(state.seniors * 3 / 2)));
+  run(1s);
+  EXPECT_FALSE(is_shed(by_age.back()));
+}
+
+TEST_F(Shedding, NobodyIsShedForAQueueAloneOrAStallAlone) {
+  stall_beside(2, 300ms);
+  EXPECT_FALSE(is_shed(by_age.back()));
+  stall_beside(100, 0ms);
+  EXPECT_FALSE(is_shed(by_age.back()));
+}
+
 TEST_F(Serving, BehindOneWhoOverdrewWhatMayHaveBeenAskedOfEveryRelayWaitsForTheirReports) {
   state.peers_heard = 7;
   std::vector<Caller> by_age;

@@ -361,6 +361,26 @@ TEST_P(GateTest, AnOverdrawnTicketGoesToTheLowestQueueForAWhile) {
   EXPECT_EQ(offer(senior.seal(wire::Request{})), into(Queue::requests));
 }
 
+TEST_P(GateTest, ThoseWhoAreShedShareASmallBudgetButCanStillSubmit) {
+  gate->shed(junior.session.credential.admitted, now + 1h);
+  const auto refused = [&](Caller& caller, wire::Type type) {
+    const uint64_t before = gate->count(Verdict::over_budget);
+    std::vector<Bytes> trains(8);
+    for (Bytes& train : trains) {
+      for (int i = 0; i < 60; ++i) append(train, caller.seal(wire::Poll{}, type));
+    }
+    for (const Bytes& train : trains) door.send(door.address, train, train.size() / 60);
+    return gate->count(Verdict::over_budget) - before;
+  };
+  // The budget grows back if this thread stalls. Seven rounds reach no other budget.
+  int rounds = 1;
+  while (refused(junior, wire::Type::poll) == 0) ASSERT_LE(++rounds, 7);
+  EXPECT_EQ(refused(junior, wire::Type::upload), 0);
+  EXPECT_EQ(refused(senior, wire::Type::poll), 0);
+  gate->shed(junior.session.credential.admitted, kLongAgo);
+  EXPECT_EQ(refused(junior, wire::Type::poll), 0);
+}
+
 TEST_P(GateTest, FitsInTheSocketMemoryThatOlderKernelsAllow) {
   std::array<uint32_t, SK_MEMINFO_VARS> used{};
   socklen_t size = sizeof used;

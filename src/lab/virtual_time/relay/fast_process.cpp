@@ -11,6 +11,7 @@ FastProcess::FastProcess(Supervisor& supervisor, Instant start)
              supervisor.order, supervisor.shared.limits.fast},
             start, Simulation::wall_at(start)),
       data_(supervisor.outbox(daemon::kDataQueue, RelayPort::WhenFull::wait)) {
+  threads.shared_cores = supervisor.hardware.fast_cores;
   for (const daemon::QueueReader& reader : daemon::kReaders) add_reader(reader);
   for (unsigned i = 0; i < supervisor.config.serving_threads; ++i) {
     servers_.push_back(&threads.add("fast serve", std::bind_front(&FastProcess::serve, this)));
@@ -34,7 +35,8 @@ void FastProcess::add_reader(const daemon::QueueReader& reader) {
                                          Thread& self, Instant now) mutable {
     const size_t count = read(reader, outbox, now, &since_nap);
     if (count > 0 && count < ReceiveQueue::kBatch)
-      self.nap(reader.nap_after(std::exchange(since_nap, {})));
+      self.nap(
+          reader.nap_after(std::exchange(since_nap, {}), supervisor_.shared.fast.is_short(now)));
     if (count == ReceiveQueue::kBatch && !helpers.empty()) {
       std::ranges::rotate(helpers, helpers.begin() + 1);
       helpers.front()->wake(supervisor_.hardware.part.now());

@@ -26,7 +26,8 @@ RelayMachine::RelayMachine(Engine& engine, Part& site, Setup setup, RelayMachine
           .dice = swarm::SmallDice(~model::scramble(setup_.plan.scenario.seed), setup_.id),
           .block_bytes = setup_.block_bytes,
           .all_relays_signatures = setup_.all_relays_signatures,
-          .replay_threads = setup_.replay_threads} {
+          .replay_threads = setup_.replay_threads,
+          .fast_cores = setup_.fast_cores} {
   for (const wire::RosterRelay& relay : setup_.roster->relays)
     peers_[relay.mesh_addresses.front()] = relay.id;
   if (feeder == nullptr) return;

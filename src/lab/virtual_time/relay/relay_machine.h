@@ -22,10 +22,11 @@ class RelayMachine {
     std::vector<wire::Endpoint> addresses;  // those of them that are its own
     std::filesystem::path config_file;
     std::function<Duration(Instant)> since_first_block;
-    // These three are as in Hardware.
+    // These four are as in Hardware.
     std::function<size_t(const ledger::Hash&)> block_bytes;
     std::shared_ptr<store::SignatureCache> all_relays_signatures;
     unsigned replay_threads = 1;
+    double fast_cores = 0;
   };
 
   // No process runs yet. The plan must outlive it. `feeder` has the slow path, if this one has not.

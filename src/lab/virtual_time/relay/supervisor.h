@@ -24,6 +24,8 @@ struct Hardware {
   std::shared_ptr<store::SignatureCache> all_relays_signatures;
   // For signatures, while a slow path has announced nothing yet. Then its settings count.
   unsigned replay_threads = 1;
+  // That the fast path's threads share; 0 for one each.
+  double fast_cores = 0;
   // The times count from the engine's zero.
   check::History history;
   // Only for a front on a machine of its own: it gives the slow path its end of a new feed.

@@ -1,4 +1,5 @@
-// The threads of a process in virtual time. Each has a core of its own.
+// The threads of a process in virtual time. Each has a core of its own, unless they are told to
+// share some.
 //
 // A thread is a function that takes a turn: all of it happens at the turn's start, and the thread
 // is then busy for as long as the turn was charged. What it sends leaves as far into the turn as
@@ -64,17 +65,24 @@ class Threads {
     const Instant wanted = thread.turn_(thread, now);
     const Duration cost = machine_.take_charges();
     thread.busy_ += cost;
+    if (shared_cores > 0)
+      cores_free_at_ =
+          std::max(cores_free_at_, now) + from_seconds(to_seconds(cost) / shared_cores);
     // Time must pass, or a thread that never rests would stop it.
-    thread.free_at_ = now + std::max<Duration>(cost, 100ns) + std::exchange(thread.nap_, {});
+    thread.free_at_ = std::max(now + std::max<Duration>(cost, 100ns), cores_free_at_) +
+                      std::exchange(thread.nap_, {});
     thread.due_ = thread.after_sleeping_until(std::min(wanted, thread.due_));
   }
 
   bool paused = false;
+  // If not 0, a thread is busy until so many cores have done its turn and all earlier ones.
+  double shared_cores = 0;
 
  private:
   Part& machine_;
   BusyTimes& busy_;
   Instant start_;
+  Instant cores_free_at_ = kLongAgo;
   std::deque<Thread> threads_;
 };
 
