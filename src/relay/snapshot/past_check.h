@@ -29,6 +29,7 @@ class PastCheck {
   }
   // Returns whether it shows that the relay has held blocks, whichever question it answers.
   bool receive(wire::RelayId peer, const wire::Testimony& testimony, Instant now) {
+    one_advertises_ |= testimony.nonce == nonce_ && testimony.advertising;
     if (testimony.nonce == nonce_) testified_.insert(peer);
     if (testimony.nonce == nonce_ || testimony.nonce == ~nonce_) {
       answered_.insert(peer);
@@ -38,10 +39,8 @@ class PastCheck {
     return announcement && announcement->holdings.height > 0;
   }
   bool has_testified(wire::RelayId peer) const { return testified_.contains(peer); }
-  // Whether only relays that are starting too have answered, and others are still to.
-  bool awaits_a_holder(size_t peers) const {
-    return testified_.empty() && answered_.size() < peers;
-  }
+  // Whether only relays that do not advertise have answered, and others are still to.
+  bool awaits_a_holder(size_t peers) const { return !one_advertises_ && answered_.size() < peers; }
   bool has_ended(size_t peers, Instant now) const {
     return answered_.size() >= peers || now >= gives_up_at_;
   }
@@ -53,6 +52,7 @@ class PastCheck {
   uint64_t nonce_;
   Instant ask_at_ = kLongAgo;
   Instant gives_up_at_ = kNever;
+  bool one_advertises_ = false;
   std::set<wire::RelayId> answered_;
   std::set<wire::RelayId> testified_;
 };

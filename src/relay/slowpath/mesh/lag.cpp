@@ -119,6 +119,7 @@ void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own
 
 std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   wire::List<Tip, wire::kMaxRelays> ahead;
+  std::vector<Tip> lapsed;
   size_t heard = 0;
   lapsed_mask_ = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
@@ -127,11 +128,18 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     const wire::Holdings& holdings = faint ? peer.trickle.holdings() : peer.holdings;
     const auto tip = holdings.work > own ? proven_tip(id, holdings) : std::nullopt;
     if (tip && tip->work > own && !is_linked(*tip) && has_lapsed(*tip, own)) {
+      lapsed.push_back(*tip);
       lapsed_mask_ |= uint64_t{1} << id;
       continue;
     }
     heard += peer.heard() || holdings.work > own;
     if (tip && tip->work > own) ahead.push_back(*tip);
+  }
+  const size_t rest = std::popcount(mesh_.announced_mask() & ~lapsed_mask_);
+  if (2 * rest > mesh_.peers().size() && 2 * ahead.size() + lapsed.size() > heard) {
+    lapsed_mask_ = 0;
+    heard += lapsed.size();
+    std::ranges::copy(lapsed, std::back_inserter(ahead));
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);

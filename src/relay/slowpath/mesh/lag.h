@@ -14,7 +14,8 @@
 //     the tips that it has shown have themselves. A liar so pays a block's work for each block.
 //     Only new blocks use that up, and not those with which the relay catches up.
 // However many show tips that no headers link, they are believed only a few blocks longer. They
-// then count as silent, since they may still be right. Liars could as well be silent.
+// then count as silent, since they may still be right. Liars could as well be silent. But they
+// stay ahead if most of its peers are, and their silence would not isolate it, as in an even split.
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
 // peer that is heard well and withholds a block, or a minority with one that is early by their own
 // clocks.
