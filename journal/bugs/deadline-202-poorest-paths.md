@@ -40,6 +40,6 @@ A new client needs 5 R and its line's time. In the simulator that is 5.8 s at 0.
 
 **Cost.** Such a client sends up to twice as many requests.
 
-**Open.** After a long cut a client polls each relay once a second, and 72% of those polls get no answer. With three relays it can so need seconds to notice that its path is back.
+**Open.** 4 of 24 such backlogs are still late, by up to 1.3 s. At 45% a node's upload of 1.5 MB takes 1.1 s in the median, but up to 3.3 s (5.3 s before). After a long cut a client polls each relay once a second, and 72% of those polls get no answer. With three relays it can so need seconds to notice that its path is back.
 
 **Tests.** `FarStart.*` and `HeavyLoss.ABacklogComesInTime`, which failed before. `FarStart.SoDoesOneThatIsStillFurther` is expected to fail.

@@ -27,15 +27,6 @@ bool has_route(std::span<const wire::HostPort> servers, bool ipv4) {
   });
 }
 
-// A new client that begins the second turn still has its tip in time.
-constexpr Duration kFamilysTurn = 2s;
-
-// Later turns are longer, for a slow name server or lost attempts.
-bool is_second_turn(Duration sought) {
-  const auto turns = sought / kFamilysTurn;
-  return turns < 2 ? turns == 1 : (turns - 2) / 3 % 2 == 1;
-}
-
 }  // namespace
 
 Options with_tcp_rules(Options options) {
@@ -135,16 +126,17 @@ bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) 
 }
 
 // That of its UDP neighbours, if it has been chosen. Otherwise those that lead to a listed server
-// take turns. Once one has accepted an address, nothing shows the other.
+// take turns, each until all servers have failed in it. Once one has accepted an address, nothing
+// shows the other.
 void TcpSide::choose_family(const client::Client& client, Instant now) {
-  family_due_ = now + kFamilysTurn / 8;
+  family_due_ = now + tcp::Fallback::kGrace;
   if (!client.may_show(0) || !client.may_show(1)) {
     tunnels_.set_sources({sources_[client.may_show(0) ? 0 : 1]});
   } else if (!has_connected_) {
-    const bool ipv6 =
-        has_route(listed_, false) &&
-        (!has_route(listed_, true) || is_second_turn(now - seeks_since_.value_or(now)));
-    tunnels_.set_sources({sources_[ipv6 ? 1 : 0]});
+    tries_ipv6_ ^= tunnels_.all_listed_have_failed();
+    const bool ipv6 = has_route(listed_, false) && (tries_ipv6_ || !has_route(listed_, true));
+    // Most neighbours have IPv4, so a server that comes back during a rest should be found by that.
+    tunnels_.set_sources({sources_[ipv6 ? 1 : 0]}, ipv6);
   }
 }
 
@@ -152,8 +144,8 @@ Instant TcpSide::advance(const client::Client& client) {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
-  seeks_since_ = tunnels_.uses_listed() ? std::optional(seeks_since_.value_or(now)) : std::nullopt;
-  if (shows_one_ && !proxy_ && sources_.size() == 2 && now >= family_due_)
+  if (shows_one_ && !proxy_ && sources_.size() == 2 &&
+      (now >= family_due_ || (!has_connected_ && tunnels_.all_listed_have_failed())))
     choose_family(client, now);
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();

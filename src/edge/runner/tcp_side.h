@@ -42,7 +42,7 @@ class TcpSide {
   bool shows_one_;  // of its two wildcards, of which the first is IPv4
   bool has_connected_ = false;
   Instant family_due_ = kLongAgo;
-  std::optional<Instant> seeks_since_;  // a listed server
+  bool tries_ipv6_ = false;
   tcp::Supply supply_;
   tcp::Tunnels tunnels_;
   std::optional<tcp::Port> port_;

@@ -19,6 +19,7 @@ double Lines::rate_of(const wire::Endpoint& line, Instant now) const {
 
 std::optional<wire::Endpoint> Lines::judge(const Standing& standing,
                                            std::span<const wire::Endpoint> lines, Instant now) {
+  if (!standing.in_want) slow_.clear();
   const bool goes_on = standing.in_want && before_.in_want && standing.line == before_.line;
   if (goes_on && now < began_ + std::max(kSpell, kRoundTripsPerSpell * standing.rtt))
     return std::nullopt;

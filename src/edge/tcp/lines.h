@@ -2,7 +2,7 @@
 //
 // A line is *slow* if, for a whole spell in which a block is overdue, it brings some and less than
 // a client needs. The connection then moves to a line that has not been slow lately, or else to one
-// that was twice as fast. So a client whose lines are all slow tries each once.
+// that was twice as fast. So a client whose lines are all slow tries each once for each block.
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class Lines {
   // P2 asks for 3 Mbit/s, of which a stream's framing and TCP's take some.
   static constexpr double kNeededBytesPerS = 300'000;
   static constexpr Duration kSpell = 500ms;
-  static constexpr Duration kMemory = 10min;
+  static constexpr Duration kMemory = 1min;
 
   struct Standing {
     wire::Endpoint line;

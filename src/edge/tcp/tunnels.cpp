@@ -36,21 +36,23 @@ Tunnels::Tunnels(const Options& options, Instant now)
   for (uint8_t index = 0; Tunnel & tunnel : tunnels_) tunnel.stand_in = wire::stand_in(index++, 0);
 }
 
-void Tunnels::set_sources(std::vector<wire::Endpoint> from) {
+void Tunnels::set_sources(std::vector<wire::Endpoint> from, bool ends_rests) {
+  if (all_listed_have_failed()) failed_.clear();
   if (from == from_) return;
   from_ = std::move(from);
+  failed_.clear();
   for (Tunnel& tunnel : tunnels_) {
     tunnel.dials.clear();
-    tunnel.dial_at = kLongAgo;
+    if (ends_rests) tunnel.dial_at = kLongAgo;
   }
-}
-
-bool Tunnels::uses_listed() const {
-  return std::ranges::any_of(fallback_.choice(), &std::optional<wire::HostPort>::has_value);
 }
 
 void Tunnels::set_listed(std::span<const wire::HostPort> listed) {
   fallback_.set_listed(listed);
+  std::set<std::string> distinct;
+  for (const wire::HostPort& server : listed) distinct.insert(server.url());
+  listed_ = distinct.size();
+  failed_.clear();
   for (size_t place = 0; place < Fallback::kPlaces; ++place)
     tunnels_[place].servers = std::max<size_t>(listed.size() / Fallback::kServers, 1);
 }
@@ -129,6 +131,7 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
     } else if (outcome && tunnel.connection) {
       tunnel.dial_at = now + kSilence;
     } else if (outcome) {
+      if (tunnel.server && is_listed(tunnel.stand_in)) failed_.insert(tunnel.server->url());
       tunnel.fail(outcome->failure, now);
     }
     if (tunnel.connection && !proxy_ &&

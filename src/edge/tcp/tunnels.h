@@ -39,10 +39,11 @@ class Tunnels {
 
   // As for a Dial. Attempts begin anew, and connections of a family that is no longer among them
   // end.
-  void set_sources(std::vector<wire::Endpoint> from);
+  void set_sources(std::vector<wire::Endpoint> from, bool ends_rests = false);
   void set_listed(std::span<const wire::HostPort> listed);
   bool is_listed(const wire::Endpoint& stand_in) const;
-  bool uses_listed() const;
+  // Since its sources or the list have changed, or it was last so at set_sources().
+  bool all_listed_have_failed() const { return !failed_.empty() && failed_.size() >= listed_; }
   std::vector<TunnelView> views() const;
   // The bytes of bulk that listed servers have carried, in both directions.
   uint64_t listed_bulk() const { return listed_bulk_; }
@@ -89,6 +90,8 @@ class Tunnels {
   std::vector<wire::Endpoint> from_;
   std::deque<Tunnel> tunnels_;  // The first Fallback::kPlaces are for listed servers.
   Fallback fallback_;
+  size_t listed_ = 0;
+  std::set<std::string> failed_;
   uint64_t listed_bulk_ = 0;
   std::optional<wire::HostPort> helped_;
   Instant helped_until_ = kLongAgo;

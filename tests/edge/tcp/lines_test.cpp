@@ -29,6 +29,18 @@ TEST(Lines, LikeSlowOnesAreTriedOnce) { EXPECT_EQ(course({5e4, 4e4}), Course({0,
 TEST(Lines, TheClearlyBetterOfTwoSlowOnesIsKept) {
   EXPECT_EQ(course({2e5, 4e4}), Course({0, 1, 0}));
 }
+TEST(Lines, OneThatWasSlowForTheLastBlockIsTriedAgain) {
+  const std::array all{wire::parse_endpoint("10.0.0.1").value(),
+                       wire::parse_endpoint("10.0.0.2").value()};
+  Lines lines;
+  lines.judge({.line = all[0], .in_want = true}, all, Instant{});
+  ASSERT_EQ(lines.judge({.line = all[0], .bulk = 50'000, .in_want = true}, all, Instant{1s}),
+            all[1]);
+  lines.judge({.line = all[1]}, all, Instant{5s});
+  lines.judge({.line = all[1], .in_want = true}, all, Instant{9s});
+  EXPECT_EQ(lines.judge({.line = all[1], .bulk = 100'000, .in_want = true}, all, Instant{10s}),
+            all[0]);
+}
 TEST(Lines, ABlockThatNobodySendsSaysNothingOfThem) { EXPECT_EQ(course({0, 1e6}), Course({0})); }
 
 }  // namespace
