@@ -1,9 +1,10 @@
 # deadline-222: a client behind a policer drew many copies
 
-- **Found by:** A model tester.
+- **Found by:** A model tester. It is partly open.
 - **How it showed:** At 20 Mbit/s with a burst of ten datagrams, the relays sent 13 copies of each block. With a burst of three, 900 KB took 8 s.
 - **Cause:** The link was timed by the datagrams that pass at the wire's speed. Loss could shrink a request only by lowering the rate, and never below four datagrams.
-- **Fix:** `transfer::Bucket` tells a token bucket from chance by where in each reply the losses lie. It then limits the rate and the size of a request apart. The relays now send 1.8 to 2.1 copies, and the blocks take at most 1.3 and 3.1 s.
-- **Wrong guess:** The first version laid one relay's full port to the client's link, which then sent the other relays hundreds of tiny requests (`Crowds.AnEntryThatDropsPackets*`). So limits outlast a change of supplier only once two have been cut, and requests stay near 120 a second.
+- **Fix:** `transfer::Bucket` tells a token bucket from chance by where in each reply the losses lie. It then limits the rate and the size of a request apart. The relays now send 1.9 to 3.0 copies, and the blocks took at most 1.4 and 4.2 s.
+- **Wrong guess:** The first version laid one relay's full port to the client's link, which then sent the other relays hundreds of tiny requests (`Crowds.AnEntryThatDropsPackets*`). So a change of supplier lifts the limits until two have been cut, and requests stay near 120 a second.
 - **Cost:** A burst of ten datagrams so carries about 10 Mbit/s at most. In the simulator a backlog of five blocks of 1.5 MB takes 11 s there, against 13 s before. A supplier that cuts the ends off its replies can hold a client's link to 4 Mbit/s meanwhile.
-- **Test:** `Cases.policer_draws_many_copies` and `BehindABucket.*`, which failed before.
+- **Open:** The first block after a quiet minute still draws about four copies, since all of it is asked for before a loss is known. Trying the second supplier at a bounded rate saved little, and an upload of that crowd test was then late, so it was not kept.
+- **Test:** `BehindABucket.*`, which failed before. `Cases.policer_draws_many_copies` keeps its mark, since one run reached its bound of three copies.

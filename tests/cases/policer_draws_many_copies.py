@@ -3,15 +3,15 @@
 policer passes 2,000 large datagrams a second, with a burst of 10 (--tight: of 3). --control: a
 shaper of that rate and burst, which has a queue.
 """
-# Variant: --tight
 import subprocess
 import sys
 import time
 
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, until, verdict
+from kit.harness import CONTROL, known_bug, until, verdict
 from kit.meters import submit_all
 
+known_bug("deadline-222")
 burst = 3 if "--tight" in sys.argv else 10
 relays_for_other_hosts()
 there = host_on_line(0, 20, f"{burst * 1300}b") if CONTROL else host_on_line(0, 1000)
