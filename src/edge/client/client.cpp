@@ -554,10 +554,16 @@ Instant Client::Impl::advance_contacts(Instant now) {
   update_budget(now);
   const bool last_chance =
       !carriers_.empty() && !neighbours_.one_way() && now < freshness_.direct_until() + kLastChance;
+  const Contact* last_proved = nullptr;
+  for (const Contact& contact : contacts_) {
+    if (contact.serves() &&
+        (last_proved == nullptr || contact.proof().answered() > last_proved->proof().answered()))
+      last_proved = &contact;
+  }
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{
-      .serving = static_cast<size_t>(std::ranges::count_if(contacts_, &Contact::serves)),
+      .last_proved = last_proved,
       .submitting = submitter_.has_own(),
       .last_chance = last_chance,
       .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,

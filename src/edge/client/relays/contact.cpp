@@ -493,14 +493,19 @@ Instant Contact::next_poll(size_t path) const {
          ((announcement_->crowded ? kCrowdedPeriods : kCoveredPeriods) - 1) * kPollPeriod;
 }
 
+wire::Poll Contact::poll_for(size_t path, uint64_t nonce) const {
+  wire::Poll message = poll_with(nonce);
+  // Not at the first try, since a client that is just starting has heard no relay yet.
+  if (polling_[path].unanswered > 0 && !another_serves_) wire::mark_only_relay(message);
+  return message;
+}
+
 void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const uint32_t unanswered = polling_[path].unanswered;
   wire::Channel& channel = sources_[path]->channel;
   const wire::Path& remote = remotes_of(path)[address];
-  wire::Poll message =
-      poll_with(context_.stamps.make(stamped, static_cast<uint8_t>(address * kMostPaths + path)));
-  // Not at the first try, since a client that is just starting has heard no relay yet.
-  if (unanswered > 0 && !another_serves_) wire::mark_only_relay(message);
+  const wire::Poll message = poll_for(
+      path, context_.stamps.make(stamped, static_cast<uint8_t>(address * kMostPaths + path)));
   wire::DatagramBuffer buffer;
   wire::WaitingRiders& riders = polling_[path].riders;
   const bool ride = polling_[path].invited && unanswered == 0;
@@ -521,7 +526,7 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
 
 void Contact::poll_by_carriers(size_t path, Instant now) {
   const auto poll_made_at = [&](Instant at) {
-    return poll_with(context_.stamps.make(at, static_cast<uint8_t>(path)));
+    return poll_for(path, context_.stamps.make(at, static_cast<uint8_t>(path)));
   };
   const Polling& polling = polling_[path];
   using enum OneWay::Need;
@@ -576,9 +581,10 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
-  if (std::exchange(alone_, company.serving == 0) != alone_) due_ = kLongAgo;
+  if (std::exchange(alone_, company.last_proved == nullptr) != alone_) due_ = kLongAgo;
   routeless_ = company.routeless;
-  another_serves_ = company.serving > (serves_ ? 1 : 0);
+  another_serves_ =
+      !alone_ && company.last_proved != this && now < company.last_proved->proof_.answered_until();
   asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&
@@ -636,7 +642,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (company.has_a_way && one_key && announcement_ && now >= cookie_came_ + kPathLife &&
       unanswered % kPollsPerHello != 0)
     return due_;
-  const size_t urgent = company.serving == 0 ? context_.options.roster->relays.size() : 0;
+  const size_t urgent = alone_ ? context_.options.roster->relays.size() : 0;
   const Instant hello_at = identity_.advance(context_.outbox, routes_, urgent, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;

@@ -107,7 +107,8 @@ class Contact {
   bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
   // What the rest of the client means for this contact.
   struct Company {
-    size_t serving = 1;             // How many relays serve the client.
+    // Of the relays that serve the client. Null if none does.
+    const Contact* last_proved = nullptr;
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
     bool lacks_a_block = false;     // It has done so for a second.
@@ -198,6 +199,7 @@ class Contact {
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
   void move_to(size_t path, size_t address);
+  wire::Poll poll_for(size_t path, uint64_t nonce) const;
   void send_poll(size_t path, size_t address, Instant stamped);
   void poll_by_carriers(size_t path, Instant now);
   Instant hurry_carriers(size_t path, Instant now);
