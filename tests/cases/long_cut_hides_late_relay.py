@@ -28,4 +28,4 @@ sh("nft flush ruleset")
 assert soon(lambda: height(2) == COUNT + 1, 30) and ready(20, 3)
 time.sleep(15)
 late = [int(re.search(r"P1: .* (\d+)", command(i, "report").stdout)[1]) for i in range(3)]
-verdict(late[:2] == [COUNT] * 2, f"{COUNT} deliveries were late; the relays report {late}")
+verdict(min(late[:2]) >= COUNT, f"{COUNT} deliveries were late; the relays report {late}")

@@ -530,7 +530,9 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
                             const Done& done, client::SubmitOptions options) {
   if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
   own_blocks_.on_submitting(*block, way, wall_now());
-  options.rejected = rejected_.on_submitting(block->header());
+  // The relays that rejected its branch may lie or be out of date, so the pool's is worth a try.
+  options.rejected = rejected_.on_submitting(block->header()) && way != Way::pool;
+  options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done, way, header = block->header(),

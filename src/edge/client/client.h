@@ -200,7 +200,7 @@ struct SubmitOptions {
   BranchPtr branch;
   // The pool has not mined it, so it is worth no hidden address unless the pool builds on it.
   bool foreign = false;
-  // Relays have rejected it or an ancestor, so it is worth no hidden address at all.
+  // Relays have rejected it or an ancestor, so it is foreign even if it was once claimed.
   bool rejected = false;
 };
 

@@ -31,7 +31,8 @@ class NotifierTest : public testing::Test {
     }
     return parts;
   }
-  // What is published before a subscription has arrived is lost. Returns how many blocks it took.
+  // What is published before a subscription has arrived is lost. Returns how many blocks it took,
+  // which is two at least.
   uint32_t subscribe(Notifier& notifier) {
     subscriber.set(zmq::sockopt::subscribe, "");
     subscriber.set(zmq::sockopt::rcvtimeo, 50);
@@ -39,7 +40,7 @@ class NotifierTest : public testing::Test {
     uint32_t count = 0;
     do {
       notifier.on_tip_announced(add(chain.at(count++)));
-    } while (receive().empty());
+    } while (receive().empty() || count < 2);
     while (!receive().empty()) continue;
     subscriber.set(zmq::sockopt::rcvtimeo, 60'000);
     return count;

@@ -66,7 +66,7 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, 
   Open& open = open_.back();
   open.came = came;
   open.is_new = is_new;
-  open.options.foreign &= !has(claimed_, open.block->hash());
+  open.options.foreign &= open.options.rejected || !has(claimed_, open.block->hash());
   branches_.add(*open.block, open.options.branch);
 }
 
@@ -273,7 +273,6 @@ Instant Handover::caught_up_at(const Open& open) {
 
 // The blocks between it and one of the pool's need not have been submitted yet.
 bool Handover::is_for_the_pool(const Open& open, const Client& hidden) const {
-  if (open.options.rejected) return false;
   const auto awaits_a_parent = [&](const Open& own) {
     const auto is_its_parent = [&](const Open& each) {
       return !each.ended && each.block->hash() == own.block->header().parent;

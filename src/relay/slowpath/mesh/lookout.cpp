@@ -88,6 +88,8 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
 void Lookout::on_news(const Peer& peer, const overview::News& news, Instant sent) {
   const auto& relays = overview_.witnesses().relays();
   if (!relays.contains(peer.id)) return;
+  if (news.vitals.advertising && !news.vitals.behind)
+    height_at_start_ = std::min(height_at_start_.value_or(UINT32_MAX), news.vitals.height);
   const Duration away = sent - relays.at(peer.id).heard;
   // One that has restarted meanwhile knows no more than this relay, unless that has too.
   const bool knows_more = sent < started_ + kSecondFetch || news.vitals.uptime_s * 1s > kAway;
@@ -133,20 +135,10 @@ void Lookout::on_download_ended(const transfer::Download& download) {
       {download.hash(), {context_.identity.id, download.started(), download.last_progress()}});
 }
 
-// Of the chain, as far as the peers that are heard have told.
-ledger::Height Lookout::height_at_start() {
-  ledger::Height height = 0;
-  for (const auto& [id, peer] : mesh_.peers()) {
-    if (!peer.heard() || peer.holdings.work == ledger::Work{}) continue;
-    height = std::max(height, first_heights_.try_emplace(id, peer.holdings.height).first->second);
-  }
-  return height;
-}
-
 void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, std::string_view pool,
                           Instant now) {
   // A new or emptied relay fetches the chain's past, which would push the news out of every log.
-  if (entry.height + wire::kForkWindow < height_at_start()) return;
+  if (entry.height + wire::kForkWindow < height_at_start_.value_or(0)) return;
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
@@ -245,7 +237,6 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
     ticked_ = now;
     overview_.tick(vitals, now);
     giver_.advance(now);
-    height_at_start();
     erase_if(renewals_, [&](const auto& each) {
       return now >= each.second.last + (each.second.regular < kRenewalsWithoutReport
                                             ? overview::kOverdue

@@ -48,7 +48,6 @@ class Lookout {
 
   bool renews_without_reports(uint64_t socket, bool carried, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
-  ledger::Height height_at_start();
   void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
   void keep(Instant now);
@@ -64,7 +63,8 @@ class Lookout {
   boost::unordered_flat_map<uint64_t, Instant> reported_;  // when last, by session
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
-  std::map<wire::RelayId, ledger::Height> first_heights_;  // that each peer told
+  // The least that a peer has told while it was up to date.
+  std::optional<ledger::Height> height_at_start_;
 
   struct PortMeter {
     uint64_t bytes = UINT64_MAX;
