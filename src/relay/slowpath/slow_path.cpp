@@ -557,7 +557,6 @@ Report SlowPath::Impl::report(Instant now) const {
                 .carried_nodes = fronts.carried_nodes,
                 .carried_pools = fronts.carried_pools,
                 .seniors = fronts.seniors,
-                .crowded = fronts.crowded,
                 .limits = load_.limits(),
                 .listed_servers = listing_.servers(),
                 .mempool_transactions = mempool_.size(),
@@ -574,6 +573,7 @@ Report SlowPath::Impl::report(Instant now) const {
   }
   report.pools = pools_.report(now);
   report.fronts = context_.fronts.report(now);
+  for (const Report::Front& front : report.fronts) report.crowded |= front.vitals.crowded;
   if (fronts.recipes > 0) report.events["recipes_pushed"] = fronts.recipes;
   report.census = census_.counts();
   report.events["requests"] = fetcher_.counters().requests;
