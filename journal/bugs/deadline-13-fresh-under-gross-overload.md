@@ -43,15 +43,16 @@ Then 20 of 96 crowds at ten times their ports' load had the wrong answer.
 They ignored a lone peer, and any heartbeat without a recent echo, and their 2 s began anew whenever the holder was unheard for a moment. The rest had heard
 nothing of it for seconds, and counted stray heartbeats of others as half of the roster.
 
-**Fix.** `Trickle` keeps what each heartbeat says. One peer that is ahead makes a relay behind if its heartbeats break off, counted from its last one without the block.
-While such a peer has said nothing for 1.5 s, only peers of which over half arrive count towards half of the roster.
+**Fix.** `Trickle` keeps what each heartbeat says. One peer that is ahead makes a relay behind if its heartbeats break off or show that it is deaf, counted from its last one without the block.
+While two such peers have said nothing for 1.5 s, only peers of which over half arrive count towards half of the roster.
 
 None of 232 such crowds has the wrong answer now.
 
 **Wrong guesses.** That any one peer that is *heard* and ahead is enough: 3 of 48 crowds still failed, and a liar that is heard well could have silenced every relay.
 That it should take two breaks: the first block of an overload then gave the wrong answer in 12 of 200 crowds.
+A model tester then showed three faults of the fix: a deaf holder whose heartbeats all arrived counted for nothing; a lucky run of 16 ended a peer's faintness; and one such peer beside a link with 47% loss gave a needless `isolated`.
 
 **Cost.** A liar that mines a block and drops its own heartbeats makes its peers say that they are behind until the next block. It could already make clients `stale` by telling them.
 A relay is behind at once, and not after 2 s, if a lone peer comes out of a cut with a new block.
 
-**Tests.** `SmallCrowd.NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock`, `OverflowingPort.*`, `Lagging.StrayHeartbeats*`, `Trickle.*`.
+**Tests.** `SmallCrowd.NobodyStaysFreshWhileAPortDropsAllWordOfItsBlock`, `OverflowingPort.*`, `LaggingOfFive.*`, `Lagging.OneBarelyHeardPeer*`, `Trickle.*`.

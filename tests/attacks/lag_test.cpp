@@ -9,6 +9,8 @@ using testing::HasSubstr;
 
 class Lagging : public Story {
  protected:
+  explicit Lagging(const WorldOptions& options = {.block_bytes = kBlockBytes}) : Story(options) {}
+
   // The node's only relay is relay 0.
   void SetUp() override {
     Story::SetUp();
@@ -253,10 +255,22 @@ TEST_F(Lagging, OnlyForAMomentByOnePeerThatWithholdsARealBlockAfterACut) {
   expect_never_behind();
 }
 
-TEST_F(Lagging, StrayHeartbeatsMakeUpNoHalfWhileAPeerMayHideABlock) {
+TEST_F(Lagging, OneBarelyHeardPeerDoesNotSpoilALossyPathToAnother) {
   const Interference hiding = overflow(only(2), 30);
+  const Interference lossy = apply({heavy_loss(world, only(1), only(0), 0.47)});
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 60s));
+}
+
+class LaggingOfFive : public Lagging {
+ protected:
+  LaggingOfFive() : Lagging({.relays = 5, .block_bytes = kBlockBytes}) {}
+};
+
+TEST_F(LaggingOfFive, StrayHeartbeatsMakeUpNoHalfWhileTwoPeersMayHideABlock) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const Interference hiding = overflow(only(3) | only(4), 30);
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
-  const Interference other = overflow(only(1), 5);
+  const Interference others = overflow(only(1) | only(2), 5);
   EXPECT_TRUE(becomes(node, Status::isolated, 6s));
 }
 

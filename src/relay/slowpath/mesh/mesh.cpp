@@ -82,12 +82,13 @@ void Mesh::update_heard(Instant now) {
   heard_mask_ = in_doubt ? heard_mask_ & heard : heard;
 
   uint64_t by_paths = heard_mask_;
-  bool unsure = false;
+  size_t hiding = 0;
   for (const auto& [id, peer] : peers_) {
     if (!peer.trickle.is_path(now)) by_paths &= ~(uint64_t{1} << id);
-    unsure |= peer.trickle.may_hide_a_block(now);
+    hiding += peer.trickle.may_hide_a_block(now);
   }
-  announced_mask_ = unsure && is_half(heard_mask_) && !is_half(by_paths) ? by_paths : heard_mask_;
+  announced_mask_ =
+      hiding > 1 && is_half(heard_mask_) && !is_half(by_paths) ? by_paths : heard_mask_;
 }
 
 void Mesh::beat(Peer& peer, Instant now) {
@@ -164,7 +165,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.
   const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
   if (!overtaken && heartbeat.stamp != peer.stamp) {
-    peer.trickle.on_heartbeat(heartbeat.holdings, arrived);
+    peer.trickle.on_heartbeat(heartbeat.holdings, echoed.has_value(), arrived);
     if (echoed) follow_path(peer, static_cast<uint8_t>(heartbeat.stamp));
   }
   if (echoed || (!overtaken && (!peer.heard() || arrived - peer.stamp_arrived > kBeatPeriod))) {

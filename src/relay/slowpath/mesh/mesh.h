@@ -75,8 +75,8 @@ class Mesh {
   LossMeter& meter() { return meter_; }
   size_t peers_heard() const { return std::popcount(heard_mask_) - 1; }
   uint64_t heard_mask() const { return heard_mask_; }
-  // Those that the relay says it hears. Stray heartbeats make up no half while a peer may hide a
-  // block, since their senders would not pass it on in time.
+  // Those that the relay says it hears. Stray heartbeats make up no half while two peers may hide a
+  // block, as when its own port overflows.
   uint64_t announced_mask() const { return announced_mask_; }
 
   // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.

@@ -7,8 +7,8 @@ namespace {
 
 // Three in a row are lost. At 3% loss, that happens among 16 heartbeats once in 2,000 times.
 constexpr Duration kBreak = kBeatPeriod * 7 / 2;
-// A first break that is longer may as well be a death.
-constexpr Duration kFirstBreak = 3500ms;
+// A first break that is longer may as well be a death, after which clients have 6 s to be fresh.
+constexpr Duration kFirstBreak = 4400ms;
 // So long do 80 take, of which a port that loses 95% lets some out.
 constexpr Duration kFaintFor = 12s;
 // What P8's 6 s leave beside the life of a relay's word.
@@ -16,7 +16,10 @@ constexpr Duration kLongestIgnorance = 6s - wire::kWordLife;
 
 }  // namespace
 
-void Trickle::on_heartbeat(const wire::Holdings& holdings, Instant arrived) {
+void Trickle::on_heartbeat(const wire::Holdings& holdings, bool echoes, Instant arrived) {
+  if (!arrivals_.empty() && arrived > arrivals_.back() + kBreak)
+    breaks_recur_ = arrived < std::exchange(break_ended_, arrived) + 2 * kFaintFor;
+  deaf_ = !echoes;
   if (holdings.work > holdings_.work && !arrivals_.empty()) seen_without_ = arrivals_.back();
   holdings_ = holdings;
   arrivals_.push_back(arrived);
@@ -25,13 +28,12 @@ void Trickle::on_heartbeat(const wire::Holdings& holdings, Instant arrived) {
 bool Trickle::is_faint(Instant now) const {
   if (arrivals_.empty()) return false;
   const Duration silence = now - arrivals_.back();
-  return (silence > kBreak && silence < kFirstBreak) || came_back(now);
+  return ((deaf_ || silence > kBreak) && silence < kFirstBreak) || came_back(now);
 }
 
 bool Trickle::came_back(Instant now) const {
-  const auto is_break = [](Instant one, Instant next) { return next > one + kBreak; };
-  return std::ranges::adjacent_find(arrivals_, is_break) != arrivals_.end() &&
-         now < arrivals_.back() + kFaintFor;
+  return (break_ended_ > arrivals_.front() && now < arrivals_.back() + kFaintFor) ||
+         (breaks_recur_ && now < break_ended_ + kFaintFor);
 }
 
 bool Trickle::may_hide_a_block(Instant now) const {

@@ -1,8 +1,8 @@
 // What one peer's heartbeats still tell when few of them arrive, as from a port that overflows.
 //
-// They count whether or not they echo a stamp. A peer is *faint* if they have just broken off, or
-// have lately done so and come again: it may run, and its clients hear as little of it. After 12 s
-// without any it is taken for dead.
+// They count whether or not they echo a stamp. A peer is *faint* if they show that it hears
+// nothing, or have just broken off, or have lately done so and come again: it may run, and its
+// clients hear as little of it. After 12 s without any it is taken for dead.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -16,7 +16,7 @@ inline constexpr Duration kBeatPeriod = 150ms;
 
 class Trickle {
  public:
-  void on_heartbeat(const wire::Holdings& holdings, Instant arrived);
+  void on_heartbeat(const wire::Holdings& holdings, bool echoes, Instant arrived);
 
   bool is_faint(Instant now) const;
   // It is faint, and may have announced a block since so long ago that no word may outlast it.
@@ -34,6 +34,9 @@ class Trickle {
   boost::circular_buffer<Instant> arrivals_{16};
   wire::Holdings holdings_;
   Instant seen_without_ = kLongAgo;
+  Instant break_ended_ = kLongAgo;
+  bool breaks_recur_ = false;
+  bool deaf_ = false;
 };
 
 }  // namespace tessera::slowpath
