@@ -2,12 +2,12 @@
 
 A model reviewer listed these commits.
 
-The following were restored by a model that had not written them. A model tester then read them. It found the second only partly restored, and the others sound.
+The following were restored by a model that had not written them. A model tester then read them. It found the second only partly restored, which has been finished since, and the others sound.
 
 | Commit | What it eased | Now |
 |---|---|---|
 | 1765bcb9 | The soak allowed a signed time to be 3 s old, and counted from an earlier announcement. | It is 0.5 s from the same announcement again. One run, with seed 4801 on a busy machine, broke no rule. |
-| 916acfb3, 2add6139 | The check for storms counts a push to eight addresses once. | The seeds keep that count. `DeafPools.SendOneRelayAtMost2000DatagramsASecond` holds one story with replays to the old one, over any second, and passes. Two such blocks at once would exceed it. |
+| 916acfb3, 2add6139 | The check for storms counted a push to eight addresses once. | It counts every datagram again, and [client-61](bugs/client-61-replays-draw-uploads.md) is fixed in the pool. |
 | 64e5a214 | A losing branch had up to 10 s to end, where it had had 2. | It has P2's 5 s, and the bound on bytes stays. Its 72 MB need 3 s at a serving port's cap, so 2 s cannot be met. |
 | 2d15372f | A pool's needless requests were no longer counted. | They are, and it sends two: [test-200](bugs/test-200-pool-asks-for-what-is-pushed.md) is open. |
 | a23635f0 | A story had other times, and withheld a block. | Both stories run. The old one, as it was, fails in two rounds of eight. There the node has fetched the block, so `fresh` is right, and only that is excused. |

@@ -195,18 +195,16 @@ TEST(DeafPools, SendOneRelayAtMost2000DatagramsASecond) {
   EXPECT_LE(most, 2000);
 }
 
-TEST(DeafPools, MakeAStormOnlyByWhatTheyPushToOneAddress) {
+TEST(DeafPools, MakeAStormByWhatTheyPushToAllAddressesTogether) {
   DeafPool run(false);
   World& world = run.world;
   const Packet push = run.uploads.at(0);
   const Interference attack(world.network, {replay(world, run.own, run.relays, run.out, true)});
   const auto send = [&](const wire::Endpoint& address) {
-    for (int copy = 0; copy < 1001; ++copy)
+    for (int copy = 0; copy < 251; ++copy)
       world.network.send(push.from, push.source, address, push.bytes);
   };
   std::ranges::for_each(world.roster->relays[0].addresses, send);
-  EXPECT_THAT(world.observer.violations(), testing::IsEmpty());
-  send(push.destination);
   EXPECT_THAT(world.observer.violations(),
               testing::Contains(testing::Field(&Violation::promise, "amplification")));
 }

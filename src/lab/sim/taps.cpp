@@ -5,50 +5,14 @@
 #include "sim/forger.h"
 #include "sim/world.h"
 #include "transfer/coding/prepared_block.h"
-#include "transfer/fetch/source.h"
 #include "wire/carried.h"
 
 namespace tessera::sim {
 namespace {
 
-// What one host sends another in one second.
-//
-// The largest drawn block is under 300 datagrams. So a storm comes only if the answers to copies
+// The largest drawn block is under 300 datagrams. So this many come only if the answers to copies
 // draw more copies than there were. The real gate drops repeats, but clients and servers have none.
-// A pool that hears nothing pushes the same pieces to each address of a relay, with replays or
-// without. So a pushed piece counts as often as it goes to any one address.
-class Flow {
- public:
-  void add(const Packet& packet) {
-    ++all_;
-    const auto sealed = wire::Sealed::split(packet.bytes);
-    if (sealed && sealed->type() == wire::Type::upload) {
-      Reader in(sealed->payload);
-      wire::DataHeader header;
-      wire::decode(in, header);
-      if (transfer::is_push_token(header.token)) {
-        Piece& piece = pushed_[{header.token, header.part, in.get<uint32_t>()}];
-        if (++piece.by_address[wire::network_of(packet.destination)] <= piece.most) return;
-        ++piece.most;
-      }
-    }
-    ++counted_;
-  }
-  bool draws_a_copy() const { return all_ <= kStorm; }
-  bool is_storm() const { return counted_ > kStorm; }
-
- private:
-  static constexpr int kStorm = 2000;
-
-  struct Piece {
-    std::map<wire::Network, int> by_address;
-    int most = 0;
-  };
-
-  std::map<std::tuple<uint64_t, wire::Part, uint32_t>, Piece> pushed_;  // by token and offset
-  int all_ = 0;
-  int counted_ = 0;
-};
+constexpr int kStormPerSecond = 2000;
 
 bool carries_data(const Packet& packet) {
   const auto carried = wire::Carried::split(packet.bytes);
@@ -222,7 +186,7 @@ Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool 
   const auto old = std::make_shared<std::map<std::pair<HostId, HostId>, model::Replayer<Packet>>>();
   for (const Packet& packet : *recording)
     (*old)[{packet.from, packet.to}].place_for(packet.bytes) = packet;
-  const auto sent = std::make_shared<std::map<std::tuple<HostId, HostId, int64_t>, Flow>>();
+  const auto sent = std::make_shared<std::map<std::tuple<HostId, HostId, int64_t>, int>>();
   return {from, to, instead ? Harm::severs : Harm::none,
           [&world, old, sent, instead](Packet& packet) {
             const Packet* copy = (*old)[{packet.from, packet.to}].pick(world.random);
@@ -231,11 +195,9 @@ Tap replay(World& world, Hosts from, Hosts to, const Recording& recording, bool 
             if (copy == nullptr || std::exchange(packet.answered_by_replay, true)) return !instead;
             // A puppet may answer one datagram with many, and that is no fault of the product.
             const Hosts product = world.relay_hosts() | world.client_hosts();
-            Flow& flow = (*sent)[{packet.from, packet.to, world.now() / 1s}];
-            flow.add(packet);
-            if (flow.draws_a_copy()) {
+            if (++(*sent)[{packet.from, packet.to, world.now() / 1s}] <= kStormPerSecond) {
               world.network.inject(*copy, 1ms);
-            } else if (flow.is_storm() && product[packet.from] && product[packet.to]) {
+            } else if (product[packet.from] && product[packet.to]) {
               world.observer.fail("amplification", "replays have set off a storm from {} to {}",
                                   world.network.name(packet.from), world.network.name(packet.to));
             }

@@ -1,5 +1,7 @@
 #include "client/submit/blind_pusher.h"
 
+#include <ranges>
+
 #include "client/timers.h"
 #include "transfer/coding/repair.h"
 #include "wire/deposit.h"
@@ -36,6 +38,10 @@ constexpr Duration kFirstDeposit = 250ms;
 constexpr uint32_t kDepositRates = 6;
 // Twice what a deposit takes at 1 Mbit/s.
 constexpr Duration kRestPerByte = 16us;
+
+// By rule 8.
+constexpr size_t kCopiesPerSecond = 5;
+constexpr size_t kLeastDatagramsPerSecond = 1500;
 
 // It is cheaper pushed again than protected.
 bool is_tiny(const wire::BlockInfo& info) { return info.body_bytes <= wire::kPieceBytes; }
@@ -130,6 +136,20 @@ double BlindPusher::rate_of(const Record& record, uint32_t pushes_before, Instan
   return std::min(most, kBlindRate / kSlowdowns.at(turn % kSlowdowns.size()));
 }
 
+Instant BlindPusher::room_at(const Record& record, const Way& way, bool is_head) const {
+  if (way.route.taker == nullptr) return kLongAgo;
+  const auto trains = trains_.find(way.route.taker->relay().value_or(0));
+  if (trains == trains_.end()) return kLongAgo;
+  const size_t copy = record.block_->info().body_bytes / wire::kPieceBytes;
+  const size_t most = std::max(kLeastDatagramsPerSecond, kCopiesPerSecond * copy);
+  size_t sum = is_head ? record.novel_.bytes() / wire::kPieceBytes : copy;
+  for (const auto& [sent, datagrams] : std::views::reverse(trains->second)) {
+    sum += datagrams;
+    if (sum > most) return sent + 1s;
+  }
+  return kLongAgo;
+}
+
 double BlindPusher::rate_of_deposit(const Record& record) const {
   if (const std::optional<double> measured = uploads_.uplink().rate(kWorstError))
     return std::min(*measured, uploads_.rate());
@@ -191,6 +211,7 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   channel.session = to.session;
   begin(channel, to.route.path->path.rtt());
   to.route.path->channel.counter = channel.counter;
+  if (!way.carrier) push_.value().straight_to = detour_.relay;
 }
 
 // Returns when the next is due.
@@ -207,7 +228,8 @@ Instant BlindPusher::begin_next(const Need& need, Instant now) {
   Instant next = kNever;
   for (const Way& way : ways) {
     const Record::Way& account = record.ways_[way.key];
-    Instant due = std::max(account.due, way.carrier ? settled_ : kLongAgo);
+    Instant due =
+        std::max(account.due, way.carrier ? settled_ : room_at(record, way, account.pushes == 0));
     if (way.depository != nullptr) {
       due = std::max(due, record.rests_until_);
     } else if (!uploads_.is_idle()) {
@@ -253,7 +275,13 @@ void BlindPusher::forget(const Record& record) {
 
 void BlindPusher::send_train(Instant now) {
   Push& push = push_.value();
+  const size_t left = push.transmission.datagrams_left();
   const auto bytes = static_cast<double>(push.transmission.send_train(push.rate));
+  if (push.straight_to) {
+    auto& trains = trains_[*push.straight_to];
+    trains.emplace_back(now, left - push.transmission.datagrams_left());
+    while (trains.front().first + 1s <= now) trains.pop_front();
+  }
   egress_.take_wire_bytes();
   free_at_ = std::max(free_at_, now) + from_seconds(bytes / push.rate);
   if (push.goes_ahead) {

@@ -17,7 +17,11 @@
 // 7. Anyone's upload may stand still on one-way paths, where a later hop takes polls and drops
 //    blocks. The carriers that were in use then get deposits, ahead of the takers' samples and of
 //    other pushes. A rest follows each, in which those samples get through.
+// 8. All of a relay's addresses lead to one port. Together they get five copies' worth a second, or
+//    1,500 datagrams if that is more.
 #pragma once
+
+#include <deque>
 
 #include "client/relays/one_way.h"
 #include "client/submit/uploads.h"
@@ -97,10 +101,12 @@ class BlindPusher {
     bool goes_ahead = false;  // by rule 7
     double rate = 0;
     transfer::Transmission transmission;
+    std::optional<wire::RelayId> straight_to{};
   };
 
   std::vector<Way> ways_of(const Need& need) const;
   double rate_of(const Record& record, uint32_t pushes_before, Instant now) const;
+  Instant room_at(const Record& record, const Way& way, bool is_head) const;
   double rate_of_deposit(const Record& record) const;
   Instant begin_next(const Need& need, Instant now);
   static const Way& beyond(const Carrier& carrier, Record& record, std::span<const Way> all);
@@ -114,6 +120,8 @@ class BlindPusher {
   Detour detour_{egress_, 0};  // of the push that is under way
   std::vector<Carrier> carriers_;
   std::optional<Push> push_;
+  // By relay: when the last second's straight trains left, and their datagrams.
+  std::map<wire::RelayId, std::deque<std::pair<Instant, size_t>>> trains_;
   // A second. Each answer pays for a question, even a replayed one, so rule 4 is no bound.
   transfer::Pacer pushes_{300};
   Instant free_at_ = kLongAgo;  // as far as its own pushes go
