@@ -44,7 +44,7 @@ handover. With confirmation taken out, 7 of the first 2,000 seeds and 15 of the 
 | 5008480 | A regular poll came just too early to confirm, and displaced the extra one. The client was stale for 0.2 s. | The extra poll is sent regardless. |
 
 Messages cannot prove that the path and the signer worked at the same instant, only that they
-alternated closely. `docs/promises.md` states what is left.
+alternated closely. But then each answer is newly signed, and tells of any new block.
 
 ## Counting from the relays
 

@@ -12,7 +12,7 @@ The announcer says so by falling silent with a lower tip, or by denying the bloc
 **Wrong guesses.** Commit 0d73bd75 let a block lapse once nothing of it had come for 10 s. That needed a weaker P8, and gave a false `fresh` beside an honest relay on a narrow path, so it was undone.
 Nor is it enough that no other relay has announced it: an overloaded crowd then had a false `fresh`.
 
-**What is left.** A relay that goes on claiming a block and never sends it looks like that honest one, beside which P8 demands `stale`. A relay that is out of reach may hold the block.
+**What is left.** A relay that goes on claiming a block and never sends it looks like that honest one, beside which P8 demands `stale`. A relay that is out of direct reach may hold the block, and a silent one attests nothing (`--rogues --seed 1011201632`).
 In both cases the client is `stale` until the next block, which P2 brings it. A liar pays a block's work for each such spell.
 
 **Cost.** Meanwhile a node polls every relay each second, as a pool always does.

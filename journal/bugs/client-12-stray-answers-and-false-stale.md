@@ -13,6 +13,7 @@ never went for over 5 s without either a new block or `stale`. Polls could not s
 fall between them.
 
 `StrayAnswers.PutOffStaleOnlyWhileTheyBringWhatIsNew` checks that, and replaces a test that assumed that nothing new could come.
+`StrayAnswers.KeepNobodyFreshWithoutABlock` has such answers and no bodies. The client is not `fresh` 5 s after the block, so P8 needs no exception for this.
 
 ## A false `stale`
 

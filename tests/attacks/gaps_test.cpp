@@ -138,6 +138,36 @@ TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyBriefly) {
   EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 30s));
 }
 
+class GapsBehindAServer : public Gaps {
+ protected:
+  GapsBehindAServer() {
+    for (RelayHost& relay : world.relays) relay.store_options.retain_blocks = wire::kForkWindow;
+  }
+  bool has_all_that_relay_2_keeps() {
+    const Block* block = &world.blocks.best();
+    while (world.relay(2).holds(*block) && node.holds(*block))
+      block = world.blocks.find(block->header.parent);
+    return !world.relay(2).holds(*block);
+  }
+};
+
+TEST_F(GapsBehindAServer, AreToldOnTheSignedWordOfEveryRelay) {
+  miss(node, 700, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  node.start();
+  EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 90s));
+  EXPECT_TRUE(has_all_that_relay_2_keeps());
+}
+
+TEST_F(GapsBehindAServer, ThatCannotBeToldHoldUpNoLaterBlock) {
+  miss(node, 700, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  const auto server_too = separate(server(), only(0));
+  node.start();
+  EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 90s));
+  EXPECT_TRUE(has_all_that_relay_2_keeps());
+}
+
 TEST_F(Gaps, ALongOneDoesNotTakeAMinuteForEachWindow) {
   miss(node, 2600, 300);
   const auto hijacked = separate(only(node.host()) | server(), keepers());

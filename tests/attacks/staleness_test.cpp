@@ -92,7 +92,7 @@ TEST_F(Staleness, AReorganisationFromBelowAClientsStartIsNoReasonForIt) {
   EXPECT_EQ(joiner.tip(), branch);
 }
 
-// Relay 2 announces a block that nobody else gets.
+// One relay announces a block that nobody else gets.
 class LoneBlock : public Staleness {
  protected:
   void SetUp() override {
@@ -167,6 +167,19 @@ TEST_F(LoneBlock, ThatItsRelayHasLostCountsWhileAnotherMayHaveIt) {
   world.relay(2).harm_disk(DiskFault::old);
   world.relay(2).start();
   expect_all_become(Status::stale, 2s);
+}
+
+// Relay 1 is dead, so nothing but the roster speaks against the block.
+TEST_F(LoneBlock, OfARelayThatLeavesTheRosterKeepsNobodyStale) {
+  world.relay(1).kill();
+  const auto lies = apply({lying_relay(world, 0, Lie::withheld_tip)});
+  const Block& tip = publish(mine());
+  expect_all_become(Status::stale, 6s);
+  wire::Roster roster = *world.roster;
+  roster.relays.erase(roster.relays.begin());
+  for (ClientHost* client : {&node, &hider}) client->set_roster(roster);
+  expect_all_become(Status::fresh, 6s);
+  publish(mine_on(tip));
 }
 
 // The node polls relay 2 seldom, and its notices are lost. The other relays hear it, but never get
@@ -274,17 +287,18 @@ class StrayAnswers : public Staleness, public testing::WithParamInterface<int> {
     world.run_until(
         [&] {
           if (std::exchange(heard_, node.tip()) != heard_) heard_at_ = world.now();
+          if (node.status() == Status::fresh) last_fresh = world.now();
           if (node.status() != Status::stale)
             longest_trust = std::max<Duration>(longest_trust, world.now() - heard_at_);
           return false;
         },
         span);
   }
-  void cut_then_stall(Duration cut_for) {
+  void cut_then_stall(Duration cut_for, bool with_a_block = true) {
     {
       const auto attack = apply({cut(relays(), victim())});
       for (RelayHost& relay : world.relays) relay.resume(Part::slow);
-      pool.submit(mine({.bytes = 1000}));
+      if (with_a_block) pool.submit(mine({.bytes = 1000}));
       watch(cut_for);
       for (RelayHost& relay : world.relays) relay.pause(Part::slow);
       watch(10ms);
@@ -293,6 +307,7 @@ class StrayAnswers : public Staleness, public testing::WithParamInterface<int> {
   }
 
   Duration longest_trust{};
+  Time last_fresh{};
 
  private:
   const Block* heard_ = nullptr;
@@ -305,6 +320,15 @@ TEST_P(StrayAnswers, PutOffStaleOnlyWhileTheyBringWhatIsNew) {
   watch(kStaleDeadline);
   EXPECT_EQ(node.status(), Status::stale);
   EXPECT_LE(longest_trust, kStaleDeadline);
+}
+
+// The fast paths' answers get through as before, but no block does.
+TEST_P(StrayAnswers, KeepNobodyFreshWithoutABlock) {
+  const auto starved = apply({block_bodies(relays(), victim())});
+  for (int spell = 0; spell < 8; ++spell) cut_then_stall(GetParam() * 1ms, false);
+  const Time due = world.now() + kStaleDeadline;
+  for (int spell = 0; spell < 20; ++spell) cut_then_stall(GetParam() * 1ms, spell == 0);
+  EXPECT_LE(last_fresh, due);
 }
 INSTANTIATE_TEST_SUITE_P(Cuts, StrayAnswers, testing::Values(300, 590, 750, 900, 1590, 2500));
 

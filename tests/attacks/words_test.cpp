@@ -66,6 +66,24 @@ TEST_F(Words, WithoutOneANeighboursDescriptionIsOnlyTheLastResort) {
   EXPECT_EQ(questions_about(miss_a_side_branch()), 2);
 }
 
+// The node has had the word on the block, and none of its bytes.
+TEST_F(Words, UnderAReplacedKeyVouchForNothing) {
+  const auto cut_off = separate(victim(), relays());
+  world.run_for(4s);
+  auto starved = apply({block_bodies(server(), victim())});
+  const Block& block = mine();
+  pool.submit(block);
+  world.run_for(2s);
+  wire::Roster roster = *world.roster;
+  for (wire::RosterRelay& relay : roster.relays)
+    relay.keys = {wire::SecretKey(wire::Seed{1, relay.id}).public_key()};
+  node.set_roster(roster);
+  world.run_for(1s);
+  starved.lift();
+  const auto unheard = apply({{server(), victim(), Harm::severs, [](Packet&) { return true; }}});
+  EXPECT_FALSE(world.run_until([&] { return node.holds(block); }, 10s));
+}
+
 // An announcement names eight. A server of an earlier release can bring only their signed sizes.
 TEST_F(Words, WithoutThemRivalsThatNoAnnouncementNamesStillCome) {
   const auto cut_off = separate(victim(), relays());

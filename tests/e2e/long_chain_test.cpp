@@ -186,5 +186,35 @@ TEST_F(LongChain, ARunnerFreesOldHeadersOnceItsListenerIsDoneAndItsStateFollows)
   EXPECT_THAT(height - again.root().height, testing::AllOf(testing::Ge(20), testing::Le(70)));
 }
 
+// It asks for its first block again whenever that comes.
+struct Refetcher final : client::Listener {
+  void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
+    if (!first) first = entry.hash;
+    if (entry.hash != first) return;
+    runner->fetch(entry.hash, [this] { unknown = true; });
+    ++fetches;
+  }
+
+  runner::Runner* runner = nullptr;
+  std::optional<ledger::Hash> first;
+  std::atomic<size_t> fetches = 0;
+  std::atomic<bool> unknown = false;
+};
+
+TEST_F(LongChain, AFetchIsAnsweredThoughItsHeaderIsForgottenMeanwhile) {
+  ASSERT_NO_FATAL_FAILURE(bring_up(2, "", miner::long_chain_params()));
+  Refetcher listener;
+  runner::Runner runner({.roster = config::load_roster(files_.roster_file()), .kept_heights = 20},
+                        listener, runner::Runner::Delivery::at_once);
+  listener.runner = &runner;
+  extend(1, 0);
+  std::thread running([&] { runner.run(); });
+  EXPECT_TRUE(eventually([&] { return listener.fetches > 1; }));
+  extend(50, 0);
+  EXPECT_TRUE(eventually([&] { return listener.unknown.load(); }));
+  runner.stop();
+  running.join();
+}
+
 }  // namespace
 }  // namespace tessera::e2e

@@ -12,6 +12,7 @@
 #include <deque>
 #include <mutex>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/log.h"
@@ -19,8 +20,10 @@
 namespace tessera {
 namespace {
 
-// Returns what went wrong, or nothing.
-std::string run_shell(const std::string& command, const Hook::Variables& variables) {
+constexpr Duration kStartRetry = 1s;
+
+// Returns errno, or 0.
+int start_shell(pid_t& child, const std::string& command, const Hook::Variables& variables) {
   std::vector<std::string> settings;
   for (const auto& [key, value] : variables) settings.push_back(fmt::format("{}={}", key, value));
   std::vector<char*> environment;
@@ -48,13 +51,15 @@ std::string run_shell(const std::string& command, const Hook::Variables& variabl
   posix_spawnattr_setsigdefault(&attributes, &all);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
   const char* arguments[] = {"sh", "-c", command.c_str(), nullptr};
-  pid_t child = 0;
   const int error = posix_spawn(&child, "/bin/sh", &files, &attributes,
                                 const_cast<char**>(arguments), environment.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&files);
-  if (error != 0) return fmt::format("cannot start: {}", std::strerror(error));
+  return error;
+}
 
+// Returns what went wrong, or nothing.
+std::string wait_for_shell(pid_t child) {
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
   if (WIFSIGNALED(status)) return fmt::format("was ended by signal {}", WTERMSIG(status));
@@ -67,6 +72,7 @@ struct Hook::Shared {
   std::string program;
   std::string name;
   std::string command;
+  Runs runs = Runs::each;
   std::mutex mutex;
   std::condition_variable changed;
   std::deque<Variables> waiting;
@@ -80,28 +86,36 @@ struct Hook::Shared {
 
   void work() {
     std::unique_lock lock(mutex);
-    while (true) {
+    for (int error = 0;;) {
       changed.wait(lock, [&] { return closed || !waiting.empty(); });
       if (closed) return;
-      const Variables variables = std::move(waiting.front());
+      Variables variables = std::move(waiting.front());
       waiting.pop_front();
       running = true;
       lock.unlock();
-      const std::string problem = run_shell(command, variables);
-      if (!problem.empty()) warn(problem);
+      pid_t child = 0;
+      const int former = std::exchange(error, start_shell(child, command, variables));
+      if (error != 0 && error != former)
+        warn(fmt::format("cannot start, and will be tried again: {}", std::strerror(error)));
+      if (const std::string problem = error == 0 ? wait_for_shell(child) : ""; !problem.empty())
+        warn(problem);
       lock.lock();
       running = false;
+      if (error != 0 && (runs == Runs::each || waiting.empty()))
+        waiting.push_front(std::move(variables));
       changed.notify_all();
+      if (error != 0) changed.wait_for(lock, kStartRetry, [&] { return closed; });
     }
   }
 };
 
 Hook::Hook(std::string name, std::string command, Runs runs, std::string program)
-    : runs_(runs), shared_(std::make_shared<Shared>()) {
+    : shared_(std::make_shared<Shared>()) {
   if (command.empty()) return;
   shared_->program = std::move(program);
   shared_->name = std::move(name);
   shared_->command = std::move(command);
+  shared_->runs = runs;
   std::thread([shared = shared_] { shared->work(); }).detach();
 }
 
@@ -130,8 +144,8 @@ void Hook::drain(Instant deadline) {
 void Hook::trigger(Variables variables) {
   if (shared_->command.empty()) return;
   const std::scoped_lock lock(shared_->mutex);
-  if (runs_ == Runs::newest) shared_->waiting.clear();
-  if (shared_->waiting.size() == kMaxWaiting) {
+  if (shared_->runs == Runs::newest) shared_->waiting.clear();
+  if (shared_->waiting.size() >= kMaxWaiting) {
     shared_->waiting.pop_front();
     shared_->warn("is too slow, and one run of it is skipped");
   }

@@ -2,7 +2,7 @@
 //
 // Values reach it through the environment, so they are never read as shell syntax. It has no input,
 // and its output goes to standard error, which keeps standard output to JSON. A slow command delays
-// only its own later runs.
+// only its own later runs. So does one that cannot be started, which is tried each second.
 #pragma once
 
 #include <map>
@@ -38,7 +38,6 @@ class Hook {
 
  private:
   struct Shared;
-  const Runs runs_;
   std::shared_ptr<Shared> shared_;
 };
 

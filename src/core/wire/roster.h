@@ -25,6 +25,9 @@ struct KeyPair {
     return next ? std::vector{current, *next} : std::vector{current};
   }
   bool has(const PublicKey& key) const { return key == current || key == next; }
+  bool has(const KeyPair& keys) const {
+    return has(keys.current) && (!keys.next || has(*keys.next));
+  }
   bool operator==(const KeyPair&) const = default;
 };
 

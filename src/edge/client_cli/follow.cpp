@@ -23,8 +23,13 @@ class Printer : public client::Listener {
       : options_(options), notifier_(options.notify, client.blocks) {}
 
   // It must exist while the runner runs.
-  void print_to(Output& output) { output_ = &output; }
-  void print_text(const std::string& line) { output_->print(line); }
+  void print_to(Output& output, const runner::Runner& runner) {
+    output_ = &output;
+    runner_ = &runner;
+  }
+  void print_text(const std::string& line) {
+    output_->print(line, [this] { return runner_->is_stopping(); });
+  }
   bool is_done() const { return output_->is_written(kReaderPatience); }
 
   void on_tip_announced(const ledger::Entry& entry) override {
@@ -116,6 +121,7 @@ class Printer : public client::Listener {
   const FollowOptions& options_;
   notify::Notifier notifier_;
   Output* output_ = nullptr;
+  const runner::Runner* runner_ = nullptr;
   std::optional<ledger::Hash> tip_;
 };
 
@@ -167,7 +173,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
                 [&](std::string_view line) {
                   if (ordered) ordered->on_written(line);
                 });
-  printer.print_to(output);
+  printer.print_to(output, runner);
   if (ordered) ordered->resume();
   runner.add_transactions(std::move(transactions));
   const Signals signals(runner);

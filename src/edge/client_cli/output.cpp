@@ -43,6 +43,7 @@ struct Output::Shared {
   std::string waiting;
   Instant busy_since = kNever;  // kNever while all is written
   int error = 0;
+  bool abandoned = false;
   bool closed = false;
 
   int write_lines(int descriptor, std::string_view text) {
@@ -92,12 +93,16 @@ Output::~Output() {
   shared_->changed.notify_all();
 }
 
-void Output::print(std::string_view line) {
+void Output::print(std::string_view line, const std::function<bool()>& gives_up) {
+  // A signal's handler cannot notify.
+  constexpr Duration kLookPeriod = 100ms;
   Shared& shared = *shared_;
   std::unique_lock lock(shared.mutex);
-  shared.changed.wait(
-      lock, [&] { return shared.waiting.size() < kMostWaitingBytes || shared.error != 0; });
-  if (shared.error != 0) return;
+  while (shared.waiting.size() >= kMostWaitingBytes && shared.error == 0 && !shared.abandoned) {
+    shared.changed.wait_for(lock, kLookPeriod);
+    shared.abandoned = gives_up && gives_up();
+  }
+  if (shared.error != 0 || shared.abandoned) return;
   shared.waiting.append(line).push_back('\n');
   shared.busy_since = std::min(shared.busy_since, monotonic_now());
   shared.changed.notify_all();
@@ -108,7 +113,7 @@ bool Output::is_written(Duration patience) const {
   std::unique_lock lock(shared.mutex);
   const auto ended = [&] { return shared.busy_since == kNever || shared.error != 0; };
   return (ended() || shared.changed.wait_until(lock, shared.busy_since + patience, ended)) &&
-         shared.error == 0;
+         shared.error == 0 && !shared.abandoned;
 }
 
 bool Output::has_lost_reader() const {

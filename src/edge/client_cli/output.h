@@ -24,8 +24,9 @@ class Output {
   // Abandons what is not written.
   ~Output();
 
-  // Takes one line, without its line feed.
-  void print(std::string_view line);
+  // Takes one line, without its line feed. If `gives_up` comes true while there is no room, this
+  // line and all later ones are never written.
+  void print(std::string_view line, const std::function<bool()>& gives_up = {});
   // Whether every line is written. Waits for that, unless the present write began `patience` ago.
   bool is_written(Duration patience) const;
   // The other end is closed, so what was written may never have been read.

@@ -45,8 +45,12 @@ Catalogue claim_of(const wire::Word& word) {
 template <class Predicate>
 const Bodies::Word* Bodies::find(Predicate predicate) const {
   for (const auto& [relay, words] : words_) {
-    const auto found = std::find_if(words.rbegin(), words.rend(), predicate);
-    if (found != words.rend() && setup_.roster->find(relay) != nullptr) return &*found;
+    const wire::RosterRelay* signer = setup_.roster->find(relay);
+    if (signer == nullptr) continue;
+    const auto found = std::find_if(words.rbegin(), words.rend(), [&](const Word& word) {
+      return predicate(word) && signer->keys.has(word.keys);
+    });
+    if (found != words.rend()) return &*found;
   }
   return nullptr;
 }
@@ -57,6 +61,8 @@ bool Bodies::is_news(const Entry& entry) const {
 }
 
 void Bodies::add(const Catalogue& said, const wire::Word& word) {
+  const wire::RosterRelay* signer = setup_.roster->find(said.relay);
+  if (signer == nullptr) return;
   std::shared_ptr<Bytes> statement;
   for (const Entry& entry : said.entries) {
     if (!is_news(entry)) continue;
@@ -65,7 +71,7 @@ void Bodies::add(const Catalogue& said, const wire::Word& word) {
       append(*statement, word.statement);
     }
     words_.try_emplace(said.relay, keeps_ ? kMostWords : kWordsOfALeaf)
-        .first->second.push_back({entry, statement, setup_.roster->serial()});
+        .first->second.push_back({entry, statement, setup_.roster->serial(), signer->keys});
   }
 }
 
@@ -145,12 +151,28 @@ void Bodies::doubt(const ledger::Hash& block) {
     doubted.push_back(block);
 }
 
-std::vector<ledger::Hash> Bodies::on_sizes(ByteView signed_sizes) {
+void Bodies::ask_after_stuck_block() {
+  const ledger::Entry* entry = setup_.tracker.highest_stuck();
+  if (entry == nullptr || entry->hash != stuck_.block) stuck_ = {};
+  if (entry != nullptr) doubt(stuck_.block = entry->hash);
+}
+
+void Bodies::on_pruned(wire::RelayId relay, Instant now) {
+  stuck_.pruned_by.set(relay);
+  const ledger::Entry* entry = setup_.tree.find(stuck_.block);
+  const auto has_pruned = [&](const wire::RosterRelay& each) { return stuck_.pruned_by[each.id]; };
+  if (entry != nullptr && std::ranges::all_of(setup_.roster->relays, has_pruned))
+    setup_.tracker.on_pruned_by_all(*entry, now);
+}
+
+std::vector<ledger::Hash> Bodies::on_sizes(ByteView signed_sizes, Instant now) {
   const auto sizes =
       !asked_ ? std::nullopt : wire::verify<wire::BodySizes>(signed_sizes, *setup_.roster);
   std::vector<ledger::Hash> blocks;
   if (!sizes) return blocks;
   for (const auto& [block, bytes] : sizes->bodies) {
+    if (bytes == 0 && block == stuck_.block) on_pruned(sizes->relay, now);
+    if (bytes == 0) continue;
     add({sizes->relay, {size_entry(block, bytes)}}, {});
     blocks.push_back(block);
   }

@@ -20,12 +20,13 @@ constexpr Duration kHousekeepingPeriod = 1s;
 // A block's rivals and their children hold mostly the same transactions, so those stay in the
 // mempool until this many more blocks have come.
 constexpr size_t kRivalBlocks = 3;
+// For the last run's tip to be fetched again. A tip may have waited as long for its ancestors, and
+// is owed in 5 s.
+constexpr Duration kWaitForLastTip = 2s;
 
 std::unique_ptr<State> open_state(const Options& options) {
   if (options.state.empty()) return nullptr;
-  auto state = std::make_unique<State>(options.state, *options.roster);
-  if (options.follow) state->note_proxy(options.tcp.proxy.has_value());
-  return state;
+  return std::make_unique<State>(options.state, *options.roster);
 }
 
 // Null if there is none to repeat, or it is below a later tip whose headers were not kept.
@@ -72,6 +73,7 @@ class Runner::Impl : public Reporter {
   void run() {
     Apart::Member member(apart_);
     try {
+      if (state_ && options_.follow) state_->note_proxy(options_.tcp.proxy.has_value());
       if (options_.from && state_ && !state_->memory().record.has_begun()) on_first_debt();
       report_remembered_tip();
       while (!stopping_) step();
@@ -82,6 +84,7 @@ class Runner::Impl : public Reporter {
     // Not the hidden addresses: leaving at the same instant would show whose they are.
     client_.own().leave(monotonic_now());
     sockets_.flush();
+    tell_later_tips();
     keep_house();
     if (guard_) guard_->finish();
     tell_stored_tips();
@@ -92,6 +95,8 @@ class Runner::Impl : public Reporter {
     stopping_ = true;
     sockets_.wake();
   }
+
+  bool is_stopping() const { return stopping_; }
 
   void reread_roster() noexcept {
     reread_roster_ = true;
@@ -128,8 +133,18 @@ class Runner::Impl : public Reporter {
   transfer::Mempool& mempool() { return mempool_; }
   SubmitQueue& submissions() { return submissions_; }
   std::vector<Trouble>& hosts_troubles() { return hosts_troubles_; }
+  void fetch(const ledger::Hash& block, const Worker::Task& if_unknown) {
+    if (if_unknown)
+      is_above_root(block) ? void(fetches_.emplace(block, if_unknown)) : soon(if_unknown);
+    client_.fetch(block);
+  }
 
  private:
+  bool is_above_root(const ledger::Hash& block) const {
+    const ledger::Entry* entry = client_.headers().find(block);
+    return entry != nullptr && entry->parent != nullptr;
+  }
+
   void finish_all() {
     const std::shared_ptr<void> closer(nullptr, [this](void*) { hidden_.clear(); });
     finish();
@@ -219,6 +234,7 @@ class Runner::Impl : public Reporter {
     } while (start_submissions());
     sockets_.flush();
     deadline = std::min(deadline, sockets_.tcp().advance(std::as_const(client_).own()));
+    if (monotonic_now() >= later_tips_due_) tell_later_tips();
     if (monotonic_now() >= housekeeping_due_) keep_house();
     if (has_news_) take_snapshot();  // Before the listener hears of it.
     if (const auto diagnosis = client_.diagnosis()) renew_diagnosis(*diagnosis);
@@ -226,7 +242,7 @@ class Runner::Impl : public Reporter {
     flush(monotonic_now());
     for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
     keep_heap_warm(2);
-    sockets_.wait(std::min(deadline, housekeeping_due_));
+    sockets_.wait(std::min({deadline, housekeeping_due_, later_tips_due_}));
   }
 
   std::vector<Worker::Task> take_posted() {
@@ -249,13 +265,21 @@ class Runner::Impl : public Reporter {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front())
       mempool_.remove_mined(*recent_blocks_.front());
-    if (state_) {
+    if (state_ && later_tips_.empty()) {
       client::Memory memory = client_.memory();
       if (!options_.follow) memory.record = state_->memory().record;
       remember(std::move(memory));
       for (const auto& hidden : hidden_) hidden->keep_house();
     }
     take_snapshot();
+  }
+
+  void tell_later_tips() {
+    later_tips_due_ = kNever;
+    for (const ledger::Hash& tip : std::exchange(later_tips_, {})) {
+      last_tip_ = nullptr;
+      if (is_above_root(tip)) on_tip(*client_.headers().find(tip));
+    }
   }
 
   void tell_stored_tips() {
@@ -312,10 +336,14 @@ class Runner::Impl : public Reporter {
   }
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
+    fetches_.erase(entry.hash);
     if (!mempool_.empty()) recent_blocks_.push_back(block);
     if (const auto hidden = client_.hidden_source()) ++hidden_views_[*hidden].blocks_brought;
     has_news_ = true;
-    if (last_tip_ != nullptr && entry.hash == last_tip_->hash) on_tip(entry);
+    if (last_tip_ != nullptr && entry.hash == last_tip_->hash) {
+      on_tip(entry);
+      tell_later_tips();
+    }
     Reporter::on_block(block, entry);
   }
 
@@ -325,6 +353,11 @@ class Runner::Impl : public Reporter {
                                               : unlogged_tip_.value_or(entry.hash) == entry.hash;
     if (entry.work <= tip_work_ || entry.work < resumed_work_) return;
     if (entry.work == resumed_work_ && !is_last) return;
+    if (refetches_tip_ && last_tip_ != nullptr && !is_last) {
+      later_tips_.push_back(entry.hash);
+      later_tips_due_ = std::min(later_tips_due_, monotonic_now() + kWaitForLastTip);
+      return await_tip(entry, monotonic_now());
+    }
     last_tip_ = nullptr;
     tip_work_ = entry.work;
     has_news_ = true;
@@ -371,6 +404,16 @@ class Runner::Impl : public Reporter {
   void on_root(const ledger::Entry& root, const ledger::Entry& tip) override {
     if (state_) replace_headers({client_.headers(), tip});
     Reporter::on_root(root, tip);
+    std::erase_if(fetches_, [&](const auto& fetch) {
+      const bool is_lost = !is_above_root(fetch.first);
+      if (is_lost) later(fetch.second);
+      return is_lost;
+    });
+  }
+
+  void on_unavailable(const ledger::Entry& entry) override {
+    fetches_.erase(entry.hash);
+    Reporter::on_unavailable(entry);
   }
 
   void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override {
@@ -414,6 +457,9 @@ class Runner::Impl : public Reporter {
   transfer::Assembler assembler_{&mempool_, options_.roster->chain.witness_time};
   std::deque<ledger::BlockPtr> recent_blocks_;
   SubmitQueue submissions_;
+  std::multimap<ledger::Hash, Worker::Task> fetches_;  // what to call if its header goes
+  std::vector<ledger::Hash> later_tips_;               // that wait for the last run's
+  Instant later_tips_due_ = kNever;
   std::vector<std::unique_ptr<HiddenState>> hidden_;
   std::vector<Snapshot::Hidden> hidden_views_;
   client::JoinedClient client_;
@@ -442,7 +488,8 @@ Runner::Runner(Options options, client::Listener& listener, Delivery delivery) {
   options = with_tcp_rules(std::move(options));
   auto state = open_state(options);
   if (options.keeper != nullptr)
-    options.from = options.keeper->open(first_height(state.get(), options.history));
+    options.from = options.keeper->open(first_height(state.get(), options.history),
+                                        state ? state->headers().get() : nullptr);
   impl_ = std::make_unique<Impl>(std::move(options), std::move(state), listener, delivery);
 }
 
@@ -450,6 +497,7 @@ Runner::~Runner() = default;
 
 void Runner::run() { impl_->run(); }
 void Runner::stop() noexcept { impl_->stop(); }
+bool Runner::is_stopping() const { return impl_->is_stopping(); }
 void Runner::reread_roster() noexcept { impl_->reread_roster(); }
 Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
@@ -496,9 +544,7 @@ void Runner::set_troubles(std::vector<Trouble> troubles) {
 
 void Runner::fetch(const ledger::Hash& block, std::function<void()> if_unknown) {
   impl_->post([impl = impl_.get(), block, if_unknown = std::move(if_unknown)] {
-    const ledger::Entry* entry = impl->client().headers().find(block);
-    if ((entry == nullptr || entry->parent == nullptr) && if_unknown) impl->soon(if_unknown);
-    impl->client().fetch(block);
+    impl->fetch(block, if_unknown);
   });
 }
 

@@ -37,8 +37,10 @@ class Keeper : public client::Listener {
   };
 
   // First of all, once the directory is this process's. Returns Options::from. `first` is the tip
-  // of earlier runs less Options::history, or else where they were to begin.
-  virtual std::optional<ledger::Height> open(std::optional<ledger::Height> first) = 0;
+  // of earlier runs less Options::history, or else where they were to begin. `stored` are their
+  // headers, or null.
+  virtual std::optional<ledger::Height> open(std::optional<ledger::Height> first,
+                                             const ledger::HeaderTree* stored) = 0;
   // On the disk's thread, after each batch of writes.
   virtual Kept commit() = 0;
 };
@@ -169,6 +171,7 @@ class Runner {
   void run();
   // Also safe in a signal handler.
   void stop() noexcept;
+  bool is_stopping() const;
   // Likewise. It needs Options::read_roster.
   void reread_roster() noexcept;
 
@@ -187,7 +190,8 @@ class Runner {
   void send_ahead(std::vector<ledger::TxPtr> transactions,
                   client::Audience audience = client::Audience::relays);
   // Has on_block called, again if need be, for an ancestor of a block that was reported.
-  // If the client does not know its header, `if_unknown` is called instead, where the listener is.
+  // If the client does not know its header, or forgets it meanwhile, `if_unknown` is called
+  // instead, where the listener is.
   void fetch(const ledger::Hash& block, std::function<void()> if_unknown = {});
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();

@@ -249,6 +249,14 @@ void ClientHost::send_ahead(const std::vector<ledger::TxPtr>& transactions,
     process_.post([&] { client_->own().send_ahead(transactions, clock.now(), audience); });
 }
 
+void ClientHost::set_roster(const wire::Roster& roster) {
+  if (!running()) return;
+  process_.post([this, shared = std::make_shared<const wire::Roster>(roster)] {
+    client_->own().set_roster(shared, clock.now());
+    client_->share_roster(shared, clock.now());
+  });
+}
+
 void ClientHost::learn(const std::vector<ledger::TxPtr>& transactions) {
   for (const ledger::TxPtr& transaction : transactions) mempool_.add(transaction);
 }

@@ -59,6 +59,8 @@ class ClientHost final : client::Listener, wire::Outbox {
   void submit(const Block& block, const client::SubmitOptions& options = {});
   void send_ahead(const std::vector<ledger::TxPtr>& transactions,
                   client::Audience audience = client::Audience::relays);
+  // Until its next start.
+  void set_roster(const wire::Roster& roster);
   // Puts them in its mempool.
   void learn(const std::vector<ledger::TxPtr>& transactions);
 

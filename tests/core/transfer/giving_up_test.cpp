@@ -167,6 +167,19 @@ TEST_F(GivingUp, ANeighbourThatSendsFalseBytesWithoutEndKeepsNobodyWaitingForGoo
   EXPECT_THAT(unavailable, SizeIs(kOld));
 }
 
+TEST_F(GivingUp, ANeighbourThatDripsFalseBytesCostsAFewMinutesForAllBlocks) {
+  add_pruned(0);
+  add_hijacked(1);
+  running.set(1);
+  FakeHolder& liar = add(kNeighbour, truth, 900ms);
+  liar.source->neighbour = liar.sends_zeros = true;
+  liar.body_bytes = 1'500'000;
+  liar.drip_bytes = 4 * wire::kPieceBytes;
+  bodies_come = false;
+  seek(7min);
+  EXPECT_THAT(unavailable, SizeIs(kOld));
+}
+
 TEST_F(GivingUp, ARelayThatHasLeftTheRosterIsNotHeard) {
   add_relay(0, 1, 5);
   tracker.want(*at(kOld));

@@ -96,7 +96,10 @@ struct FakeHolder {
                 wire::RequestStatus{request.token, wire::RequestStatus::State::absent});
           if (!sends_zeros || request.withdraws()) return;
           const Bytes body(body_bytes);
-          Packer packer({.token = request.token}, body, request.range_span());
+          const Range first = request.range_span().front();
+          const std::array drop{Range{first.begin, std::min(first.end, first.begin + drip_bytes)}};
+          Packer packer({.token = request.token}, body,
+                        drip_bytes > 0 ? drop : request.range_span());
           for (TrainBuffer buffer; !packer.done();) packer.send_train(back, buffer);
         },
         // As if none were small.
@@ -110,6 +113,7 @@ struct FakeHolder {
   bool silent = false;
   bool has_bodies = true;
   bool sends_zeros = false;  // as bodies; otherwise it sends none
+  uint32_t drip_bytes = 0;   // If set, a request gets no more.
   uint32_t body_bytes = 1000;
   ledger::Height lowest_block = 1;
   ledger::Height highest_block = UINT32_MAX;

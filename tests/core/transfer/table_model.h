@@ -65,6 +65,9 @@ class TableModel final : BlockTable::Owner {
       return std::count(said.begin(), said.begin() + kRelays, Said::no) == kRelays;
     }
     bool no_more(size_t relay) const { return said[relay] == Said::no && passed.contains(relay); }
+    bool stuck() const {
+      return !fetching && rounds.size() >= 8 && !denied() && std::ranges::count(said, Said::no) > 0;
+    }
     bool starved() const {
       for (size_t holder = kRelays; holder < kIds.size(); ++holder) {
         if (said[holder] == Said::yes && futile[holder] >= Hearing::kLongestStep)
@@ -188,10 +191,23 @@ class TableModel final : BlockTable::Owner {
     }
   }
 
+  bool credit() const { return unproven_ < Hearing::kCredit; }
+  static bool comes_from_neighbours(const Block& block) {
+    return block.state != State::lacking && block.motion == Motion::some &&
+           std::ranges::count(block.wanted->said | std::views::take(kRelays), Said::yes) == 0;
+  }
+  bool gets_on(const Block& block) const {
+    return block.motion == Motion::some && (credit() || !comes_from_neighbours(block));
+  }
+
   void time_holders(Block& block) {
     Memory& memory = *block.wanted;
     const bool lacking = block.state == State::lacking;
-    if (!lacking && block.motion == Motion::some && memory.failures <= 3) note_supply(memory);
+    if (comes_from_neighbours(block)) {
+      unproven_ += std::min(listened_ - sending_at_, Hearing::kLongestStep);
+      sending_at_ = listened_;
+    }
+    if (!lacking && gets_on(block) && memory.failures <= 3) note_supply(memory);
     const Duration before = memory.timed.value_or(listened_);
     const Duration step = std::min(listened_ - before, Hearing::kLongestStep);
     memory.timed = listened_;
@@ -204,7 +220,7 @@ class TableModel final : BlockTable::Owner {
         if (holder >= kRelays && supplied_ >= before) futile = {};
       } else if (memory.said[holder] != Said::yes) {
         if (awaited && usable(holder)) futile += step;
-      } else if (block.motion == Motion::some) {
+      } else if (gets_on(block)) {
         futile = {};
       } else if (!(lacking && awaited) && (holder >= kRelays || usable(holder))) {
         futile += block.motion == Motion::promised || lossy(holder) || memory.ignored[holder] > 1
@@ -236,7 +252,7 @@ class TableModel final : BlockTable::Owner {
     }
     if (memory.said[holder] == Said::yes) {
       return !lapsed && standing_of(kIds[holder], now_) != Standing::discredited &&
-             !(neighbour && memory.failures > 3);
+             !(neighbour && (memory.failures > 3 || !credit()));
     }
     if (memory.said[holder] == Said::no) {
       return neighbour ? !only_stock && !lapsed
@@ -248,13 +264,14 @@ class TableModel final : BlockTable::Owner {
   }
 
   std::optional<BlockTable::Verdict> verdict_on(const Block& block) const {
-    if (block.state != State::lacking && block.motion == Motion::some) return std::nullopt;
+    if (block.state != State::lacking && gets_on(block)) return std::nullopt;
     BlockTable::Verdict verdict{&block.entry};
     for (size_t holder = 0; holder < kIds.size(); ++holder) {
       if (may_have(block, holder)) return std::nullopt;
       const Duration wait =
           ((running_ >> holder & 1) != 0 ? Hearing::kPatience : 1) * kSilenceLimit;
-      if (holder < kRelays && block.wanted->said[holder] != Said::no && block.wanted->waited < wait)
+      if (holder < kRelays && block.wanted->said[holder] != Said::no && credit() &&
+          block.wanted->waited < wait)
         return std::nullopt;
       if (holder < kRelays && !block.wanted->no_more(holder))
         verdict.open_to.push_back(kIds[holder]);
@@ -334,11 +351,33 @@ class TableModel final : BlockTable::Owner {
   }
 
   void advance(Lane lane, const BlockTable::Window& window, BlockTable::Decisions& expected) {
-    std::vector<const Block*> under_way;
+    const auto is_in_lane = [&](const Block& block) {
+      return block.wanted && block.wanted->lane == lane;
+    };
+    std::vector<Block*> order;
     for (Block& block : blocks_) {
-      if (!block.wanted || block.wanted->lane != lane) continue;
+      if (is_in_lane(block)) order.push_back(&block);
+    }
+    order = pass(order, window, expected);
+    const auto lowest = std::ranges::find_if(blocks_, is_in_lane);
+    if (lane == Lane::news || lowest == blocks_.end() || !lowest->wanted->stuck()) return;
+    std::erase_if(order, [&](const Block* block) { return !on_best_chain(block->entry); });
+    std::ranges::reverse(order);
+    pass(order, window, expected);
+  }
+
+  // Returns those that had no room.
+  std::vector<Block*> pass(const std::vector<Block*>& order, const BlockTable::Window& window,
+                           BlockTable::Decisions& expected) {
+    std::vector<const Block*> under_way;
+    std::vector<Block*> left;
+    for (Block* each : order) {
+      Block& block = *each;
       const auto state = state_in_pass(block, window, under_way);
-      if (!state) continue;
+      if (!state) {
+        left.push_back(each);
+        continue;
+      }
       Memory& memory = *block.wanted;
       const bool judged = state == block.state && state != State::unwanted && memory.denied();
       if (judged) time_holders(block);
@@ -347,6 +386,7 @@ class TableModel final : BlockTable::Owner {
         block.wanted.reset();
         ++given_up;
       } else if (block.state == State::unwanted) {
+        if (memory.denied()) unproven_ = {};
         note_supply(memory);
         block.wanted.reset();
       } else if (state == State::waiting) {
@@ -362,9 +402,12 @@ class TableModel final : BlockTable::Owner {
         expected.next = std::min(expected.next, next_round(block));
       }
     }
+    return left;
   }
 
   bool advance(const BlockTable::Window& window) {
+    if (listened_ > sending_at_ + 1min || !last_heard_ || now_ > *last_heard_ + 1min)
+      unproven_ = {};
     if (std::exchange(heard_, false)) {
       const Duration pause = last_heard_ ? now_ - *last_heard_ : 1h;
       listened_ += std::min(pause, Hearing::kLongestStep);
@@ -420,6 +463,8 @@ class TableModel final : BlockTable::Owner {
   std::array<Conduct, kIds.size()> conduct_;
   std::optional<Duration> supplied_;
   Duration listened_{};
+  Duration unproven_{};
+  Duration sending_at_{};
   std::optional<Instant> last_heard_;
   bool heard_ = false;
   uint32_t discredited_ = 0;

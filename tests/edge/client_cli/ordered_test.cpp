@@ -36,7 +36,7 @@ class Ordered : public testing::Test {
         .print = [&](const std::string& line) { lines.push_back(line); },
         .fetch = [&](const ledger::Hash& block) { fetched.push_back(block); },
         .reach_back = [&] { ++reaches; }});
-    needed = stream.value().open(earlier_tip);
+    needed = stream.value().open(earlier_tip, stored);
     stream.value().resume();
   }
   ledger::Work commit() {
@@ -72,6 +72,7 @@ class Ordered : public testing::Test {
   transfer::RangeSet gaps;
   std::filesystem::path blocks;
   std::optional<ledger::Height> earlier_tip;
+  const ledger::HeaderTree* stored = nullptr;
   std::optional<ledger::Height> needed;
   std::vector<ledger::Hash> fetched;
   size_t reaches = 0;
@@ -120,6 +121,45 @@ TEST_F(Ordered, ARestartGoesOnBehindTheLastLineThatWasWritten) {
   settle(top);
   EXPECT_THAT(lines.front(), testing::EndsWith(R"("seq":10})"));
   EXPECT_EQ(written(), "+3+4+5");
+}
+
+TEST_F(Ordered, NoNumberComesTwiceForAReaderThatIsAheadOfARestoredState) {
+  const Entry& base = grow(genesis, 2);
+  const Entry& top = grow(base, 3);
+  for (const auto& after : {std::optional(top.hash), std::optional<ledger::Hash>()}) {
+    remove(scratch / "ordered");
+    start(1);
+    settle(base);
+    copy_file(scratch / "ordered", scratch / "copy");
+    settle(top);
+    rename(scratch / "copy", scratch / "ordered");
+    start(6, after);
+    settle(grow(top, 1));
+    EXPECT_GT(nlohmann::json::parse(lines.at(0))["seq"], 5);
+  }
+}
+
+TEST_F(Ordered, ItGoesOnAfterABlockOfWhichOnlyTheHeaderIsLeft) {
+  const ledger::HeaderTree tree(ledger::ChainParams::regtest());
+  stored = &tree;
+  const Entry& top = grow(*tree.root(), 2);
+  start(std::nullopt, tree.root()->hash);
+  settle(top);
+  EXPECT_EQ(written(), "+1+2");
+}
+
+TEST_F(Ordered, AGapThatHasBeenFilledIsConnectedAfterTheBlockBelowIt) {
+  start(1);
+  const Entry& below = grow(genesis, 1);
+  const Entry& top = grow(below, 3);
+  gaps.add({2, 4});
+  settle(top);
+  EXPECT_EQ(written(), "+1(2..3)+4");
+  gaps = {};
+  start(std::nullopt, below.hash);
+  EXPECT_EQ(needed, 2U);
+  settle(top);
+  EXPECT_EQ(written(), "+2+3+4");
 }
 
 TEST_F(Ordered, ByDefaultItBeginsWhereTheClientDoes) {

@@ -35,6 +35,16 @@ TEST_F(OutputTest, AReaderThatStallsHoldsNothingUpAndMissesNoLine) {
   EXPECT_TRUE(output.is_written(1h));
 }
 
+TEST_F(OutputTest, AStopDoesNotWaitForRoomAndItsLinesCountAsUnwritten) {
+  Output output({}, writing.get());
+  const std::string line(Output::kMostWaitingBytes, 'x');
+  for (int count = 0; count < 3; ++count) output.print(line, [&] { return count == 2; });
+  std::string text(line.size(), '\0');
+  for (size_t done = 0; done < 2 * (line.size() + 1);)
+    done += checked(read(reading.get(), text.data(), text.size()), "read");
+  EXPECT_FALSE(output.is_written(1h));
+}
+
 TEST_F(OutputTest, AReaderThatIsGoneIsAnErrorAndNoSignal) {
   std::promise<void> failed;
   Output output([&] { failed.set_value(); }, writing.get());

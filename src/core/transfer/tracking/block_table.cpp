@@ -15,6 +15,9 @@ constexpr size_t kMostScouts = 2;
 // asked again as fast as it answers.
 constexpr uint32_t kQuickRestarts = 3;
 
+// They take about 5 s, in which a server fetches what it is asked for.
+constexpr uint32_t kRoundsOfStuck = 8;
+
 // So many holders are asked about a shared block. With eight relays among them, and half of the
 // rest away like the asker, one asker in 256 finds no neighbour.
 constexpr size_t kMostSharers = 16;
@@ -56,6 +59,7 @@ class BlockTable::Loads {
     return skipped_ >= kMostSkipped ||
            (!is_open(best_chain_) && std::ranges::none_of(loads_, has_room));
   }
+  bool has_room_on_best_chain() const { return is_open(best_chain_); }
   bool is_full_of_refusals() const { return best_chain_.passed >= kMostPassed; }
   // To be called once for each row, in order.
   Room reach(const Row& row, bool on_best_chain) {
@@ -98,6 +102,17 @@ class BlockTable::Loads {
   Load best_chain_;
   size_t skipped_ = 0;
 };
+
+bool BlockTable::Row::is_stuck() const {
+  const auto has_denied = [](const auto& cell) { return cell.second.word == Word::denied; };
+  return !fetching && retry.times() >= kRoundsOfStuck && !said.denied_by_a_relay() &&
+         std::ranges::any_of(said.cells, has_denied);
+}
+
+BlockTable::Rows::iterator BlockTable::erase(Rows::iterator it) {
+  for (const HolderId sponsor : it->second.sponsors) --sponsored_[sponsor];
+  return rows_.erase(it);
+}
 
 void BlockTable::on_removed(HolderId id) {
   hearing_.on_removed(id);
@@ -184,15 +199,16 @@ void BlockTable::on_answer(const ledger::Entry& entry, HolderId id, bool held) {
 }
 
 bool BlockTable::nobody_has(Row& row, State state, const Owner& owner) {
-  const Hearing::Facts facts{
+  Hearing::Facts facts{
       .lacking = state == State::lacking,
       .motion = owner.motion_of(*row.entry),
       .believes_neighbours = row.failures <= kQuickRestarts,
       .at_stake = owner.may_give_up(*row.entry),
       .running = owner.running_relays(),
       .has_passed = [&](HolderId relay) { return owner.has_passed(relay, *row.entry); }};
-  if (!facts.lacking && facts.motion == Motion::some && facts.believes_neighbours)
-    hearing_.on_supplied(row.said);
+  if (!facts.lacking && facts.motion == Motion::some &&
+      !hearing_.on_motion(row.said, facts.believes_neighbours))
+    facts.motion = Motion::none;
   hearing_.time(row.said, facts);
   return hearing_.nobody_has(row.said, facts);
 }
@@ -269,9 +285,10 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   const bool on_best_chain = owner.on_best_chain(*row.entry);
   const Loads::Room room = loads.reach(row, on_best_chain);
   if (room == Loads::Room::none) return ++it;
+  row.pass = pass_;
   State state = owner.state_of(*row.entry);
   const bool refused = state != State::unwanted && row.said.denied_by_a_relay();
-  if (state == State::unwanted) hearing_.on_supplied(row.said);
+  if (state == State::unwanted) hearing_.on_arrived(row.said);
   // Without room nothing is asked, so nobody can be to blame.
   const bool crowded = state == State::lacking && room == Loads::Room::no_bytes;
   if (crowded) state = State::waiting;
@@ -284,10 +301,7 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   if (gone) give_up(row, decisions, now);
   const bool in_the_way =
       denied && state == State::lacking && rows_.size() > kMostPassed && owner.is_rival(*row.entry);
-  if (gone || in_the_way || state == State::unwanted) {
-    for (const HolderId sponsor : row.sponsors) --sponsored_[sponsor];
-    return rows_.erase(it);
-  }
+  if (gone || in_the_way || state == State::unwanted) return erase(it);
   const bool waiting = state == State::waiting;
   const bool passed = waiting || (state == State::lacking && refused);
   loads.charge(row, on_best_chain, !passed, owner.bytes_under_way(*row.entry));
@@ -306,6 +320,43 @@ void BlockTable::visit_scouts(Lane lane, ledger::Height above, const Owner& owne
   }
 }
 
+void BlockTable::visit_from_top(Lane lane, const Window& window, const Owner& owner,
+                                Decisions& decisions, Instant now) {
+  const auto lowest = rows_.lower_bound({lane, 0, {}});
+  if (lowest == rows_.end() || lowest->second.lane != lane || !lowest->second.is_stuck()) return;
+  Loads loads(window, sponsored_);
+  for (Place place{lane, UINT32_MAX, {}}; loads.has_room_on_best_chain();) {
+    const auto it = std::prev(rows_.lower_bound(place));
+    if (it == lowest) return;
+    place = it->first;
+    if (it->second.pass != pass_ && owner.on_best_chain(*it->second.entry))
+      visit(it, loads, owner, decisions, now);
+  }
+}
+
+const ledger::Entry* BlockTable::highest_stuck(const Owner& owner) const {
+  const ledger::Entry* highest = nullptr;
+  for (const auto& [place, row] : rows_) {
+    if (row.is_stuck() && owner.on_best_chain(*row.entry) && owner.may_give_up(*row.entry) &&
+        (highest == nullptr || row.entry->height > highest->height))
+      highest = row.entry;
+  }
+  return highest;
+}
+
+BlockTable::Decisions BlockTable::give_up_to(ledger::Height height, const Owner& owner,
+                                             Instant now) {
+  Decisions decisions;
+  for (auto it = rows_.begin(); it != rows_.end();) {
+    const ledger::Entry& entry = *it->second.entry;
+    const bool gone = entry.height <= height && owner.on_best_chain(entry) &&
+                      owner.may_give_up(entry) && owner.state_of(entry) != State::unwanted;
+    if (gone) give_up(it->second, decisions, now);
+    it = gone ? erase(it) : std::next(it);
+  }
+  return decisions;
+}
+
 BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
                                           size_t batch) {
   // Neighbours matter only to a block that a relay denies, and to look at all of them is costly.
@@ -316,6 +367,7 @@ BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& wind
         return plain && !is_relay(id) ? Standing::in_reach : owner.standing_of(id, now);
       },
       now);
+  ++pass_;
   Decisions decisions;
   Loads loads(window, sponsored_);
   for (const Lane lane : kLanes) {
@@ -333,6 +385,7 @@ BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& wind
     }
     if (lane != Lane::news && loads.is_full_of_refusals())
       visit_scouts(lane, last, owner, decisions, now);
+    if (lane != Lane::news) visit_from_top(lane, window, owner, decisions, now);
   }
   return decisions;
 }

@@ -18,6 +18,9 @@
 // A block that a relay has denied may be unavailable, by the rules of hearing.h. While a window is
 // full of those, one block in each further window is asked about too. Holders prune from below, so
 // the time for which the neighbours have failed to bring that *scout* counts for all below it.
+//
+// With no relay to ask, a lane of old blocks is *stuck* once neighbours have long denied its
+// lowest. A second window then works down from its top, until that is stuck too.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -128,6 +131,10 @@ class BlockTable {
     return !rows_.empty() && rows_.rbegin()->second.lane != Lane::news;
   }
   const ledger::Entry* lowest() const;
+  // The highest old block of the best chain that neighbours have long denied, if any.
+  const ledger::Entry* highest_stuck(const Owner& owner) const;
+  // Gives up the blocks of the best chain up to this height.
+  Decisions give_up_to(ledger::Height height, const Owner& owner, Instant now);
   bool has_rival(const Owner& owner) const;
 
  private:
@@ -141,7 +148,10 @@ class BlockTable {
     Duration timeout{};
     uint32_t width = 1;     // of the next round
     uint32_t failures = 0;  // downloads that have ended without it
+    uint32_t pass = 0;      // the last in which it had room
     bool fetching = false;
+
+    bool is_stuck() const;
   };
   using Place = std::tuple<Lane, ledger::Height, ledger::Hash>;
   using Rows = std::map<Place, Row>;
@@ -156,6 +166,9 @@ class BlockTable {
   void give_up(const Row& row, Decisions& decisions, Instant now);
   void visit_scouts(Lane lane, ledger::Height above, const Owner& owner, Decisions& decisions,
                     Instant now);
+  void visit_from_top(Lane lane, const Window& window, const Owner& owner, Decisions& decisions,
+                      Instant now);
+  Rows::iterator erase(Rows::iterator it);
   Rows::iterator visit(Rows::iterator it, Loads& loads, const Owner& owner, Decisions& decisions,
                        Instant now);
   Instant advance(Row& row, State state, const Owner& owner, Decisions& decisions, Instant now);
@@ -165,6 +178,7 @@ class BlockTable {
   Rows rows_;
   boost::container::flat_map<HolderId, size_t> sponsored_;  // rows
   Hearing hearing_;
+  uint32_t pass_ = 0;
   // The highest that has been given up, in a run of verdicts that still goes on.
   struct {
     ledger::Height height = 0;

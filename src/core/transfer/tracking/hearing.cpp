@@ -64,8 +64,23 @@ bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
   return news;
 }
 
-void Hearing::on_supplied(const Testimony& block) {
+void Hearing::on_arrived(const Testimony& block) {
   if (!block.denied_by_a_relay()) return;
+  unproven_ = {};
+  on_supplied(block);
+}
+
+bool Hearing::on_motion(const Testimony& block, bool believed) {
+  const auto has_described = [&](HolderId id) { return block.word_of(id) == Word::described; };
+  if (std::ranges::none_of(relays(), has_described)) {
+    unproven_ += std::min(listened_ - std::exchange(sending_at_, listened_), kLongestStep);
+    if (!has_credit()) return false;
+  }
+  if (believed) on_supplied(block);
+  return true;
+}
+
+void Hearing::on_supplied(const Testimony& block) {
   for (const auto& [id, cell] : block.cells) {
     if (cell.word != Word::described) continue;
     Record& holder = holders_.at(id);
@@ -75,6 +90,8 @@ void Hearing::on_supplied(const Testimony& block) {
 }
 
 void Hearing::advance(const std::function<Standing(HolderId)>& standing_of, Instant now) {
+  constexpr Duration kPause = kPatience * kSilenceLimit;
+  if (listened_ > sending_at_ + kPause || now > last_heard_ + kPause) unproven_ = {};
   if (std::exchange(heard_, false)) {
     listened_ += now - std::max(last_heard_, now - kLongestStep);
     last_heard_ = now;
@@ -126,7 +143,9 @@ bool Hearing::stays_away(HolderId id, const Facts& facts) const {
 }
 
 bool Hearing::awaits_neighbours(const Testimony& block, const Facts& facts) const {
-  if (!facts.at_stake || std::ranges::all_of(holders_ | std::views::keys, is_relay)) return false;
+  if (!facts.at_stake || !has_credit() ||
+      std::ranges::all_of(holders_ | std::views::keys, is_relay))
+    return false;
   return std::ranges::any_of(relays(), [&](HolderId id) {
     return block.word_of(id) != Word::denied &&
            block.waited < (facts.running[id] ? kPatience : 1) * kSilenceLimit;
@@ -153,7 +172,7 @@ bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
   if (cell.word == Word::denied)
     return is_relay(id) ? cell.passed || !facts.has_passed(id) : by_chance || lapsed;
   return lapsed || holder.standing == Standing::discredited ||
-         (!is_relay(id) && !facts.believes_neighbours);
+         (!is_relay(id) && !(facts.believes_neighbours && has_credit()));
 }
 
 bool Hearing::nobody_has(const Testimony& block, const Facts& facts) const {

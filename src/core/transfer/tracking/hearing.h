@@ -19,8 +19,11 @@
 //    And a relay that has supplied any such block in that time defaults on none, since on a poor
 //    line some starve while others come. So a liar can buy time only with true blocks.
 // 5. Only time in which some relay answers counts, so never this side's own outage or pause.
+// 6. A neighbour's bytes may be false, and come as slowly as it likes. So once the neighbours have
+//    been sending such blocks for kCredit and have finished none, their descriptions count for
+//    nothing and they are not waited for. That ends with a block, or when they have stopped.
 //
-// So liars that send no bytes delay a window of blocks by a few minutes at most, and cannot have
+// So liars delay a window of blocks by a few minutes at most, and cannot have
 // one given up that an honest holder in reach has.
 #pragma once
 
@@ -81,6 +84,9 @@ class Hearing {
   // A longer time between two answers counts as this much.
   static constexpr Duration kLongestStep = 2 * kRetryLimit;
 
+  // A line of 0.1 Mbit/s brings a full block in a third of this.
+  static constexpr Duration kCredit = 6min;
+
   // Of the block, now.
   struct Facts {
     bool lacking = false;  // It has no download.
@@ -99,8 +105,9 @@ class Hearing {
   void on_heard(HolderId id);
   // Returns whether that is its first word of this one.
   bool on_answer(HolderId id, Testimony& block, bool held);
-  // The block has come, or is coming.
-  void on_supplied(const Testimony& block);
+  void on_arrived(const Testimony& block);
+  // Its download gets on. Returns whether that counts, by rule 6.
+  bool on_motion(const Testimony& block, bool believed);
 
   // Before a pass over the blocks.
   void advance(const std::function<Standing(HolderId)>& standing_of, Instant now);
@@ -127,6 +134,8 @@ class Hearing {
     uint32_t patience() const { return is_lossy() ? kPatience : 1; }
   };
 
+  void on_supplied(const Testimony& block);
+  bool has_credit() const { return unproven_ < kCredit; }
   bool is_mute(const Record& holder, uint32_t most_ignored) const;
   bool stays_away(HolderId id, const Facts& facts) const;
   bool awaits_neighbours(const Testimony& block, const Facts& facts) const;
@@ -138,6 +147,9 @@ class Hearing {
   Instant last_heard_ = kLongAgo;
   bool heard_ = false;                // since the last pass
   std::optional<Duration> supplied_;  // by a neighbour, a block that a relay had denied
+  // By rule 6: for how long the neighbours have been sending, and when they last were.
+  Duration unproven_{};
+  Duration sending_at_{};
 };
 
 }  // namespace tessera::transfer

@@ -165,6 +165,7 @@ JoinedClient::JoinedClient(Options options, std::vector<HiddenAddress> hidden, w
   errands_ = Errands(members_.size(), secrets.below(kLatestStart));
   chain_.emplace(*first.client, options, listener);
   heard_ = std::make_unique<Freshness>(chain_->headers(), wire::kMaxRelays, now);
+  heard_under_ = first.client->roster();
 }
 
 JoinedClient::~JoinedClient() = default;
@@ -194,6 +195,7 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   };
   advance_members();
   share_editions(now);
+  forget_former_signers();
   hand_over(now);
   share_start();
   run_errands(now);
@@ -204,8 +206,8 @@ Instant JoinedClient::advance(Instant now, WallTime wall) {
   return std::min({next, review_at, handover_.deadline(now), errands_.deadline(), jump_at});
 }
 
-// Those that have a way. But one with only neighbours never gives a block up, and they can get it
-// nothing that every relay denies to another.
+// Those that have a way. But one with only neighbours is slow to give a block up, and they can get
+// it nothing that every relay denies to another.
 std::vector<const Client*> JoinedClient::judges(Instant now) {
   std::vector<const Client*> working;
   std::vector<const Client*> direct;
@@ -255,6 +257,16 @@ void JoinedClient::share_editions(Instant now) {
   for (const auto& member : members_) {
     if (serial(member) < serial(newest)) member->wake().take_roster_of(*newest->client, now);
   }
+}
+
+void JoinedClient::forget_former_signers() {
+  const wire::RosterPtr& roster = members_[0]->client->roster();
+  if (roster == heard_under_) return;
+  for (const wire::RosterRelay& former : heard_under_->relays) {
+    const wire::RosterRelay* relay = roster->find(former.id);
+    if (relay == nullptr || !relay->keys.has(former.keys)) heard_->reset(former.id);
+  }
+  heard_under_ = roster;
 }
 
 // Until the user has had a block, its start may yet go with its first tree.

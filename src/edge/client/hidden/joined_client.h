@@ -85,6 +85,7 @@ class JoinedClient {
   std::vector<const Client*> judges(Instant now);
   void run_errands(Instant now);
   Instant review_status(Instant now);
+  void forget_former_signers();
   void review_route();
   void hand_over(Instant now);
   void share_start();
@@ -96,6 +97,7 @@ class JoinedClient {
   std::optional<JointChain> chain_;               // only with hidden addresses
   // The tips that any of them has heard of. One may lack the header to which another's connects.
   std::unique_ptr<Freshness> heard_;
+  wire::RosterPtr heard_under_;
   Handover handover_{listener_};
   Instant now_;
   // As of the last advance(). Before the first, no announcement counts as signed since.

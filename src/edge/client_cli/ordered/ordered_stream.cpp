@@ -44,15 +44,21 @@ Step step_of(const std::string& text) {
 
 }  // namespace
 
-std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> first) {
+std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> first,
+                                                  const ledger::HeaderTree* stored) {
   if (!options_.state.empty() && exists(options_.state / kFile)) load();
   ReadersPlace place = options_.place;
   if (place.from == 0U) place.from = 1;  // No relay serves the genesis.
   if (place.after || place.from.value_or(named_) != named_) {
     std::vector<Step> steps(lines_.size());
     std::ranges::transform(lines_, steps.begin(), step_of);
-    begin_at(find_place(place, chain_.value_or(ConnectedChain{}), steps));
     named_ = place.from.value_or(named_);
+    if (place.after || (chain_ && place.from > chain_->next()))
+      seq_ = std::max<int64_t>(static_cast<int64_t>(seq_), wall_now().time_since_epoch() / 1us);
+    const ledger::Entry* top =
+        place.after && stored != nullptr ? stored->find(*place.after) : nullptr;
+    if (top != nullptr && !place.from) place.from = top->height + 1;
+    begin_at(find_place(place, chain_.value_or(ConnectedChain{}), steps));
   }
   if (!chain_ && first) chain_ = ConnectedChain{.from = *first};
   return chain_ ? std::optional(chain_->next()) : std::nullopt;

@@ -7,9 +7,11 @@
 // 3. Only the reader knows what it has taken. So the last lines that were written are kept too, to
 //    be repeated if it has died, and to find the place that it names: see readers_place.h.
 // 4. A block is connected only if its file is there, or has just been written. Any other is fetched
-// again.
-// 5. A reader's top that the state does not know replaces nothing until it is found on the best
-// chain.
+//    again.
+// 5. A reader's top that the stream does not know replaces nothing until it is found on the best
+//    chain.
+// 6. A reader that names a block, or a height above the stream, may have had lines of a state that
+//    has since been lost or restored. So the numbers then go on from the time in microseconds.
 //
 // The state directory has the chain and those lines in `ordered`, and the note in `ordered-told`.
 #pragma once
@@ -43,7 +45,8 @@ class OrderedStream final : public runner::Keeper {
   explicit OrderedStream(Options options) : options_(std::move(options)) {}
 
   // It only reads.
-  std::optional<ledger::Height> open(std::optional<ledger::Height> first) override;
+  std::optional<ledger::Height> open(std::optional<ledger::Height> first,
+                                     const ledger::HeaderTree* stored) override;
   // Call it next, before all below.
   void resume();
 

@@ -17,8 +17,7 @@ bool names(const ReadersPlace& place, const ledger::Hash& top, ledger::Height he
 ConnectedChain begin_anew(const ReadersPlace& place) {
   if (!place.from) {
     throw InputError(
-        "no stream in --state has lately told of the block in --after; give the next height too, "
-        "as --from");
+        "--state does not know the block in --after; give the next height too, as --from");
   }
   return place.after ? ConnectedChain::on_top_of(*place.after, *place.from - 1)
                      : ConnectedChain{.from = *place.from};
