@@ -16,7 +16,7 @@ A hello times the path, so the relay no longer asks a far submitter for everythi
 
 **Cost.** Such a push overflows an uplink of under 65 Mbit/s for 0.2 s. A hello's nonce has 44 secret bits instead of 56.
 
-**Open: P1 for a submitter's first contact, beyond a round trip of 0.7 s.** With R for the round trip:
+**Open: P1 for a submitter's first contact on a far path.** With R for the round trip:
 
 | Step | Ends at | Why it is there |
 |---|---|---|
@@ -25,8 +25,11 @@ A hello times the path, so the relay no longer asks a far submitter for everythi
 | The first byte | 2.5 R | The path |
 
 2.5 R is over 2 s from R = 0.8 s on, whatever the block, and the push's 0.2 s make that 0.7 s. So no change of timing can help, but only another handshake:
-joins without a cookie from a budget of their own, which any flood would use up, or data in the join's session, which the gate would have to keep. Neither was built.
+joins without a cookie from a budget of their own, which any flood would use up, or data in the join's session, which the gate would have to keep. The second would
+get the block there in 1.5 R and 0.2 s, which is 1.55 s. So the deadline can be met, but neither was built.
 A pool's key and a stored ticket need no join.
+
+On an uplink that the push overflows it misses sooner. At 0.6 s and 20 Mbit/s a model tester saw 2.7 to 3.5 s, where P1 allows 2.7. It was 3.4 to 3.8 s.
 
 A new client needs 5 R and its line's time. In the simulator that is 5.8 s at 0.9 s and 10 Mbit/s.
 
@@ -42,4 +45,4 @@ A new client needs 5 R and its line's time. In the simulator that is 5.8 s at 0.
 
 **Open.** 4 of 24 such backlogs are still late, by up to 1.3 s. At 45% a node's upload of 1.5 MB takes 1.1 s in the median, but up to 3.3 s (5.3 s before). After a long cut a client polls each relay once a second, and 72% of those polls get no answer. With three relays it can so need seconds to notice that its path is back.
 
-**Tests.** `FarStart.*` and `HeavyLoss.ABacklogComesInTime`, which failed before. `FarStart.SoDoesOneThatIsStillFurther` is expected to fail.
+**Tests.** `FarStart.*` and `HeavyLoss.ABacklogComesInTime`, which failed before. `FarStart.SoDoesOneThatIsStillFurther` and `Cases.far_push_overflows_uplink` are expected to fail.

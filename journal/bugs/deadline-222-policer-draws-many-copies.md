@@ -7,4 +7,4 @@
 - **Wrong guess:** The first version laid one relay's full port to the client's link, which then sent the other relays hundreds of tiny requests (`Crowds.AnEntryThatDropsPackets*`). So a change of supplier lifts the limits until two have been cut, and requests stay near 120 a second.
 - **Cost:** A burst of ten datagrams so carries about 10 Mbit/s at most. In the simulator a backlog of five blocks of 1.5 MB takes 11 s there, against 13 s before. A supplier that cuts the ends off its replies can hold a client's link to 4 Mbit/s meanwhile.
 - **Open:** The first block after a quiet minute still draws about four copies, since all of it is asked for before a loss is known. Trying the second supplier at a bounded rate saved little, and an upload of that crowd test was then late, so it was not kept.
-- **Test:** `BehindABucket.*`, which failed before. `Cases.policer_draws_many_copies` keeps its mark, since one run reached its bound of three copies.
+- **Test:** `BehindABucket.*`, which failed before. Its bound of two copies behind a shaper is expected to fail, at 2.1. `Cases.policer_draws_many_copies` keeps its mark, since one run reached its bound of three copies.

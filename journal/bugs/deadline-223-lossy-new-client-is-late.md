@@ -1,7 +1,8 @@
-# deadline-223: at 45% loss a new client's first tip could be late
+# deadline-223: at 45% loss a new client's first tip can be late
 
-- **Found by:** A model tester.
+- **Found by:** A model tester. It is partly open.
 - **How it showed:** 4 of 72 starts took 5.7 to 8.3 s. At 40% none of 48 did.
 - **Cause:** A lost join was repeated after 0.6 s on average, and after six lost polls a relay that had just admitted the client was polled once a second. Seven in ten of both get no answer.
-- **Fix:** While no relay serves the client, its first twelve repeats of a join are about as quick as its hellos, and a relay that has shown a sign of life gets up to 24 polls, four a second. [deadline-202](deadline-202-poorest-paths.md) mends the download. In the simulator none of 240 starts was late, against 4 of 300. Chance can still make one late.
-- **Test:** `LossyStart.*`, of which two failed before. They replace `Cases.lossy_new_client_is_late`, whose losses were drawn anew in each run.
+- **Fix:** While no relay serves the client, its first twelve repeats of a join are about as quick as its hellos, and a relay that has shown a sign of life gets up to 24 polls, four a second. [deadline-202](deadline-202-poorest-paths.md) mends the download. In the simulator none of 240 starts was late, against 4 of 300.
+- **Open:** On real processes with two relays, 16 of 1,464 starts were still late, by up to 5.1 s. That is not traced.
+- **Test:** `LossyStart.*`, of which two failed before. `Cases.lossy_new_client_is_late` is expected to fail.

@@ -7,9 +7,10 @@ import re
 import time
 
 from kit.followers import padded_chain
-from kit.harness import CONTROL, DIR, ROSTER, init, move_relays_to, other_host, ready
+from kit.harness import CONTROL, DIR, ROSTER, init, known_bug, move_relays_to, other_host, ready
 from kit.harness import relay, settings, sh, start, verdict
 
+known_bug("deadline-14")
 init(4)
 move_relays_to(*(f"10.8.0.{i + 1}" for i in range(4)))
 for i in range(4):
