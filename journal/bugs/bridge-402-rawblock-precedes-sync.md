@@ -4,6 +4,6 @@
 - **How it showed:** With slow syncs, `rawblock` gave heights 2 to 5. After a power cut it gave 3.
 - **Cause:** The fix of bridge-43 missed that the child of the last body was published as soon as it was whole.
 - **Fix:** A body is published only once a stored tip is that block, or builds on it.
-- **It brought:** The bodies that had waited for a sync left in one burst, and ZeroMQ dropped those beyond 128. A model tester showed that. A long burst now waits for its subscribers, for one to two seconds in all (`NotifierTest.ALongRun…`).
+- **It made likelier:** [bridge-409](bridge-409-rawblock-burst.md).
 - **Cost:** `rawblock` waits for one sync. `hashblock` and `tipheader` do not.
 - **Test:** `Cases.rawblock_precedes_sync`. `NotifierTest.PublishesTheHashBeforeTheBodyAndEachOnce` required the wrong order, and now requires the right one. It also has its block before the first tip back, whose loss a model tester had noticed.

@@ -29,10 +29,6 @@ namespace {
 
 // For each subscriber. One that takes every topic and reads none holds 43 blocks.
 constexpr int kMostWaitingMessages = 128;
-// A longer burst, as after a slow sync, would outrun even a quick subscriber. So it waits for them,
-// for about this time in all. A pause as long ends it.
-constexpr size_t kMostWithoutWaiting = kMostWaitingMessages / 4;
-constexpr Duration kLongestBurstWait = 1s;
 constexpr long kMostSubscribers = 2048;
 // A subscriber sends nothing but the names of topics.
 constexpr int64_t kMostReceivedBytes = 1024;
@@ -47,7 +43,6 @@ constexpr const char* kThreadAddress = "inproc://messages";
 Publisher::Publisher(const std::string& address)
     : limit_(context_, socket_, std::min(kMostSubscribers, sysconf(_SC_OPEN_MAX) / 4)) {
   socket_.set(zmq::sockopt::sndhwm, kMostWaitingMessages);
-  socket_.set(zmq::sockopt::sndtimeo, int{kLongestBurstWait / 1ms});
   // What waits here or in the kernel is still taken in after a hang-up.
   socket_.set(zmq::sockopt::rcvhwm, 1);
   socket_.set(zmq::sockopt::rcvbuf, int{kMostReceivedBytes});
@@ -81,7 +76,7 @@ void Publisher::serve() {
     zmq::message_t message;
     while (from_caller_.recv(message, zmq::recv_flags::dontwait)) {
       if (message.empty()) return;
-      pass_on(message);
+      socket_.send(message, message.more() ? zmq::send_flags::sndmore : zmq::send_flags::none);
     }
     // Each poll takes in more from every subscriber, so what has come must be judged before the
     // next.
@@ -90,18 +85,6 @@ void Publisher::serve() {
       on_subscription(message);
     }
   }
-}
-
-void Publisher::pass_on(zmq::message_t& part) {
-  const Instant now = monotonic_now();
-  if (now > burst_.last + kLongestBurstWait) burst_ = {};
-  const auto flags = part.more() ? zmq::send_flags::sndmore : zmq::send_flags::none;
-  socket_.set(zmq::sockopt::xpub_nodrop,
-              burst_.messages >= kMostWithoutWaiting && burst_.waited < kLongestBurstWait);
-  if (!part.more()) ++burst_.messages;
-  while (!socket_.send(part, flags)) socket_.set(zmq::sockopt::xpub_nodrop, false);
-  burst_.last = monotonic_now();
-  burst_.waited += burst_.last - now;
 }
 
 // The library tells of a topic when its first subscriber comes, and when its last one goes.

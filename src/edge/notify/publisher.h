@@ -12,7 +12,6 @@
 #include <zmq.hpp>
 
 #include "base/bytes.h"
-#include "base/time.h"
 #include "notify/subscriber_limit.h"
 
 namespace tessera::notify {
@@ -29,7 +28,6 @@ class Publisher {
 
  private:
   void serve();
-  void pass_on(zmq::message_t& part);
   void on_subscription(zmq::message_t& message);
 
   zmq::context_t context_;
@@ -40,11 +38,6 @@ class Publisher {
   zmq::socket_t socket_{context_, zmq::socket_type::xpub};
   SubscriberLimit limit_;
   std::set<std::string> topics_;  // that any subscriber has named
-  struct Burst {
-    size_t messages = 0;
-    Duration waited{};
-    Instant last = kLongAgo;
-  } burst_;
   std::jthread thread_;
 };
 
