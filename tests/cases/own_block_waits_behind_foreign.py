@@ -6,9 +6,10 @@ The node (bcoin) has had others' blocks since the hijack began, with one race am
 race; two such blocks came 30 s apart, and the pool's comes 38 s after the second. --rpc: the node
 is no peer of the bridge. --control: no race, and no long wait.
 
---many: it builds on 110 foreign blocks.
+--many: it builds on 110 foreign blocks. --buried: and another follows it at once.
 """
 # Variant: --rpc --many
+# Variant: --rpc --many --buried
 # Variant: --long
 # Variant: --rpc
 import sys
@@ -17,7 +18,7 @@ from unittest.mock import patch
 
 from kit import chain
 from kit.bridges import call, give, node, node_rpc, relay_height, start_bridge
-from kit.harness import CONTROL, DIR, output, until, verdict
+from kit.harness import CONTROL, DIR, known_bug, output, until, verdict
 from kit.neighbours import RELAYS, cut, relays
 
 PUBLIC, HIDDEN, LONG = "127.9.0.2", "127.7.0.9", "--long" in sys.argv
@@ -42,10 +43,15 @@ for others, pause in steps:
     give(9000, others)
     time.sleep(pause)
 assert "exposed" not in output("bridge")
-give(9000, [own := chain.mine(others[-1])])
-assert call(9000, "getbestblockhash") == own.hash
+own, above = chain.mine(others[-1]), []
+if "--buried" in sys.argv:
+    known_bug("hidden-410")
+    with patch.object(chain, "key", return_value=chain.key(1)):
+        above = [chain.mine(own)]
+give(9000, [own, *above])
+assert call(9000, "getblockhash", own.height) == own.hash
 began = time.monotonic()
-out = until(lambda: relay_height(0) == own.height, 130)
+out = until(lambda: relay_height(0) >= own.height, 20)
 took = time.monotonic() - began
 verdict(
     took < 15,

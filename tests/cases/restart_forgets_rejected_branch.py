@@ -1,14 +1,19 @@
 #!/usr/bin/python3
 """A node whose chain has a block that the relays have rejected gets none of the pool's calls.
 
-The bridge is restarted when that block is 105 blocks back. --control: it is 50 back.
+The bridge is restarted when that block is 105 blocks back. --control: it is 50 back. With
+--snapshot it starts anew, and the roster names a snapshot that is 50 deep.
 """
+# Variant: --snapshot
+import shutil
+import sys
 import time
 
 from kit.bridges import call, give, node, node_rpc, save, start_bridge, tail
 from kit.chain import empty_chain, mine
 from kit.harness import CONTROL, DIR, output, until, verdict
 from kit.neighbours import relays, stop
+from kit.operators import command
 
 relays()
 node(9000)
@@ -24,6 +29,9 @@ assert until(lambda: "is rejected" in output("bridge"), 20)
 assert save(main[8:]).returncode == 0
 assert until(lambda: call(8404, "getbestblockhash") == main[-1].hash, 30)
 stop(bridge)
+if "--snapshot" in sys.argv:
+    shutil.rmtree(DIR / "state")
+    assert command(0, "snapshot", "--update-roster", "--depth", 50).returncode == 0
 start_bridge(*flags)
 time.sleep(3)
 good = until(lambda: call(8404, "getbestblockhash") == main[-1].hash, 40)

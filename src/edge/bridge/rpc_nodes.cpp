@@ -5,8 +5,6 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "wire/statements.h"
-
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 namespace tessera::bridge {
@@ -16,6 +14,8 @@ namespace asio = boost::asio;
 using Kind = NodeVerdict::Kind;
 
 constexpr std::string_view kBcoinsDuplicate = "rejected: duplicate";
+// The winner of an ordinary race is believed before the relays have judged it.
+constexpr ledger::Height kDeepestUnjudgedFork = 6;
 
 }  // namespace
 
@@ -43,7 +43,9 @@ RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAc
 }
 
 const ledger::Entry* RpcNodes::deepest_fork() const {
-  const std::optional<ledger::Hash> hash = chain_.ancestor(chain_.tip().hash, wire::kForkWindow);
+  const ledger::Height depth =
+      std::min(kDeepestUnjudgedFork, chain_.tip().height - chain_.root().height);
+  const std::optional<ledger::Hash> hash = chain_.ancestor(chain_.tip().hash, depth);
   return hash ? chain_.find(*hash) : nullptr;
 }
 

@@ -4,7 +4,7 @@
 // is not safe to repeat may be about one node's wallet, so it stays with a node that is merely a
 // moment behind. A node that has fallen silent gives way to one with a worse tip only once its
 // question has timed out: old work is worse than late work. A chain counts only up to a block that
-// the relays have rejected, or up to a fork that is too deep for RpcCollector to put before them.
+// the relays have rejected, or up to a deep fork that they have not taken.
 //
 // Each is asked for its tip every second, since it may lose blocks, or get them elsewhere.
 // Everything happens on the executor's thread.
