@@ -46,7 +46,7 @@ nothing of it for seconds, and counted stray heartbeats of others as half of the
 **Fix.** `Trickle` keeps what each heartbeat says. One peer that is ahead makes a relay behind if its heartbeats break off or show that it is deaf, counted from its last one without the block.
 While two such peers have said nothing for 1.5 s, only peers of which over half arrive count towards half of the roster.
 
-None of 232 such crowds has the wrong answer now.
+None of 200 on `smoothed` ports, which had nearly all cases, has the wrong answer now.
 
 **Wrong guesses.** That any one peer that is *heard* and ahead is enough: 3 of 48 crowds still failed, and a liar that is heard well could have silenced every relay.
 That it should take two breaks: the first block of an overload then gave the wrong answer in 12 of 200 crowds.
