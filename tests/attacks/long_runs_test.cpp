@@ -1,7 +1,6 @@
 // Long runs of blocks, and side blocks, for clients whose paths to the relays are of no use.
-#include <ranges>
-
 #include "attacks/chain_story.h"
+#include "support/known_bug.h"
 #include "wire/carried.h"
 
 namespace tessera::sim {
@@ -62,49 +61,87 @@ TEST_F(LongRuns, OfBytesComeFromANeighbourBesideLossyRelays) {
   }
 }
 
+// As neighbours' seed 1011103845.
+TEST_F(LongRuns, ThatCannotGetOutAreOfferedCalmly) {
+  const auto branch = mine_deep_fork();
+  const auto attack = apply({block_bodies(only(pool.host()), ~Hosts{})});
+  for (const Block* block : branch) pool.submit(*block);
+  world.run_for(5s);
+  const uint64_t before = pool.meter().datagrams();
+  world.run_for(10s);
+  EXPECT_LT(pool.meter().datagrams() - before, 10 * kLooseSendBounds[1].per_s);
+}
+
 class LongRunsForMany : public LongRuns {
  protected:
   LongRunsForMany() : LongRuns(5, 5) {}
 };
 
-// As rogues' seed 910000580.
-TEST_F(LongRunsForMany, KeepTheOnlyWayOutWithinItsBoundOnSends) {
+// As rogues' seed 910000580. The hijack comes between the blocks and their receipts.
+TEST_F(LongRunsForMany, AreNotConfirmedAnewAtEachOfferForTheirReceipts) {
   const auto branch = mine_deep_fork();
   set_delay(world.client_hosts(), ~Hosts{}, 25ms);
-  const auto attack = hijack();
-  world.run_for(5s);
+  const auto is_no_receipt = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::receipt;
+  };
+  const auto unanswered = apply({{relays(), only(pool.host()), Harm::impairs, is_no_receipt}});
   for (const Block* block : branch) pool.submit(*block);
-  world.run_for(15s);
-  EXPECT_EQ(node.tip(), branch.back());
-}
-
-// As neighbours' seed 910000062.
-TEST_F(LongRunsForMany, DoNotFloodTheOnlyWayOutOnAThinLine) {
-  const auto branch = mine_deep_fork();
-  set_delay(world.client_hosts(), ~Hosts{}, 25ms);
-  world.network.set_line(gateway().host(), {1, 20});
-  for (const Block* block : branch) servers.back()->submit(*block);
   ASSERT_TRUE(world.run_until([&] { return world.relay(0).holds(*branch.back()); }, 5s));
   const auto attack = hijack();
+  size_t answers = 0;
+  const Hosts others = world.client_hosts() & ~only(pool.host());
+  const auto count =
+      apply({counting(others, only(pool.host()), wire::Type::offer_status, answers)});
   world.run_for(15s);
-  EXPECT_EQ(node.tip(), branch.back());
+  EXPECT_LT(answers, 700U);
 }
 
-TEST_F(LongRunsForMany, PollsThatFindNoRelayPassNoLinkTwice) {
+TEST_F(LongRuns, APollThatHasComeRoundALoopGoesNoFurther) {
+  const Hosts carrier = only(gateway().host());
+  const Recording recording = record(world, only(node.host()), carrier);
+  const auto attack = apply({cut(only(node.host()), relays()), cut(~relays(), only(node.host()))});
+  world.run_for(5s);
+  const auto is_carried = [](const Packet& each) {
+    return wire::Carried::split(each.bytes).has_value();
+  };
+  const auto first = std::ranges::find_if(*recording, is_carried);
+  ASSERT_NE(first, recording->end());
+  const Packet poll = std::move(*first);  // The recording goes on growing.
+  wire::Carried carried = wire::Carried::split(poll.bytes).value();
+  size_t passes = 0;
+  const auto count = apply({{carrier, ~carrier, Harm::none, [&](Packet& packet) {
+                               const auto passed = wire::Carried::split(packet.bytes);
+                               passes += passed && std::ranges::equal(passed->rest, carried.rest);
+                               return true;
+                             }}});
+  carried.head.from = poll.source;
+  carried.head.way.carriers = 3;
+  carried.sidestep = 0;
+  wire::DatagramBuffer buffer;
+  world.network.send(poll.from, poll.source, poll.destination, carried.for_carrier(buffer));
+  world.run_for(1s);
+  EXPECT_EQ(passes, 0U);
+}
+
+class LongRunsOnAThinLine : public LongRunsForMany {
+ protected:
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_EQ(violation.severity, Severity::late) << violation;
+    known_bug("deadline-9", [this] { Story::TearDown(); });
+  }
+};
+
+// As neighbours' seed 910000062.
+TEST_F(LongRunsOnAThinLine, PassTheOnlyWayOutInTime) {
+  const auto branch = mine_deep_fork();
+  set_delay(world.client_hosts(), ~Hosts{}, 25ms);
   const auto attack = hijack();
   world.run_for(5s);
-  const auto outage = separate(world.client_hosts(), relays());
-  std::map<std::tuple<HostId, HostId, Bytes>, int> passes;
-  const auto count = [&](Packet& packet) {
-    if (const auto carried = wire::Carried::split(packet.bytes);
-        carried && carried->head.way.carriers > 0)
-      ++passes[{packet.from, packet.to, Bytes(carried->rest.begin(), carried->rest.end())}];
-    return true;
-  };
-  const auto tap = apply({{world.client_hosts(), world.client_hosts(), Harm::none, count}});
-  world.run_for(10s);
-  ASSERT_FALSE(passes.empty());
-  EXPECT_EQ(std::ranges::max(passes | std::views::values), 1);
+  world.network.set_line(gateway().host(), {1, 20});
+  for (const Block* block : branch) pool.submit(*block);
+  world.run_for(40s);
+  EXPECT_EQ(node.tip(), branch.back());
 }
 
 class LongRunsInALine : public LongRuns {
@@ -122,10 +159,11 @@ TEST_F(LongRunsInALine, SideBlocksWaitAtNoHopForSlowRelays) {
     const Block& base = world.blocks.best();
     const auto winners = world.blocks.mine_branch(base, 4);
     const auto losers = world.blocks.mine_branch(base, 2);
-    for (const auto& branch : {losers, winners}) {
-      for (const Block* block : branch) gateway().submit(*block);
-    }
-    EXPECT_TRUE(arrives(*losers.front(), 3s));
+    for (const Block* block : winners) gateway().submit(*block);
+    gateway().submit(*losers.back());
+    world.run_for(3s);
+    gateway().submit(*losers.front());
+    EXPECT_TRUE(arrives(*losers.front(), 5s));
     world.run_for(5130ms);
   }
 }

@@ -228,9 +228,12 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
       return answer(State::deferred);
   }
   // Whoever only passes on an offer that has come before waits for nothing but its receipts.
+  // Nor does one who has just been told.
   const bool is_echo =
       has_come_down(hash) && std::ranges::any_of(waiters_, [&](const Waiter& each) {
-        return each.nonce == offer.nonce && each.hash == hash;
+        return each.hash == hash && (each.nonce == offer.nonce ||
+                                     (offer.nonce != 0 && each.channel.path == channel.path &&
+                                      now < each.told_whole + kBusyFor));
       });
   if (!is_echo) answer(whole ? State::received : State::fetching);
   busy_until_ = now + kBusyFor;
@@ -240,6 +243,7 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
   // the first may be through a rogue. Offers that leave together have the same nonce.
   waiters_.remove_if([&](const Waiter& each) { return now >= each.expires; });
   Waiter waiter{channel, hash, offer.nonce, now + kKeptFor};
+  if (whole && !is_echo) waiter.told_whole = now;
   const auto first = std::ranges::find(waiters_, hash, &Waiter::hash);
   if (first != waiters_.end() && first->expires + kSavedIn <= waiter.expires && has_come_down(hash))
     stalled_until_ = now + kBusyFor;

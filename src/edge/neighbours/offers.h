@@ -83,6 +83,7 @@ class Offers final : transfer::Fetcher::Owner {
     // Those that it has been passed.
     std::map<std::pair<wire::RelayId, Word>, Bytes> receipts;
     bool passed_up = false;
+    Instant told_whole = kLongAgo;
   };
 
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;

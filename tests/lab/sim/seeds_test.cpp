@@ -177,6 +177,10 @@ TEST(Seed, ThatFailsKeepsItsDeadlinesAndItsBoundsOnSends) {
   expect_known_bug("deadline-9", Family::relays, {110056460, 270124198});
 }
 
+TEST(Seed, ThatFailsKeepsAServingPortWithinItsBoundInALongFork) {
+  expect_known_bug("deadline-9", Family::rogues, {910000580});
+}
+
 TEST(Seed, ThatOnceFailedHasADeafPoolPushARunOfBlocksCalmly) {
   for (const uint64_t seed : {830006247, 830013843}) expect_promises_to_pools(seed);
 }

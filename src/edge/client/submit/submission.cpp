@@ -57,6 +57,12 @@ bool is_led(const Submission::Company& company) {
   return company.older >= kSubmissionsOnAllPaths && company.count > kSubmissionsAtFullPace;
 }
 
+// One taker can bring all receipts, so of a long run all but two of a kind hear ever more rarely.
+int turn_of(const Taker& taker, const Submission::Company& company) {
+  const auto place = std::ranges::find(company.relays, &taker) - company.relays.begin();
+  return std::max(static_cast<int>(taker.relay() ? place : taker.rank().value_or(0)), 1);
+}
+
 // A relay's words end up on terminals and in logs.
 std::string printable(ByteView text) {
   std::string result;
@@ -324,9 +330,7 @@ Instant Submission::next_offer(const Target& target, const Company& company, Ins
   if (push_was_lost(target)) return now;
   // A neighbour that has the block is told again only in case it drops that for another.
   const bool kept = carried && !target.taker->relay() && target.state == State::received;
-  // Every neighbour passes each offer on by two ways, and its receipts come back by all.
-  const uint32_t turn = is_led(company) ? target.taker->rank().value_or(0) / kNeighboursAtOnce : 0;
-  const int patience = patience_ * static_cast<int>(1 + turn);
+  const int patience = patience_ * (is_led(company) ? turn_of(*target.taker, company) : 1);
   const Duration most = patience * (kept || follows_ ? 2 * kHeadStart : kHeadStart);
   return target.retry.due(kept || follows_ ? most : patience * target.timeout, most);
 }

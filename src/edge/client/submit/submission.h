@@ -38,6 +38,7 @@ class Submission {
     std::optional<size_t> bytes_ahead;
     const Submission* parent = nullptr;  // if that is being submitted, and no relay has it yet
     bool parent_deferred = false;
+    std::vector<const Taker*> relays{};  // those in reach, the quickest first
   };
 
   // `follows`: its parent is being submitted, and no relay has that yet.

@@ -8,6 +8,16 @@ namespace {
 // Up to a relay, across the mesh and down a chain: three times across the world, and validation.
 constexpr Duration kEcho = 500ms;
 
+std::vector<const Taker*> quickest_relays(const std::vector<Taker*>& takers, Instant now) {
+  std::vector<const Taker*> relays;
+  std::ranges::copy_if(takers, std::back_inserter(relays), [&](const Taker* each) {
+    return each->relay() && each->best_path(now) != nullptr;
+  });
+  std::ranges::stable_sort(
+      relays, {}, [&](const Taker* each) { return each->best_path(now)->path.expected_time(); });
+  return relays;
+}
+
 }  // namespace
 
 void Submitter::add(Taker& taker) {
@@ -151,6 +161,7 @@ bool Submitter::needs_rate() const {
 Instant Submitter::advance(Instant now) {
   Instant next = kNever;
   Submission::Company company{.count = submissions_.size()};
+  if (!idle()) company.relays = quickest_relays(takers_, now);
   // Blocks that wait for others count as younger than all that can get on.
   const auto waits = [&](const Submission& each) {
     if (each.withheld()) return true;
