@@ -18,4 +18,8 @@ Behind [two outward links](deadline-52-two-outward-links-in-a-row.md) it lasts u
 
 Each server needs a second to miss a relay, and until the last has done so its old word draws the datagrams.
 
-**Tests.** `OneWayInMany.IsFoundBeforeTheClientGoesStale`, and P8 in `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, are expected to fail.
+If the first carrier does not hear the relay either, the client must find the pair of a carrier and its neighbour by lot, with one try a second for each relay.
+With 8 servers and 3 relays it was `stale` for 0 to 22 s in 7 simulated runs. A model tester saw over 20 s in 7 of 12 runs of real processes with 2 relays, and once over 67 s.
+With 32 neighbours there are 1,024 pairs, and so it takes minutes. More tries were not made: every client with no way at all would pay for them, and so would its carriers.
+
+**Tests.** `UnheardCarriers.*`, `OneWayInMany.IsFoundBeforeTheClientGoesStale`, and P8 in `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, are expected to fail.

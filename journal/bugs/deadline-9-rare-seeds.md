@@ -47,6 +47,22 @@ Seeds that failed in two sweeps, each of fresh seeds. None gave a wrong answer. 
 
 The families began 100,000 apart, in the order pools, neighbours, plain, rogues, impostors. The second sweep had rogues before plain.
 
+Three parts have files of their own: [deadline-340](deadline-340-lost-pages-at-random.md), [deadline-341](deadline-341-every-download-learns-anew.md) and [hidden-342](hidden-342-deep-blocks-never-saved.md). These were mended with them:
+
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| `--neighbours` 910001511 | A relay that had listed a block was asked before any neighbour, however slow. Each hop lost a round or two. | A round of only slow holders also asks a quick one. | `BlockTable.DecidesAsItsModelDoes`. `LongRunsInALine.*` passes without the fix too. |
+| `--pools` 1011007501 | With no relay in reach, a carried poll could go round the servers until its eighth hop. | A copy is known at any hop. | `LongRuns.APollThatHasCome…` |
+| `--neighbours` 1011103845 | Each block of a run was offered again to every relay at one pace. | All but two relays hear ever more rarely. In the story, 5,487 datagrams became 4,361. | `LongRuns.ThatCannotGetOut…` |
+| Like `--rogues` 910000580 | A server confirmed a block anew at each offer for its receipts. | It does so once in 2 s. With the last row's fix, the story's 974 answers became 527. | `LongRunsForMany.*` |
+
+One seed in a hundred has a deep fork, and those give most failures. With one forced into each of 600 seeds, 13 failed before the last two changes and 14 after. These were tried on the same seeds, and not kept:
+
+| Tried | Failed |
+|---|---|
+| A server passes only ten offers a second to a second neighbour, and tells of new blocks less often when several wait | 16 |
+| That, rarer offers, and twice the ration of offers that are passed up | 12, with larger bursts at ports |
+
 **Open.**
 
 | What shows | Cause |
@@ -54,17 +70,14 @@ The families began 100,000 apart, in the order pools, neighbours, plain, rogues,
 | A serving port sends up to 2,300 small datagrams beyond its bound, mostly in a fork of 105 blocks. | Each is an answer: `Have`s, headers, receipts, and what it carries. |
 | A client sends up to 8,000 beyond its bound in such a fork. | In the seed that was read, a liar's false sizes gave each block downloads that ask every 0.6 s, and each refusal pays for the next. Unpaid refusals would starve the true downloads. |
 | A submitter sends up to 11,400 beyond its bound in such a fork (`--pools` 930201720). | It repeats the offer of each block to each relay, and refuses their requests while its queue is full. |
-| About one `--impostors` seed in 750 has a relay that replays 1,200 blocks in 3.2 s or more, where it has 3 (910402071). | Its only whole peer is far away on a lossy link. One lost datagram holds many small blocks, and takes `CatchUpWindow` back to 32. [A least window of 32 datagrams](deadline-9-window-of-datagrams.patch) mended two of six seeds and slowed another, since most questions then timed out. It was not kept. |
+| About one `--impostors` seed in 750 has a relay that replays 1,200 blocks in 3.2 s or more, where it has 3 (910402071). | Its only whole peer is far away on a lossy link. One lost datagram holds many small blocks, and takes `CatchUpWindow` back to 32. [A least window of 32 datagrams](deadline-9-window-of-datagrams.patch) mended two of six seeds and slowed another, since most questions then timed out. It was not kept. `FarPeer.*` passes, but about 20 of that story's first 120 seeds take over 3 s. |
 | A relay is silent for 3.6 s too long (`--neighbours` 920102854). | The only copy of its tip was damaged, so by the promise's terms it was not live. The checker counts a relay's own damaged copy. |
 | A block is 0.5 s late (`--neighbours` 950100935). | The relays' paths drop bodies, and two requests to the one holding neighbour are lost. Every path of every relay then has its turn before that neighbour. |
-| A new client has no tip after 6 s, when the run ends (`--impostors` 960401682, at 351a803d). | With no checkpoint it reads 1,200 headers. A reply is always 24 pages at once, its line of 1 Mbit/s queues 11, and jitter decides which. To ask for one lost page brings 24 again. In a story that takes 5.6 to 8.3 s, even after [deadline-261](deadline-261-headers-on-a-thin-line.md). A request would have to say how many pages it wants, which released relays would not understand. |
-| A hijacked pool is never told `saved` of the lowest 6 blocks of a fork of 106 (`--pools` 910000922). | They got out one way, and the hidden address heard only announcements of the whole fork. A tip stands for no block 100 below it, which the relay may have pruned. The submission times out, saying that the block has got out. Believing the tip could give a false `saved`, and asking for receipts would expose the address. Asking each relay where its blocks begin has not been tried. |
-| Side blocks are 0.7 s late at the end of a chain (`--neighbours` 910001511, at 351a803d). | A relay that has listed a block is asked before any neighbour, however slow its path. Here the relays' answers take over a second, and each hop spends one or two rounds of 0.7 s on them. |
 | Two large blocks are 0.5 s late (`--pools` 910001003, at 351a803d). | A restarted client fetches from a sound neighbour, until it hears the relays. It then moves to their paths, which have heavy loss. |
-| Blocks of a long fork are about 0.3 s late (`--neighbours` 910000062, at 351a803d). | The client gets them through neighbours at only 13 to 23 a second. Why has not been traced. |
-| A serving port sends about 1,000 datagrams beyond its rate, where it may send 700 (`--rogues` 910000580). | As in the first row: it is the one way to the relays for nine clients in a fork of 106. |
+| Blocks of a long fork are about 0.3 s late (`--neighbours` 910000062, at 351a803d). | The only server with a relay has a thin downlink. Offers, receipts, carried polls and requests fill it, over half are lost, and all are repeated. |
+| A serving port sends about 800 datagrams beyond its rate, where it may send 700 (`--rogues` 910000580). | As in the first row: it is the one way to the relays for nine clients in a fork of 106. Each reads the headers twice, since its first read begins too high. |
 
 Seeds marked with a commit pass since, which may be by timing alone.
 
-**Tests.** `Seed.ThatFailsKeepsItsDeadlines*`, `NoCheckpoint.SoDoRepliesThatLosePagesAtRandom` and
-`Hidden.TheLowestBlockOfADeepForkThatGotOutOneWayIsSaved`, all expected to fail.
+**Tests.** `Seed.ThatFailsKeeps*`, `Seed.AlongChainsKeepsTheTightBoundsOnSends` and
+`LongRunsOnAThinLine.*`, all expected to fail.

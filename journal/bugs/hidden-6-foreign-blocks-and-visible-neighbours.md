@@ -2,6 +2,8 @@
 
 **Open** until the bridge knows whom the pool pays, and for the neighbours. Neither can be mended without breaking another promise.
 
+[The argument](../hidden-6-limits.md) has a page of its own.
+
 **Found by** the project's journal ([pools-under-attack.md](../pools-under-attack.md), [one-way-model.md](../one-way-model.md)).
 
 ## Another's block

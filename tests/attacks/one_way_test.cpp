@@ -328,6 +328,27 @@ TEST_F(TwoCarriers, SoMayASecondSuchLinkBehindACarrierThatHearsNoRelay) {
   EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
 }
 
+class UnheardCarriers : public OneWay {
+ protected:
+  UnheardCarriers() : OneWay(8) {}
+};
+
+TEST_F(UnheardCarriers, TheOneThatLeadsOnIsFoundInTime) {
+  const Hosts victim = only(node.host());
+  const Hosts first = only(servers.back()->host());
+  const Hosts second = only(servers[2]->host());
+  const Hosts dead_ends = world.client_hosts() & ~(victim | first | second | only(pool.host()));
+  world.run_for(5s);
+  const auto attack = apply({cut(victim, ~first), cut(~relays(), victim), cut(first, relays()),
+                             cut(~victim, first), cut(dead_ends, ~dead_ends)});
+  world.run_for(6s);
+  known_bug("deadline-53", [&] { EXPECT_EQ(node.status(), Status::fresh); });
+  ASSERT_TRUE(becomes(node, Status::fresh, 5min));
+  const Block& block = mine();
+  pool.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+}
+
 class ManyCarriers : public OneWay, public testing::WithParamInterface<size_t> {
  protected:
   ManyCarriers() : OneWay(12) {}
