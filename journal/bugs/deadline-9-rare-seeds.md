@@ -63,6 +63,9 @@ One seed in a hundred has a deep fork, and those give most failures. With one fo
 | A server passes only ten offers a second to a second neighbour, and tells of new blocks less often when several wait | 16 |
 | That, rarer offers, and twice the ration of offers that are passed up | 12, with larger bursts at ports |
 
+With all these changes, 7 of 40,000 fresh seeds failed: no plain one, 3 with `--neighbours`, 2 with `--rogues` and 2 with `--pools`. None gave a wrong answer or left a block undelivered.
+At c6be8e33 it was 19 of 56,000, two of them undelivered.
+
 **Open.**
 
 | What shows | Cause |

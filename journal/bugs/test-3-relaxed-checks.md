@@ -4,7 +4,7 @@
 
 | Check | Verdict | Now |
 |---|---|---|
-| `saved` through a hidden way (b25dfea) | Weaker: it was owed only once *every* hidden address had sent the block. | The old rule is back: it is owed over any hidden way. One story failed, and 6 of 2,000 `--pools` seeds. Those are mended, and two new stories are **open**. The tests expect only the misses that b25dfea had excused, which the checker names. |
+| `saved` through a hidden way (b25dfea) | Weaker: it was owed only once *every* hidden address had sent the block. | The old rule is back: it is owed over any hidden way. One story failed, and 6 of 2,000 `--pools` seeds. Those are mended, but rare seeds are **open**. The tests expect only the misses that b25dfea had excused, which the checker names. |
 | The far client of `thin_links_test.cpp` | Weaker: 1.4 s for 1 s, time-outs allowed, and another pattern of loss. | The old test runs beside the new. It took 1.53 s, and passes now that a node over 150 ms away sends its large requests twice, unless the relay has a queue. |
 | The bound on sends with neighbours | 0.2.0 had none, and it was never raised. But it was fitted to the storms: 500 a second, for 100 elsewhere. | `Seed.AlongChainsKeepsTheTightBoundsOnSends` asks for the tight one, and is expected to fail as deadline-9. |
 | A `SmallCrowd` port (f8ba53d) | Another workload, for a sound reason: the test wants P2 to be seen broken, which needs a relay that has the block. | The first workload is back as `SmallCrowd.SoItDoesOnStillSmallerPorts`, which wants P1 broken instead. P2 was too, but on one port only twice. On the port that counts bytes it wants P2: with [rarer reports of usage](../many-clients.md) the mesh takes 1.9 s there, so P1 holds. |
@@ -23,5 +23,6 @@
 
 ## Open
 
-- **`saved`.** Blocks that got out while the pool heard nothing are not all reported as saved once its hidden line is back. Relays may have pruned those over 100 deep.
-  [hidden-20](hidden-20-saved-and-not-told.md) has mended the other causes that were traced, and names two more that stay. Only asking for receipts would tell, and that exposes the address. Tests: `HiddenUnsaved.*`.
+- **`saved`.** [hidden-20](hidden-20-saved-and-not-told.md) and [hidden-342](hidden-342-deep-blocks-never-saved.md) have mended most causes. Others showed in 6 of 32,000 `--pools` seeds, of which four were read.
+  In three, one of only two relays lied. In the fourth the pool had just started, and its block lay below the first tip that it heard. A hidden address with only neighbours also learns nothing of blocks over 100 deep.
+  Asking for receipts would tell, and expose the address. Test: `Seed.ThatFailsTellsAHiddenPool…`.

@@ -196,6 +196,17 @@ TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
     EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;
 }
 
+TEST(Seed, ThatFailsTellsAHiddenPoolThatItsBlockIsSaved) {
+  expect_known_bug("test-3", Family::pools, {1011002617, 1011006641, 1011008757, 1012007341});
+}
+
+TEST(Seed, ThatOnceWasLateOrNeverSavedKeepsEveryPromise) {
+  using enum Family;
+  for (const auto& [family, seed] :
+       {std::pair(impostors, 960401682), {pools, 910000922}, {neighbours, 910001511}})
+    EXPECT_THAT(run_seed(seed, {}, family).violations, testing::IsEmpty()) << seed;
+}
+
 // Seeds with chains are otherwise held only to kLooseSendBounds.
 TEST(Seed, AlongChainsKeepsTheTightBoundsOnSends) {
   NeededDepths depths;
