@@ -8,18 +8,20 @@ before the next. All must get every block back. With --removed it is off the ros
 
 With --pruned they retain 150, so that none can replay the chain, and the operator makes a deeper
 snapshot if one asks for that. With --raised they come back to retain 1,000, which no peer has.
+With --backup the disk is restored from height 10.
 """
 # Variant: --new-key
 # Variant: --new-key --removed
 # Variant: --pruned
 # Variant: --pruned --new-key
 # Variant: --pruned --raised
+# Variant: --pruned --backup
 import re
 import shutil
 import sys
 
 from kit import chain, operators
-from kit.harness import CONTROL, ready, relay, settings, verdict
+from kit.harness import CONTROL, ready, relay, settings, sh, verdict
 from kit.operators import command, edit, headline, height, home, lowest_block, own, reload, soon
 
 
@@ -44,7 +46,16 @@ for i in range(3):
     operators.add_setting(i, f"retain_blocks = {RETAINED}")
 relays = [relay(i) for i in range(3)]
 assert ready(20, 3)
-operators.save(blocks := chain.empty_chain(400), timeout=60)
+blocks = chain.empty_chain(400)
+if BACKUP := "--backup" in sys.argv:
+    operators.save(blocks[:10])
+    for i in range(3):
+        assert soon(lambda: height(i) == 10, 10)
+        operators.stop(relays[i])
+        sh(f"cd {home(i)} && tar cf ../{i}.tar data floor-*")
+        relays[i] = relay(i)
+    assert ready(20, 3)
+operators.save(blocks, timeout=60)
 assert soon(lambda: all(height(i) == 400 for i in range(3)), 10)
 assert RETAINED > 400 or soon(lambda: all(lowest_block(i) > 1 for i in range(3)), 20)
 if not CONTROL:
@@ -64,6 +75,8 @@ for i in range(3):
         edit(own(i), "next-key", "--key", operators.keygen(key), "--relay", i)
         edit(own(i), "promote", "--relay", i)
         hand_out_roster(i, {0, 1, 2} - {i})
+    if BACKUP:
+        sh(f"cd {home(i)} && tar xf ../{i}.tar")
     if "--raised" in sys.argv:
         settings(i).write_text(settings(i).read_text().replace("blocks = 150", "blocks = 1000"))
     relay(i)

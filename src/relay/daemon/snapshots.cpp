@@ -30,7 +30,8 @@ Snapshots::Snapshots(const Setup& setup)
       history_(uint64_t{std::random_device()()} << 32),
       past_(std::random_device()()),
       refilling_(slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.below_best(0))),
-      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ && is_empty()),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ &&
+                setup.chain.below_best(0).height == 0),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
 const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
@@ -53,7 +54,7 @@ void Snapshots::overhear(const wire::Path& path, ByteView datagram, Instant now)
   const std::optional<PeerChannels::Received> received = setup_.peers.open(path, datagram, now);
   if (!received) return;
   wire::dispatch(received->sealed, [&](const wire::Testimony& testimony) {
-    if (!past_.receive(received->peer, testimony, now) || !is_empty()) return;
+    if (past_.receive(received->peer, testimony, now) <= setup_.chain.below_best(0).height) return;
     refilling_ = true;
     starting_ &= fetch_.has_value();
     if (starting_) fetch_->abandon();
@@ -185,7 +186,7 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
     situation.peers_ahead.push_back(peer.id);
     lowest_tip = std::min(lowest_tip.value_or(peer.height), peer.height);
   }
-  refilling_ &= !report.advertising || report.height == 0;
+  refilling_ &= !report.advertising || report.height == 0 || !report.behind_because.empty();
   const bool holds_nothing_to_retain =
       !keeps_every_block() && lowest_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
   if (holds_nothing_to_retain && !refilling_) awaited_peers_.clear();

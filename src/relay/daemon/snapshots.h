@@ -59,7 +59,6 @@ class Snapshots {
 
  private:
   bool keeps_every_block() const { return setup_.config.retain_blocks == 0; }
-  bool is_empty() const { return setup_.chain.below_best(0).height == 0; }
   std::vector<SnapshotFetch::Source> sources() const;
   void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
   snapshot::History history_for(const snapshot::AskHistory& ask) const;
@@ -84,7 +83,7 @@ class Snapshots {
   snapshot::LastingDamage damage_;
   std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
-  bool refilling_;  // It began with less than it has held, and has advertised no block yet.
+  bool refilling_;  // It began with less than it has held, and has not caught up yet.
   ledger::Height first_retained_ = 1;  // by the peers' tips
   std::optional<ledger::Hash> continued_snapshot_;
   bool spares_replay_ = false;
