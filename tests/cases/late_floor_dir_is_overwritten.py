@@ -7,11 +7,13 @@ mounts it. --control: it is mounted before the start.
 
 With --unreadable the floor's copy cannot be read at first, and a block comes meanwhile. With
 --writable the bare mount point can be written, so only the mount tells the relay of its floor.
+With --block one comes right after the mount.
 With --copied the operator copies the files to the bare mount point, and makes that writable.
 """
 # Variant: --copied
 # Variant: --unreadable
 # Variant: --writable
+# Variant: --writable --block
 import sys
 import time
 
@@ -58,6 +60,8 @@ if UNREADABLE:
     send(later[:1], timeout=2)
     time.sleep(2)
     fault.unlink()
+if "--block" in sys.argv:
+    send(later[:1], timeout=2)
 if WRITABLE:
     until(lambda: not status(0).get("advertising"), 5)
 falls = until(lambda: status(0).get("advertising"), 5)

@@ -134,16 +134,18 @@ snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const 
   for (const ledger::Hash& block : ask.blocks) shared = std::max(shared, height_of(block));
   const bool at_hole = shared && holes_.contains(*shared + 1);
   const std::optional<ledger::Height> snapshot = height_of(ask.snapshot);
-  // An empty relay can begin only above all damage.
   const ledger::Hash genesis = setup_.config.roster->chain.genesis.hash();
   const bool has_none =
       !shared && std::ranges::count(ask.blocks, genesis) == std::ssize(ask.blocks);
-  const ledger::Height start =
-      has_none && !holes_.empty() ? std::max(*holes_.rbegin(), base.height) : base.height;
+  // A snapshot for the asker must be above all damage, and a relay with a validator makes none.
+  ledger::Height start = base.height;
+  if ((at_hole || has_none) && !holes_.empty()) start = std::max(start, *holes_.rbegin());
+  if (has_none && setup_.config.validator && ask.snapshot != ledger::Hash{})
+    start = setup_.chain.below_best(0).height;
   return {.nonce = ask.nonce,
           .continues = shared && !at_hole,
           .continues_snapshot = snapshot && holes_.upper_bound(*snapshot) == holes_.end(),
-          .lowest_block = (at_hole ? *shared + 1 : start) + 1};
+          .lowest_block = start + 1};
 }
 
 // A question about the snapshot alone has its name for a nonce.
