@@ -554,16 +554,11 @@ Instant Client::Impl::advance_contacts(Instant now) {
   update_budget(now);
   const bool last_chance =
       !carriers_.empty() && !neighbours_.one_way() && now < freshness_.direct_until() + kLastChance;
-  const Contact* last_proved = nullptr;
-  for (const Contact& contact : contacts_) {
-    if (contact.serves() &&
-        (last_proved == nullptr || contact.proof().answered() > last_proved->proof().answered()))
-      last_proved = &contact;
-  }
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{
-      .last_proved = last_proved,
+      .alone = std::ranges::none_of(contacts_, &Contact::serves),
+      .sound = std::ranges::count_if(contacts_, &Contact::is_sound),
       .submitting = submitter_.has_own(),
       .last_chance = last_chance,
       .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,

@@ -581,10 +581,9 @@ Instant Contact::advance(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
-  if (std::exchange(alone_, company.last_proved == nullptr) != alone_) due_ = kLongAgo;
+  if (std::exchange(alone_, company.alone) != alone_) due_ = kLongAgo;
   routeless_ = company.routeless;
-  another_serves_ =
-      !alone_ && company.last_proved != this && now < company.last_proved->proof_.answered_until();
+  another_serves_ = company.sound > (is_sound() ? 1 : 0);
   asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&

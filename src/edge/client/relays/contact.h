@@ -107,8 +107,8 @@ class Contact {
   bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
   // What the rest of the client means for this contact.
   struct Company {
-    // Of the relays that serve the client. Null if none does.
-    const Contact* last_proved = nullptr;
+    bool alone = false;             // No relay serves the client.
+    ptrdiff_t sound = 0;            // How many relays are.
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
     bool lacks_a_block = false;     // It has done so for a second.
@@ -128,7 +128,9 @@ class Contact {
   }
   // As of the last advance(), it answers, advertises and hears half of the roster.
   bool serves() const { return serves_; }
-  // And it does so on a path that needs no carrier, and has missed no poll.
+  // And its last poll has brought a proof, or is not overdue.
+  bool is_sound() const { return serves_ && steady_ && proofless_replies_ == 0; }
+  // It serves on a path that needs no carrier, and has missed no poll.
   bool serves_directly() const { return serves_directly_; }
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
