@@ -7,11 +7,10 @@ import re
 import time
 
 from kit.followers import Run, padded_chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, settings, until, verdict
+from kit.harness import CONTROL, init, ready, relay, settings, until, verdict
 from kit.meters import submit_all
 from kit.sessions import metric
 
-known_bug("operator-236")
 init()
 for i in range(2):
     settings(i).write_text(

@@ -30,7 +30,7 @@ monitor::Response metrics_of(const Status& status) {
   flag("ready", "1 while clients should be sent to it.");
   flag("advertising", "1 while it has a recent announcement of its relay.");
   flag("draining", "1 while it sends its clients away.");
-  flag("crowded", "1 while its port or its polls are at their limit.");
+  flag("crowded", "1 if its port or its polls were lately at their limit.");
   flag("gate_loaded", "1 if the kernel gate filters its port.");
   for (const std::string kind : {"node", "pool"}) {
     metrics.gauge("tessera_front_clients", "Subscribed clients.", status[kind + "s"].get<double>(),

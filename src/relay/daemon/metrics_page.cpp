@@ -112,7 +112,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   gauge("listed_servers", "Serving clients in the directory.", status["listed_servers"]);
   gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
   gauge("seniors", "Nodes that are served before any newcomer.", status["seniors"]);
-  gauge("crowded", "1 while its port or its polls are at their limit.", status["crowded"]);
+  gauge("crowded", "1 if its port or its polls were lately at their limit.", status["crowded"]);
   for (const auto& [name, limit] : status["limits"].items()) {
     gauge("limit", "What a table or budget allows.", limit["most"], {{"limit", name}});
     gauge("limit_used", "The most that was used of it lately.", limit["used"], {{"limit", name}});

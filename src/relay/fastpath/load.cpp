@@ -34,6 +34,7 @@ void Load::count_polls(Instant now) {
 
 void Load::advance(const Tables& tables, Instant now) {
   if (now >= counted_ + kCountPeriod) count_polls(now);
+  if (crowded(now)) crowded_at_ = now;
   const auto used = std::to_array<size_t>({fast_.tickets, tables.subscribers, tables.servers,
                                            fast_.waiting, static_cast<size_t>(polls_per_s_)});
   const bool new_minute = now >= minute_ends_;

@@ -15,6 +15,9 @@ namespace tessera::fastpath {
 
 class Load {
  public:
+  // So that a scrape between two blocks sees that it was crowded.
+  static constexpr Duration kShownFor = 1min;
+
   struct Limit {
     std::string_view name;
     size_t used = 0;
@@ -33,6 +36,8 @@ class Load {
 
   // Nodes follow no crowded relay's forecast, so a strain must not count until the next block.
   bool crowded(Instant now) const { return many_polls_ || port_.strained(now, kDeadline); }
+  // For the operator.
+  bool crowded_lately(Instant now) const { return now < crowded_at_ + kShownFor; }
   // With the most that was used lately.
   const std::vector<Limit>& limits() const { return limits_; }
 
@@ -46,6 +51,7 @@ class Load {
   uint64_t polls_ = 0;
   Instant counted_ = kLongAgo;
   bool many_polls_ = false;
+  Instant crowded_at_ = kLongAgo;
   std::vector<Limit> limits_;
   std::vector<size_t> peaks_;  // of this minute
   Instant minute_ends_ = kLongAgo;

@@ -307,7 +307,13 @@ void Front::receive(Rank rank, const wire::Path& path, ByteView datagram, Instan
 
 Instant Front::advance(Instant now) { return impl_->advance(now); }
 bool Front::fed(Instant now) const { return impl_->standing().fed(now); }
-feed::Vitals Front::vitals(Instant now) const { return impl_->vitals(now); }
+
+feed::Vitals Front::vitals(Instant now) const {
+  feed::Vitals vitals = impl_->vitals(now);
+  vitals.crowded = impl_->load().crowded_lately(now);
+  return vitals;
+}
+
 const std::vector<fastpath::Load::Limit>& Front::limits() const { return impl_->load().limits(); }
 
 }  // namespace tessera::front

@@ -26,6 +26,7 @@ class Front {
   Instant advance(Instant now);
 
   bool fed(Instant now) const;
+  // For the operator: `crowded` is of the last minute.
   feed::Vitals vitals(Instant now) const;
   const std::vector<fastpath::Load::Limit>& limits() const;
 

@@ -1,6 +1,7 @@
 #include "slowpath/clients/fronts.h"
 
 #include "fastpath/joins.h"
+#include "fastpath/load.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -139,6 +140,7 @@ void Fronts::on_vitals(Front& front, const feed::Vitals& vitals, Instant now) {
   const Instant expected = front.its_time(now);
   const Instant last_stamp = front.vitals.stamp;
   front.vitals = vitals;
+  if (vitals.crowded) front.crowded_at = now;
   front.vitals.stamp = std::clamp(vitals.stamp, kLongAgo, kLatestStamp);
   front.heard = now;
   // The last Vitals had waited, which made the bulletin look as much older.
@@ -363,7 +365,9 @@ std::vector<Report::Front> Fronts::report(Instant now) const {
   for (const std::string& name : others_.names) all.push_back({name});
   for (Report::Front& each : all) {
     const auto front = std::ranges::find(fronts_, each.name, &Front::name);
-    if (front != fronts_.end() && front->leased(now)) each = {each.name, true, front->vitals};
+    if (front == fronts_.end() || !front->leased(now)) continue;
+    each = {each.name, true, front->vitals};
+    each.vitals.crowded = now < front->crowded_at + fastpath::Load::kShownFor;
   }
   return all;
 }

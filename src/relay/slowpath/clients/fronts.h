@@ -103,6 +103,7 @@ class Fronts final : public wire::Outbox {
     bool in_step = false;  // It has been sent the tip.
     feed::Vitals vitals;
     Instant heard = kLongAgo;
+    Instant crowded_at = kLongAgo;
     std::deque<wire::BlockInfo> at_hand;  // the newest first
     std::deque<Published> owed;           // the oldest first
     uint32_t next_page = 0;
