@@ -175,16 +175,20 @@ Lane Scheduler::pass(const Job& job, Lane lane, uint32_t datagrams, Instant now)
   const Duration age = setup_.cache.age_of(job.due_from, now);
   const Place due = setup_.order.due_place(job.asker());
   // Whoever has been sent much of a block twice may still lack a little of it.
+  const bool owes_little = job.place < due + Order::kPlacesPerBlock;
   const bool mends =
-      datagrams <= kMostMendingDatagrams &&
-      (job.in_share ? job.request.lost > 0 : job.place < due + Order::kPlacesPerBlock);
+      datagrams <= kMostMendingDatagrams && (job.in_share ? job.request.lost > 0 : owes_little);
   const bool overtaken = job.in_share && age > 0s && age < kDeadline;
-  if (!(mends || overtaken) || job.place > Order::kLateBlocks) return lane;
+  const bool urgent = mends || overtaken;
   const bool senior = due < Order::kJuniors;
+  const bool met_stall = senior && owes_little && setup_.state.is_short(now - Order::kShareLife);
+  if (!(urgent || met_stall) || job.place > Order::kLateBlocks) return lane;
   const Place first_of_kind =
       job.place < Order::kLateBlocks ? Order::kJuniors - 1 : Order::kLastNodes;
-  const Lane ahead = senior ? kPassing : lane_of(first_of_kind, {});
-  transfer::Pacer& allowance = senior ? seniors_passing_ : juniors_passing_;
+  const Lane ahead = senior && urgent ? kPassing : lane_of(first_of_kind, {});
+  transfer::Pacer& allowance = !urgent  ? debtors_passing_
+                               : senior ? seniors_passing_
+                                        : juniors_passing_;
   if (lane <= ahead || allowance.free_at() > now + kDeadline) return lane;
   allowance.set_rate(setup_.port.rate() * kPassingPart);
   allowance.charge(size_t{datagrams} * kWireBytesPerDatagram, now);

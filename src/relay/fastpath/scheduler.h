@@ -16,7 +16,8 @@
 //    with an eighth of the port. So a brief excess of load is shared, and not left to the youngest.
 //    So does a small request for what was lost, or by one who owes under a block, which would
 //    cost a whole turn in the queue. But no junior passes a senior, and a block that is long
-//    overdue passes only its like.
+//    overdue passes only its like. After a Shortage, whose stalls cause debts, seniors that owe
+//    under a block have another eighth to stay before the juniors, whose queue may have no end.
 // 6. No port idles while anything but background work waits.
 // 7. The *timely* are the seniors, and as many more as the ports have time for while blocks are
 //    small. Once their requests fill 1.5 s, even the eldest is told of that whole queue, and so
@@ -105,6 +106,7 @@ class Scheduler {
   transfer::Pacer background_{setup_.port.rate() * Order::kBackgroundPart};
   transfer::Pacer seniors_passing_{setup_.port.rate()};
   transfer::Pacer juniors_passing_{setup_.port.rate()};
+  transfer::Pacer debtors_passing_{setup_.port.rate()};
   std::array<std::atomic<uint16_t>, kLanes> waits_ms_{};
   Instant tidied_ = kLongAgo;
   Instant rest_from_ = kLongAgo;  // of a reply that has begun

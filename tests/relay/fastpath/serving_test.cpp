@@ -729,6 +729,12 @@ TEST_F(SentTwice, AnElderGetsTheLittleThatItLacksBeforeNewcomers) {
   EXPECT_LT(elders_wait_for(2 * wire::kPieceBytes) / 1ms, 50);
 }
 
+TEST_F(SentTwice, AfterAShortageAnElderGetsTheThirdThatItLacksBeforeNewcomers) {
+  state.shed_until = now;
+  order.charge({tag_of(wanted, kBlockBytes), {Order::socket_name(elder.address), -30}}, now);
+  EXPECT_LT(elders_wait_for(kBlockBytes / 3) / 1ms, 50);
+}
+
 TEST_F(SentTwice, AnElderGetsTheNextBlockBeforeNewcomers) {
   publish();
   EXPECT_LT(elders_wait_for(kBlockBytes) / 1ms, 50);
