@@ -1,6 +1,6 @@
 # deadline-1: a crowd makes admitted nodes late
 
-**Found by** full-size runs of `scenarios/flood/`, repeated by a model tester. Rank 2. **Open:** see "In real time".
+**Found by** full-size runs of `scenarios/flood/`, repeated by a model tester. Rank 2. **Open:** see "Shedding".
 
 **How it shows.** Beside 15,000 or 30,000 newcomers, admitted nodes wait up to 12.2 s for a block, nearly all
 of them nodes that reach one relay. [The order of service](../order-of-service.md) has the runs.
@@ -70,9 +70,55 @@ the crowd sent 4.7 to 5.9 million datagrams where it had sent 8.6. It took 60 to
 | `ambush-after-restart` | 3.8 | 3.9 | 3.8 |
 | `world-attack` | 1.6 | 1.5 | 1.3 |
 
-**What is left.** The miss is within the lab's own lag of 1.7 s, but the other two runs have no slack either. A relay still spends as much on a crowd's polls and subscriptions as on serving.
-To shed those while seniors wait was not built, since honest juniors' would go with them. A niceness of 19 for their reader alone left the wait at 12 s.
+**What is left.** The miss is within the lab's own lag of 1.7 s, but the other two runs have no slack either.
+A relay spent as much on a crowd's polls and subscriptions as on serving. A niceness of 19 for their reader alone left the wait at 12 s.
 
 **Cost.** A crowd that owes under a block keeps its place for the next, as one that owes nothing does.
 
-**Tests.** `SentTwice.*`, `Serving.AFirstCopyKeepsItsPlace…`, `Downloading.ANodeWhoseOnlyRelayStalls…` and `Downloading.ARequestIsWithdrawnOnce…`. What is left shows only in the scenario itself, at full size.
+**Tests.** `SentTwice.*`, `Serving.AFirstCopyKeepsItsPlace…`, `Downloading.ANodeWhoseOnlyRelayStalls…` and `Downloading.ARequestIsWithdrawnOnce…`.
+
+## Shedding
+
+A trace of two ports showed almost nothing sent to seniors in debt. The ports simply ran at 30 to 70% while seniors waited, and all 32 cores were busy.
+
+| Fix | Cost |
+|---|---|
+| A port that idles beside a queue shows that the relay is short of processor time. The gate then takes 2,000 datagrams a second from the cohorts whose turn is not next, and drops the rest before their MAC. Offers and uploads are exempt. | Those nodes may be `stale` meanwhile, honest or not. A port that is slower than its setting also counts as a shortage. |
+| Readers then nap for 10 ms between batches. | A pool's request may wait as much longer. |
+| A thread tries the scheduler's lock ten times as often before it sleeps. | Spinning, if the holder has lost its core. |
+| For 15 s after a shortage, seniors that owe under a block stay before the juniors, with an eighth of the port. | A senior crowd can take that from juniors. Without the condition, `Crowds.NewcomersMakeNoAdmittedNodeLate` failed. |
+
+`--fast-cores` lets virtual time show it. With one relay, 34 nodes, 4,000 newcomers and 0.05 cores, the last node took 6.3 s before and 3.1 s after.
+
+These are all the runs of that code, at full size in real time, on seeds that were fixed beforehand. The scenarios, the crowd and the priorities are unchanged.
+Each has the longest wait in seconds, bold if a promise broke, and then the core-seconds that the host withheld. A star marks a run whose relays also put off the far cohorts' notices, and always kept debtors before juniors.
+
+| | Seed 4 | 4801 | 4802 |
+|---|---|---|---|
+| `ambush-modest` | **6.4** (25); **15.5**\* (199) | **5.2** (30); **5.3**\* (52) | 4.9 (0); **5.6**\* (6) |
+| `ambush` | **5.1**\* (161) | **5.4**\* (40) | 4.6 (0) |
+| `ambush-after-restart` | **5.5**\* (72) | **5.05**\* (39) | 4.4\* (4) |
+| `world-attack` | 4.4, void (32); **20.5**\*, void (75) | 1.8 (1) | 2.0 (1) |
+
+The void runs got 91% and 82% of their flood, and in the second the swarm lagged by 5.7 s. With no shedding, seed 4 took 4.3 s and was void too (6).
+
+| Tried on `ambush-modest`, seed 4 | Longest wait (withheld) |
+|---|---|
+| No change | 16.2 (51) |
+| Only the debtors' place | 10.0 (2) |
+| A first form of shedding, which spared requests; the same with a quarter of the port for the shed | 5.4 (22); 5.1 (11) |
+| The same two, shedding requests too | 5.1 (16); 5.2 (4) |
+| Shedding alone, which the rows below add to | 5.2 (9), 5.0 (2) |
+| **N:** no notices for far cohorts. Putting them off instead failed `Crowds.PortsStayUsefulAfterAHijack`. | 5.2 (8), 5.2 (4) |
+| Clients leave a long queue sooner; with N | 5.3 (16); 5.3 (4), 4.97 (2) |
+| Readers nap and also serve, in four forms | 5.6 (12), 4.9 (16), 5.0 (6), 5.5 (36) |
+| Four serving threads; with naps and N | 5.3 (18); 7.2 (15) |
+| Naps and a tenth of the tries at the lock; naps, N and ten times the tries | 5.2 (36); 4.9 (30) |
+| All fixes, and a long queue is told as longer still (seeds 4, 4801, 4802) | 5.5 (25), 5.8 (1), 4.8 (1) |
+
+Only shedding is clearly beyond the noise. The naps halved the processor time of the juniors' readers.
+
+**What is left.** With no crowd the herd takes 3.6 s, and 86 core-seconds a block, which is 2.7 s of the whole machine. The crowd's eight threads send as fast as they can on the same cores, whatever the relays drop.
+And relay 0 often ends a second after the others: it gives about a second of its port to nodes that have a choice, beside the 1.85 s for those that have none.
+
+**Tests.** `Shedding.*`, `GateTest.ThoseWhoAreShed…` and `VirtualLab.NewcomersDoNotTakeTheProcessorTime…`. `FullSize.AModestAmbushMakesNoAdmittedNodeLate` runs on request, and is expected to fail.

@@ -1,6 +1,6 @@
 # deadline-2: corrupt servers make clients late
 
-**Found by** `bench/world/run` with `rogue-corrupt`, repeated by a model tester: 222 clients late, and 7.4 s at worst. Rank 2.
+**Found by** `bench/world/run` with `rogue-corrupt`, repeated by a model tester: 222 clients late, and 7.4 s at worst. Rank 2. **Open** in real time.
 
 **Tried.** The simulator's crowds got `--corrupt`. Where the relays could carry a block alone, three corrupt
 servers in ten made nobody late (2.1 s). One cut-off node with 15 corrupt neighbours of 16 had a full block after 3.1 s,
@@ -26,7 +26,10 @@ It costs nothing. These figures are the simulator's.
 **Test.** `Crowds.CorruptServersMakeNobodyLate`.
 
 **At full size,** in virtual time with lanes, `world-attack` with `real-graph+hidden+no-renting+rogue-corrupt` held every promise with seeds 7421 to 7423.
-The worst blocks took 1.92, 2.20 and 2.43 s, so the target of 2 s is missed. It was not repeated in real time.
+The worst blocks took 1.92, 2.20 and 2.43 s, so the target of 2 s is missed.
 
 **With lanes, at full size,** every promise held in one run in virtual time: the attack with three servers in ten corrupt, seed 5101, four blocks.
 The three under the hijack took 2,070, 2,954 and 1,983 ms, the second with 1 s of waiting at a hidden address. Reach was 99.97%. Each liar in a row still costs a round trip for the sketch.
+
+**In real time,** on 32 idle cores, one run of `world-attack` with three servers in ten corrupt and seed 4 broke P2: 35 deliveries were late, the last at 6.2 s. The swarm lagged by up to 1.6 s.
+With honest servers that seed takes 4.4 s, where two others take 2. It was not traced. `FullSize.CorruptServersMakeNobodyLate` runs on request, and is expected to fail.

@@ -26,7 +26,28 @@ headers and the mesh share the ports, the return takes 0.25 s, and the ports end
 
 Neither ends it, and each made three seeds of the longer backlog slower, by up to 0.2 s.
 
-**Test.** `Crowds.ABacklogThatThePortsCanCarryArrivesInTime`, expected to fail.
+**Test.** `Crowds.ABacklogThatThePortsCanCarryArrivesInTime`, expected to fail. Its seed, 18, now takes 4.92 s by luck: 19 to 21 take 5.42, 5.06 and 5.40 s.
+So it also runs seed 19.
 
 **After a restart.** With seed 7411, at full size in virtual time, `scenarios/flood/restart-calm.toml` and `restart.toml` had 35 and 23 nodes up to 0.2 s late. All had only the relay
 whose fast path was killed in the middle of that block. It was not traced. Their block came at the very end of the next herd, which fits the rule that an overdue block stands one place behind the tip.
+A later run of `restart-calm` with that seed took 3.9 s, so no test shows it. `restart.toml` was not run again.
+
+## Uneven ports
+
+`scenarios/load/hijack-end-uneven.toml` has a backlog of 4 s, ports of 5 to 10 Gbit/s, and nodes that reach three or four relays. It is late too.
+A trace at a tenth of the size showed every port full from 0.5 s to 3.5 s. Then the relays that only the first class reaches fall idle, while two that the others share are full until 5 s.
+The first class has taken its part of a shared relay, which another needed more. No client or relay knows that.
+
+| Tried at a tenth in virtual time, and taken out again | Seed 4, s | Seed 5, s |
+|---|---|---|
+| Nothing | 5.30 | 5.48 |
+| **A:** a client guesses a relay's queue from what that relay last told | 5.29 | 5.23 |
+| A, and it moves for a smaller gain | 5.23 | 5.14 |
+| **B:** relays serve older blocks first, so that clients advance in step. It triples the timeouts. | 5.15 | 5.14 |
+| A and B | 5.18 | 5.08 |
+| A, B and a smaller gain | 5.16 | 5.05 |
+
+At full size in real time, with A, it took 5.5 s. `hijack-end.toml` took 8.1 s there, with its ports 80% useful.
+
+**Test.** `FullSize.ABacklogThatUnevenPortsCanCarryArrivesInTime` runs on request, and is expected to fail.

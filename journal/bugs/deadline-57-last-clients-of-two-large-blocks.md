@@ -9,6 +9,9 @@
 **Fix.** In a herd, lanes are declined only once half has come. The full-size run was not repeated.
 
 **What is left.** P2 still has no margin in this scenario. With the fix, one blocks-only client at a twentieth was 0.3 s late, and was not traced.
-No small test shows that. [whole-network.md](../whole-network.md) has the other causes of the last clients.
+[whole-network.md](../whole-network.md) has the other causes of the last clients.
 
 **Test.** `Herd.ALeafTakesItsLanesThoughAnEarlyHolderHasBegunToServeIt`.
+
+**At a twentieth,** in virtual time, seeds 71 to 73 of `scenarios/scale/twentieth-of-whole-network.toml` take 5.2, 7.8 and 4.4 s, with 3, 24 and no late deliveries.
+They were not traced, and no further fix has been tried. `FullSize.TheLastClientsOfTwoLargeBlocksAreInTime` runs the second on request, and is expected to fail.

@@ -180,7 +180,12 @@ TEST_F(Crowds, ABacklogThatThePortsCanCarryArrivesInTime) {
   CrowdOptions options = shaped(Shape::hijack_end, 18, honest);
   options.block_s = 1.45;
   const CrowdResult result = run_safely(options);
-  known_bug("deadline-5", [&] { EXPECT_EQ(result.reach, 1); });
+  options.seed = 19;
+  const CrowdResult another = run_safely(options);
+  known_bug("deadline-5", [&] {
+    EXPECT_EQ(result.reach, 1);
+    EXPECT_EQ(another.reach, 1);
+  });
 }
 
 TEST_F(Crowds, AnEntryThatDropsPacketsBreaksNoPromise) {

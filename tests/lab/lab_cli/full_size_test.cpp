@@ -1,0 +1,54 @@
+// Open bugs that show only in large runs. Set TESSERA_FULL_SIZE to run them, one at a time, on 32
+// idle cores.
+
+#include <thread>
+
+#include "e2e/process.h"
+#include "lab_cli/results.h"
+#include "support/known_bug.h"
+#include "support/paths.h"
+
+namespace tessera::e2e {
+namespace {
+
+class FullSize : public lab::ResultsTest {
+ protected:
+  void SetUp() override {
+    if (secure_getenv("TESSERA_FULL_SIZE") == nullptr)
+      GTEST_SKIP() << "TESSERA_FULL_SIZE is not set";
+  }
+
+  // The bug makes clients late. Every other promise must hold.
+  void expect_late_clients(std::string_view bug, const std::string& scenario,
+                           const Command& flags) {
+    Command command{"tessera-lab", "run", TESSERA_SOURCE_DIR "/scenarios/" + scenario, "--out",
+                    folder_ / "out"};
+    command.insert(command.end(), flags.begin(), flags.end());
+    // Process::wait() has too little patience.
+    for (Process lab(command); lab.running();) std::this_thread::sleep_for(1s);
+    const Json result = summary();
+    ASSERT_THAT(result["void"], testing::IsEmpty());
+    for (const Json& violation : result["violations"])
+      EXPECT_TRUE(violation["promise"] == "P2" || violation["promise"] == "P7") << violation;
+    known_bug(bug, [&] { EXPECT_EQ(result["violations"], Json::array()); });
+  }
+};
+
+TEST_F(FullSize, AModestAmbushMakesNoAdmittedNodeLate) {
+  expect_late_clients("deadline-1", "flood/ambush-modest.toml", {});
+}
+
+TEST_F(FullSize, CorruptServersMakeNobodyLate) {
+  expect_late_clients("deadline-2", "world-attack-corrupt.toml", {});
+}
+
+TEST_F(FullSize, ABacklogThatUnevenPortsCanCarryArrivesInTime) {
+  expect_late_clients("deadline-5", "load/hijack-end-uneven.toml", {});
+}
+
+TEST_F(FullSize, TheLastClientsOfTwoLargeBlocksAreInTime) {
+  expect_late_clients("deadline-57", "scale/twentieth-of-whole-network.toml", {"--virtual"});
+}
+
+}  // namespace
+}  // namespace tessera::e2e
