@@ -40,7 +40,9 @@ among the [known issues](../../docs/known-issues.md).
 | [store-154](store-154-failing-floor-dir-fills-memory.md) | Writes to a failing disk piled up |  |
 | [store-157](store-157-lost-base-drops-all-blocks.md) | One bit in `base` dropped every block |  |
 | [store-167](store-167-full-disk-at-a-logs-end.md) | A disk that filled just as a log ended could not be pruned |  |
-| [store-281](store-281-late-floor-dir-loses-editions.md) | A late mount of `floor_dir` lost the roster's editions | yes |
+| [store-281](store-281-late-floor-dir-loses-editions.md) | A late mount of `floor_dir` lost the roster's editions |  |
+| [store-322](store-322-pruning-outruns-snapshot-fetch.md) | Relays pruned past the snapshot that a new peer was fetching |  |
+| [store-323](store-323-read-only-keys-cost-floor.md) | A relay with read-only keys kept no copy of its floor |  |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -81,7 +83,8 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-221](relay-221-feeds-stop-own-clients.md) | Feeds put the relay's own port in debt without bound |  |
 | [relay-222](relay-222-history-takes-the-lease.md) | Newcomers' history took a front's lease |  |
 | [relay-223](relay-223-feed-port-ends-relay.md) | The feed's port or address ended the relay |  |
-| [relay-283](relay-283-ready-before-older-headers.md) | A refilled relay is ready before it has the headers below its snapshot | yes |
+| [relay-283](relay-283-ready-before-older-headers.md) | A refilled relay is ready before it has the headers below its snapshot |  |
+| [relay-324](relay-324-own-blocks-end-lag.md) | Six blocks of its own made a relay that was behind keep clients fresh |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -138,7 +141,11 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-135](bridge-135-busy-second-node-spins-bridge.md) | A call spun while the second node was busy |  |
 | [bridge-136](bridge-136-race-loser-stalls-rpc-collector.md) | With `--node-rpc` alone, the block that decided a race was late |  |
 | [bridge-137](bridge-137-spare-on-invalid-branch-stops-collector.md) | A spare on an invalid branch kept a valid block from the relays |  |
-| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected | yes |
+| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected |  |
+| [bridge-326](bridge-326-servers-echo-lowest-block.md) | Cut-off servers echoed old word of where the blocks begin |  |
+| [bridge-401](bridge-401-shorter-branch-at-one-node.md) | With a spare, a node's shorter branch with more work never got out |  |
+| [bridge-402](bridge-402-rawblock-precedes-sync.md) | `rawblock` told of a tip before its record was on the disk |  |
+| [bridge-409](bridge-409-rawblock-burst.md) | A long run of bodies that waited for one sync overflows ZeroMQ | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -219,9 +226,18 @@ among the [known issues](../../docs/known-issues.md).
 | [client-220](client-220-stop-kills-hook.md) | An ordinary stop killed the running hook |  |
 | [client-221](client-221-older-word-hides-deep-fork.md) | A neighbour's older word hid a fork below the checkpoint |  |
 | [client-222](client-222-side-block-below-checkpoint.md) | A side block below a new client's checkpoint never came |  |
-| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example | yes |
+| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example |  |
 | [client-224](client-224-checked-after-not-stored.md) | A checked `--after` was not stored until the next block |  |
 | [client-225](client-225-submit-skips-the-proxy.md) | Beside a paused client, `submit --state` went round its proxy |  |
+| [client-300](client-300-submit-skips-another-users-proxy.md) | `submit --state` went round the proxy of a client that it could not ask |  |
+| [client-301](client-301-failure-forgets-dead-reader.md) | A client that failed did not repeat its dead reader's lines |  |
+| [client-302](client-302-hook-lost-at-task-limit.md) | A hook that could not start was skipped |  |
+| [client-303](client-303-words-outlive-their-keys.md) | A relay's words counted after its key had left the roster |  |
+| [client-304](client-304-restored-state-reuses-seq.md) | A restored state gave new lines old numbers |  |
+| [client-305](client-305-after-refused-after-long-catch-up.md) | `--after` was refused once the stream had gone 4,096 blocks further |  |
+| [client-306](client-306-pruned-hole-behind-a-server.md) | Behind a server, pruned blocks held up those that the relays kept, and were never told as a gap |  |
+| [client-307](client-307-stream-stuck-behind-lagging-tip.md) | A new stream once connected nothing behind a lagging tip | yes |
+| [client-380](client-380-pool-ignores-live-ipv6-server.md) | A pool ignored the only live listed server | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -247,6 +263,11 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-174](hidden-174-exposure-lost-in-a-kill.md) | A kill could lose the record of an exposure |  |
 | [hidden-175](hidden-175-forecasts-despite-the-flag.md) | Hidden addresses fetched forecasts despite `--no-forecasts` |  |
 | [hidden-176](hidden-176-edition-stays-at-one-address.md) | A pool's cut-off address went on trusting a removed relay |  |
+| [hidden-342](hidden-342-deep-blocks-never-saved.md) | A hijacked pool was not told `saved` for blocks over 100 deep |  |
+| [hidden-403](hidden-403-rejected-branch-exposes.md) | A branch that the relays had rejected exposed the hidden address |  |
+| [hidden-404](hidden-404-shared-payee-exposes.md) | Another's block that shared a minor payee exposed the hidden address |  |
+| [hidden-405](hidden-405-own-block-behind-foreign.md) | In a hijack, a pool's block waited a minute behind foreign ones |  |
+| [hidden-410](hidden-410-own-block-buried.md) | In a hijack, a pool's block in the midst of over 100 foreign ones is not seen | yes |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -286,6 +307,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-177](neighbour-177-second-line-unused.md) | A node spoke to neighbours only by its first line |  |
 | [neighbour-184](neighbour-184-nothing-older-than-a-week.md) | A server gave no block that was over a week old |  |
 | [neighbour-185](neighbour-185-days-total.md) | A restart inflated the day's total, and a clock's step reset it |  |
+| [neighbour-343](neighbour-343-new-block-by-height.md) | A carrier judged by height whether a block is new |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -340,11 +362,19 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-233](operator-233-check-passes-what-run-refuses.md) | `check` passed settings that `run` refuses |  |
 | [operator-234](operator-234-planner-misreads-sheets.md) | The planner counted a "Grand Total", and overlooked weights with no heading |  |
 | [operator-235](operator-235-purge-disables-bridge.md) | Purging `tessera` disabled the bridge of `tessera-client` |  |
-| [operator-236](operator-236-crowded-gauge-misses-scrapes.md) | A scrape between blocks misses that a port is crowded | yes |
+| [operator-236](operator-236-crowded-gauge-misses-scrapes.md) | A scrape between blocks misses that a port is crowded |  |
 | [operator-280](operator-280-new-relays-ask-for-ever.md) | Relays that were all new asked each other for ever |  |
-| [operator-282](operator-282-new-key-jumps-to-snapshot.md) | A rebuilt relay with a new key takes itself for new | yes |
+| [operator-282](operator-282-new-key-jumps-to-snapshot.md) | A rebuilt relay with a new key takes itself for new |  |
+| [operator-320](operator-320-stranded-refill-skips-blocks.md) | Emptying pruned relays in turn lost retained blocks |  |
+| [operator-321](operator-321-empty-peer-ends-past-check.md) | An empty peer's answer let a restored relay skip its blocks |  |
+| [operator-325](operator-325-two-new-relays-skip-snapshot.md) | Two new relays made each other replay the chain |  |
+| [operator-400](operator-400-site-drain-strands-clients.md) | Draining a whole site stranded clients that had no other relay |  |
+| [operator-406](operator-406-refill-counts-as-mining.md) | Old blocks that one relay fetched counted as newly mined at all |  |
+| [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
+| [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |
+| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks | yes |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
-| [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late |  |
+| [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
 | [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins |  |
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
@@ -355,7 +385,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-10](deadline-10-tip-after-deep-fork.md) | The first tip after a deep fork waits for the coin database |  |
 | [deadline-11](deadline-11-old-tip-at-nearest-relay.md) | One relay that announces an old tip makes a node `stale` |  |
 | [deadline-12](deadline-12-made-up-chain-through-a-neighbour.md) | A relay's made-up chain, passed on by a neighbour, starves a client |  |
-| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long | yes |
+| [deadline-13](deadline-13-fresh-under-gross-overload.md) | Under gross overload a client stays `fresh` too long |  |
 | [deadline-14](deadline-14-throttled-upload.md) | A throttled path holds an upload beside a sound one | yes |
 | [deadline-15](deadline-15-liars-beside-crowded-relays.md) | Lying relays can hold a node back for 7 s while the honest ones are crowded |  |
 | [deadline-16](deadline-16-seeds-depend-on-the-compiler.md) | A seed was another run with another compiler |  |
@@ -387,7 +417,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-49](deadline-49-one-way-in-many.md) | The only one-way path takes over 5 s to find |  |
 | [deadline-50](deadline-50-repeats-left-standing.md) | Repeats that were left standing put an honest node behind a crowd |  |
 | [deadline-51](deadline-51-join-kept-to-a-dead-address.md) | A join kept to an address that had been taken |  |
-| [deadline-52](deadline-52-two-outward-links-in-a-row.md) | A way with two outward links in a row is not found | yes |
+| [deadline-52](deadline-52-two-outward-links-in-a-row.md) | A way with two outward links in a row is not found |  |
 | [deadline-53](deadline-53-stale-while-carriers-learn.md) | A one-way client is `stale` while its carriers learn their ways | yes |
 | [deadline-54](deadline-54-proxy-slow-after-silent-cut.md) | A client behind a proxy came back late after a silent cut |  |
 | [deadline-56](deadline-56-words-by-the-clock.md) | Old blocks came through a server at a third of the earlier pace |  |
@@ -403,7 +433,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-182](deadline-182-dead-listed-servers.md) | Silent listed servers hid those that worked |  |
 | [deadline-183](deadline-183-tcp-after-a-new-address.md) | After a new address, a block by TCP took 11 s |  |
 | [deadline-187](deadline-187-slow-to-leave-a-one-way-path.md) | A node stayed on a one-way path for 21 s after a neighbour was heard again |  |
-| [deadline-188](deadline-188-throttled-line-keeps-tcp.md) | A TCP connection stays on a throttled line | yes |
+| [deadline-188](deadline-188-throttled-line-keeps-tcp.md) | A TCP connection stays on a throttled line |  |
 | [deadline-200](deadline-200-loss-taken-for-congestion.md) | Loss was taken for congestion |  |
 | [deadline-201](deadline-201-forecasts-never-resume.md) | Forecasts never resumed |  |
 | [deadline-202](deadline-202-poorest-paths.md) | The poorest paths still miss deadlines | yes |
@@ -413,6 +443,11 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-223](deadline-223-lossy-new-client-is-late.md) | At 45% loss a new client's first tip can be late | yes |
 | [deadline-260](deadline-260-hellos-grow-with-the-roster.md) | A new client's hellos grew with the roster |  |
 | [deadline-261](deadline-261-headers-on-a-thin-line.md) | A thin line stood idle between replies of headers |  |
+| [deadline-340](deadline-340-lost-pages-at-random.md) | A thin line that shuffles datagrams kept a new client from its tip |  |
+| [deadline-341](deadline-341-every-download-learns-anew.md) | A long run of blocks never came while relays described them and sent none |  |
+| [deadline-381](deadline-381-dead-tcp-clients-hold-places.md) | Dead TCP connections held a volunteer's places |  |
+| [deadline-382](deadline-382-uploads-wait-for-the-wrong-taker.md) | Uploads waited for takers that could not use the uplink |  |
+| [deadline-383](deadline-383-tcp-copies-after-line-slows.md) | A TCP client draws copies after its line has slowed | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
@@ -426,3 +461,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-12](test-12-store-fuzzer-never-refetched.md) | The store's fuzzer gave no damaged block back out of turn |  |
 | [test-13](test-13-hint-after-the-hook.md) | A test took a hook's line for the last |  |
 | [test-200](test-200-pool-asks-for-what-is-pushed.md) | A pool asks for a block that is about to be pushed | yes |
+| [test-411](test-411-ports-clash.md) | Tests of whole programs shared their ports |  |

@@ -20,3 +20,6 @@ In both cases the client is `stale` until the next block, which P2 brings it. A 
 **The checker** had demanded `stale` for good even after every copy was lost, against P8's words. It now leaves out the time in which no relay's disk has a block that one had.
 
 **Tests.** `LoneBlock.*`, which replaces the story that was expected to fail, and `Seed.AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip`.
+
+A model tester showed that a client behind a neighbour still stays `stale` until the chain has made up the lost work, since attestations do not say that a relay lacks a block.
+`Cases.lost_tip_keeps_cut_off_client_stale` is expected to fail.

@@ -4,6 +4,7 @@
 - **How it showed:** A node was cut off from every relay but one. `drain` on that one said "Drained", and the node turned `stale` and missed the next block. The manual had a caveat for it.
 - **Cause:** A draining site answered no poll. It could not tell who had another relay, since clients poll all of them.
 - **Fix:** A client that no other relay serves says so when it repeats a poll, by clearing a bit that every edition has. A draining site answers those polls, and is not drained while they come.
-- **Missed at first,** as a model tester showed: polls by a carrier did not say so, and a relay that was behind or draining too counted as serving. Another relay now counts only while its proof is the later one, and has not run out.
+- **Missed at first,** as a model tester showed: polls by a carrier did not say so, and a relay that was behind or draining too counted as serving. Another relay now counts only while its last poll has brought a proof.
+- **Wrong guess:** That it should count only if its proof is the later one. The answer to each marked poll then caused the next mark, so the nearest relay never drained (`Cases.drain_of_nearest_relay_never_ends`).
 - **Cost:** A relay of an earlier release answers such a poll with its whole announcement. A client of an earlier release is still sent away.
 - **Test:** `Cases.site_drain_strands_clients`, which failed in two runs of two before, `Cases.drain_strands_one_way_pool` and `Cases.drain_leaves_client_to_stuck_relay`.

@@ -28,4 +28,8 @@ sh("nft flush ruleset")
 assert soon(lambda: height(2) == COUNT + 1, 30) and ready(20, 3)
 time.sleep(15)
 late = [int(re.search(r"P1: .* (\d+)", command(i, "report").stdout)[1]) for i in range(3)]
-verdict(min(late[:2]) >= COUNT, f"{COUNT} deliveries were late; the relays report {late}")
+# A busy machine can make another relay late for a few, too.
+verdict(
+    all(COUNT <= each < 2 * COUNT for each in late[:2]),
+    f"{COUNT} deliveries were late; the relays report {late}",
+)

@@ -4,8 +4,11 @@
 The relays' validators are out of date, and reject the block of the pool's node. They are upgraded
 and the relays restart. The public address is hijacked meanwhile. The pool then mines a child, and
 submits both to the bridge. --control: the node gets the first block only after the upgrade.
+--to-node: the pool submits to its node alone.
 """
+# Variant: --to-node
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,7 +24,7 @@ from kit.bridges import (
     validate_by,
 )
 from kit.chain import empty_chain, mine
-from kit.harness import CONTROL, DIR, init, output, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
 from kit.neighbours import RELAYS, cut
 
 PUBLIC, HIDDEN = "127.9.0.2", "127.7.0.9"
@@ -54,8 +57,10 @@ for i in range(2):
 assert ready(20)
 time.sleep(8)
 give(9000, [first])
+if to_node := "--to-node" in sys.argv:
+    known_bug("hidden-410")
 for block in first, mine(first, tag=3):
-    ThreadPoolExecutor().submit(call, 8404, "submitblock", block.raw.hex())
+    ThreadPoolExecutor().submit(call, 9000 if to_node else 8404, "submitblock", block.raw.hex())
     time.sleep(0.5)
 out = until(lambda: relay_height(0) == 10, 35)
 bridge.kill()
