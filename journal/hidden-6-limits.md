@@ -1,6 +1,7 @@
-# Why the rest of hidden-6 has no fix
+# Whether the rest of hidden-6 has a fix
 
-A model wrote this argument for [hidden-6](bugs/hidden-6-foreign-blocks-and-visible-neighbours.md). Nobody else has checked it yet.
+A model wrote this argument for [hidden-6](bugs/hidden-6-foreign-blocks-and-visible-neighbours.md). A model tester checked it. The first half holds, once it is added that the
+hijacker can disconnect before the bridge calls `getpeerinfo`. The second is not proved: relays still hear the pool in run 2, and a pool with a working hidden address could poll its public neighbours only once that fails.
 
 ## Another's block
 

@@ -85,6 +85,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-223](relay-223-feed-port-ends-relay.md) | The feed's port or address ended the relay |  |
 | [relay-283](relay-283-ready-before-older-headers.md) | A refilled relay is ready before it has the headers below its snapshot |  |
 | [relay-324](relay-324-own-blocks-end-lag.md) | Six blocks of its own made a relay that was behind keep clients fresh |  |
+| [relay-413](relay-413-stray-heartbeats.md) | Stray heartbeats count as hearing half of the roster | yes |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -141,7 +142,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-135](bridge-135-busy-second-node-spins-bridge.md) | A call spun while the second node was busy |  |
 | [bridge-136](bridge-136-race-loser-stalls-rpc-collector.md) | With `--node-rpc` alone, the block that decided a race was late |  |
 | [bridge-137](bridge-137-spare-on-invalid-branch-stops-collector.md) | A spare on an invalid branch kept a valid block from the relays |  |
-| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected |  |
+| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected | yes |
 | [bridge-326](bridge-326-servers-echo-lowest-block.md) | Cut-off servers echoed old word of where the blocks begin |  |
 | [bridge-401](bridge-401-shorter-branch-at-one-node.md) | With a spare, a node's shorter branch with more work never got out |  |
 | [bridge-402](bridge-402-rawblock-precedes-sync.md) | `rawblock` told of a tip before its record was on the disk |  |
@@ -226,7 +227,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-220](client-220-stop-kills-hook.md) | An ordinary stop killed the running hook |  |
 | [client-221](client-221-older-word-hides-deep-fork.md) | A neighbour's older word hid a fork below the checkpoint |  |
 | [client-222](client-222-side-block-below-checkpoint.md) | A side block below a new client's checkpoint never came |  |
-| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example |  |
+| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example | yes |
 | [client-224](client-224-checked-after-not-stored.md) | A checked `--after` was not stored until the next block |  |
 | [client-225](client-225-submit-skips-the-proxy.md) | Beside a paused client, `submit --state` went round its proxy |  |
 | [client-300](client-300-submit-skips-another-users-proxy.md) | `submit --state` went round the proxy of a client that it could not ask |  |
@@ -234,8 +235,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-302](client-302-hook-lost-at-task-limit.md) | A hook that could not start was skipped |  |
 | [client-303](client-303-words-outlive-their-keys.md) | A relay's words counted after its key had left the roster |  |
 | [client-304](client-304-restored-state-reuses-seq.md) | A restored state gave new lines old numbers |  |
-| [client-305](client-305-after-refused-after-long-catch-up.md) | `--after` was refused once the stream had gone 4,096 blocks further |  |
-| [client-306](client-306-pruned-hole-behind-a-server.md) | Behind a server, pruned blocks held up those that the relays kept, and were never told as a gap |  |
+| [client-305](client-305-after-refused-after-long-catch-up.md) | `--after` was refused once the stream had gone 4,096 blocks further | yes |
+| [client-306](client-306-pruned-hole-behind-a-server.md) | Behind a server, pruned blocks held up those that the relays kept, and were never told as a gap | yes |
 | [client-307](client-307-stream-stuck-behind-lagging-tip.md) | A new stream once connected nothing behind a lagging tip | yes |
 | [client-380](client-380-pool-ignores-live-ipv6-server.md) | A pool ignored the only live listed server | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
@@ -368,7 +369,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-320](operator-320-stranded-refill-skips-blocks.md) | Emptying pruned relays in turn lost retained blocks |  |
 | [operator-321](operator-321-empty-peer-ends-past-check.md) | An empty peer's answer let a restored relay skip its blocks |  |
 | [operator-325](operator-325-two-new-relays-skip-snapshot.md) | Two new relays made each other replay the chain |  |
-| [operator-400](operator-400-site-drain-strands-clients.md) | Draining a whole site stranded clients that had no other relay |  |
+| [operator-400](operator-400-site-drain-strands-clients.md) | Draining a whole site stranded clients that had no other relay | yes |
 | [operator-406](operator-406-refill-counts-as-mining.md) | Old blocks that one relay fetched counted as newly mined at all |  |
 | [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
 | [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |

@@ -11,3 +11,4 @@
 - **Not chosen:** To rank it last. A node that is still syncing would then get the pool's calls, even if it is the relays whose rules are wrong.
 - **Cost:** A `getblockhash` a second for each such block, while a node's tip is unknown to the relays.
 - **Test:** `Cases.spare_on_invalid_branch_stops_collector` with `--calls`, and with `--lax-first` too. Both failed before, as did `Cases.restart_forgets_rejected_branch`.
+- **Open:** A bridge that restarts while it is cut off has no tip to judge by, and gave the rejected branch's templates for all of the 30 s watched. Its stored headers could serve. `Cases.restart_in_cut_gives_invalid_templates` is expected to fail.

@@ -5,3 +5,4 @@
 - **Cause:** The block was sought only among those that the stream remembers.
 - **Fix:** Its height is otherwise taken from the stored headers, and it is checked as if `--from` had been given.
 - **Test:** `Ordered.ItGoesOnAfterABlockOfWhichOnlyTheHeaderIsLeft`.
+- **Open:** A model tester showed that `--after` still refuses a replaced top after 4,096 more blocks. No test has that.

@@ -7,3 +7,5 @@
 - **Cost:** Such a client takes eight of a volunteer's places, until two minutes after its last stalls.
 - **Open:** With the shorter timeout left out, as on an older kernel, 12 blocks took 1.2 to 6.1 s, and two were late. A request waits 1.5 s for a connection that has stalled. Long paths were not measured, and through a proxy no more connections are opened.
 - **Test:** `Cases.tcp_loss_makes_blocks_late --milder`, at whose loss five of six runs were late before, and `Stalls.*`. The case at a fifth keeps its mark.
+
+A model tester showed that the further connections stay at a named server that has died, while another works. Four of nine such runs had blocks of 8 to 12 s. No test has that.

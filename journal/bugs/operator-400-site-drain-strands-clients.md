@@ -8,3 +8,5 @@
 - **Wrong guess:** That it should count only if its proof is the later one. The answer to each marked poll then caused the next mark, so the nearest relay never drained (`Cases.drain_of_nearest_relay_never_ends`).
 - **Cost:** A relay of an earlier release answers such a poll with its whole announcement. A client of an earlier release is still sent away.
 - **Test:** `Cases.site_drain_strands_clients`, which failed in two runs of two before, `Cases.drain_strands_one_way_pool` and `Cases.drain_leaves_client_to_stuck_relay`.
+- **Left as it was:** A client whose roster lists one relay is still sent away. `Cases.site_changes_while_it_runs` requires that, and no wait would help it.
+- **Open:** A path that passes polls but no block counts as serving (`Cases.drain_leaves_client_without_bodies`, expected to fail). And one lost poll marks the next, so 100 nodes that lose 20% and have two relays make `drain` exit with 1. No test has that.

@@ -7,3 +7,4 @@
   And then, that the highest of the peers' first heights is the chain's. One peer on a long invalid branch then hid every new block.
 - **Fix:** A block is not entered if it is over 100 below the least height that an up-to-date peer has told in this run.
 - **Test:** `Cases.refill_wipes_mining_shares` and `Cases.long_cut_hides_late_relay`.
+- **On its test:** `long_cut_hides_late_relay` first required exactly 300, which true lateness on a busy machine broke. A model tester judged its present bound weaker. It should count only the cut-off relay's.

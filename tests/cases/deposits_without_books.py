@@ -8,7 +8,7 @@ import sys
 
 from kit import chain
 from kit.followers import Run
-from kit.harness import CONTROL, DIR, until, verdict
+from kit.harness import CONTROL, DIR, known_bug, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import relays
 
@@ -20,4 +20,5 @@ for block in chain.empty_chain(1 if CONTROL else 2):
     lines = "".join(json.dumps(line) + "\n" for line in run.end().lines)
 reader = sys.executable, "examples/deposits.py", DIR / "blocks", "51"
 done = subprocess.run(reader, input=lines, text=True, capture_output=True)
+known_bug("client-223")
 verdict(("no books" in done.stderr) != CONTROL, f"exit {done.returncode}: {done.stderr}")

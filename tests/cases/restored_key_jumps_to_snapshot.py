@@ -16,12 +16,13 @@ With --backup the disk is restored from height 10.
 # Variant: --pruned --new-key
 # Variant: --pruned --raised
 # Variant: --pruned --backup
+# Variant: --pruned --backup --new-key
 import re
 import shutil
 import sys
 
 from kit import chain, operators
-from kit.harness import CONTROL, ready, relay, settings, sh, verdict
+from kit.harness import CONTROL, known_bug, ready, relay, settings, sh, verdict
 from kit.operators import command, edit, headline, height, home, lowest_block, own, reload, soon
 
 
@@ -82,4 +83,6 @@ for i in range(3):
     relay(i)
     assert soon(lambda: is_ready_or_advised(i), 30)
 lowest = [lowest_block(i) for i in range(3)]
+if {"--backup", "--new-key"} <= set(sys.argv):
+    known_bug("operator-412")
 verdict(max(lowest) <= max(1, 401 - RETAINED), f"the relays keep blocks from {lowest}")

@@ -15,8 +15,7 @@ struct AskSizes {
   TESSERA_FIELDS(hops, blocks)
 };
 
-// "I hold these blocks, validated, and they have these sizes." A size of 0 says "I have pruned
-// this block and all below it", which a client with no relay in reach needs to report a gap.
+// "I hold these blocks, validated, and they have these sizes."
 struct BodySizes {
   static constexpr uint8_t kKind = 0x78;
   struct Body {

@@ -151,28 +151,12 @@ void Bodies::doubt(const ledger::Hash& block) {
     doubted.push_back(block);
 }
 
-void Bodies::ask_after_stuck_block() {
-  const ledger::Entry* entry = setup_.tracker.highest_stuck();
-  if (entry == nullptr || entry->hash != stuck_.block) stuck_ = {};
-  if (entry != nullptr) doubt(stuck_.block = entry->hash);
-}
-
-void Bodies::on_pruned(wire::RelayId relay, Instant now) {
-  stuck_.pruned_by.set(relay);
-  const ledger::Entry* entry = setup_.tree.find(stuck_.block);
-  const auto has_pruned = [&](const wire::RosterRelay& each) { return stuck_.pruned_by[each.id]; };
-  if (entry != nullptr && std::ranges::all_of(setup_.roster->relays, has_pruned))
-    setup_.tracker.on_pruned_by_all(*entry, now);
-}
-
-std::vector<ledger::Hash> Bodies::on_sizes(ByteView signed_sizes, Instant now) {
+std::vector<ledger::Hash> Bodies::on_sizes(ByteView signed_sizes) {
   const auto sizes =
       !asked_ ? std::nullopt : wire::verify<wire::BodySizes>(signed_sizes, *setup_.roster);
   std::vector<ledger::Hash> blocks;
   if (!sizes) return blocks;
   for (const auto& [block, bytes] : sizes->bodies) {
-    if (bytes == 0 && block == stuck_.block) on_pruned(sizes->relay, now);
-    if (bytes == 0) continue;
     add({sizes->relay, {size_entry(block, bytes)}}, {});
     blocks.push_back(block);
   }

@@ -7,7 +7,6 @@
 // 3. A whole block is proven by its header, unless it is from before the chain's `witness_time`.
 //    Such a hash has two bodies, with witnesses and bare, and only a relay can say which is valid.
 // 4. A server that knows no words can bring a relay's signature of the size, which tells that too.
-// 5. So it can of an old block's being pruned. That is given up once every relay has signed so.
 //
 // It keeps the last kMostWords that each relay was the first to sign, so a liar can push out no
 // other's.
@@ -58,11 +57,9 @@ class Bodies {
     return std::exchange(doubts_, {});
   }
   // Returns the blocks that it is a valid word on.
-  std::vector<ledger::Hash> on_sizes(ByteView signed_sizes, Instant now);
+  std::vector<ledger::Hash> on_sizes(ByteView signed_sizes);
   // The next question is about this block too, if it has room.
   void doubt(const ledger::Hash& block);
-  // By rule 5, in each review.
-  void ask_after_stuck_block();
 
  private:
   using Entry = wire::Catalogue::Entry;
@@ -78,7 +75,6 @@ class Bodies {
   bool is_current(const Word& word) const { return word.serial == setup_.roster->serial(); }
   bool is_news(const Entry& entry) const;
   void add(const wire::Catalogue& said, const wire::Word& word);
-  void on_pruned(wire::RelayId relay, Instant now);
   bool is_valid(const wire::Word& word) const;
 
   const Setup& setup_;
@@ -86,10 +82,6 @@ class Bodies {
   std::map<wire::RelayId, boost::circular_buffer_space_optimized<Word>> words_;
   wire::AskSizes doubts_;
   bool asked_ = false;
-  struct {
-    ledger::Hash block{};
-    transfer::RelaySet pruned_by;
-  } stuck_;
   std::map<transfer::HolderId, Instant> fined_until_;
 };
 

@@ -105,7 +105,7 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
 }
 
 void Neighbours::on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now) {
-  for (const ledger::Hash& block : bodies_.on_sizes(sizes.statement, now)) {
+  for (const ledger::Hash& block : bodies_.on_sizes(sizes.statement)) {
     if (from != nullptr) unnamed_sides_.on_signed(*from, block);
   }
   if (server_) server_->words.on_sizes(sizes, now);
@@ -257,7 +257,6 @@ void Neighbours::review(uint64_t turn, Instant now) {
   // Attestations show that any other Have has been lost.
   if (Neighbour* guide = chain_.guide(); guide != nullptr && news_.awaits_any(now))
     neighbourhood_.poll_within(*guide, 2 * kPollingRest);
-  bodies_.ask_after_stuck_block();
   if (const wire::AskSizes doubts = bodies_.take_doubts(); !doubts.blocks.empty()) {
     for (transfer::Source* way : ways_to_words(now)) way->channel.send(doubts);
   }

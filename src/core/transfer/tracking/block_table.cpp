@@ -334,29 +334,6 @@ void BlockTable::visit_from_top(Lane lane, const Window& window, const Owner& ow
   }
 }
 
-const ledger::Entry* BlockTable::highest_stuck(const Owner& owner) const {
-  const ledger::Entry* highest = nullptr;
-  for (const auto& [place, row] : rows_) {
-    if (row.is_stuck() && owner.on_best_chain(*row.entry) && owner.may_give_up(*row.entry) &&
-        (highest == nullptr || row.entry->height > highest->height))
-      highest = row.entry;
-  }
-  return highest;
-}
-
-BlockTable::Decisions BlockTable::give_up_to(ledger::Height height, const Owner& owner,
-                                             Instant now) {
-  Decisions decisions;
-  for (auto it = rows_.begin(); it != rows_.end();) {
-    const ledger::Entry& entry = *it->second.entry;
-    const bool gone = entry.height <= height && owner.on_best_chain(entry) &&
-                      owner.may_give_up(entry) && owner.state_of(entry) != State::unwanted;
-    if (gone) give_up(it->second, decisions, now);
-    it = gone ? erase(it) : std::next(it);
-  }
-  return decisions;
-}
-
 BlockTable::Decisions BlockTable::advance(const Owner& owner, const Window& window, Instant now,
                                           size_t batch) {
   // Neighbours matter only to a block that a relay denies, and to look at all of them is costly.

@@ -131,10 +131,6 @@ class BlockTable {
     return !rows_.empty() && rows_.rbegin()->second.lane != Lane::news;
   }
   const ledger::Entry* lowest() const;
-  // The highest old block of the best chain that neighbours have long denied, if any.
-  const ledger::Entry* highest_stuck(const Owner& owner) const;
-  // Gives up the blocks of the best chain up to this height.
-  Decisions give_up_to(ledger::Height height, const Owner& owner, Instant now);
   bool has_rival(const Owner& owner) const;
 
  private:

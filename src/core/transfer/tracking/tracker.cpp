@@ -508,16 +508,6 @@ Instant Tracker::decide(Instant now) {
   due_ = std::min({sync_due, idle_at, decisions.next, news_only ? old_from : kNever});
   for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
   for (const HolderId id : decisions.defaulters) holders_.at(id).discredited = now;
-  pass_verdicts(decisions, now);
-  return due_;
-}
-
-void Tracker::on_pruned_by_all(const Entry& entry, Instant now) {
-  if (on_best_chain(entry)) pass_verdicts(table_.give_up_to(entry.height, *this, now), now);
-  poke();
-}
-
-void Tracker::pass_verdicts(const BlockTable::Decisions& decisions, Instant now) {
   for (const auto& [entry, open_to] : decisions.unavailable) {
     if (on_best_chain(*entry))
       verdicts_.on_given_up({entry->height, entry->height + 1}, {open_to.data(), open_to.size()},
@@ -527,6 +517,7 @@ void Tracker::pass_verdicts(const BlockTable::Decisions& decisions, Instant now)
     });
     owner_.on_unavailable(*entry, now);
   }
+  return due_;
 }
 
 }  // namespace tessera::transfer

@@ -117,10 +117,6 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool is_disowned(const ledger::Entry& entry, wire::RelayId relay) const {
     return table_.says_no_more(entry, relay);
   }
-  // See BlockTable.
-  const ledger::Entry* highest_stuck() const { return table_.highest_stuck(*this); }
-  // Every relay has signed that it has pruned this block, and so all below it.
-  void on_pruned_by_all(const ledger::Entry& entry, Instant now);
   bool seeks_a_loser() const { return sync_.seeks_a_side() || table_.has_rival(*this); }
   // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
   void add_branch(const ledger::Entry& tip);
@@ -191,7 +187,6 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void order_downloads();
   Instant survey_downloads(Instant now);
   Instant decide(Instant now);
-  void pass_verdicts(const BlockTable::Decisions& decisions, Instant now);
 
   ledger::HeaderTree& tree_;
   Fetcher& fetcher_;

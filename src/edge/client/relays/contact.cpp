@@ -496,7 +496,10 @@ Instant Contact::next_poll(size_t path) const {
 wire::Poll Contact::poll_for(size_t path, uint64_t nonce) const {
   wire::Poll message = poll_with(nonce);
   // Not at the first try, since a client that is just starting has heard no relay yet.
-  if (polling_[path].unanswered > 0 && !another_serves_) wire::mark_only_relay(message);
+  // With one relay on the roster, a drain would wait for good.
+  if (polling_[path].unanswered > 0 && !another_serves_ &&
+      context_.options.roster->relays.size() > 1)
+    wire::mark_only_relay(message);
   return message;
 }
 

@@ -92,10 +92,8 @@ void Receipts::vouch(wire::Channel& channel, const Party& party, const wire::Ask
   if (!may_sign_for(party, now)) return;
   wire::BodySizes sizes{context_.identity.id};
   for (const ledger::Hash& block : ask.blocks) {
-    const ledger::Entry* entry = inventory_.tree().find(block);
-    const auto info = inventory_.describe(block);
-    if (info || (entry != nullptr && entry->height < inventory_.lowest_block()))
-      sizes.bodies.push_back({block, info ? info->body_bytes : 0});
+    if (const auto info = inventory_.describe(block))
+      sizes.bodies.push_back({block, info->body_bytes});
   }
   const Bytes bytes = wire::sign(sizes, context_.roster().chain, context_.signing_key());
   channel.send(wire::SignedSizes{bytes});
