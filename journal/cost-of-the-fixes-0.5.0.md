@@ -20,3 +20,14 @@ bench/world/run scenarios/flood/ambush-modest.toml 4 as-is
 No run was void. The host withheld 25 core-seconds in the first, and at most 4 in any other. The median CPU time is 0.7% higher, inside the earlier range.
 
 So the fixes show no cost in the first two. [deadline-1](bugs/deadline-1-crowds.md) breaks P2 and P7 in every run of the third: the longest wait is shorter, but as many clients are late.
+
+## With the later fixes
+
+`scripts/demo` ran `world-attack` at full size in real time, on 32 idle cores, with 351a803d and 8cb1e776 by turns. Every promise held in each run.
+
+| Longest wait for a block, s | First | Second | Third |
+|---|---|---|---|
+| 351a803d | 2.61 | 2.38 | 1.80 |
+| 8cb1e776 | 2.01 | 3.69 | 1.73 |
+
+The lab's own lag was 0.7 to 1.1 s, and 1.3 s in the slowest run.
