@@ -450,6 +450,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-382](deadline-382-uploads-wait-for-the-wrong-taker.md) | Uploads waited for takers that could not use the uplink |  |
 | [deadline-383](deadline-383-tcp-copies-after-line-slows.md) | A TCP client draws copies after its line has slowed | yes |
 | [deadline-414](deadline-414-small-block-behind-repeats.md) | A deaf pool's small block waits behind repeats of large ones | yes |
+| [deadline-415](deadline-415-two-promisers-take-turns.md) | Two relays that only promise keep a block's last bytes from an honest one | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |

@@ -1,6 +1,7 @@
 // The rules of assembly.h and download.h. fetcher_test.cpp has how long downloads take.
 #include <gmock/gmock.h>
 
+#include "support/known_bug.h"
 #include "transfer/assembly_model.h"
 #include "transfer/download_stage.h"
 #include "transfer/serve/request_table.h"
@@ -397,6 +398,11 @@ TEST_F(Downloading, WhatIsLostOfASketchIsAskedOfTheSameSupplier) {
   ASSERT_GE(asked.size(), 2U);
   EXPECT_EQ(asked[1].request.part, wire::Part::sketch);
   EXPECT_EQ(asked[1].supplier, 0U);
+}
+
+TEST(EmptyPromises, OfTwoNearRelaysKeepNoBytesFromAnHonestOne) {
+  const Bytes script{0, 0, 10, 39, 4, 0, 10, 39, 4};
+  known_bug("deadline-415", [&] { EXPECT_NO_THROW(DownloadModel(Script(script)).run()); });
 }
 
 }  // namespace
