@@ -791,6 +791,7 @@ void Client::end_stand_in(const wire::Endpoint& address) {
 }
 
 bool Client::may_show(uint16_t local) const { return impl_->neighbours_.all().may_show(local); }
+void Client::keep_family(bool ipv4) { impl_->neighbours_.all().keep_family(ipv4); }
 bool Client::is_in_want(Instant now) const { return impl_->neighbours_.is_in_want(now); }
 
 std::optional<wire::Endpoint> Client::guide() const {

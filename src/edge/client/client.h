@@ -320,6 +320,8 @@ class Client {
   void end_stand_in(const wire::Endpoint& address);
   // Whether a pool may speak to clients that it has not named from this one of Options::locals.
   bool may_show(uint16_t local) const;
+  // One of those has accepted its address of this family, so it shows them no other.
+  void keep_family(bool ipv4);
 
   // Fetches a block whose header is known, whether or not it was delivered before, and calls
   // on_block for it. The tip goes first.

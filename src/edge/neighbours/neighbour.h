@@ -60,7 +60,7 @@ class Neighbour {
   void doubt_session() { doubted_ = true; }
   // Greets it by another line. It moves there if it answers.
   void try_line(uint16_t local, Instant now);
-  // It is a stand-in whose connection has ended, so nothing is sent to it any more.
+  // Nothing is sent to it any more, as to a stand-in whose connection has ended.
   void end();
   bool ended() const { return ended_; }
   Instant polled() const { return polled_; }

@@ -30,7 +30,7 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
   std::array<size_t, wire::kCodedStripes> owners{};
   size_t of_kind = 0;
   const auto has_failed = [](const Neighbour& each) {
-    return each.given_up() || each.discredited();
+    return each.given_up() || each.discredited() || each.ended();
   };
   for (const auto& member : members_) {
     if (member->origin.kind == origin.kind && !is_stand_in(member->address())) {

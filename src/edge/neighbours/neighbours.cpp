@@ -25,6 +25,10 @@ constexpr ledger::Height kFoundByHash = 10'000;
 // Each may be answered with a reply of headers.
 constexpr Duration kHeightGap = 10s;
 
+bool answers_by_udp(const std::shared_ptr<Neighbour>& neighbour) {
+  return neighbour->answers() && !is_stand_in(neighbour->address());
+}
+
 }  // namespace
 
 Neighbours::Neighbours(Setup setup, bool follows, bool finds)
@@ -231,18 +235,26 @@ void Neighbours::choose_family(bool ipv4) {
   if (found != setup_.locals.end() && may_show(local)) setup_.pools_local = local;
 }
 
+void Neighbours::keep_family(bool ipv4) {
+  if (std::ranges::none_of(neighbourhood_.members(), answers_by_udp)) choose_family(ipv4);
+  family_chosen_ = true;
+  for (const auto& member : neighbourhood_.members()) {
+    if (!setup_.local_for(member->address())) member->end();
+  }
+}
+
 // It stays with a family by which anyone has answered, or a hijack of that would reveal the other.
 void Neighbours::review_family(uint64_t turn, Instant now) {
   const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
-  const auto answers_by_udp = [](const auto& each) {
-    return each->answers() && !is_stand_in(each->address());
+  const auto is_shown = [&](const RelayPath& path) {
+    return path.source->channel.path.local == setup_.pools_local;
   };
-  family_chosen_ = std::ranges::any_of(neighbourhood_.members(), answers_by_udp) ||
-                   std::ranges::any_of(paths, [&](auto& path) {
-                     return path.source->channel.path.local == setup_.pools_local;
-                   });
-  if (!paths.empty() && turn >= kReviewsForAFamily)
-    choose_family(is_ipv4(paths.front().source->channel.path.remote));
+  if (std::ranges::any_of(neighbourhood_.members(), answers_by_udp) ||
+      std::ranges::any_of(paths, is_shown)) {
+    family_chosen_ = true;
+  } else if (!paths.empty() && turn >= kReviewsForAFamily) {
+    keep_family(is_ipv4(paths.front().source->channel.path.remote));
+  }
 }
 
 void Neighbours::review(uint64_t turn, Instant now) {

@@ -24,6 +24,8 @@ class Neighbours {
   // A pool that is bound to wildcards has named no address for its neighbours. This makes that the
   // one of this family, unless the choice has been made.
   void choose_family(bool ipv4);
+  // The same for good. Neighbours of the other family hear no more from it.
+  void keep_family(bool ipv4);
   // Whether a pool's neighbours see this address, or may yet come to.
   bool may_show(uint16_t local) const {
     return local == setup_.pools_local ||

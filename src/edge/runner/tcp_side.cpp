@@ -57,7 +57,7 @@ TcpSide::TcpSide(const Options& options, std::span<const wire::Endpoint> locals)
       uses_listed_(!options.relays_only && (!options.pool_key || options.neighbours.empty())),
       has_named_(!options.tcp.named.empty()),
       sources_(sources_of(options, locals)),
-      shows_one_(options.pool_key && uses_listed_),
+      shows_one_(options.pool_key && uses_listed_ && !options.tcp.proxy && sources_.size() == 2),
       tunnels_(options.tcp, monotonic_now()) {
   tunnels_.set_sources(sources_);
   set_listed(options.tcp.listed);
@@ -108,7 +108,7 @@ void TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take,
   const Instant now = monotonic_now();
   if (port_) port_->receive(polled, now, take);
   for (const tcp::Tunnels::Change& change : tunnels_.receive(polled, now, take)) {
-    has_connected_ = true;
+    if (shows_one_) client.own().keep_family(is_ipv4(sources_[dials_ipv6_ ? 1 : 0]));
     change.ended ? client.own().end_stand_in(change.stand_in)
                  : client.own().add_neighbour(change.stand_in, now);
   }
@@ -129,14 +129,14 @@ bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) 
 // take turns, each until all servers have failed in it. Once one has accepted an address, nothing
 // shows the other.
 void TcpSide::choose_family(const client::Client& client, Instant now) {
-  family_due_ = now + tcp::Fallback::kGrace;
   if (!client.may_show(0) || !client.may_show(1)) {
     tunnels_.set_sources({sources_[client.may_show(0) ? 0 : 1]});
-  } else if (!has_connected_) {
+  } else if (now >= family_due_ || tunnels_.all_listed_have_failed()) {
+    family_due_ = now + tcp::Fallback::kGrace;
     tries_ipv6_ ^= tunnels_.all_listed_have_failed();
-    const bool ipv6 = has_route(listed_, false) && (tries_ipv6_ || !has_route(listed_, true));
+    dials_ipv6_ = has_route(listed_, false) && (tries_ipv6_ || !has_route(listed_, true));
     // Most neighbours have IPv4, so a server that comes back during a rest should be found by that.
-    tunnels_.set_sources({sources_[ipv6 ? 1 : 0]}, ipv6);
+    tunnels_.set_sources({sources_[dials_ipv6_ ? 1 : 0]}, dials_ipv6_);
   }
 }
 
@@ -144,9 +144,7 @@ Instant TcpSide::advance(const client::Client& client) {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
-  if (shows_one_ && !proxy_ && sources_.size() == 2 &&
-      (now >= family_due_ || (!has_connected_ && tunnels_.all_listed_have_failed())))
-    choose_family(client, now);
+  if (shows_one_) choose_family(client, now);
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();
   const bool by_listed = hops > 0 && guide && tunnels_.is_listed(*guide);
