@@ -1,9 +1,9 @@
-# hidden-410: in a hijack, a pool's block in the midst of over 100 foreign ones is not seen
+# hidden-410: in a hijack, a block that only the pool's node was given stayed in
 
-- **State:** Open.
 - **Found by:** a model tester.
-- **How it showed:** A node that is reached only by `--node-rpc` got 110 foreign blocks, the pool's, and at once another foreign one. After 130 s the relays had none. It gets out if the node is a peer, or pool software gives the block to the bridge.
-- **Cause:** Beyond a round's 101 blocks, the collector reads only the tip.
-- **Tried:** That reading of the tip, in hidden-405. It would have to read each block's coinbase once.
-- **Also:** A block that builds on one which the relays rejected before they were upgraded counts as foreign, if only the node is given it. That is the price of hidden-403.
-- **Test:** `Cases.own_block_waits_behind_foreign` with `--buried`, and `Cases.mended_rules_block_stays_in_hijack` with `--to-node`. Both are expected to fail.
+- **How it showed:** A node that is reached only by `--node-rpc` got 110 foreign blocks, the pool's, and at once another foreign one. After 130 s the relays had none. Nor did a block leave that built on one which the relays had rejected before they were upgraded.
+- **Cause:** Beyond a round's 101 blocks, the collector read only the tip. And a rejection counted for all that would ever be built on that block.
+- **Fix:** While a round has only foreign blocks and the relays get no further, each later block is read once, also when there is no room to submit. A verdict covers the branch up to the nodes' height at that time. It covers later blocks only if some `--node-rpc` is on the relays' chain, since the pool gets its work from that one.
+- **Cost:** If all of a pool's nodes follow a branch that is truly invalid, and it grows in a hijack, that exposes the address unless the payees tell. The bridge cannot tell this from mended rules.
+- **What is left:** A node that is only a peer is not asked for a rejected branch again for ten minutes, and in a hijack that branch then waits.
+- **Test:** `Cases.own_block_waits_behind_foreign` with `--buried`, and `Cases.mended_rules_block_stays_in_hijack` with `--to-node`. Both failed before.

@@ -24,7 +24,7 @@ from kit.bridges import (
     validate_by,
 )
 from kit.chain import empty_chain, mine
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, output, ready, relay, until, verdict
 from kit.neighbours import RELAYS, cut
 
 PUBLIC, HIDDEN = "127.9.0.2", "127.7.0.9"
@@ -57,8 +57,7 @@ for i in range(2):
 assert ready(20)
 time.sleep(8)
 give(9000, [first])
-if to_node := "--to-node" in sys.argv:
-    known_bug("hidden-410")
+to_node = "--to-node" in sys.argv
 for block in first, mine(first, tag=3):
     ThreadPoolExecutor().submit(call, 9000 if to_node else 8404, "submitblock", block.raw.hex())
     time.sleep(0.5)

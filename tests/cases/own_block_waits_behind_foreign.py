@@ -18,7 +18,7 @@ from unittest.mock import patch
 
 from kit import chain
 from kit.bridges import call, give, node, node_rpc, relay_height, start_bridge
-from kit.harness import CONTROL, DIR, known_bug, output, until, verdict
+from kit.harness import CONTROL, DIR, output, until, verdict
 from kit.neighbours import RELAYS, cut, relays
 
 PUBLIC, HIDDEN, LONG = "127.9.0.2", "127.7.0.9", "--long" in sys.argv
@@ -45,7 +45,6 @@ for others, pause in steps:
 assert "exposed" not in output("bridge")
 own, above = chain.mine(others[-1]), []
 if "--buried" in sys.argv:
-    known_bug("hidden-410")
     with patch.object(chain, "key", return_value=chain.key(1)):
         above = [chain.mine(own)]
 give(9000, [own, *above])

@@ -3,10 +3,17 @@
 
 A spare node with laxer rules is on a branch that the relays reject. After the rejection the public
 address is hijacked. --control: the spare is a peer, and not in --node-rpc.
+
+--restart: the bridge then restarts. --alone: it has only the spare. --grows: the branch gets
+another block in the hijack.
 """
+# Variant: --restart --grows
+# Variant: --restart --alone
+import signal
+import sys
 import time
 
-from kit.bridges import give, node, node_rpc, save, start_bridge
+from kit.bridges import give, node, node_rpc, save, start_bridge, stop
 from kit.chain import empty_chain, mine
 from kit.harness import CONTROL, DIR, output, until, verdict
 from kit.neighbours import RELAYS, cut, relays
@@ -22,11 +29,20 @@ assert save(main).returncode == 0
 give(9000, main)
 give(9001, main)
 flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
-start_bridge(*flags, "--rpc", 8404, *node_rpc(9000), *(() if CONTROL else node_rpc(9001)))
+flags += "--state", DIR / "state", "--rpc", 8404
+flags += () if "--alone" in sys.argv else tuple(node_rpc(9000))
+flags += () if CONTROL else tuple(node_rpc(9001))
+bridge = start_bridge(*flags)
 time.sleep(5)
-give(9001, [bad, *empty_chain(3, bad)])
+*branch, later = bad, *empty_chain(4, bad)
+give(9001, branch)
 assert until(lambda: "is rejected" in output("bridge"), 40)
 time.sleep(10)
 cut(PUBLIC, RELAYS)
+if "--restart" in sys.argv:
+    stop(bridge, signal.SIGKILL)
+    start_bridge(*flags)
+if "--grows" in sys.argv:
+    give(9001, [later])
 exposed = until(lambda: "exposed" in output("bridge"), 40)
 verdict(not exposed, f"a rejected branch exposed the hidden address: {exposed}")

@@ -62,6 +62,22 @@ std::vector<NodeRpc*> rpcs_of(RpcNodes& nodes) {
   return rpcs;
 }
 
+ledger::Height top_of(const RpcNodes& nodes) {
+  ledger::Height top = 0;
+  for (const RpcNodes::Node& node : nodes) top = std::max(top, node.tip().height);
+  return top;
+}
+
+// Whether some answer, and the relays know the tip of none of those.
+bool all_stray(const RpcNodes& nodes, const ChainView& chain) {
+  const auto is_down = [](const RpcNodes::Node& node) { return node.is_down(); };
+  return !std::ranges::all_of(nodes, is_down) &&
+         std::ranges::all_of(nodes, [&](const RpcNodes::Node& node) {
+           return is_down(node) ||
+                  (node.tip().height > 0 && chain.find(node.tip().hash) == nullptr);
+         });
+}
+
 std::string name_of(const Socket& socket) {
   boost::system::error_code ignored;
   return (std::ostringstream() << "node " << socket.remote_endpoint(ignored)).str();
@@ -210,6 +226,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
               *this, runner::Runner::Delivery::at_once),
       dialled_(options.connect),
       chain_(runner_.root()),
+      rejected_(chain_, client.state),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
                                 "From the bridge holding a new tip to a node having processed it")),
       save_time_(add_histogram(registry_, "tessera_bridge_save_seconds",
@@ -531,7 +548,8 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
   own_blocks_.on_submitting(*block, way, wall_now());
   // The relays that rejected its branch may lie or be out of date, so the pool's is worth a try.
-  options.rejected = rejected_.on_submitting(block->header()) && way != Way::pool;
+  options.rejected =
+      rejected_.on_submitting(block->header(), all_stray(rpc_nodes_, chain_)) && way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
@@ -553,7 +571,7 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
     if (result.state == State::rejected) {
       own_blocks_.on_rejected(result.block);
       // Pool software may have left out witnesses that the node's copy has.
-      if (way == Way::node && rejected_.on_rejected(header))
+      if (way == Way::node && rejected_.on_rejected(header, top_of(rpc_nodes_)))
         std::ranges::for_each(rpc_nodes_, RpcNodes::ask_now);
     }
     own_blocks_.review(chain_);

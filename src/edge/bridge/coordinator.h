@@ -110,7 +110,7 @@ class Coordinator : private client::Listener {
 
   const Instant started_ = monotonic_now();
   ChainView chain_;
-  RejectedBranches rejected_{chain_};
+  RejectedBranches rejected_;
   Services services_;
   std::optional<Instant> reached_back_;
   std::optional<client::Status> status_;

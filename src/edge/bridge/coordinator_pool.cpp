@@ -82,7 +82,7 @@ void Coordinator::on_template(const NodeTemplate& passed) {
 
 // It is below the bridge's own if the only relay that had that has gone.
 const ledger::Entry* Coordinator::settled_relays_tip() const {
-  if (!in_step_ || !submitted_.has_room() || !refilled_.is_unused()) return nullptr;
+  if (!in_step_ || !refilled_.is_unused()) return nullptr;
   const ledger::Entry* best = nullptr;
   for (const RelayTip& relay : relay_tips_) {
     const ledger::Entry* held = chain_.find(relay.tip);
@@ -98,11 +98,12 @@ bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
       runner_.submit(std::move(block), [](const auto&) {}, {}, ++last_id_);
     return true;
   }
+  if (!submitted_.has_room()) return false;
   const auto parent = under_way_.find(block->header().parent);
   const uint64_t lane = parent != under_way_.end() ? parent->second : ++last_id_;
   const auto done = [share = submitted_.take(block->bytes().size())](const auto&) { return true; };
   submit_in(lane, std::move(block), Way::node, "a node's RPC", done, {.foreign = foreign});
-  return submitted_.has_room();
+  return true;
 }
 
 // A second run of the hook for the same tip would put off DATUM's full template.

@@ -1,55 +1,57 @@
 // The branches of a pool's nodes that the relays have rejected. A branch ceases to be one if they
 // take its first block after all, with other witnesses or under mended rules.
 //
-// What is forgotten is learnt again, since a node's best chain is submitted again, parents first.
+// A verdict *covers* its branch, except what the pool may have mined there since: the rules may
+// have been mended meanwhile, and in a hijack only a hidden address can ask again. For that reason
+// the verdicts are also kept, as `rejected` in the state directory. Which blocks lie in a branch is
+// learnt again, since a node's best chain is submitted again, parents first.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <filesystem>
 #include <map>
 
 #include "bridge/chain_view.h"
+#include "runner/worker.h"
 
 namespace tessera::bridge {
 
 class RejectedBranches {
  public:
-  explicit RejectedBranches(const ChainView& chain) : chain_(chain) {}
+  // With no `state`, it keeps nothing. Throws InputError if what was kept cannot be read.
+  RejectedBranches(const ChainView& chain, const std::filesystem::path& state);
 
-  // Returns whether it starts a new one.
-  bool on_rejected(const ledger::Header& block) {
-    if (fork_of(block) == nullptr) return false;
-    note(block.hash(), block.hash());
-    if (std::ranges::count(firsts_, block) > 0) return false;
-    firsts_.push_back(block);
-    return true;
-  }
+  // `top` is the height of the longest of the nodes' chains. Returns whether it starts a new one.
+  bool on_rejected(const ledger::Header& block, ledger::Height top);
+  // Returns whether a verdict covers the block. `unavoidable`: the pool has no node that offers it
+  // work on the relays' chain instead.
+  bool on_submitting(const ledger::Header& block, bool unavoidable);
 
-  // Returns whether the block is in one.
-  bool on_submitting(const ledger::Header& block) {
-    auto found = first_of_.find(block.hash());
-    if (found == first_of_.end()) found = first_of_.find(block.parent);
-    if (found == first_of_.end() || chain_.find(found->second) != nullptr) return false;
-    note(block.hash(), found->second);
-    return true;
-  }
-
-  const boost::circular_buffer<ledger::Header>& firsts() const { return firsts_; }
+  std::vector<ledger::Header> firsts() const;
   // The parent of a first block. Null if the relays have taken that block.
   const ledger::Entry* fork_of(const ledger::Header& first) const {
     return chain_.find(first.hash()) == nullptr ? chain_.find(first.parent) : nullptr;
   }
 
  private:
-  static constexpr size_t kMostBlocks = 4096;
+  struct Verdict {
+    ledger::Header first;
+    ledger::Height height = 0;
+    ledger::Height top = 0;
+  };
+  struct Place {
+    ledger::Header first;
+    ledger::Height height = 0;
+  };
 
-  void note(const ledger::Hash& block, ledger::Hash first) {
-    if (first_of_.size() == kMostBlocks) first_of_.clear();
-    first_of_[block] = first;
-  }
+  std::optional<Place> place_of(const ledger::Hash& block) const;
+  void keep();
 
   const ChainView& chain_;
-  boost::circular_buffer<ledger::Header> firsts_{16};
-  std::map<ledger::Hash, ledger::Hash> first_of_;
+  const std::filesystem::path file_;
+  boost::circular_buffer<Verdict> verdicts_{16};
+  std::map<ledger::Hash, Place> places_;
+  std::optional<runner::Worker> writer_;
 };
 
 }  // namespace tessera::bridge

@@ -42,6 +42,7 @@ asio::awaitable<void> RpcCollector::watch(RpcNodes::Node& node) {
   asio::steady_timer pause(co_await asio::this_coro::executor);
   NodeTip last_start;
   NodeTip last_top;
+  Search search;
   Duration backoff{};
   Instant again_at = kLongAgo;
   for (bool was_lacking = false;;) {
@@ -57,7 +58,7 @@ asio::awaitable<void> RpcCollector::watch(RpcNodes::Node& node) {
     const bool is_stuck = std::exchange(last_start, theirs) == theirs;
     backoff =
         is_stuck ? std::clamp(2 * backoff, RpcNodes::kWatchPeriod, kLongestCollectingGap) : 0s;
-    const bool shown = co_await collect(node.rpc, last_top.height, theirs);
+    const bool shown = co_await collect(node.rpc, last_top, theirs, search);
     again_at = monotonic_now() + backoff;
     if (!shown && !is_stuck) {
       spdlog::warn(
@@ -91,21 +92,49 @@ asio::awaitable<ledger::BlockPtr> RpcCollector::block_at(NodeRpc& node,
   co_return block && block->hash() == *hash ? block : nullptr;
 }
 
-asio::awaitable<bool> RpcCollector::collect(NodeRpc& node, ledger::Height top, NodeTip theirs) {
-  const std::optional<ledger::Height> fork = co_await find_fork(node, top, theirs);
-  if (!fork) co_return false;
-  // In a hijack, foreign blocks wait until one of the pool's needs them.
-  bool is_for_the_pool = false;
-  if (top > *fork + kMostInRound) {
-    const ledger::BlockPtr tip = co_await block_at(node, top);
-    is_for_the_pool = tip && !handlers_.is_foreign(*tip);
+asio::awaitable<bool> RpcCollector::finds_pools_block(NodeRpc& node, NodeTip top,
+                                                      ledger::Height floor, NodeTip theirs,
+                                                      Search& last) {
+  Search search{top.hash};
+  for (NodeTip next = top; next.height > floor && search.pools == 0; --next.height) {
+    if (next.hash == last.top) {
+      search.pools = last.pools;
+      break;
+    }
+    const ledger::BlockPtr block = co_await block_at(node, next.height);
+    const ledger::Entry* held = handlers_.relays_tip();
+    if (!block || block->hash() != next.hash || held == nullptr || held->hash != theirs.hash)
+      co_return false;
+    if (!handlers_.is_foreign(*block)) search.pools = next.height;
+    next.hash = block->header().parent;
   }
-  for (ledger::Height height = *fork + 1; height <= std::min(top, *fork + kMostInRound); ++height) {
-    ledger::BlockPtr block = co_await block_at(node, height);
-    if (!block) co_return false;
-    const bool foreign = !is_for_the_pool && handlers_.is_foreign(*block);
+  last = search;
+  co_return search.pools > floor;
+}
+
+asio::awaitable<std::optional<RpcCollector::Round>> RpcCollector::submit_round(NodeRpc& node,
+                                                                               ledger::Height fork,
+                                                                               ledger::Height top,
+                                                                               bool for_the_pool) {
+  Round round{fork};
+  for (; round.end < std::min(top, fork + kMostInRound); ++round.end) {
+    ledger::BlockPtr block = co_await block_at(node, round.end + 1);
+    if (!block) co_return std::nullopt;
+    const bool foreign = !for_the_pool && handlers_.is_foreign(*block);
     if (!handlers_.submit(std::move(block), foreign)) break;
+    round.is_foreign &= foreign;
   }
+  co_return round;
+}
+
+asio::awaitable<bool> RpcCollector::collect(NodeRpc& node, NodeTip top, NodeTip theirs,
+                                            Search& search) {
+  const std::optional<ledger::Height> fork = co_await find_fork(node, top.height, theirs);
+  if (!fork) co_return false;
+  const std::optional<Round> round = co_await submit_round(node, *fork, top.height, false);
+  if (!round || !round->is_foreign) co_return round.has_value();
+  const bool is_for_the_pool = co_await finds_pools_block(node, top, round->end, theirs, search);
+  if (is_for_the_pool) co_await submit_round(node, *fork, round->end, true);
   co_return true;
 }
 

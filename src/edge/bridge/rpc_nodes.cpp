@@ -188,7 +188,7 @@ asio::awaitable<std::optional<NodeTip>> RpcNodes::ask_tip(Node& node) {
 
 asio::awaitable<std::optional<ledger::Header>> RpcNodes::find_rejected(Node& node, NodeTip tip) {
   if (chain_.find(tip.hash) != nullptr) co_return std::nullopt;
-  std::vector<ledger::Header> suspects(rejected_.firsts().begin(), rejected_.firsts().end());
+  std::vector<ledger::Header> suspects = rejected_.firsts();
   if (node.rejected_) suspects.insert(suspects.begin(), *node.rejected_);
   for (const ledger::Header& block : suspects) {
     const ledger::Entry* parent = rejected_.fork_of(block);
