@@ -1,7 +1,7 @@
-# client-307: a new stream once connected nothing behind a lagging tip
+# client-307: a new stream connected nothing behind a lagging tip
 
-- **Found by:** A model tester, once, under random faults. It is open.
-- **How it showed:** `follow --ordered --after HASH --from 492`, with no state, started during a burst of 500 blocks while relays were being killed. It told tip 456 and then 620, and stayed `stale` with no `connect` for the 40 s that were watched after all relays were back.
-- **Cause:** Unknown. Its start had probably fallen to 457, and those blocks were never told.
-- **Fix:** None. 160 such starts beside a relay that stood at 456, most of them during a burst, all connected every block.
-- **Test:** None.
+- **Found by:** A model tester, once, under random faults.
+- **How it showed:** `follow --ordered --after HASH --from 492`, with no state, started during a burst. It told tip 456 and then 620, and stayed `stale` with no `connect`.
+- **Cause:** The first tip made the start fall to 457. Blocks are wanted by going down from each new tip, as far as the first that is held or wanted already. Another relay's headers had listed those from 492 before its tip connected, so nothing ever led to 457 to 491.
+- **Fix:** Whenever the best tip moves up, each block between it and the last is looked at.
+- **Test:** `Cases.stream_begins_above_lagging_tip` and `CompleteWork.WantsAllBetween*`. The model of `Deliveries.FollowTheModel` now has named starts and listed headers.

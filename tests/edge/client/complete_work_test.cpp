@@ -49,6 +49,21 @@ TEST_F(CompleteWork, WaitsForEachBlockAboveTheFirstTipWhileTheHistoryIsOpen) {
   EXPECT_EQ(progress.complete_work(), tip.work);
 }
 
+TEST_F(CompleteWork, WantsAllBetweenALaggingFirstTipAndTheNamedStart) {
+  const Entry& lagging = mine_on(*base);
+  const Entry& between = mine_on(lagging);
+  const Entry& named = mine_on(between);
+  Options options;
+  options.memory.record.owe_from(nullptr, named.height);
+  Progress progress(tree, options, listener);
+  progress.on_tip_heard(lagging);
+  progress.on_held(lagging, now);
+  ASSERT_THAT(progress.take_wanted(), testing::IsEmpty());
+  progress.on_held(named, now);  // A relay's headers have listed it.
+  progress.on_tip_heard(named);
+  EXPECT_THAT(progress.take_wanted(), testing::ElementsAre(&between));
+}
+
 TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   const Entry& first = mine_on(mine_on(*base));
   const Entry& rival = mine_on(mine_on(*base));

@@ -19,6 +19,11 @@ class DeliveriesModel final : Listener {
     options_.history = script_.pick({0, 0, 3, 150});
     transfer::grow(world_, world_.root(), 1 + script_.below(200));
     tree_ = window(*world_.best(), script_.pick({1000, 2, 20}));
+    // An ordered stream names its start, which may lie above the first tip that is heard.
+    if (script_.one_in(3)) {
+      named_start_ = world_.best()->height + script_.pick({0, 3, 20});
+      options_.memory.record.owe_from(nullptr, named_start_);
+    }
     start();
     while (!script_.over()) {
       step();
@@ -53,6 +58,8 @@ class DeliveriesModel final : Listener {
         return change_root();
       case 7:
         return script_.one_in(3) ? restart() : save();
+      case 8:
+        return list(mine());
       default:
         return deliver(script_.pick({1, 1, 4, 60}), script_.below(3));
     }
@@ -93,6 +100,10 @@ class DeliveriesModel final : Listener {
   void want(const Entry* at) {
     while (at != nullptr && wants(*at) && wanted_.emplace(at->height, at->hash).second)
       at = at->parent;
+  }
+  // A relay's headers may come long before its tip connects.
+  void list(const Entry& top) {
+    if (join(tree_, top)) want(tree_.find(top.hash));
   }
   void hear(const Entry& tip) {
     const bool is_far = tip.height > tree_.best()->height + 30 && script_.one_in(2);
@@ -159,7 +170,7 @@ class DeliveriesModel final : Listener {
     for (int count = script_.pick({1, 2, 30}); count > 0; --count) {
       const Entry* entry = take(end);
       if (entry == nullptr) return;
-      if (entry->height + 1 >= heard_->height) return want(entry);
+      if (heard_ == nullptr || entry->height + 1 >= heard_->height) return want(entry);
       verdicts_.insert(&real(*entry));
       progress_->on_unavailable(*entry);
     }
@@ -218,7 +229,7 @@ class DeliveriesModel final : Listener {
     for (const Entry* at = &top; at->parent != nullptr; at = at->parent) {
       if (at->height < unknowable_below_) break;
       if (HeaderTree::ancestor(first_tip_, at->height) == at) break;
-      if (at->height < first_tip_->height) break;
+      if (at->height < std::max(first_tip_->height, named_start_)) break;
       if (!had_.contains(at) && !(with_gaps && told_.contains(at))) return false;
     }
     return true;
@@ -274,6 +285,7 @@ class DeliveriesModel final : Listener {
   bool excuses_history_ = false;
   bool lost_tip_ = false;
   std::optional<Height> start_;
+  Height named_start_ = 0;
   ledger::Work floor_;
 
   // These entries are the world's.

@@ -300,16 +300,23 @@ Instant Progress::advance(Instant now) {
   return jump_at_;
 }
 
+// A new tip does not lead to all that it makes lacking, if some block between is held already.
 std::vector<const Entry*> Progress::take_wanted() {
   std::vector<const Entry*> wanted;
-  if (aim_ == nullptr || !std::exchange(wants_more_, false)) return wanted;
-  const Height sought = verdicts_.sought.empty() ? UINT32_MAX : verdicts_.sought.ranges()[0].begin;
-  for (const Entry* at : {aim_, best_}) {
-    const Height from = std::min(record_.first_unsettled(tree_, *at), sought);
+  if (aim_ == nullptr) return wanted;
+  const auto add_chain = [&](const Entry* at, Height from) {
     for (; at != nullptr && at->height >= from; at = at->parent) {
       if (lacks(*at) || seeks(*at)) wanted.push_back(at);
     }
+  };
+  const Height taken_up_to = std::exchange(taken_up_to_, aim_->height);
+  if (!std::exchange(wants_more_, false)) {
+    add_chain(aim_, taken_up_to + 1);
+    return wanted;
   }
+  const Height sought = verdicts_.sought.empty() ? UINT32_MAX : verdicts_.sought.ranges()[0].begin;
+  for (const Entry* top : {aim_, best_})
+    add_chain(top, std::min(record_.first_unsettled(tree_, *top), sought));
   return wanted;
 }
 

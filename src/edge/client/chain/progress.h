@@ -40,7 +40,7 @@ class Progress {
   void keep_start() { may_leap_ = false; }
   void on_tree_replaced(const ledger::HeaderTree& old);
   Instant advance(Instant now);
-  // Blocks that have come to be lacking or sought, though no new tip may lead to them.
+  // The best chain's blocks that have come to be lacking or sought since the last call.
   std::vector<const ledger::Entry*> take_wanted();
 
   // The height at which the tree should begin, if blocks are wanted that are not above its root.
@@ -84,7 +84,8 @@ class Progress {
   bool had_tip_ = false;  // Otherwise a host that withheld its tip may hear of it again.
   bool is_new_ = false;   // It chose its own start in this run, so what lies below is history.
   ledger::Height chosen_start_ = 0;  // If so, that start, though it may have fallen since.
-  bool wants_more_ = false;
+  ledger::Height taken_up_to_ = 0;   // by take_wanted(), on the chain of `aim_`
+  bool wants_more_ = false;          // below that
   Instant jump_at_ = kNever;
   ledger::Work complete_work_;
 
