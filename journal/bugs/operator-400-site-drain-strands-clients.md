@@ -9,4 +9,7 @@
 - **Cost:** A relay of an earlier release answers such a poll with its whole announcement. A client of an earlier release is still sent away.
 - **Test:** `Cases.site_drain_strands_clients`, which failed in two runs of two before, `Cases.drain_strands_one_way_pool` and `Cases.drain_leaves_client_to_stuck_relay`.
 - **Left as it was:** A client whose roster lists one relay is still sent away. `Cases.site_changes_while_it_runs` requires that, and no wait would help it.
-- **Open:** A path that passes polls but no block counts as serving (`Cases.drain_leaves_client_without_bodies`, expected to fail). And one lost poll marks the next, so 100 nodes that lose 20% and have two relays make `drain` exit with 1. No test has that.
+- **Missed again:** A path that passes polls but no block counted as serving. A client that has lacked a block for a second now says that no other relay serves it (`Cases.drain_leaves_client_without_bodies`, which failed before).
+- **Open:** Until a block comes, that client cannot know, so `drain` returns and the relay may be stopped (`--stopped`). It would take a probe of the other path.
+  And two lost polls mark the next, so 100 nodes that lose 20% and have two relays make `drain` exit with 1 (`Cases.lossy_clients_hold_drain`).
+  To mark only a doubt that has lasted would strand clients when two relays are drained at once, so it would take a second mark.

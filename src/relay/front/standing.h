@@ -5,8 +5,7 @@
 //
 // 1. Without a lease. But a relay's only front goes on, to say that the relay is silent.
 // 2. From kRoutersTime into a drain of the whole relay. But it keeps those who say that they have
-// no
-//    other: see wire/only_relay.h.
+//    no other: see wire/only_relay.h.
 // 3. Likewise in its own drain, if another front serves. But it keeps those who find no way there:
 //    see fastpath/stayers.h.
 //

@@ -586,7 +586,8 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
   if (std::exchange(alone_, company.alone) != alone_) due_ = kLongAgo;
   routeless_ = company.routeless;
-  another_serves_ = company.sound > (is_sound() ? 1 : 0);
+  // A path may carry polls and no blocks.
+  another_serves_ = company.sound > (is_sound() ? 1 : 0) && !company.lacks_a_block;
   asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&
