@@ -7,8 +7,11 @@
   Such a node ranks as if it stood at that block's parent, behind any that does. It also no longer ends the wait for a new tip.
 - **Missed at first:** After a restart, a fork over 100 blocks back is not submitted, so its rejection is not learnt again. A model tester showed that. A shallower one took 2 s to learn again, and a bridge with under 100 headers saw no fork at all.
   A chain that forks over six blocks back, or below the bridge's headers, now gives way until the relays take it.
-- **What is left:** Until the bridge has its first tip, or for the 2 s in which the relays judge a fork of up to six blocks, the longer chain is believed.
+- **What is left:** Until a bridge with no state has its first tip, or for the 2 s in which the relays judge a fork of up to six blocks, the longer chain is believed.
 - **Not chosen:** To rank it last. A node that is still syncing would then get the pool's calls, even if it is the relays whose rules are wrong.
 - **Cost:** A `getblockhash` a second for each such block, while a node's tip is unknown to the relays.
 - **Test:** `Cases.spare_on_invalid_branch_stops_collector` with `--calls`, and with `--lax-first` too. Both failed before, as did `Cases.restart_forgets_rejected_branch`.
-- **Open:** A bridge that restarts while it is cut off has no tip to judge by, and gave the rejected branch's templates for all of the 30 s watched. Its stored headers could serve. `Cases.restart_in_cut_gives_invalid_templates` is expected to fail.
+- **Missed again,** as a model tester showed: a bridge that restarted while it was cut off had no tip to judge by, and gave the rejected branch's templates for all of the 30 s watched.
+  Nodes are now ranked by the stored chain until this run's has as much work, and rejections are stored too. A node that has yet to answer goes before one that strays or lags.
+  So if one node hangs from the start and the other lags, a call can wait 10 s. The stored tip is still told to nobody, since it can be below one that was.
+  `Cases.restart_in_cut_gives_invalid_templates`, also with `--shallow`, failed before.

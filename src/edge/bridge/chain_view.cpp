@@ -5,7 +5,13 @@ namespace tessera::bridge {
 using ledger::Entry;
 using ledger::HeaderTree;
 
-ChainView::ChainView(const Entry& root) : root_(&root), tip_(&root) { learn(root); }
+ChainView::ChainView(const Entry& root, std::shared_ptr<const Entry> stored_tip)
+    : root_(&root), tip_(&root), stored_tip_(std::move(stored_tip)) {
+  learn(root);
+  if (!stored_tip_) return;
+  last_run_ = std::make_unique<ChainView>(root);
+  last_run_->set_tip(*stored_tip_);
+}
 
 bool ChainView::learn(const Entry& entry) {
   const Entry* next = &entry;
@@ -26,6 +32,9 @@ bool ChainView::add_block(ledger::BlockPtr block, const Entry& entry) {
 void ChainView::set_tip(const Entry& entry) {
   learn(entry);
   tip_ = &entry;
+  if (stored_tip_ && entry.work < stored_tip_->work) return;
+  last_run_.reset();
+  stored_tip_.reset();
 }
 
 void ChainView::set_root(const Entry& root, const Entry& tip) {

@@ -14,7 +14,9 @@ class ChainView {
   // Enough for a node that restarts. Older blocks are fetched again when a node asks.
   static constexpr size_t kKeptBlocks = 32;
 
-  explicit ChainView(const ledger::Entry& root);
+  // `stored_tip` is an earlier run's, if there was one.
+  explicit ChainView(const ledger::Entry& root,
+                     std::shared_ptr<const ledger::Entry> stored_tip = nullptr);
 
   // Both also learn the entry's ancestors. add_block returns whether the block is new.
   bool add_block(ledger::BlockPtr block, const ledger::Entry& entry);
@@ -25,6 +27,9 @@ class ChainView {
 
   const ledger::Entry& root() const { return *root_; }
   const ledger::Entry& tip() const { return *tip_; }
+  // What nodes are judged by: this, or the last run's chain until this one has as much work. That
+  // may end below a tip that was told, so nobody is told of it.
+  const ChainView& furthest() const { return last_run_ ? *last_run_ : *this; }
   const ledger::Entry* find(const ledger::Hash& hash) const;
   // Depth 0 is the block itself. Nothing if it is unknown, or that is below the root.
   std::optional<ledger::Hash> ancestor(const ledger::Hash& block, uint32_t depth) const;
@@ -47,6 +52,8 @@ class ChainView {
   const ledger::Entry* tip_;
   boost::unordered_flat_map<ledger::Hash, const ledger::Entry*, std::hash<ledger::Hash>> known_;
   std::deque<ledger::BlockPtr> bodies_;
+  std::shared_ptr<const ledger::Entry> stored_tip_;  // It owns the entries of `last_run_`.
+  std::unique_ptr<ChainView> last_run_;
 };
 
 }  // namespace tessera::bridge

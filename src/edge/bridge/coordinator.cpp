@@ -225,7 +225,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                       std::bind_front(&Coordinator::on_tip_stored, this), client),
               *this, runner::Runner::Delivery::at_once),
       dialled_(options.connect),
-      chain_(runner_.root()),
+      chain_(runner_.root(), runner_.stored_tip()),
       rejected_(chain_, client.state),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
                                 "From the bridge holding a new tip to a node having processed it")),
@@ -549,7 +549,8 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   own_blocks_.on_submitting(*block, way, wall_now());
   // The relays that rejected its branch may lie or be out of date, so the pool's is worth a try.
   options.rejected =
-      rejected_.on_submitting(block->header(), all_stray(rpc_nodes_, chain_)) && way != Way::pool;
+      rejected_.on_submitting(block->header(), all_stray(rpc_nodes_, chain_.furthest())) &&
+      way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.

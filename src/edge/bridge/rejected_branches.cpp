@@ -54,7 +54,7 @@ bool RejectedBranches::on_submitting(const ledger::Header& block, bool unavoidab
     if (!place) return false;
     ++place->height;
   }
-  if (chain_.find(place->first.hash()) != nullptr) return false;
+  if (chain_.furthest().find(place->first.hash()) != nullptr) return false;
   if (places_.size() == kMostBlocksOfBranches) places_.clear();
   places_[block.hash()] = *place;
   const auto verdict = std::ranges::find(verdicts_, place->first, &Verdict::first);

@@ -30,7 +30,8 @@ class RejectedBranches {
   std::vector<ledger::Header> firsts() const;
   // The parent of a first block. Null if the relays have taken that block.
   const ledger::Entry* fork_of(const ledger::Header& first) const {
-    return chain_.find(first.hash()) == nullptr ? chain_.find(first.parent) : nullptr;
+    const ChainView& chain = chain_.furthest();
+    return chain.find(first.hash()) == nullptr ? chain.find(first.parent) : nullptr;
   }
 
  private:

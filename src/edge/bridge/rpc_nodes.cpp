@@ -43,14 +43,14 @@ RpcNodes::RpcNodes(asio::any_io_executor executor, const std::vector<rpc::NodeAc
 }
 
 const ledger::Entry* RpcNodes::deepest_fork() const {
+  const ChainView& chain = chain_.furthest();
   const ledger::Height depth =
-      std::min(kDeepestUnjudgedFork, chain_.tip().height - chain_.root().height);
-  const std::optional<ledger::Hash> hash = chain_.ancestor(chain_.tip().hash, depth);
-  return hash ? chain_.find(*hash) : nullptr;
+      std::min(kDeepestUnjudgedFork, chain.tip().height - chain.root().height);
+  return ledger::HeaderTree::ancestor(&chain.tip(), chain.tip().height - depth);
 }
 
 const ledger::Entry* RpcNodes::strays_from(const Node& node) const {
-  if (chain_.find(node.tip_.hash) != nullptr) return nullptr;
+  if (chain_.furthest().find(node.tip_.hash) != nullptr) return nullptr;
   if (node.rejected_) return rejected_.fork_of(*node.rejected_);
   return node.forks_deep_ ? deepest_fork() : nullptr;
 }
@@ -58,10 +58,14 @@ const ledger::Entry* RpcNodes::strays_from(const Node& node) const {
 // A tip that the relays do not know is placed by its height.
 RpcNodes::Rank RpcNodes::rank_of(const Node& node) const {
   if (node.failed_) return {};
+  const ChainView& chain = chain_.furthest();
+  // One that has yet to answer may be sound, so it goes before any that is known not to be.
+  if (node.tip_ == NodeTip{})
+    return {true, chain.tip().work, false, std::numeric_limits<ledger::Height>::max()};
   const auto& [hash, height] = node.tip_;
-  if (const ledger::Entry* entry = chain_.find(hash)) return {true, entry->work, true, height};
+  if (const ledger::Entry* entry = chain.find(hash)) return {true, entry->work, true, height};
   if (const ledger::Entry* fork = strays_from(node)) return {true, fork->work, false, height};
-  return {true, height >= chain_.tip().height ? chain_.tip().work : ledger::Work{}, true, height};
+  return {true, height >= chain.tip().height ? chain.tip().work : ledger::Work{}, true, height};
 }
 
 std::pair<RpcNodes::Rank, bool> RpcNodes::rank_of(const Node& node, Instant now) const {
@@ -187,7 +191,7 @@ asio::awaitable<std::optional<NodeTip>> RpcNodes::ask_tip(Node& node) {
 }
 
 asio::awaitable<std::optional<ledger::Header>> RpcNodes::find_rejected(Node& node, NodeTip tip) {
-  if (chain_.find(tip.hash) != nullptr) co_return std::nullopt;
+  if (chain_.furthest().find(tip.hash) != nullptr) co_return std::nullopt;
   std::vector<ledger::Header> suspects = rejected_.firsts();
   if (node.rejected_) suspects.insert(suspects.begin(), *node.rejected_);
   for (const ledger::Header& block : suspects) {
@@ -202,8 +206,8 @@ asio::awaitable<std::optional<ledger::Header>> RpcNodes::find_rejected(Node& nod
 
 asio::awaitable<bool> RpcNodes::forks_deep(Node& node, NodeTip tip) {
   const ledger::Entry* deepest = deepest_fork();
-  if (size() == 1 || deepest == nullptr || tip.height < chain_.tip().height ||
-      chain_.find(tip.hash) != nullptr)
+  if (size() == 1 || tip.height < chain_.furthest().tip().height ||
+      chain_.furthest().find(tip.hash) != nullptr)
     co_return false;
   const NodeTip theirs{deepest->hash, deepest->height};
   const auto there = co_await node.rpc.hash_at(theirs.height, NodeFeed::kTurnTime);

@@ -127,6 +127,10 @@ class Runner::Impl : public Reporter {
   }
 
   const ledger::Entry& root() const { return root_; }
+  std::shared_ptr<const ledger::Entry> stored_tip() const {
+    if (!state_ || !state_->memory().tip) return nullptr;
+    return {state_->headers(), state_->headers()->find(*state_->memory().tip)};
+  }
   Apart& apart() { return apart_; }
   // For posted tasks.
   client::JoinedClient& client() { return client_; }
@@ -501,6 +505,7 @@ bool Runner::is_stopping() const { return impl_->is_stopping(); }
 void Runner::reread_roster() noexcept { impl_->reread_roster(); }
 Snapshot Runner::snapshot() const { return impl_->snapshot(); }
 const ledger::Entry& Runner::root() const { return impl_->root(); }
+std::shared_ptr<const ledger::Entry> Runner::stored_tip() const { return impl_->stored_tip(); }
 const ledger::HeaderTree& Runner::headers() const { return impl_->client().headers(); }
 
 void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOptions options,

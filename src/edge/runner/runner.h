@@ -203,6 +203,9 @@ class Runner {
   Snapshot snapshot() const;
   // Where the headers begin at the start. The listener's on_root tells of any change.
   const ledger::Entry& root() const;
+  // The last tip whose header `state` had at the start, or null. It owns its ancestors. Only before
+  // run().
+  std::shared_ptr<const ledger::Entry> stored_tip() const;
   // Only from inside the listener, and only with Delivery::at_once.
   const ledger::HeaderTree& headers() const;
 
