@@ -12,14 +12,14 @@ The announcer says so by falling silent with a lower tip, or by denying the bloc
 **Wrong guesses.** Commit 0d73bd75 let a block lapse once nothing of it had come for 10 s. That needed a weaker P8, and gave a false `fresh` beside an honest relay on a narrow path, so it was undone.
 Nor is it enough that no other relay has announced it: an overloaded crowd then had a false `fresh`.
 
-**What is left.** A relay that goes on claiming a block and never sends it looks like that honest one, beside which P8 demands `stale`. A relay that is out of direct reach may hold the block, and a silent one attests nothing (`--rogues --seed 1011201632`).
-In both cases the client is `stale` until the next block, which P2 brings it. A liar pays a block's work for each such spell.
+**Out of reach.** A model tester showed that a client which missed any relay stayed `stale` until the chain had made up the lost work, as in `--rogues --seed 1011201632`.
+Once the relays that it does hear hold no more than itself, it now asks for every relay's signed extent, which any relay in reach collects from its peers.
 
-**Cost.** Meanwhile a node polls every relay each second, as a pool always does.
+**What is left.** A relay that goes on claiming a block and never sends it looks like that honest one, beside which P8 demands `stale`. A relay that nobody hears may hold the block too.
+In both cases the client is `stale` until the chain has as much work, and P2 brings it those blocks. A liar pays that work for each such spell.
+
+**Cost.** Meanwhile a node polls every relay each second, as a pool always does, or asks as often for their extents.
 
 **The checker** had demanded `stale` for good even after every copy was lost, against P8's words. It now leaves out the time in which no relay's disk has a block that one had.
 
-**Tests.** `LoneBlock.*`, which replaces the story that was expected to fail, and `Seed.AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip`.
-
-A model tester showed that a client behind a neighbour still stays `stale` until the chain has made up the lost work, since attestations do not say that a relay lacks a block.
-`Cases.lost_tip_keeps_cut_off_client_stale` is expected to fail.
+**Tests.** `LoneBlock.*`, which replaces the story that was expected to fail, `Cases.lost_tip_keeps_cut_off_client_stale` and `Seed.AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip`.

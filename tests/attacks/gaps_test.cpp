@@ -1,6 +1,5 @@
 // A node returns from an absence, and the one relay in its reach has pruned what it missed.
 #include "attacks/chain_story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -32,6 +31,9 @@ class Gaps : public ChainStory {
   bool comes_true(const std::function<bool()>& holds, Duration limit) {
     for (const Time end = world.now() + limit; !holds() && world.now() < end;) world.run_for(1s);
     return holds();
+  }
+  bool tells_a_gap(Duration limit) {
+    return comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, limit);
   }
   void expect_all_and_no_gap(Duration limit) {
     comes_true([&] { return lacking(node) == 0 || has_gap(node); }, limit);
@@ -136,7 +138,7 @@ TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyBriefly) {
   miss(node, 700, 2000);
   world.relay(1).kill();
   node.start();
-  EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 30s));
+  EXPECT_TRUE(tells_a_gap(30s));
 }
 
 class GapsBehindAServer : public Gaps {
@@ -156,9 +158,24 @@ TEST_F(GapsBehindAServer, AreTold) {
   miss(node, 700, 300);
   const auto hijacked = separate(only(node.host()), relays());
   node.start();
-  const bool told =
-      comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 90s);
-  known_bug("client-306", [&] { EXPECT_TRUE(told); });
+  EXPECT_TRUE(tells_a_gap(30s));
+  EXPECT_TRUE(has_all_that_relay_2_keeps());
+}
+
+TEST_F(GapsBehindAServer, AreToldBesideADeadRelay) {
+  miss(node, 700, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  world.relay(0).kill();
+  node.start();
+  EXPECT_TRUE(tells_a_gap(40s));
+  EXPECT_TRUE(has_all_that_relay_2_keeps());
+}
+
+TEST_F(GapsBehindAServer, AreToldSoonThoughNobodyReachesTwoRelays) {
+  miss(node, 700, 300);
+  const auto hijacked = separate(only(node.host()) | server(), keepers());
+  node.start();
+  EXPECT_TRUE(tells_a_gap(10s));
   EXPECT_TRUE(has_all_that_relay_2_keeps());
 }
 
@@ -166,16 +183,43 @@ TEST_F(GapsBehindAServer, ThatCannotBeToldHoldUpNoLaterBlock) {
   miss(node, 700, 300);
   const auto hijacked = separate(only(node.host()), relays());
   const auto server_too = separate(server(), only(0));
+  const auto signs_nothing = apply({{only(0), relays(), Harm::none, [](Packet& each) {
+                                       return wire::type_of(each.bytes) != wire::Type::extent;
+                                     }}});
   node.start();
   EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 90s));
   EXPECT_TRUE(has_all_that_relay_2_keeps());
+}
+
+TEST_F(Gaps, NoneIsToldBehindAServerThatDoesNotReachTheKeepers) {
+  miss(node, 10, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  const auto server_too = separate(server(), keepers());
+  node.start();
+  EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 120s));
+}
+
+TEST_F(Gaps, TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns) {
+  world.relay(0).kill();
+  world.relay(0).store_options.retain_blocks = wire::kForkWindow;
+  world.relay(0).start();
+  world.run_for(kResyncTime);
+  miss(node, 10, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  world.relay(1).kill();
+  node.start();
+  ASSERT_TRUE(tells_a_gap(40s));
+  world.run_for(60s);
+  world.relay(1).start();
+  EXPECT_TRUE(comes_true([&] { return !has_gap(node) && node.status() == Status::fresh; }, 90s));
+  EXPECT_EQ(lacking(node), 0U);
 }
 
 TEST_F(Gaps, ALongOneDoesNotTakeAMinuteForEachWindow) {
   miss(node, 2600, 300);
   const auto hijacked = separate(only(node.host()) | server(), keepers());
   node.start();
-  EXPECT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 240s));
+  EXPECT_TRUE(tells_a_gap(240s));
 }
 
 TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
@@ -183,7 +227,7 @@ TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
   const auto hijacked = separate(only(node.host()), keepers());
   auto server_too = separate(server(), keepers());
   node.start();
-  ASSERT_TRUE(comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, 80s));
+  ASSERT_TRUE(tells_a_gap(80s));
   world.run_for(60s);
   server_too.lift();
   EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));

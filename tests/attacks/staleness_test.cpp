@@ -157,6 +157,29 @@ TEST_F(LoneBlock, CountsWhileItsRelayHasItAndNoLonger) {
   expect_all_become(Status::fresh, 6s);
 }
 
+TEST_F(LoneBlock, ThatItsRelayHasLostKeepsNobodyStaleWhoMissesAnother) {
+  const auto hijack = separate(only(1), ~relays());
+  auto narrow = keep_bodies_at_relay_2();
+  give_to_relay_2_alone();
+  expect_all_become(Status::stale, 6s);
+  world.relay(2).harm_disk(DiskFault::old);
+  narrow.lift();
+  world.relay(2).start();
+  expect_all_become(Status::fresh, 6s);
+}
+
+TEST_F(LoneBlock, ThatItsRelayHasLostCountsWhileAnotherSignsForIt) {
+  const auto hijack = separate(only(1), ~relays());
+  const auto narrow = apply({block_bodies(~Hosts{}, ~(only(1) | only(2)))});
+  const Block& block = give_to_relay_2_alone();
+  world.run_for(4s);
+  ASSERT_TRUE(world.relay(1).holds(block));
+  const auto kept = apply({block_bodies(only(1), only(2))});
+  world.relay(2).harm_disk(DiskFault::old);
+  world.relay(2).start();
+  expect_all_become(Status::stale, 2s);
+}
+
 TEST_F(LoneBlock, ThatItsRelayHasLostCountsWhileAnotherMayHaveIt) {
   const auto hijack = separate(only(1), ~relays());
   const auto narrow = apply({block_bodies(~Hosts{}, ~(only(1) | only(2)))});

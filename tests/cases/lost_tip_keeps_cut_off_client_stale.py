@@ -13,7 +13,6 @@ from kit.followers import Run, padded_chain
 from kit.harness import (
     CONTROL,
     init,
-    known_bug,
     move_relays_to,
     ready,
     relay,
@@ -25,7 +24,6 @@ from kit.harness import (
 from kit.operators import height, home, save, send, stop
 
 SERVER, NODE, POOL = "10.16.0.1", "10.17.0.1", "10.18.0.1"
-known_bug("client-109")
 init(3)
 move_relays_to("10.8.0.1", "10.8.0.2", "10.8.0.3")
 for i in range(3):

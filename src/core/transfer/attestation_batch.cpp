@@ -68,12 +68,18 @@ const wire::Nonce& AttestationBatch::close() {
 
 void AttestationBatch::answer(ByteView signed_attestation, const wire::Branch& above,
                               uint8_t hops) {
+  answer(above, [&](wire::Channel& asker, const wire::Nonce& nonce, const wire::Branch& branch) {
+    asker.send(wire::Attested{nonce, hops, branch, signed_attestation});
+  });
+}
+
+void AttestationBatch::answer(const wire::Branch& above, const Send& send) {
   for (size_t group = 0; auto& [network, askers] : askers_) {
     const std::optional<wire::Branch> shared = top_->branch(group, above);
     for (size_t i = 0; shared && i < askers.size(); ++i) {
       if (!askers[i].waits) continue;
       if (const std::optional<wire::Branch> branch = trees_[group].branch(i, *shared))
-        askers[i].channel.send(wire::Attested{askers[i].nonce, hops, *branch, signed_attestation});
+        send(askers[i].channel, askers[i].nonce, *branch);
     }
     ++group;
   }

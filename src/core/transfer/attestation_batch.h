@@ -8,6 +8,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -35,6 +36,9 @@ class AttestationBatch {
   const wire::Nonce& root() const { return top_->root(); }
   // `above` leads from root() to the attestation's.
   void answer(ByteView signed_attestation, const wire::Branch& above, uint8_t hops);
+  // The same with any other message.
+  using Send = std::function<void(wire::Channel&, const wire::Nonce&, const wire::Branch&)>;
+  void answer(const wire::Branch& above, const Send& send);
 
  private:
   struct Asker {

@@ -64,6 +64,8 @@ enum class Type : uint8_t {
   votes = 0x61,
   block_slice = 0x4c,  // only ever from a relay
   rival_notice = 0x67,
+  ask_extents = 0x68,
+  extent = 0x69,
   ask_next_roster = 0x64,
   branch_page = 0x6c,
   branch_taken = 0x6d,

@@ -6,6 +6,7 @@
 #include "wire/carried.h"
 #include "wire/catalogue.h"
 #include "wire/checkpoint.h"
+#include "wire/extent.h"
 #include "wire/manifest.h"
 #include "wire/validated.h"
 
@@ -83,6 +84,9 @@ template std::optional<Withholding> verify(ByteView, const Roster&);
 template Bytes sign(const BodySizes&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<BodySizes> peek(ByteView);
 template std::optional<BodySizes> verify(ByteView, const Roster&);
+template Bytes sign(const Extent&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Extent> peek(ByteView);
+template std::optional<Extent> verify(ByteView, const Roster&);
 template Bytes sign(const Manifest&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Manifest> peek(ByteView);
 template std::optional<Manifest> verify(ByteView, const Roster&);

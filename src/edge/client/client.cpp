@@ -21,6 +21,7 @@
 #include "client/timers.h"
 #include "neighbours/clock_lag.h"
 #include "transfer/tracking/tracker.h"
+#include "transfer/tracking/turns.h"
 #include "wire/dispatch.h"
 #include "wire/validated.h"
 
@@ -32,6 +33,9 @@ using wire::Type;
 
 // For its sketch and its transactions, each with a spare. A search may have emptied the budget.
 constexpr uint64_t kRequestsPerTip = 4;
+
+// While the answers change nothing. They still outlast that.
+constexpr uint64_t kReviewsPerRollCall = 4;
 
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers) return ledger::HeaderTree(options.headers);
@@ -98,6 +102,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void require_a_way(const wire::Roster& roster) const;
   void set_roster(wire::RosterPtr roster, Instant now);
   void review_route(Instant now);
+  bool may_lack_a_lost_block(Instant now) const;
   // Then pages must wait. A download that stands still may be of a false description.
   bool fetches_blocks(Instant now) const {
     return std::ranges::any_of(fetcher_.jobs(), [&](const transfer::Fetcher::Job& job) {
@@ -199,6 +204,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Instant plain_notice_at_ = kLongAgo;  // from the relay that pushes
   Instant review_at_ = kLongAgo;
   uint64_t turn_ = 0;  // of the next review
+  uint64_t reviews_in_need_of_extents_ = 0;
   bool found_a_relay_ = false;
   NeighbourSide neighbours_;
   LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
@@ -602,6 +608,14 @@ void Client::Impl::on_relay_found(Instant now) {
   for (Contact& contact : contacts_) contact.on_other_found(now);
 }
 
+// A block that is merely slow must draw no questions, since the ports may be full. A relay attests
+// nothing while its peers are ahead.
+bool Client::Impl::may_lack_a_lost_block(Instant now) const {
+  return (neighbours_.lacks_a_block_for_long(now) || freshness_.disowned_until() != kNever) &&
+         (neighbours_.hops(now) == 0 || neighbours_.relays_tip().work <= complete_work_) &&
+         only_the_absent_may_surpass(complete_work_, contacts_, tree_, tracker_, now);
+}
+
 // All upkeep takes its turns here, and keeps no deadline of its own.
 void Client::Impl::review(Instant now) {
   review_at_ = now + kReviewPeriod;
@@ -609,6 +623,12 @@ void Client::Impl::review(Instant now) {
     catch_up_offers_.look(contacts_, progress_.tip(), now);
     subscriptions_.renew(contacts_, now, turn_ % kReviewsPerRenewal == 0);
     anchoring_.review(turn_, now);
+    if (!tracker_.needs_extents() && !anchoring_.needs_extents() && !may_lack_a_lost_block(now)) {
+      reviews_in_need_of_extents_ = 0;
+    } else if (transfer::takes_turn(reviews_in_need_of_extents_++, kReviewsPerRollCall) ||
+               freshness_.disowned_until() != kNever) {
+      neighbours_.all().call_roll();
+    }
     lanes_.review(turn_, subscriptions_.nearest(), forecast_.holds_pages(), neighbours_.hops(now),
                   now);
   }

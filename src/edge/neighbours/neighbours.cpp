@@ -40,8 +40,9 @@ Neighbours::Neighbours(Setup setup, bool follows, bool finds)
 void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget budget) {
   bodies_.keep_statements();
   server_ = std::make_unique<Server>(
-      setup_, chain_, std::bind_front(&Neighbours::ways_to_words, this), bodies_, address, mbit,
-      std::move(budget), [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
+      setup_, chain_, roll_, std::bind_front(&Neighbours::ways_to_words, this), bodies_, address,
+      mbit, std::move(budget),
+      [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
 }
 
 bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
@@ -52,6 +53,7 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
         if (finds_) finder_.on_list(relay, from, list, now);
       },
       [&](const wire::SignedSizes& sizes) { on_sizes(nullptr, sizes, now); },
+      [&](const wire::SignedExtent& extent) { on_extent(extent, now); },
       [&](const wire::Word& word) { bodies_.on_word(relay, word, now); },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
@@ -75,6 +77,9 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
       },
       [&](const wire::SignedSizes& sizes) {
         if (neighbour.may_have_checked(now)) on_sizes(&neighbour, sizes, now);
+      },
+      [&](const wire::SignedExtent& extent) {
+        if (neighbour.may_have_checked(now)) on_extent(extent, now);
       },
       [&](const wire::Word& word) { bodies_.on_word(neighbour.holder(), word, now); },
       [&](const wire::Descriptions& said) {
@@ -106,6 +111,12 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
     heard_work_ = std::max(heard_work_, attestation->work);
     withheld_.on_attested(*attestation, now);
   }
+}
+
+void Neighbours::on_extent(const wire::SignedExtent& extent, Instant now) {
+  if (server_) server_->port.set_time(now);
+  if (const auto answer = roll_.on_answer(extent, *setup_.roster))
+    setup_.tracker.on_extent(answer->extent, answer->asked, setup_.roster);
 }
 
 void Neighbours::on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now) {
@@ -292,6 +303,10 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   Instant next = server_ ? server_->advance(now, wall) : kNever;
   // What has failed an offerer's relays may fail these too, and the next hop should then be known.
   next = std::min(next, chain_.advance(direct && !passes_up(now), stalled || passes_up(now), now));
+  if (const std::optional<wire::AskExtents> question = roll_.take_question(now)) {
+    for (transfer::Source* way : ways_to_words(now)) way->channel.send(*question);
+  }
+  next = std::min(next, roll_.due());
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();

@@ -56,6 +56,9 @@ class Neighbours {
   // Call it about once a second, before advance().
   void review(uint64_t turn, Instant now);
 
+  // Asks for every relay's extent, which goes to the tracker.
+  void call_roll() { roll_.call(); }
+
   // A relay has attested side blocks that nobody has named.
   bool misses_sides(Instant now) const { return follows_ && withheld_.any(now); }
   // Whether it is passing on another client's offers.
@@ -65,6 +68,7 @@ class Neighbours {
 
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
+  void on_extent(const wire::SignedExtent& extent, Instant now);
   void on_denied(Neighbour& neighbour, const ledger::Hash& block, Instant now);
   void on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
@@ -84,6 +88,7 @@ class Neighbours {
   bool family_chosen_ = false;
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
+  transfer::RollCall roll_{[this] { return setup_.entropy.word(); }};
   Finder finder_{setup_, neighbourhood_};
   Lines lines_{setup_, neighbourhood_};
   Bodies bodies_{setup_};

@@ -8,19 +8,24 @@
 namespace tessera::neighbours {
 namespace {
 
+// With a branch of a dozen hashes, and framing.
+constexpr double kExtentBytes = 450;
+
 Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
                      question == offer || question == describe || question == ask_sizes ||
-                     question == noted || question == wire::AskCatalogue::kType ||
-                     question == wire::HoldLanes::kType || question == wire::AskStripe::kType;
+                     question == ask_extents || question == noted ||
+                     question == wire::AskCatalogue::kType || question == wire::HoldLanes::kType ||
+                     question == wire::AskStripe::kType;
   return brief ? Ration::brief : Ration::listing;
 }
 
 }  // namespace
 
-Server::Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& bodies,
-               const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up)
+Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysUp ways_up,
+               const Bodies& bodies, const wire::Endpoint& address, double mbit, DailyBudget budget,
+               PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
       stock(setup),
       backorders(setup, stock, port.budget().limit()),
@@ -30,7 +35,8 @@ Server::Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& b
       enlister(setup, address, mbit),
       words(setup, port, stock, bodies, std::move(ways_up)),
       setup_(setup),
-      chain_(chain) {}
+      chain_(chain),
+      roll_(roll) {}
 
 std::vector<wire::Endpoint> Server::dependents(Instant now) const {
   std::vector<wire::Endpoint> addresses = watchers.dependents(now);
@@ -106,6 +112,11 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
           backorders.on_asked(channel, hash, now);
         }
         words.on_describe(channel, request);
+      },
+      [&](const wire::AskExtents& ask) {
+        const double quarter = port.cap().rate() / 4 * to_seconds(transfer::RollCall::kGap);
+        roll_.on_ask(channel, ask, static_cast<size_t>(quarter / kExtentBytes),
+                     setup_.roster->relays.size(), now);
       },
       [&](const wire::AskSizes& ask) { words.on_ask_sizes(channel, ask); },
       [&](const wire::AskCatalogue& ask) { words.on_ask(channel, ask); },

@@ -11,14 +11,16 @@
 #include "neighbours/watchers.h"
 #include "neighbours/word_desk.h"
 #include "transfer/push/pusher.h"
+#include "transfer/roll_call.h"
 #include "wire/chain_messages.h"
 
 namespace tessera::neighbours {
 
 class Server final : transfer::Pusher::Owner {
  public:
-  Server(const Setup& setup, Chain& chain, WaysUp ways_up, const Bodies& bodies,
-         const wire::Endpoint& address, double mbit, DailyBudget budget, PassUp pass_up);
+  Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysUp ways_up,
+         const Bodies& bodies, const wire::Endpoint& address, double mbit, DailyBudget budget,
+         PassUp pass_up);
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -59,6 +61,7 @@ class Server final : transfer::Pusher::Owner {
 
   const Setup& setup_;
   Chain& chain_;
+  transfer::RollCall& roll_;
   Carrier carrier_{setup_, port};
   Depository depository_{port, offers};
 };

@@ -140,6 +140,10 @@ std::string describe_neighbourly(Type type, ByteView payload) {
       return "neighbour-list";
     case Type::ask_attestation:
       return "ask-attestation";
+    case Type::ask_extents:
+      return "ask-extents";
+    case Type::extent:
+      return "extent";
     case Type::attested:
       return say<Attested>("attested", payload,
                            [](const auto& m) { return fmt::format("hops {}", m.hops); });

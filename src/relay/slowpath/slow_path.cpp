@@ -4,6 +4,7 @@
 #include "slowpath/clients/archive.h"
 #include "slowpath/clients/attester.h"
 #include "slowpath/clients/early_word.h"
+#include "slowpath/clients/extent_desk.h"
 #include "slowpath/clients/header_service.h"
 #include "slowpath/clients/listing.h"
 #include "slowpath/clients/pool_watch.h"
@@ -40,7 +41,8 @@ bool fetches(Type type) {
 
 // A copy of such a question must not be answered again.
 bool draws_many(Type type) {
-  constexpr std::array kDrawMany{Type::get_chain, Type::ask_checkpoint, overview::AskRecord::kType};
+  constexpr std::array kDrawMany{Type::get_chain, Type::ask_checkpoint, Type::ask_extents,
+                                 overview::AskRecord::kType};
   return fetches(type) || std::ranges::count(kDrawMany, type) > 0;
 }
 
@@ -188,6 +190,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
 
   Listing listing_{context_};
   Attester attester_{context_};
+  ExtentDesk extents_{context_, inventory_, mesh_};
   PoolWatch pools_;
   EarlyWord early_word_{context_};
   Certifier certifier_{context_, inventory_, mesh_};
@@ -352,6 +355,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
                 ask.path, context_.keyring.voucher_for(path.remote, sealed->envelope.id)});
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
+          [&](const wire::AskExtents& ask) { extents_.on_ask(channel, ask, now); },
           [&](const wire::AskSizes& ask) {
             receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
           },
@@ -426,6 +430,8 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::RosterPiece& piece) { roster_watch_.on_piece(peer, piece, now); },
           [&](const wire::AskVote& ask) { certifier_.on_ask(peer, ask); },
           [&](const wire::Votes& votes) { certifier_.on_votes(peer, votes); },
+          [&](const wire::AskExtents& ask) { extents_.on_ask(peer, ask); },
+          [&](const wire::SignedExtent& answer) { extents_.on_answer(answer); },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) {
             Mesh::read_clock(peer, notice, now);
@@ -496,6 +502,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   receipts_.advance(now);
   listing_.advance(now);
   next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
+  next = std::min(next, extents_.advance(now));
   const feed::Vitals fronts = context_.fronts.total(now);
   if (!fronts.strained && !fronts.pushing && !quarantine_.validating())
     next = std::min(next, forecast_.advance(fronts.followers, now));

@@ -103,9 +103,9 @@ class BlockTable::Loads {
   size_t skipped_ = 0;
 };
 
-bool BlockTable::Row::is_stuck() const {
+bool BlockTable::Row::is_long_denied() const {
   const auto has_denied = [](const auto& cell) { return cell.second.word == Word::denied; };
-  return !fetching && retry.times() >= kRoundsOfStuck && !said.denied_by_a_relay() &&
+  return !fetching && retry.times() >= kRoundsOfStuck &&
          std::ranges::any_of(said.cells, has_denied);
 }
 
@@ -155,6 +155,17 @@ const ledger::Entry* BlockTable::lowest() const {
       lowest = row->second.entry;
   }
   return lowest;
+}
+
+std::vector<const ledger::Entry*> BlockTable::refused() const {
+  std::vector<const ledger::Entry*> entries;
+  for (const Lane lane : kLanes) {
+    const auto lowest = rows_.lower_bound({lane, 0, {}});
+    if (lowest == rows_.end()) break;
+    const Row& row = lowest->second;
+    if (row.is_long_denied() || row.said.pruned_by.any()) entries.push_back(row.entry);
+  }
+  return entries;
 }
 
 bool BlockTable::asked(const ledger::Entry& entry, HolderId id) const {
@@ -220,7 +231,8 @@ void BlockTable::give_up(const Row& row, Decisions& decisions, Instant now) {
   scout_.until = now + Hearing::kPatience * kSilenceLimit;
   Verdict& verdict = decisions.unavailable.emplace_back(row.entry);
   for (const HolderId relay : hearing_.relays()) {
-    if (!row.said.says_no_more(relay)) verdict.open_to.push_back(relay);
+    if (!row.said.says_no_more(relay) && !row.said.pruned_by[relay])
+      verdict.open_to.push_back(relay);
   }
   if (!hearing_.all_relays_deny(row.said)) verdict.open_to.push_back(Verdicts::kNeighbours);
   for (const auto& [id, cell] : row.said.cells) {
@@ -287,6 +299,7 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   if (room == Loads::Room::none) return ++it;
   row.pass = pass_;
   State state = owner.state_of(*row.entry);
+  row.said.pruned_by = owner.pruned_by(*row.entry);
   const bool refused = state != State::unwanted && row.said.denied_by_a_relay();
   if (state == State::unwanted) hearing_.on_arrived(row.said);
   // Without room nothing is asked, so nobody can be to blame.
@@ -295,9 +308,7 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   if (!row.said.timed && on_best_chain && row.entry->height < scout_.height && now < scout_.until)
     row.said.waited = scout_.waited;
   const bool denied = refused && !crowded && nobody_has(row, state, owner);
-  const auto no_more = [&](const auto& cell) { return row.said.says_no_more(cell.first); };
-  const bool gone =
-      denied && std::ranges::any_of(row.said.cells, no_more) && owner.may_give_up(*row.entry);
+  const bool gone = denied && row.said.is_no_more() && owner.may_give_up(*row.entry);
   if (gone) give_up(row, decisions, now);
   const bool in_the_way =
       denied && state == State::lacking && rows_.size() > kMostPassed && owner.is_rival(*row.entry);

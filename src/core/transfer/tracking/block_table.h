@@ -74,6 +74,8 @@ class BlockTable {
     // All but those that are known to be down.
     virtual RelaySet running_relays() const = 0;
     virtual Motion motion_of(const ledger::Entry& entry) const = 0;
+    // As in extents.h.
+    virtual RelaySet pruned_by(const ledger::Entry& /*entry*/) const { return {}; }
     // If so it may still leave a crowded table, until it is wanted again.
     virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
   };
@@ -131,6 +133,8 @@ class BlockTable {
     return !rows_.empty() && rows_.rbegin()->second.lane != Lane::news;
   }
   const ledger::Entry* lowest() const;
+  // The lowest of each lane, if it has long been denied or is pruned.
+  std::vector<const ledger::Entry*> refused() const;
   bool has_rival(const Owner& owner) const;
 
  private:
@@ -147,7 +151,8 @@ class BlockTable {
     uint32_t pass = 0;      // the last in which it had room
     bool fetching = false;
 
-    bool is_stuck() const;
+    bool is_long_denied() const;
+    bool is_stuck() const { return is_long_denied() && !said.denied_by_a_relay(); }
   };
   using Place = std::tuple<Lane, ledger::Height, ledger::Hash>;
   using Rows = std::map<Place, Row>;

@@ -16,13 +16,19 @@ Word Testimony::word_of(HolderId id) const {
 }
 
 bool Testimony::denied_by_a_relay() const {
-  return std::ranges::any_of(cells, [](const auto& cell) {
-    return is_relay(cell.first) && cell.second.word == Word::denied;
-  });
+  return pruned_by.any() || std::ranges::any_of(cells, [](const auto& cell) {
+           return is_relay(cell.first) && cell.second.word == Word::denied;
+         });
 }
 
 bool Testimony::says_no_more(HolderId id) const {
   return word_of(id) == Word::denied && cells.at(id).passed;
+}
+
+bool Testimony::is_no_more() const {
+  return std::ranges::any_of(cells, [&](const auto& cell) {
+    return cell.second.word == Word::denied && (cell.second.passed || pruned_by.any());
+  });
 }
 
 void Testimony::on_asked(HolderId id, bool passed) {
@@ -49,6 +55,7 @@ void Hearing::on_heard(HolderId id) {
 
 bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
   on_heard(id);
+  heard_ |= block.pruned_by.any();
   Record& holder = holders_.at(id);
   Testimony::Cell& cell = block.cells[id];
   if (cell.ignored > 0 && ++holder.answered == kRemembered) {
@@ -132,8 +139,9 @@ bool Hearing::is_mute(const Record& holder, uint32_t most_ignored) const {
 }
 
 bool Hearing::all_relays_deny(const Testimony& block) const {
-  return std::ranges::all_of(relays(),
-                             [&](HolderId id) { return block.word_of(id) == Word::denied; });
+  return !relays().empty() && std::ranges::all_of(relays(), [&](HolderId id) {
+    return block.word_of(id) == Word::denied;
+  });
 }
 
 bool Hearing::stays_away(HolderId id, const Facts& facts) const {
@@ -143,7 +151,7 @@ bool Hearing::stays_away(HolderId id, const Facts& facts) const {
 }
 
 bool Hearing::awaits_neighbours(const Testimony& block, const Facts& facts) const {
-  if (!facts.at_stake || !has_credit() ||
+  if (!facts.at_stake || !has_credit() || block.pruned_by.any() ||
       std::ranges::all_of(holders_ | std::views::keys, is_relay))
     return false;
   return std::ranges::any_of(relays(), [&](HolderId id) {
@@ -158,6 +166,9 @@ bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
   const auto found = block.cells.find(id);
   const Testimony::Cell cell = found != block.cells.end() ? found->second : Testimony::Cell{};
   const bool by_chance = !is_relay(id) && relays_deny;
+  const bool pruned = block.pruned_by.any();
+  if (pruned && (is_relay(id) ? cell.word != Word::described : cell.word == Word::denied))
+    return true;
   if ((holder.away_since && by_chance) || stays_away(id, facts)) return true;
   const uint32_t most_ignored = holder.patience() * kMostIgnored;
   if (cell.word != Word::denied && holder.supplied > listened_ - holder.patience() * kSilenceLimit)

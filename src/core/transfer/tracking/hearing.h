@@ -22,6 +22,9 @@
 // 6. A neighbour's bytes may be false, and come as slowly as it likes. So once the neighbours have
 //    been sending such blocks for kCredit and have finished none, their descriptions count for
 //    nothing and they are not waited for. That ends with a block, or when they have stopped.
+// 7. If the relays have signed that the block is *pruned* (extents.h), that stands for rule 1 and
+//    for the denial of each, in reach or not. The neighbours are still asked, and their answers
+//    then count for rule 5.
 //
 // So liars delay a window of blocks by a few minutes at most, and cannot have
 // one given up that an honest holder in reach has.
@@ -66,10 +69,13 @@ struct Testimony {
   Word word_of(HolderId id) const;
   bool denied_by_a_relay() const;
   bool says_no_more(HolderId id) const;
+  // Rule 1.
+  bool is_no_more() const;
   void on_asked(HolderId id, bool passed);
   void on_sent(HolderId id);
 
   boost::container::flat_map<HolderId, Cell> cells;
+  RelaySet pruned_by;
   std::optional<Duration> timed;  // by the Hearing's clock
   Duration waited{};              // for the neighbours, by rule 3
 };

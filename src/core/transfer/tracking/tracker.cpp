@@ -23,6 +23,7 @@ void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& 
   for (wire::RelayId id = 0; is_relay(id); ++id) {
     if (!paths.contains(id)) remove(id);
   }
+  extents_.clear();
   std::vector<SourcePtr> all;
   for (const auto& [relay, sources] : paths) {
     holders_[relay].paths = sources;
@@ -86,7 +87,7 @@ void Tracker::ask_after(const RangeSet& given_up, Instant now) {
     // Its path may carry answers and no blocks, so a neighbour may get more from it.
     lacks_a_relay |= is_relay(id) && holder.discredited != kLongAgo;
   }
-  if (!has_a_relay || !lacks_a_relay || askable.empty()) return;
+  if ((has_a_relay && !lacks_a_relay) || askable.empty()) return;
   std::vector<ledger::Hash> ends;
   for (const auto height : {given_up.ranges().back().end - 1, given_up.ranges().front().begin}) {
     if (const Entry* end = ledger::HeaderTree::ancestor(best_tip_, height))
@@ -307,6 +308,19 @@ void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Insta
   }
 }
 
+void Tracker::on_extent(const wire::Extent& extent, Instant asked, const wire::RosterPtr& roster) {
+  extents_.on_word(extent, asked, roster);
+  poke();
+}
+
+bool Tracker::needs_extents() const {
+  return verdicts_.awaits_relays() ||
+         std::ranges::any_of(table_.refused(), [&](const Entry* entry) {
+           return may_give_up(*entry) ||
+                  (entry->height < owner_.held_height() && on_best_chain(*entry));
+         });
+}
+
 // A busy relay, or one of release 0.1.0, sends no block whole, so that is tried only twice.
 void Tracker::ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now) {
   const auto whole = std::ranges::stable_partition(blocks, [&](const ledger::Hash& block) {
@@ -389,7 +403,8 @@ std::vector<BlockTable::Candidate> Tracker::candidates(const Entry& entry, Insta
 bool Tracker::may_give_up(const Entry& entry) const {
   const auto has_it = [&](HolderId id) { return table_.described(entry, id); };
   if (all_sides_ && std::ranges::any_of(holders_ | std::views::keys, has_it)) return false;
-  return entry.height + wire::kForkWindow < best_tip_->height || owner_.is_optional(entry);
+  return entry.height + wire::kForkWindow <= best_tip_->height || owner_.is_optional(entry) ||
+         pruned_by(entry).any();
 }
 
 bool Tracker::on_best_chain(const Entry& entry) const {
@@ -486,7 +501,8 @@ Instant Tracker::survey_downloads(Instant now) {
 
 Instant Tracker::advance(Instant now, WallTime wall) {
   sync_.set_clock(wall);
-  const Verdicts::Outcome verdicts = verdicts_.advance(now);
+  extents_.advance(now);
+  const Verdicts::Outcome verdicts = verdicts_.advance(extents_.have_spoken(), now);
   if (verdicts.withdrawn) owner_.on_verdicts_withdrawn(*verdicts.withdrawn, now);
   const Instant next = now < due_ ? due_ : decide(now);
   return std::min({next, verdicts.next, questions_.advance(now)});

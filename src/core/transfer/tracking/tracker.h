@@ -22,6 +22,7 @@
 #include "transfer/fetch/fetcher.h"
 #include "transfer/tracking/block_table.h"
 #include "transfer/tracking/catch_up_window.h"
+#include "transfer/tracking/extents.h"
 #include "transfer/tracking/header_sync.h"
 
 namespace tessera::transfer {
@@ -95,6 +96,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void on_manifest(wire::RelayId relay, const wire::BlockInfo& info, const SourcePtr& parent,
                    Instant now, uint32_t recipe_bytes = 0);
   void on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now);
+  void on_extent(const wire::Extent& extent, Instant asked, const wire::RosterPtr& roster);
   Instant advance(Instant now, WallTime wall);
 
   // Fetches the block and the ancestors that the owner wants.
@@ -117,6 +119,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool is_disowned(const ledger::Entry& entry, wire::RelayId relay) const {
     return table_.says_no_more(entry, relay);
   }
+  // A verdict or its withdrawal may wait for them.
+  bool needs_extents() const;
+  const Extents& extents() const { return extents_; }
   bool seeks_a_loser() const { return sync_.seeks_a_side() || table_.has_rival(*this); }
   // Takes the headers that lead to `tip`, which is of another tree, whatever any holder's ration.
   void add_branch(const ledger::Entry& tip);
@@ -169,6 +174,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool has_passed(HolderId relay, const ledger::Entry& entry) const override;
   RelaySet running_relays() const override { return owner_.running_relays(); }
   Motion motion_of(const ledger::Entry& entry) const override;
+  RelaySet pruned_by(const ledger::Entry& entry) const override {
+    return extents_.pruned_by(entry);
+  }
 
   uint64_t questions_dropped() const override { return owner_.questions_dropped(); }
   void on_sent(HolderId id, std::span<const ledger::Hash> blocks) override;
@@ -196,6 +204,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   Questions questions_{holders_, *this};
   HeaderSync sync_;
   BlockTable table_;
+  Extents extents_;
   Verdicts verdicts_{holders_};
   size_t gap_questions_ = 0;
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first

@@ -43,18 +43,21 @@ void Verdicts::look(Instant now) {
   }
 }
 
-Verdicts::Outcome Verdicts::advance(Instant now) {
+Verdicts::Outcome Verdicts::advance(bool spoken, Instant now) {
+  awaits_relays_ = false;
   if (given_up_.empty()) return {};
   look(now);
   const bool has_a_relay =
-      std::ranges::any_of(seen_, [](const auto& each) { return each.second.in_reach; });
+      spoken || std::ranges::any_of(seen_, [](const auto& each) { return each.second.in_reach; });
   Outcome outcome;
   for (auto& [id, party] : parties_) {
-    if (!party.may_hold_from || !has_a_relay) continue;
+    if (!party.may_hold_from) continue;
     if (now < party.rests_until) {
       outcome.next = std::min(outcome.next, party.rests_until);
       continue;
     }
+    awaits_relays_ = !has_a_relay;
+    if (awaits_relays_) continue;
     outcome.withdrawn = std::min(outcome.withdrawn.value_or(UINT32_MAX), *party.may_hold_from);
     party.rest = std::clamp(2 * party.rest, kSilenceLimit, kLongestRest);
     party.rests_until = now + party.rest;

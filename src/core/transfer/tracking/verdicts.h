@@ -5,9 +5,9 @@
 // reach, answers after it was mute, or its tip rises among those heights; and when any holder
 // describes such a block. Neighbours come and go all day, so only a description counts of them.
 //
-// The owner is stale while it seeks them again. So a withdrawal waits until some relay is in reach,
-// as no verdict could follow it otherwise. And each relay, and the neighbours together, then
-// rest, twice as long each time: a liar that comes and goes costs ever less.
+// The owner is stale while it seeks them again. So a withdrawal waits until some relay is in reach
+// or all have spoken, as no verdict could follow it otherwise. And each relay, and the neighbours
+// together, then rest, twice as long each time: a liar that comes and goes costs ever less.
 #pragma once
 
 #include "transfer/coding/range_set.h"
@@ -33,7 +33,10 @@ class Verdicts {
     std::optional<ledger::Height> withdrawn;  // from this height up
     Instant next = kNever;
   };
-  Outcome advance(Instant now);
+  // `spoken`: as in extents.h.
+  Outcome advance(bool spoken, Instant now);
+  // As of then, a withdrawal waits for nothing else.
+  bool awaits_relays() const { return awaits_relays_; }
 
  private:
   struct Party {
@@ -53,6 +56,7 @@ class Verdicts {
 
   const Holders& holders_;
   RangeSet given_up_;
+  bool awaits_relays_ = false;
   std::map<HolderId, Party> parties_;
   std::map<HolderId, Seen> seen_;  // of the relays; kept while anything is given up
 };

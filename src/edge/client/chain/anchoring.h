@@ -46,6 +46,8 @@ class Anchoring {
   // Repeats questions, and passes the long reads' turn on.
   void review(uint64_t turn, Instant now);
 
+  bool needs_extents() const { return older_.has_tried_neighbours() && progress_.wanted_root(); }
+
   void reach_back() { wants_all_ = true; }
   // A neighbour needs headers below the root. Those above this height are read at one go, and those
   // of the last week in any case.
@@ -95,7 +97,7 @@ class Anchoring {
   Progress& progress_;
   OnReplaced on_replaced_;
   KeptRuns kept_{tree_, tracker_.questions()};
-  OlderHeaders older_{tree_, tracker_.questions()};
+  OlderHeaders older_{tree_, tracker_.questions(), tracker_.extents()};
   std::map<transfer::HolderId, Claimant> claimants_;
   std::map<transfer::HolderId, wire::CheckpointAnswer> answers_;
   std::map<transfer::HolderId, uint64_t> claims_;  // to blocks of a gap, since there was none

@@ -110,7 +110,7 @@ void OlderHeaders::review(uint64_t turn, Instant now) {
     stretch_.reset();
     ++turns_ran_out_;
   }
-  reviews_waited_ = any_in_reach(now) ? reviews_waited_ + 1 : 0;
+  reviews_waited_ = any_in_reach(now) || all_have_signed_denials() ? reviews_waited_ + 1 : 0;
   for (auto& [id, relay] : relays_) {
     if (!holders_.contains(id) || holders_.at(id).path(now) == nullptr) relay.answered = false;
   }
@@ -178,7 +178,8 @@ bool OlderHeaders::is_exhausted(Instant now) const {
     if (!has_had_its_time(id, now)) return false;
     all_deny &= denies(id);
   }
-  return all_deny || neighbours == 0 ||
+  if (neighbours == 0) return any_in_reach(now);
+  return all_deny ||
          (!stretch_ && search_.reviews >= kMostReviews && search_.turns >= 2 * neighbours);
 }
 
@@ -194,6 +195,7 @@ bool OlderHeaders::start_with_neighbour(Height wanted, Instant now) {
   reading_ = std::get<2>(*best);
   ++turns_[reading_];
   ++search_.turns;
+  ++fruitless_turns_;
   turn_due_ = false;
   reviews_left_ = kLeastTurn << std::min<uint64_t>(turns_ran_out_ / turns_.size(), 10);
   stretch_.emplace(tree_.params(), wanted, tree_.root()->height);
@@ -210,9 +212,11 @@ OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime
     stretch_.emplace(tree_.params(), std::max(relays_.at(*relay).root_height, wanted),
                      tree_.root()->height);
   }
-  if (direct && (!stretch_ || !transfer::is_relay(reading_))) {
+  const bool signed_denials = all_have_signed_denials();
+  if ((direct || signed_denials) && (!stretch_ || !transfer::is_relay(reading_))) {
     // If all have only failed, the fault is probably this side's.
-    if (std::ranges::none_of(relays_, [&](const auto& each) { return denies(each.first); })) {
+    if (!signed_denials &&
+        std::ranges::none_of(relays_, [&](const auto& each) { return denies(each.first); })) {
       for (auto& [id, each] : relays_) each.failures = 0;
       if (!stretch_) return {};
     } else if (is_exhausted(now)) {
@@ -238,7 +242,7 @@ OlderHeaders::Outcome OlderHeaders::read(Height wanted, Instant now, WallTime wa
   }
   if (outcome.found) {
     if (outcome.found->size() <= transfer::kHeadersPerReply) stepped_short_.insert(reading_);
-    turns_ran_out_ = 0;
+    turns_ran_out_ = fruitless_turns_ = 0;
     search_ = {};
   }
   if (transfer::is_relay(reading_) && (!outcome.found || outcome.found->root()->height > wanted))

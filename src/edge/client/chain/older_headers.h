@@ -8,7 +8,7 @@
 // Nobody has older ones if every relay says so. If only some do, the others must have been out of
 // reach for kSilenceLimit, or have defaulted, and the neighbours, which fetch what they are asked
 // for, must have had that long and two turns each. Time in which no relay is in reach counts
-// against nobody.
+// against nobody, unless all have signed that they have none (extents.h).
 //
 // With no relay in reach, neighbours pass on where the relays' blocks begin. The lowest claim of a
 // survey counts, unless another is much newer: two servers would else echo an old one for ever.
@@ -17,14 +17,16 @@
 
 #include <set>
 
+#include "transfer/tracking/extents.h"
 #include "transfer/tracking/stretch.h"
 
 namespace tessera::client {
 
 class OlderHeaders {
  public:
-  OlderHeaders(const ledger::HeaderTree& tree, transfer::Questions& questions)
-      : tree_(tree), questions_(questions) {}
+  OlderHeaders(const ledger::HeaderTree& tree, transfer::Questions& questions,
+               const transfer::Extents& extents)
+      : tree_(tree), questions_(questions), extents_(extents) {}
 
   // Returns whether it is the relay's first answer in this survey, or since it was out of reach.
   bool on_anchor(transfer::HolderId id, const wire::ChainAnchor& message);
@@ -39,6 +41,8 @@ class OlderHeaders {
   // `wanted`: the height that the root should have. A survey must have begun.
   Outcome advance(ledger::Height wanted, Instant now, WallTime wall);
   bool busy() const { return stretch_.has_value(); }
+  // And for longer than one needs to fetch the headers.
+  bool has_tried_neighbours() const { return fruitless_turns_ > 3; }
   void on_tree_replaced() { stretch_.reset(); }
 
   // Asks the relays for lowest_block(), and again as the chain grows.
@@ -61,6 +65,7 @@ class OlderHeaders {
   std::optional<transfer::HolderId> best_relay(ledger::Height wanted, Instant now) const;
   bool denies(transfer::HolderId relay) const;
   bool has_had_its_time(transfer::HolderId relay, Instant now) const;
+  bool all_have_signed_denials() const { return extents_.lack_header(tree_.root()->height); }
   bool is_exhausted(Instant now) const;
   void ask_relays(Instant now);
   bool any_in_reach(Instant now) const;
@@ -71,6 +76,7 @@ class OlderHeaders {
 
   const ledger::HeaderTree& tree_;
   transfer::Questions& questions_;
+  const transfer::Extents& extents_;
   const transfer::Holders& holders_ = questions_.holders();
   std::map<transfer::HolderId, Relay> relays_;  // those that have answered
   std::optional<ledger::Height> surveyed_at_;   // the best height then
@@ -89,6 +95,7 @@ class OlderHeaders {
   bool turn_due_ = true;
   uint64_t reviews_left_ = 0;  // of a neighbour's turn
   uint64_t turns_ran_out_ = 0;
+  uint64_t fruitless_turns_ = 0;
   // Of the neighbours since older headers were last found, while a relay was in reach.
   struct Search {
     uint64_t reviews = 0;

@@ -1,0 +1,57 @@
+#include "transfer/roll_call.h"
+
+namespace tessera::transfer {
+namespace {
+
+// It ends a loop.
+constexpr uint8_t kMostHopsOfACall = 9;
+constexpr size_t kLeastAskers = 4;
+
+}  // namespace
+
+AttestationBatch& RollCall::waiting(size_t places) {
+  if (!waiting_) {
+    const std::array<uint64_t, 2> own{random_(), random_()};
+    waiting_.emplace(std::max(places, kLeastAskers), std::bit_cast<wire::Nonce>(own));
+  }
+  return *waiting_;
+}
+
+void RollCall::on_ask(const wire::Channel& asker, const wire::AskExtents& ask, size_t answers,
+                      size_t relays, Instant now) {
+  if (ask.hops >= kMostHopsOfACall) return;
+  waiting(answers / relays).add(asker, ask.nonce, now);
+  hops_ = std::min<uint8_t>(hops_.value_or(kMostHopsOfACall), ask.hops + 1);
+}
+
+std::optional<wire::AskExtents> RollCall::take_question(Instant now) {
+  calls_.remove_if([&](const Call& each) { return now >= each.sent + wire::kWordLife; });
+  if (!hops_ || now < due()) return std::nullopt;
+  called_ = now;
+  const wire::AskExtents question{
+      calls_.emplace_back(Call{std::move(waiting(0)), now}).askers.close(), *hops_};
+  waiting_.reset();
+  hops_.reset();
+  return question;
+}
+
+std::optional<RollCall::Answer> RollCall::on_answer(const wire::SignedExtent& answer,
+                                                    const wire::Roster& roster) {
+  const auto call =
+      std::ranges::find(calls_, answer.nonce, [](const Call& each) { return each.askers.root(); });
+  const auto claimed = wire::peek<wire::Extent>(answer.statement);
+  if (call == calls_.end() || !claimed || !is_relay(claimed->relay) ||
+      call->answered[claimed->relay] ||
+      wire::root_of(answer.nonce, answer.branch) != claimed->root ||
+      !wire::verify<wire::Extent>(answer.statement, roster)) {
+    return std::nullopt;
+  }
+  call->answered.set(claimed->relay);
+  call->askers.answer(answer.branch, [&](wire::Channel& asker, const wire::Nonce& nonce,
+                                         const wire::Branch& branch) {
+    asker.send(wire::SignedExtent{nonce, branch, answer.statement});
+  });
+  return Answer{*claimed, call->sent};
+}
+
+}  // namespace tessera::transfer

@@ -1,0 +1,56 @@
+// One hop of the question for the relays' extents: it joins its askers' nonces into one, and passes
+// each relay's answer down to them once.
+//
+// It keeps no timer for a loss, since the askers repeat their questions. Whatever they do, it calls
+// five times a second at most, and checks an answer only while that relay's is still awaited.
+#pragma once
+
+#include <list>
+
+#include "transfer/attestation_batch.h"
+#include "transfer/tracking/holder.h"
+#include "wire/extent.h"
+
+namespace tessera::transfer {
+
+class RollCall {
+ public:
+  // The longest chain and its relay take under half of a word's life.
+  static constexpr Duration kGap = 200ms;
+
+  struct Answer {
+    wire::Extent extent;
+    Instant asked;
+  };
+
+  explicit RollCall(std::function<uint64_t()> random) : random_(std::move(random)) {}
+
+  // `answers`: how many datagrams one call may draw from this hop, with so many `relays`.
+  void on_ask(const wire::Channel& asker, const wire::AskExtents& ask, size_t answers,
+              size_t relays, Instant now);
+  // This hop wants the answers itself.
+  void call() { hops_ = 0; }
+  Instant due() const { return hops_ ? called_ + kGap : kNever; }
+  // The question to send up, if it is due.
+  std::optional<wire::AskExtents> take_question(Instant now);
+
+  // Nothing unless it is valid and news.
+  std::optional<Answer> on_answer(const wire::SignedExtent& answer, const wire::Roster& roster);
+
+ private:
+  struct Call {
+    AttestationBatch askers;
+    Instant sent;
+    RelaySet answered;
+  };
+
+  AttestationBatch& waiting(size_t places);
+
+  std::function<uint64_t()> random_;
+  std::optional<AttestationBatch> waiting_;
+  std::optional<uint8_t> hops_;  // the least of those who wait
+  std::list<Call> calls_;
+  Instant called_ = kLongAgo;
+};
+
+}  // namespace tessera::transfer
