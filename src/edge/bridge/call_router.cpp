@@ -127,12 +127,15 @@ asio::awaitable<void> CallRouter::await_news() {
 }
 
 // A long call for anything but work would start anew with each block, so it stays while it can.
+// A long poll outlasts a better node's failure, so it tries that one again.
 asio::awaitable<void> CallRouter::await_better(Errand& errand, const RpcNodes::Node& node) {
+  const Instant again_at = monotonic_now() + RpcNodes::kWatchPeriod;
   while (!node.has_failed() || !nodes_.is_any_up()) {
     update(errand);
     if ((errand.call.asks_for_work() || node.is_down()) && nodes_.is_outdone(node, errand.tried))
       co_return;
     if (lend(errand.call)) co_return;
+    if (errand.polls_at(node) && monotonic_now() >= again_at && nodes_.is_outdone(node)) break;
     co_await await_news();
   }
   errand.tried.clear();  // The one that is up may have failed before.
@@ -221,6 +224,7 @@ asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Ask& as
 asio::awaitable<Response> CallRouter::route(Errand& errand) {
   const PoolCall& call = errand.call;
   Attempt failure;  // The answer, if no node does better.
+  const Instant overdue = call.long_poll.empty() ? monotonic_now() + kLongestHold : kNever;
   for (;;) {
     if (std::optional<Response> lent = lend(call)) co_return std::move(*lent);
     if (must_wait(errand)) {
@@ -244,6 +248,7 @@ asio::awaitable<Response> CallRouter::route(Errand& errand) {
     nodes_.on_glimpse(*node, *made->tip);
     if (!call.template_terms) co_return std::move(made->response);
     if (!handover_.is_outdated(*made->tip) || errand.held_since <= monotonic_now() - kLongestHold) {
+      if (monotonic_now() > overdue) reminder_.on_overdue(*made->tip);
       learn(*call.template_terms, *node, made->response.body);
       co_return std::move(made->response);
     }

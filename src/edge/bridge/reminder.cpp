@@ -15,6 +15,7 @@ void Reminder::on_notice(const ledger::Hash& tip) {
 }
 
 void Reminder::on_template(const NodeTip& tip) {
+  last_given_ = tip.hash;
   if (!lowest_given_ || tip.height < lowest_given_->height) lowest_given_ = tip;
 }
 

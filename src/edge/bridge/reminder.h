@@ -5,6 +5,7 @@
 //
 // - A loan has ended, whichever way.
 // - Since the last notice the pool was given a template on a lower tip, or none.
+// - Its first template on a tip took so long that it may have hung up.
 // - The nodes have reached a tip that no notice has told of, and are not behind the relays.
 //
 // Nodes that fall back bring none, since the pool is better off with what it has. A pool that gets
@@ -25,6 +26,8 @@ class Reminder {
   // A call for a template has been answered with a node's on this tip, or has failed.
   void on_template(const NodeTip& tip);
   void on_failure() { failed_ = true; }
+  // Before on_template(), for an answer that the pool may not have waited for.
+  void on_overdue(const ledger::Hash& tip) { failed_ |= tip != last_given_; }
   void on_loan_ended(const ledger::Hash& tip) { loan_ = tip; }
   // `best` is nothing while no node is up. The caller must send what is due.
   Due advance(const std::optional<NodeTip>& best, bool is_behind, Instant now);
@@ -32,6 +35,7 @@ class Reminder {
  private:
   std::optional<NodeTip> best_;
   std::optional<ledger::Hash> told_;
+  ledger::Hash last_given_;
   Instant repeat_at_ = kLongAgo;  // with no change of best_
   Duration backoff_{};
   // These are since the last notice.

@@ -100,8 +100,8 @@ RpcNodes::Node* RpcNodes::choose(const Tried& tried) {
 
 RpcNodes::Node& RpcNodes::choose_only() {
   const Instant now = monotonic_now();
-  const auto best = std::ranges::max_element(
-      nodes_, {}, [&](const Node& node) { return std::pair(!node.is_down(now), rank_of(node)); });
+  const auto best =
+      std::ranges::max_element(nodes_, {}, [&](const Node& node) { return rank_of(node, now); });
   return *std::find_if(nodes_.begin(), best, [&](const Node& node) {
     return !node.is_down(now) && node.behind_since_ > now - Handover::kTimeForNode;
   });

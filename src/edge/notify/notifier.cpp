@@ -99,15 +99,26 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   ahead_.erase(ahead_.begin(), lowest.base());
 }
 
+void Notifier::set_stored_tip(const ledger::Entry& entry) {
+  const std::scoped_lock lock(publishing_);
+  stored_tip_ = entry;
+}
+
+const ledger::Entry* Notifier::last_told() const {
+  if (newest_) return &*newest_;
+  return stored_tip_ && stored_tip_->work == tip_work_ ? &*stored_tip_ : nullptr;
+}
+
 void Notifier::repeat_hash(const ledger::Hash& first) {
   const std::scoped_lock lock(publishing_);
-  if (publisher_ && (newest_ || tip_work_ == ledger::Work{}))
-    publish_hash(newest_ ? newest_->hash : first);
+  const ledger::Entry* last = last_told();
+  if (publisher_ && (last != nullptr || tip_work_ == ledger::Work{}))
+    publish_hash(last != nullptr ? last->hash : first);
 }
 
 void Notifier::repeat_header_hook() {
   const std::scoped_lock lock(publishing_);
-  if (newest_) on_header_.trigger(variables_of(*newest_));
+  if (const ledger::Entry* last = last_told()) on_header_.trigger(variables_of(*last));
 }
 
 void Notifier::on_tip(const ledger::Entry& entry) {
@@ -146,6 +157,7 @@ void Notifier::on_trouble(const runner::Trouble& trouble) {
 void Notifier::on_resumed(const ledger::Work& work) {
   const std::scoped_lock lock(publishing_);
   tip_work_ = std::max(tip_work_, work);
+  if (publisher_ && work > ledger::Work{}) publisher_->await_subscribers();
 }
 
 Hook::Variables Notifier::tip_variables() const {

@@ -38,6 +38,8 @@ class Notifier : public client::Listener {
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble);
   void on_resumed(const ledger::Work& work) override;
+  // An earlier run's tip, to be repeated until there is news, unless that run told of a later one.
+  void set_stored_tip(const ledger::Entry& entry);
   // Whether on_tip_announced() would tell of it. A rival of the last block that was told of is news
   // until one of them is the tip, since that block may never come.
   bool is_news(const ledger::Entry& entry) const;
@@ -48,6 +50,7 @@ class Notifier : public client::Listener {
   void repeat_header_hook();
 
  private:
+  const ledger::Entry* last_told() const;
   void publish_bodies_up_to(const ledger::Entry& tip);
   void publish_hash(const ledger::Hash& block);
   Hook::Variables tip_variables() const;
@@ -66,6 +69,7 @@ class Notifier : public client::Listener {
   std::unique_ptr<Publisher> publisher_;
   std::optional<ledger::Entry> newest_;  // that has been told of
   ledger::Work tip_work_;                // of earlier runs too
+  std::optional<ledger::Entry> stored_tip_;
   std::optional<ledger::Entry> newest_whole_;
   // Whole blocks above the tip. Each is published once a stored tip is or builds on it.
   std::multimap<ledger::Work, ledger::BlockPtr> ahead_;

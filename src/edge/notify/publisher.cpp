@@ -36,6 +36,8 @@ constexpr int64_t kMostReceivedBytes = 1024;
 constexpr size_t kMostTopics = 256;
 constexpr std::array<std::string_view, 6> kUsualTopics{"hashblock", "tipheader", "rawblock",
                                                        "hashtx",    "rawtx",     "sequence"};
+// The library's subscribers connect again every 100 to 200 ms.
+constexpr Duration kTimeToReturn = 400ms;
 constexpr const char* kThreadAddress = "inproc://messages";
 
 }  // namespace
@@ -65,6 +67,8 @@ Publisher::Publisher(const std::string& address)
 // An empty message of one part ends the thread.
 Publisher::~Publisher() { TEMP_FAILURE_RETRY(zmq_send(to_thread_.handle(), nullptr, 0, 0)); }
 
+void Publisher::await_subscribers() { opens_ = monotonic_now() + kTimeToReturn; }
+
 void Publisher::serve() {
   sigset_t all;  // So no call is interrupted.
   sigfillset(&all);
@@ -72,9 +76,12 @@ void Publisher::serve() {
   std::array<zmq::pollitem_t, 2> items{
       {{from_caller_.handle(), 0, ZMQ_POLLIN, 0}, {socket_.handle(), 0, ZMQ_POLLIN, 0}}};
   while (true) {
-    zmq::poll(items);
+    const auto closed_for =
+        std::chrono::ceil<std::chrono::milliseconds>(opens_.load() - monotonic_now());
+    const bool is_open = closed_for <= 0ms;
+    is_open ? zmq::poll(items) : zmq::poll(&items[1], 1, closed_for);
     zmq::message_t message;
-    while (from_caller_.recv(message, zmq::recv_flags::dontwait)) {
+    while (is_open && from_caller_.recv(message, zmq::recv_flags::dontwait)) {
       if (message.empty()) return;
       socket_.send(message, message.more() ? zmq::send_flags::sndmore : zmq::send_flags::none);
     }

@@ -6,12 +6,14 @@
 // meanwhile. So the socket has a thread, which also keeps that work off the caller's.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 #include <thread>
 #include <zmq.hpp>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "notify/subscriber_limit.h"
 
 namespace tessera::notify {
@@ -22,6 +24,8 @@ class Publisher {
   explicit Publisher(const std::string& address);
   ~Publisher();
 
+  // Holds messages back until an earlier run's subscribers have had time to connect again.
+  void await_subscribers();
   // With an `owner` that keeps it as it is, the body is not copied.
   void publish(const std::string& topic, ByteView body,
                const std::shared_ptr<const void>& owner = nullptr);
@@ -33,6 +37,7 @@ class Publisher {
   zmq::context_t context_;
   zmq::socket_t to_thread_{context_, zmq::socket_type::pair};
   std::map<std::string, uint32_t> counts_;
+  std::atomic<Instant> opens_ = monotonic_now();
   // Used by the thread alone.
   zmq::socket_t from_caller_{context_, zmq::socket_type::pair};
   zmq::socket_t socket_{context_, zmq::socket_type::xpub};
