@@ -78,8 +78,8 @@ void Publisher::serve() {
   while (true) {
     const auto closed_for =
         std::chrono::ceil<std::chrono::milliseconds>(opens_.load() - monotonic_now());
-    const bool is_open = closed_for <= 0ms;
-    is_open ? zmq::poll(items) : zmq::poll(&items[1], 1, closed_for);
+    closed_for > 0ms ? zmq::poll(&items[1], 1, closed_for) : zmq::poll(items);
+    const bool is_open = opens_.load() <= monotonic_now();
     zmq::message_t message;
     while (is_open && from_caller_.recv(message, zmq::recv_flags::dontwait)) {
       if (message.empty()) return;
