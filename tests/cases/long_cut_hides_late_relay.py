@@ -22,14 +22,18 @@ assert soon(lambda: height(2) == 1, 5)
 cut_link(0, 2)
 cut_link(1, 2)
 edit(shutil.copy(ROSTER, DIR / "two"), "remove", "--relay", 2)
-save(missed, roster=DIR / "two", timeout=30)
+# The other two can be late only for blocks that took as long to save.
+most = COUNT
+for batch in (missed[i : i + 30] for i in range(0, COUNT, 30)):
+    began = time.monotonic()
+    save(batch, roster=DIR / "two", timeout=30)
+    most += 2 * len(batch) * (time.monotonic() - began >= 2)
 time.sleep(20)
 sh("nft flush ruleset")
 assert soon(lambda: height(2) == COUNT + 1, 30) and ready(20, 3)
 time.sleep(15)
 late = [int(re.search(r"P1: .* (\d+)", command(i, "report").stdout)[1]) for i in range(3)]
-# A busy machine can make another relay late for a few, too.
 verdict(
-    all(COUNT <= each < 2 * COUNT for each in late[:2]),
+    all(COUNT <= each <= most for each in late[:2]),
     f"{COUNT} deliveries were late; the relays report {late}",
 )
