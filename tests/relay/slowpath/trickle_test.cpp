@@ -11,7 +11,7 @@ TEST(Trickle, APeerIsFaintFromABreakUntilItSeemsDead) {
   for (int beat = 0; beat < 20; ++beat) trickle.on_heartbeat({}, true, now += kBeatPeriod);
   EXPECT_FALSE(trickle.is_faint(now + 3 * kBeatPeriod));
   EXPECT_TRUE(trickle.is_faint(now + 3s));
-  EXPECT_FALSE(trickle.is_faint(now += 5s));
+  EXPECT_FALSE(trickle.is_faint(now += 4s));
   trickle.on_heartbeat({}, true, now);
   EXPECT_TRUE(trickle.is_faint(now + 11s));
   EXPECT_FALSE(trickle.is_faint(now + 12s));

@@ -8,7 +8,7 @@ namespace {
 // Three in a row are lost. At 3% loss, that happens among 16 heartbeats once in 2,000 times.
 constexpr Duration kBreak = kBeatPeriod * 7 / 2;
 // A first break that is longer may as well be a death, after which clients have 6 s to be fresh.
-constexpr Duration kFirstBreak = 4400ms;
+constexpr Duration kFirstBreak = 4s;
 // So long do 80 take, of which a port that loses 95% lets some out.
 constexpr Duration kFaintFor = 12s;
 // What P8's 6 s leave beside the life of a relay's word.
