@@ -1,7 +1,6 @@
 // The rules of assembly.h and download.h. fetcher_test.cpp has how long downloads take.
 #include <gmock/gmock.h>
 
-#include "support/known_bug.h"
 #include "transfer/assembly_model.h"
 #include "transfer/download_stage.h"
 #include "transfer/serve/request_table.h"
@@ -153,6 +152,18 @@ TEST_F(Downloading, ARequestLeavesARelayThatKeepsBreakingItsPromise) {
   add_relay(Manner::honest, 150ms);
   EXPECT_TRUE(run_for(kDeadline));
   EXPECT_TRUE(asked.front().withdrawn);
+}
+
+TEST_F(Downloading, ARelayCannotRenewItsPromiseUnasked) {
+  add_relay(Manner::promising, 20ms);
+  add_relay(Manner::honest, 150ms);
+  for (const Instant end = now + kDeadline; !run_for(50ms);) {
+    ASSERT_LT(now, end);
+    for (const Asked& each : asked) {
+      if (each.supplier == 0)
+        download->on_status({each.request.token, wire::RequestStatus::State::queued, 100}, now);
+    }
+  }
 }
 
 TEST_F(Downloading, LittleIsInFlightUntilARelayHasToldItsQueueAndBehindAQueue) {
@@ -402,7 +413,7 @@ TEST_F(Downloading, WhatIsLostOfASketchIsAskedOfTheSameSupplier) {
 
 TEST(EmptyPromises, OfTwoNearRelaysKeepNoBytesFromAnHonestOne) {
   const Bytes script{0, 0, 10, 39, 4, 0, 10, 39, 4};
-  known_bug("deadline-415", [&] { EXPECT_NO_THROW(DownloadModel(Script(script)).run()); });
+  EXPECT_NO_THROW(DownloadModel(Script(script)).run());
 }
 
 }  // namespace

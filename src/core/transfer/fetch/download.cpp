@@ -132,6 +132,7 @@ void Download::on_failure(const Assembly::Failure& failure, Instant now) {
     if (writer == kPushes) continue;
     Feed& feed = feeds_[writer - 1];
     feed.state = Feed::State::lied;
+    feed.in_vain += kRetryLimit;
     // The download may end here, and the next must not begin with the same path.
     if (!feed.source->neighbour) feed.source->path.on_false_data();
   }

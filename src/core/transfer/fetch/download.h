@@ -121,6 +121,7 @@ class Download {
     uint32_t datagrams = 0;
     uint32_t lost = 0;  // of those, that it reports
     Retry retry;
+    uint32_t promises = 0;
     Instant began;
     Instant sent;
     Instant acknowledged = kNever;

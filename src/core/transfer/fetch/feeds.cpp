@@ -96,14 +96,18 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
 
 Feeds::Choice Feeds::choose(const Terms& terms) {
   Choice best;
+  Duration least = Duration::max();
   for (Feed& feed : feeds_) {
     if (&feed == terms.but || !may_have(feed)) continue;
     const Instant ready = feed.state == State::lied ? terms.progress + kGrudge : feed.rested;
     if (terms.now < ready) {
       best.next_ready = std::min(best.next_ready, ready);
-    } else if (const Duration cost = cost_of(feed, terms); cost < best.cost) {
-      std::tie(best.feed, best.cost) = std::pair(&feed, cost);
+      continue;
     }
+    const Duration cost = cost_of(feed, terms);
+    // The cost has the first failures already.
+    const Duration rank = cost + std::max(feed.in_vain, kGrudge);
+    if (rank < least) std::tie(best.feed, best.cost, least) = std::tuple(&feed, cost, rank);
   }
   return best;
 }

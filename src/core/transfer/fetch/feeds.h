@@ -7,7 +7,9 @@
 //
 // A supplier's cost is its round trip, its queue and a bounded charge for its failures. Once two
 // requests have come to nothing, those that have not failed go first, and then the others in turn.
-// So each bad supplier costs about one timeout, and one honest holder is enough.
+// So each bad supplier costs about one timeout. Whatever it answers, it also falls behind the
+// others by the time for which it has been asked in vain. That has no bound, so bad suppliers
+// cannot take turns for ever, and one honest holder is enough.
 #pragma once
 
 #include "transfer/fetch/source.h"
@@ -24,6 +26,7 @@ struct Feed {
   uint64_t push_token = 0;
   Instant denied = kLongAgo;
   Instant rested = kLongAgo;  // It is not asked before then.
+  Duration in_vain{};         // So long have requests stood there since it last delivered.
   uint32_t lost = 0;          // datagrams, not yet reported
   uint8_t lot = 0;            // differs between receivers, sources and blocks
   bool archive = false;

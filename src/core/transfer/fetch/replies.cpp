@@ -147,7 +147,9 @@ bool Download::on_status(const wire::RequestStatus& status, Instant arrived) {
   if (status.state != Answer::queued) {
     on_refusal(*flight, status.state, wait, arrived);
     end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
-  } else if (flight->train.received == 0) {
+  } else if (flight->train.received == 0 && flight->promises < flight->retry.times()) {
+    // Only a repeat is promised anew, or the first promise would never run out.
+    ++flight->promises;
     on_promise(*flight, wait, arrived);
   }
   return true;
@@ -188,10 +190,16 @@ void Download::end_flight(size_t index, Instant now) {
   flights_.erase(flights_.begin() + static_cast<ptrdiff_t>(index));
   const uint32_t lacking = undelivered(flight);
   if (lacking > 0 || flight.ranges.empty()) unasked_as_of_.reset();
+  Feed& feed = feeds_[flight.feed];
+  if (lacking > flight.bytes / 2) {
+    feed.in_vain += now - flight.began;
+  } else if (!met_a_liar() &&
+             2 * flight.train.received > std::max(flight.datagrams, kCheapDatagrams)) {
+    feed.in_vain = {};
+  }
   if (flight.train.received == 0) return;
   lost_some_ |= flight.train.received < flight.datagrams;
 
-  Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
   Link& link = *source.link;
   // A queue at the supplier makes its own port the likelier place of a loss. And a full queue cuts
