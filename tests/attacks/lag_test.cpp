@@ -261,6 +261,16 @@ TEST_F(Lagging, OneBarelyHeardPeerDoesNotSpoilALossyPathToAnother) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 60s));
 }
 
+TEST_F(Lagging, NotByADeafPeerThatHasAnnouncedNothingSinceItsStart) {
+  world.relay(2).kill();
+  const Interference deaf = apply({cut(only(0) | only(1), only(2))});
+  world.relay(2).start();
+  world.run_for(3s);
+  const Block& block = mine();
+  pool.submit(block, {.first = {2}, .only_first = true});
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 15s));
+}
+
 class LaggingOfFive : public Lagging {
  protected:
   LaggingOfFive() : Lagging({.relays = 5, .block_bytes = kBlockBytes}) {}

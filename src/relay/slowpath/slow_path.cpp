@@ -404,7 +404,10 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
 
   const bool restarting = wire::dispatch(
       *sealed,
-      [&](const wire::Inquiry& inquiry) { resync_.on_inquiry(peer, inquiry, by_detour, now); },
+      [&](const wire::Inquiry& inquiry) {
+        peer.trickle.on_inquiry(now);
+        resync_.on_inquiry(peer, inquiry, by_detour, now);
+      },
       [&](const wire::Testimony& testimony) { resync_.on_testimony(peer, testimony, now); });
   if (restarting) return "";
   if (by_detour || peer.paths.empty()) return "unexpected";

@@ -156,7 +156,8 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     if (++sound == 2) return tip;
     if (early || !is_linked(tip)) {
       if (credit_for(tip, own).work > own) in_doubt = tip;
-    } else if (mesh_.peers().at(tip.holder).trickle.is_faint(now)) {
+    } else if (const Trickle& trickle = mesh_.peers().at(tip.holder).trickle;
+               trickle.is_faint(now) && !trickle.resyncs(now)) {
       return tip;
     }
   }

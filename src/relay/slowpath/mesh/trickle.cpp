@@ -25,6 +25,8 @@ void Trickle::on_heartbeat(const wire::Holdings& holdings, bool echoes, Instant 
   arrivals_.push_back(arrived);
 }
 
+bool Trickle::resyncs(Instant now) const { return now < inquired_ + kBreak; }
+
 bool Trickle::is_faint(Instant now) const {
   if (arrivals_.empty()) return false;
   const Duration silence = now - arrivals_.back();

@@ -17,7 +17,10 @@ inline constexpr Duration kBeatPeriod = 150ms;
 class Trickle {
  public:
   void on_heartbeat(const wire::Holdings& holdings, bool echoes, Instant arrived);
+  void on_inquiry(Instant arrived) { inquired_ = arrived; }
 
+  // It still asks what a restarted relay asks, and so announces nothing.
+  bool resyncs(Instant now) const;
   bool is_faint(Instant now) const;
   // It is faint, and may have announced a block since so long ago that no word may outlast it.
   bool may_hide_a_block(Instant now) const;
@@ -35,6 +38,7 @@ class Trickle {
   wire::Holdings holdings_;
   Instant seen_without_ = kLongAgo;
   Instant break_ended_ = kLongAgo;
+  Instant inquired_ = kLongAgo;
   bool breaks_recur_ = false;
   bool deaf_ = false;
 };
