@@ -59,6 +59,8 @@ class Books:
         """Applies one numbered line."""
         if line["event"] == "gap":
             sys.exit(f"no relay has heights {line['from_height']} to {line['to_height']}")
+        if self.seq == 0 and line["seq"] != 1 and not line.get("first"):
+            sys.exit("there are no books of this stream's first lines; give the client a new state")
         connects = line["event"] == "connect"
         if self.top not in ("", line["parent" if connects else "hash"]):
             sys.exit(f"lines were lost; start the client with --after {self.top}")

@@ -148,6 +148,37 @@ TEST_F(Ordered, ItGoesOnAfterABlockOfWhichOnlyTheHeaderIsLeft) {
   EXPECT_EQ(written(), "+1+2");
 }
 
+TEST_F(Ordered, ItGoesOnAfterAnyBlockOfTheLastWeekWhateverItsFixedHeight) {
+  const Entry& fork = grow(genesis, 2);
+  const Entry& loser = grow(fork, 2);
+  const Entry& far = grow(fork, ConnectedChain::kDepth + 10);
+  const Entry& top = grow(far, 1);
+  for (const auto& [after, told] : {std::pair(&fork, "+3+4+5"), {&loser, "-4-3+3+4+5"}}) {
+    remove(scratch / "ordered");
+    start(1);
+    for (const Entry* tip : {&loser, &far, &top}) {
+      settle(*tip);
+      written();
+    }
+    start(1, after->hash);
+    start(1, after->hash);
+    settle(top);
+    EXPECT_THAT(written(), testing::StartsWith(told));
+  }
+}
+
+TEST_F(Ordered, AStoredChainCannotShowThatACheckedBlockIsReplaced) {
+  const Entry& named = grow(genesis, 3);
+  start(4, named.hash);
+  settle(named);
+  start(4, named.hash);
+  EXPECT_NO_THROW(settle(grow(*named.parent, 2)));
+  settle(grow(named, 2));
+  EXPECT_EQ(written(), "+4+5");
+  stream.value().on_diagnosis({client::Status::fresh});
+  EXPECT_THROW(settle(grow(*named.parent, 4)), InputError);
+}
+
 TEST_F(Ordered, AGapThatHasBeenFilledIsConnectedAfterTheBlockBelowIt) {
   start(1);
   const Entry& below = grow(genesis, 1);

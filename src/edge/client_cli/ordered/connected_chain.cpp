@@ -36,7 +36,8 @@ std::optional<size_t> ConnectedChain::shared_with(const ledger::Entry& top,
   const size_t shared = kept - links.begin();
   if (kept != links.end() && kept->height < from) {
     throw InputError(
-        "block {} is not at height {} of the best chain; undo it, and name its parent by --after",
+        "block {} is not at height {} of the best chain; undo it, and name its parent by --after, "
+        "unless --from was not the height above it",
         kept->hash.hex(), kept->height);
   }
   if (kept != links.end() && next_after(shared) <= root->height && !gaps.contains(root->height))

@@ -16,11 +16,11 @@ constexpr std::string_view kFile = "ordered";
 constexpr std::string_view kNoteFile = "ordered-told";
 // A reader that stalls leaves 64 MB of lines, and one step may add those of a long catch-up.
 constexpr size_t kMostStoredBytes = size_t{1} << 30;
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 // Even a write to the cache can wait for a stalled disk, and a status line may be next.
 constexpr Duration kNotePatience = 400ms;
 
-std::string line_of(const Step& step, uint64_t seq, WallTime time) {
+std::string line_of(const Step& step, uint64_t seq, bool first, WallTime time) {
   const auto& [hash, parent, height] = step.block;
   const std::string event =
       step.kind == Step::Kind::gap
@@ -28,8 +28,8 @@ std::string line_of(const Step& step, uint64_t seq, WallTime time) {
           : fmt::format(R"("{}connect","hash":"{}","height":{},"parent":"{}")",
                         step.kind == Step::Kind::connect ? "" : "dis", hash.hex(), height,
                         parent.hex());
-  return fmt::format(R"({{"event":{},"time_ms":{},"seq":{}}})", event,
-                     time.time_since_epoch() / 1ms, seq);
+  return fmt::format(R"({{"event":{}{},"time_ms":{},"seq":{}}})", event,
+                     first ? R"(,"first":true)" : "", time.time_since_epoch() / 1ms, seq);
 }
 
 Step step_of(const std::string& text) {
@@ -42,6 +42,18 @@ Step step_of(const std::string& text) {
           {hash("hash"), hash("parent"), line.at("height").get<ledger::Height>()}};
 }
 
+template <class Plain>
+void append_list(Bytes& out, const std::deque<Plain>& list) {
+  append_compact_size(out, list.size());
+  for (const Plain& each : list) append_plain(out, each);
+}
+
+template <class Plain>
+void read_list(Reader& in, std::deque<Plain>& list) {
+  for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left)
+    list.push_back(in.get<Plain>());
+}
+
 }  // namespace
 
 std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> first,
@@ -50,18 +62,24 @@ std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> 
   ReadersPlace place = options_.place;
   if (place.from == 0U) place.from = 1;  // No relay serves the genesis.
   if (place.after || place.from.value_or(named_) != named_) {
-    std::vector<Step> steps(lines_.size());
-    std::ranges::transform(lines_, steps.begin(), step_of);
     named_ = place.from.value_or(named_);
     if (place.after || (chain_ && place.from > chain_->next()))
       seq_ = std::max<int64_t>(static_cast<int64_t>(seq_), wall_now().time_since_epoch() / 1us);
-    const ledger::Entry* top =
-        place.after && stored != nullptr ? stored->find(*place.after) : nullptr;
-    if (top != nullptr && !place.from) place.from = top->height + 1;
-    begin_at(find_place(place, chain_.value_or(ConnectedChain{}), steps));
+    first_seq_ = seq_ + 1;
+    begin_at(resumption_at(place, stored));
   }
   if (!chain_ && first) chain_ = ConnectedChain{.from = *first};
   return chain_ ? std::optional(chain_->next()) : std::nullopt;
+}
+
+Resumption OrderedStream::resumption_at(const ReadersPlace& place,
+                                        const ledger::HeaderTree* stored) const {
+  if (!chain_) return {begin_anew(place, stored)};
+  std::vector<Step> steps(lines_.size());
+  std::ranges::transform(lines_, steps.begin(), step_of);
+  if (auto recent = find_place(place, *chain_, steps)) return std::move(*recent);
+  auto older = place.after ? past_.chain_up_to(*place.after, *chain_) : std::nullopt;
+  return {older ? std::move(*older) : begin_anew(place, stored)};
 }
 
 void OrderedStream::begin_at(Resumption resumption) {
@@ -81,8 +99,7 @@ void OrderedStream::load() {
   chain.from = in.get<ledger::Height>();
   chain.forgotten = in.get<ledger::Height>();
   chain.work = in.get<ledger::Work>();
-  for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left)
-    chain.links.push_back(in.get<ConnectedChain::Link>());
+  read_list(in, chain.links);
   dropped_ = in.get<uint64_t>();
   for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left) {
     const ByteView line = in.take(in.compact_size());
@@ -90,6 +107,13 @@ void OrderedStream::load() {
   }
   seq_ = version >= 2 ? in.get<uint64_t>() : dropped_ + lines_.size();
   named_ = version >= 2 ? in.get<ledger::Height>() : chain.from;
+  if (version >= 3) {
+    first_seq_ = in.get<uint64_t>();
+    read_list(in, past_.connected);
+    read_list(in, past_.replaced);
+  } else {
+    for (const ConnectedChain::Link& link : chain.links) past_.note({Step::Kind::connect, link});
+  }
   in.get<runner::Checksum>();
   if (!in.finished()) throw runner::damaged(path);
 
@@ -105,8 +129,7 @@ void OrderedStream::save() {
   append_plain(out, chain_->from);
   append_plain(out, chain_->forgotten);
   append_plain(out, chain_->work);
-  append_compact_size(out, chain_->links.size());
-  for (const ConnectedChain::Link& link : chain_->links) append_plain(out, link);
+  append_list(out, chain_->links);
   {
     const std::scoped_lock lock(mutex_);
     append_plain(out, dropped_);
@@ -118,6 +141,9 @@ void OrderedStream::save() {
   }
   append_plain(out, seq_);
   append_plain(out, named_);
+  append_plain(out, first_seq_);
+  append_list(out, past_.connected);
+  append_list(out, past_.replaced);
   append_plain(out, runner::checksum(out));
   write_file(options_.state / kFile, out);
 }
@@ -173,12 +199,16 @@ bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
 
 // The stored chain, or that of a relay which lags, can only speak for it.
 bool OrderedStream::can_judge_readers_top() {
-  if (!chain_ || !chain_->is_unchecked()) return true;
+  if (!chain_ || chain_->links.empty() || chain_->links.front().height >= chain_->from) return true;
   const ConnectedChain::Link& named = chain_->links.front();
   const ledger::Entry* found = ledger::HeaderTree::ancestor(top_, named.height);
-  if (found != nullptr && found->hash == named.hash) chain_->work = found->work;
-  found_readers_top_ = !chain_->is_unchecked();
-  return !chain_->is_unchecked() || (top_is_best_ && top_->height >= named.height);
+  if (found == nullptr || found->hash != named.hash)
+    return top_is_best_ && (!chain_->is_unchecked() || top_->height >= named.height);
+  if (chain_->is_unchecked()) {
+    chain_->work = found->work;
+    found_readers_top_ = true;
+  }
+  return true;
 }
 
 void OrderedStream::follow() {
@@ -187,8 +217,11 @@ void OrderedStream::follow() {
   const std::optional<size_t> shared = chain.shared_with(*top_, gaps_);
   if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
   if (!shared || !has_files(*top_, chain.next_after(*shared))) return;
-  for (const Step& step : chain.follow(*shared, *top_, gaps_))
-    unsaved_.push_back(line_of(step, ++seq_, wall_now()));
+  for (const Step& step : chain.follow(*shared, *top_, gaps_)) {
+    past_.note(step);
+    ++seq_;
+    unsaved_.push_back(line_of(step, seq_, seq_ == first_seq_, wall_now()));
+  }
   written_.erase(written_.begin(), written_.lower_bound({top_->height + 1, {}}));
   reached_ = std::exchange(top_, nullptr)->work;
   unavailable_.clear();

@@ -9,7 +9,7 @@
 // 4. A block is connected only if its file is there, or has just been written. Any other is fetched
 //    again.
 // 5. A reader's top that the stream does not know replaces nothing until it is found on the best
-//    chain.
+//    chain. Only a client that is fresh can show that it is not there.
 // 6. A reader that names a block, or a height above the stream, may have had lines of a state that
 //    has since been lost or restored. So the numbers then go on from the time in microseconds.
 //
@@ -21,6 +21,7 @@
 
 #include "base/files.h"
 #include "client_cli/ordered/readers_place.h"
+#include "client_cli/ordered/told_blocks.h"
 #include "runner/runner.h"
 #include "runner/worker.h"
 
@@ -69,6 +70,7 @@ class OrderedStream final : public runner::Keeper {
  private:
   void load();
   void save();
+  Resumption resumption_at(const ReadersPlace& place, const ledger::HeaderTree* stored) const;
   void begin_at(Resumption resumption);
   bool has_files(const ledger::Entry& top, ledger::Height from);
   bool can_judge_readers_top();
@@ -76,6 +78,7 @@ class OrderedStream final : public runner::Keeper {
 
   const Options options_;
   std::optional<ConnectedChain> chain_;
+  ToldBlocks past_;
   ledger::Height named_ = 0;            // by the last --from
   const ledger::Entry* top_ = nullptr;  // if it is still to be told
   transfer::RangeSet gaps_;
@@ -86,7 +89,8 @@ class OrderedStream final : public runner::Keeper {
   bool found_readers_top_ = false;  // and has not stored it yet
   bool reaches_back_ = false;
   ledger::Work reached_;
-  uint64_t seq_ = 0;  // of the last line
+  uint64_t seq_ = 0;        // of the last line
+  uint64_t first_seq_ = 1;  // of the first since a place was named
   std::vector<std::string> unsaved_;
 
   std::mutex mutex_;

@@ -14,7 +14,11 @@ bool names(const ReadersPlace& place, const ledger::Hash& top, ledger::Height he
   return place.after ? place.after == top : place.from == height + 1;
 }
 
-ConnectedChain begin_anew(const ReadersPlace& place) {
+}  // namespace
+
+ConnectedChain begin_anew(const ReadersPlace& place, const ledger::HeaderTree* stored) {
+  if (const auto* top = place.after && stored != nullptr ? stored->find(*place.after) : nullptr)
+    return ConnectedChain::on_top_of(top->hash, top->height);
   if (!place.from) {
     throw InputError(
         "--state does not know the block in --after; give the next height too, as --from");
@@ -23,10 +27,8 @@ ConnectedChain begin_anew(const ReadersPlace& place) {
                      : ConnectedChain{.from = *place.from};
 }
 
-}  // namespace
-
-Resumption find_place(const ReadersPlace& place, ConnectedChain chain,
-                      std::span<const Step> steps) {
+std::optional<Resumption> find_place(const ReadersPlace& place, ConnectedChain chain,
+                                     std::span<const Step> steps) {
   const auto is_top = [&](const Link& link) { return names(place, link.hash, link.height); };
   const auto is_first = [&](const Link& link) {
     return link.height == chain.from && names(place, link.parent, link.height - 1);
@@ -35,7 +37,7 @@ Resumption find_place(const ReadersPlace& place, ConnectedChain chain,
       std::ranges::any_of(steps, is_first, &Step::block)) {
     std::erase_if(chain.links, [&](const Link& link) { return link.height >= chain.from; });
     chain.forgotten = 0;
-    return {std::move(chain)};
+    return Resumption{std::move(chain)};
   }
 
   for (const Step& step : std::views::reverse(steps)) chain.undo(step);
@@ -49,15 +51,15 @@ Resumption find_place(const ReadersPlace& place, ConnectedChain chain,
   }
   if (stops.empty()) {
     const auto top = std::ranges::find_if(chain.links, is_top);
-    if (top == chain.links.end()) return {begin_anew(place)};
+    if (top == chain.links.end()) return std::nullopt;
     chain.links.erase(top + 1, chain.links.end());
-    return {std::move(chain)};
+    return Resumption{std::move(chain)};
   }
   const uint32_t last = stops.back().first;
   for (const Step& step : steps.first(last)) chain.apply(step);
   const bool is_one_block = std::ranges::all_of(
       stops, [&](const auto& stop) { return stop.second == stops.back().second; });
-  return {std::move(chain), {is_one_block ? last : stops.front().first, last}};
+  return Resumption{std::move(chain), {is_one_block ? last : stops.front().first, last}};
 }
 
 }  // namespace tessera::client_cli

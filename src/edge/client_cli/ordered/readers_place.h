@@ -19,9 +19,11 @@ struct Resumption {
   wire::Range repeated{};  // These of the steps lead there.
 };
 
-// `steps` are the last that have led to `chain`. Throws InputError if the place is an unknown block
-// with no height.
-Resumption find_place(const ReadersPlace& place, ConnectedChain chain,
-                      std::span<const ConnectedChain::Step> steps);
+// `steps` are the last that have led to `chain`. Nothing if the place is among neither.
+std::optional<Resumption> find_place(const ReadersPlace& place, ConnectedChain chain,
+                                     std::span<const ConnectedChain::Step> steps);
+// For any other place. `stored` may be null. Throws InputError if it is an unknown block with no
+// height.
+ConnectedChain begin_anew(const ReadersPlace& place, const ledger::HeaderTree* stored);
 
 }  // namespace tessera::client_cli
