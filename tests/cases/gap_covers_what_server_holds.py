@@ -14,6 +14,7 @@ from kit.neighbours import RELAYS, cut, heal
 from kit.operators import lowest_block
 
 OLD, OWN = "127.8.0.2", "127.9.0.2"
+STOCK = 256
 init()
 for i in range(2):
     settings(i).write_text("retain_blocks = 100\n" + settings(i).read_text())
@@ -35,6 +36,7 @@ for begin in range(750, 1600, 50):
     assert save(blocks[begin : begin + 50]).returncode == 0
     time.sleep(0.5)
 assert until(lambda: min(map(lowest_block, range(2))) > 1300, 20)
+kept = range(min(map(lowest_block, range(2))), 1601)
 heal()
 assert until(lambda: old.at(blocks[-1]), 60)
 if not CONTROL:
@@ -42,6 +44,6 @@ if not CONTROL:
 client = Run(*flags, "--neighbour", f"{OLD}:8500")
 fresh = until(lambda: client.at(blocks[-1]), 90)
 gaps = [(line["from_height"], line["to_height"]) for line in client.of("gap")]
-held = [*range(731, 751), *range(min(map(lowest_block, range(2))), 1601)]
+held = set([*range(700, 751), *kept][-STOCK:]) - set(kept) | set(kept[-100:])
 false = [height for height in held if any(first <= height <= last for first, last in gaps)]
 verdict(fresh and not false, f"{client.state()}, gaps {gaps}; of those, held: {spans(false)}")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A client gets the blocks that it is owed through a neighbour (P2).
+"""A client gets the blocks that it is owed through a neighbour (P2), and tells the rest as a gap.
 
 The relays began at a snapshot of height 800, and hold 801 to 1000. A client with only TCP asks for
 `--ordered --from 790`. --control: it reaches the relays itself.
@@ -40,5 +40,9 @@ def lacks():
     return set(range(801, 1001)) - {line["height"] for line in it.of("block")}
 
 
-until(lambda: not lacks(), 60)
-verdict(not lacks(), f"of the relays' blocks it lacks {spans(lacks())}")
+fresh = until(lambda: it.at(made[-1]), 60)
+gaps = [(line["from_height"], line["to_height"]) for line in it.of("gap")]
+verdict(
+    fresh and not lacks() and gaps == [(790, 800)],
+    f"{it.state()}, with the gaps {gaps}; of the relays' blocks it lacks {spans(lacks())}",
+)
