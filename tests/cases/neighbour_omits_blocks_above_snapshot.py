@@ -11,13 +11,14 @@ from kit import chain
 from kit.followers import Run, spans
 from kit.harness import CONTROL, DIR, ready, relay, until, verdict
 from kit.neighbours import cut
-from kit.operators import add_setting, command, make_new, network, own, save, stop
+from kit.operators import add_setting, command, height, make_new, network, own, save, stop
 
 network(3)
 relays = [relay(i) for i in range(3)]
 assert ready(relays=3)
 made = chain.empty_chain(1000)
 save(made)
+assert until(lambda: height(0) == 1000, 30)
 assert command(0, "snapshot", "--update-roster", "--depth", 200).returncode == 0
 for i in 2, 1, 0:
     if i != 0:
