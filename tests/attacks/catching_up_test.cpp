@@ -88,6 +88,24 @@ TEST_F(CatchingUp, FromARelayThatSendsNoBlockWhole) {
   EXPECT_TRUE(a_client_has_all_within(15s));
 }
 
+class LossyCatchUp : public Story, public testing::WithParamInterface<int> {
+ protected:
+  LossyCatchUp() : Story({.block_bytes = kBlockBytes, .has_deadlines = false}) {}
+};
+INSTANTIATE_TEST_SUITE_P(DelayMs, LossyCatchUp, testing::Values(1, 25, 100));
+
+TEST_P(LossyCatchUp, EmptyBlocksDoNotComeOneByOne) {
+  publish(mine());
+  node.stop();
+  std::vector<const Block*> missed;
+  while (missed.size() < 240) missed.push_back(&publish(mine({.bytes = 0})));
+  for (const RelayHost& relay : world.relays)
+    world.network.link(node.host(), relay.id()) = {.delay = GetParam() * 1ms, .loss = 0.42};
+  node.start();
+  const auto held = [&](const Block* block) { return node.holds(*block); };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, held); }, 30s));
+}
+
 TEST_F(CatchingUpWithAPeer, WholeBlocksWithWrongBytesAreFetchedAgain) {
   Forger forger(world);
   size_t altered = 0;

@@ -146,6 +146,7 @@ void expect_known_bug(std::string_view bug, Family family, std::initializer_list
 TEST(Seed, AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip) {
   for (const uint64_t seed : {910201888, 910001484})
     EXPECT_THAT(run_seed(seed, {}, Family::relays).violations, testing::IsEmpty());
+  EXPECT_THAT(run_seed(1011201632, {}, Family::rogues).violations, testing::IsEmpty());
 }
 
 TEST(Seed, ReplaysDrawNoStormOfUploadsFromAPool) {

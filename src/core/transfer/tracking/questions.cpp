@@ -6,6 +6,20 @@ namespace {
 // A question that is still open has been repeated by then.
 constexpr Duration kLongestWait = 2 * kRetryLimit;
 
+// As many of both as fit, the newer first.
+Bytes joined(ByteView newer, ByteView older) {
+  wire::Describe all = wire::parse<wire::Describe>(newer).value();
+  const wire::Describe more = wire::parse<wire::Describe>(older).value();
+  for (const ledger::Hash& block : more.blocks) {
+    if (all.blocks.size() < all.blocks.capacity() && std::ranges::count(all.blocks, block) == 0)
+      all.blocks.push_back(block);
+  }
+  wire::DatagramBuffer buffer;
+  Writer out(buffer);
+  wire::encode(out, all);
+  return {out.written().begin(), out.written().end()};
+}
+
 }  // namespace
 
 void Questions::describe(HolderId id, std::span<const ledger::Hash> blocks, Instant now,
@@ -44,6 +58,10 @@ void Questions::submit(HolderId id, wire::Type type, ByteView payload, Instant n
   const auto same = std::ranges::find(open.waiting, type, &Waiting::type);
   if (same == open.waiting.end()) {
     open.waiting.push_back(question);
+  } else if (type == wire::AskBlocks::kType) {
+    *same = {type,
+             same->asked < now ? joined(payload, same->payload) : joined(same->payload, payload),
+             now};
   } else if (same->asked < now) {  // Of those asked together, the first matters most.
     *same = question;
   }

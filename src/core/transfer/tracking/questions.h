@@ -4,7 +4,8 @@
 // - A holder is *silent* once a question to it has timed out, until anything comes from it.
 // - A question to any other holder leaves at once. Its answers clock the next ones.
 // - All silent holders together get kProbesPerSecond datagrams, in turn. One question of each type
-//   waits for its holder's turn, or for word from it. The others count as lost.
+//   waits for its holder's turn, or for word from it. The others count as lost, but
+//   those for whole blocks are joined.
 //
 // So when nothing answers, each holder is asked for one timeout, and then the rate is fixed,
 // however many holders and open questions there are.

@@ -321,11 +321,23 @@ bool Tracker::needs_extents() const {
          });
 }
 
-// A busy relay, or one of release 0.1.0, sends no block whole, so that is tried only twice.
+// A busy relay sends no block whole, and a download mends a loss with fewer bytes. But it needs
+// questions of its own, of which a client on a lossy line has few.
+bool Tracker::asks_whole(const Entry& entry, Instant now) const {
+  if (!window_.small()) return false;
+  const uint32_t rounds = table_.rounds(entry);
+  if (all_sides_) return is_old(entry) && rounds <= 2;
+  const auto sends_whole = [&](const auto& each) {
+    return now < each.second.sliced + kSilenceLimit;
+  };
+  if (rounds % 3 == 0 && std::ranges::none_of(holders_, sends_whole)) return false;
+  const bool is_only_listed = entry.height > best_tip_->height;
+  return is_old(entry) || (table_.size() > kCachedDepth && (rounds > 1 || is_only_listed));
+}
+
 void Tracker::ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now) {
   const auto whole = std::ranges::stable_partition(blocks, [&](const ledger::Hash& block) {
-    const Entry& entry = *tree_.find(block);
-    return !is_relay(id) || !window_.small() || !is_old(entry) || table_.rounds(entry) > 2;
+    return !is_relay(id) || !asks_whole(*tree_.find(block), now);
   });
   questions_.describe(id, {blocks.begin(), whole.begin()}, now);
   questions_.describe(id, whole, now, true);

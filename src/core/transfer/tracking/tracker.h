@@ -185,6 +185,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void want_branch(const ledger::Entry& end, HolderId sponsor);
   bool is_old(const ledger::Entry& entry) const;
   BlockTable::Lane lane_for(const ledger::Entry& entry) const;
+  bool asks_whole(const ledger::Entry& entry, Instant now) const;
   void ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now);
   void on_heard(HolderId id, Instant now);
   bool may_start(const ledger::Entry& entry, const wire::BlockInfo& info) const;
