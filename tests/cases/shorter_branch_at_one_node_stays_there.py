@@ -6,28 +6,13 @@ forks 20 blocks back. The relays must get that branch, and the pool's calls that
 """
 from kit import chain
 from kit.bridges import call, relay_status, start_bridge
-from kit.harness import CONTROL, sha2, until, verdict
-from kit.pools import serve_rpc
-from kit.retargets import fast_branch, relays_on_slow_chain
+from kit.harness import CONTROL, until, verdict
+from kit.retargets import fast_branch, relays_on_slow_chain, serve_chain
 
 
 def node(port):
-    def answer(method, params):
-        best = chains[port]
-        known = {b.hash: b for b in [*slow, *best]}
-        if method == "getbestblockhash":
-            return best[-1].hash, None
-        if method == "getblockhash" and params[0] < len(best):
-            return best[params[0]].hash, None
-        if method == "submitblock":
-            block = sha2(bytes.fromhex(params[0]))[::-1].hex()
-            return "duplicate" if block in known else "inconclusive", None
-        if method in ("getblock", "getblockheader") and (block := known.get(params[0])):
-            return block.raw.hex() if method == "getblock" else {"height": block.height}, None
-        return None, {"code": -5, "message": "Block not found"}
-
     chains[port] = [chain.GENESIS, *slow]
-    serve_rpc(port, answer)
+    serve_chain(port, lambda: chains[port], slow)
     return ["--node-rpc", f"http://127.0.0.1:{port}"]
 
 

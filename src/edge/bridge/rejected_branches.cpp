@@ -15,12 +15,19 @@ RejectedBranches::RejectedBranches(const ChainView& chain, const std::filesystem
     : chain_(chain), file_(state / "rejected") {
   if (state.empty()) return;
   writer_.emplace([] {});
+  read_kept();
+}
+
+void RejectedBranches::read_kept() try {
   if (!exists(file_)) return;
   const Bytes bytes = read_file(file_);
   Reader in(bytes);
   runner::read_format_tag(in, file_);
   if (!runner::intact(bytes)) throw runner::damaged(file_);
   while (in.rest().size() >= sizeof(Verdict)) verdicts_.push_back(in.get<Verdict>());
+} catch (const std::runtime_error&) {
+  spdlog::warn("{} cannot be read, so the relays are asked again about what they rejected",
+               file_.string());
 }
 
 std::optional<RejectedBranches::Place> RejectedBranches::place_of(const ledger::Hash& block) const {

@@ -18,7 +18,7 @@ namespace tessera::bridge {
 
 class RejectedBranches {
  public:
-  // With no `state`, it keeps nothing. Throws InputError if what was kept cannot be read.
+  // With no `state`, it keeps nothing.
   RejectedBranches(const ChainView& chain, const std::filesystem::path& state);
 
   // `top` is the height of the longest of the nodes' chains. Returns whether it starts a new one.
@@ -46,6 +46,7 @@ class RejectedBranches {
   };
 
   std::optional<Place> place_of(const ledger::Hash& block) const;
+  void read_kept();
   void keep();
 
   const ChainView& chain_;

@@ -15,8 +15,8 @@ namespace {
 
 namespace asio = boost::asio;
 
-// Enough for any such branch to overtake.
-constexpr ledger::Height kMostInRound = wire::kForkWindow + 1;
+// A round goes on beyond this until the branch overtakes.
+constexpr ledger::Height kBlocksOfARound = wire::kForkWindow + 1;
 constexpr Duration kLongestCollectingGap = 30s;
 
 }  // namespace
@@ -112,14 +112,18 @@ asio::awaitable<bool> RpcCollector::finds_pools_block(NodeRpc& node, NodeTip top
   co_return search.pools > floor;
 }
 
-asio::awaitable<std::optional<RpcCollector::Round>> RpcCollector::submit_round(NodeRpc& node,
-                                                                               ledger::Height fork,
-                                                                               ledger::Height top,
-                                                                               bool for_the_pool) {
+asio::awaitable<std::optional<RpcCollector::Round>> RpcCollector::submit_round(
+    NodeRpc& node, ledger::Height fork, ledger::Height top, NodeTip theirs, bool for_the_pool) {
   Round round{fork};
-  for (; round.end < std::min(top, fork + kMostInRound); ++round.end) {
+  const ledger::Entry* held = chain_.find(theirs.hash);
+  const ledger::Entry* base = held != nullptr ? ledger::HeaderTree::ancestor(held, fork) : nullptr;
+  if (base == nullptr) co_return std::nullopt;
+  const ledger::Work to_beat = held->work;
+  ledger::Work work = base->work;
+  for (; round.end < top && (round.end < fork + kBlocksOfARound || work <= to_beat); ++round.end) {
     ledger::BlockPtr block = co_await block_at(node, round.end + 1);
     if (!block) co_return std::nullopt;
+    work = work + ledger::work_of(block->header().bits);
     const bool foreign = !for_the_pool && handlers_.is_foreign(*block);
     if (!handlers_.submit(std::move(block), foreign)) break;
     round.is_foreign &= foreign;
@@ -131,10 +135,10 @@ asio::awaitable<bool> RpcCollector::collect(NodeRpc& node, NodeTip top, NodeTip 
                                             Search& search) {
   const std::optional<ledger::Height> fork = co_await find_fork(node, top.height, theirs);
   if (!fork) co_return false;
-  const std::optional<Round> round = co_await submit_round(node, *fork, top.height, false);
+  const std::optional<Round> round = co_await submit_round(node, *fork, top.height, theirs, false);
   if (!round || !round->is_foreign) co_return round.has_value();
   const bool is_for_the_pool = co_await finds_pools_block(node, top, round->end, theirs, search);
-  if (is_for_the_pool) co_await submit_round(node, *fork, round->end, true);
+  if (is_for_the_pool) co_await submit_round(node, *fork, round->end, theirs, true);
   co_return true;
 }
 

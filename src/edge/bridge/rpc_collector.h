@@ -50,7 +50,8 @@ class RpcCollector {
                                                  NodeTip theirs, Search& last);
   // Nothing if the node fails.
   boost::asio::awaitable<std::optional<Round>> submit_round(NodeRpc& node, ledger::Height fork,
-                                                            ledger::Height top, bool for_the_pool);
+                                                            ledger::Height top, NodeTip theirs,
+                                                            bool for_the_pool);
   // Returns false if the node does not show what they lack.
   boost::asio::awaitable<bool> collect(NodeRpc& node, NodeTip top, NodeTip theirs, Search& search);
 
