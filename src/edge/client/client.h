@@ -179,6 +179,8 @@ struct Options {
   std::vector<wire::Endpoint> neighbours;
   // It sends to nobody but the roster's relays and `neighbours`.
   bool relays_only = false;
+  // Other clients see only one of its addresses, as they do of any pool.
+  bool one_address = false;
   // It fetches the transactions that its relay expects before their block exists, into at most
   // 20 MiB. False saves those bytes that are never mined, and costs a round trip for each block.
   bool forecasts = true;

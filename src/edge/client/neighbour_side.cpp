@@ -18,6 +18,10 @@ constexpr Duration kNextGuide = 300ms;
 // A round of attestations, the round by which a second answer is dated back, and its way.
 constexpr Duration kChainLife = 3s;
 
+bool hides_further_addresses(const Options& options) {
+  return options.pool_key || options.one_address;
+}
+
 std::vector<wire::Endpoint> own_locals(const Options& options) {
   if (!options.serve) return options.locals;
   if (options.pool_key)
@@ -63,7 +67,7 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
     : parts_(parts),
       locals_(own_locals(parts.context.options)),
       neighbours_(
-          {parts.context.options.roster, locals_, parts.context.options.pool_key.has_value(),
+          {parts.context.options.roster, locals_, hides_further_addresses(parts.context.options),
            parts.context.outbox, parts.context.entropy, parts.context.assembler,
            parts.context.downlink, parts.tree, parts.fetcher, parts.tracker, *this},
           parts.context.options.follow, finds_neighbours(parts.context.options)) {
@@ -86,7 +90,7 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
                      neighbours::kMostNamed);
   }
   if (!options.neighbours.empty()) {
-    neighbours_.choose_family(is_ipv4(options.neighbours.front()));
+    neighbours_.keep_family(is_ipv4(options.neighbours.front()));
   } else if (!options.memory.neighbours.empty()) {
     neighbours_.choose_family(is_ipv4(options.memory.neighbours.front().address));
   }
@@ -120,7 +124,7 @@ bool NeighbourSide::may_arrive_by(const wire::Path& path) const {
            (member->line() == path.local || member->tried_line() == path.local);
   };
   return (neighbours_.local_for(path.remote) == path.local ||
-          (!parts_.context.options.pool_key &&
+          (!hides_further_addresses(parts_.context.options) &&
            std::ranges::any_of(neighbours_.neighbourhood().members(), has_heard_from_there))) &&
          !(is_wildcard(locals_[path.local]) && std::ranges::any_of(locals_, is_addressed));
 }

@@ -131,15 +131,19 @@ std::optional<Detours> owners_detours(const std::filesystem::path& state) {
 // other client's.
 void share_with_owner(runner::Options& options) {
   auto theirs = owners_detours(options.state);
-  if (!options.tcp.proxy &&
-      ((theirs && theirs->by_proxy) || runner::is_behind_proxy(options.state)))
+  const runner::Discretion discretion = runner::discretion_in(options.state);
+  const bool has_own_ways =
+      options.relays_only || !options.neighbours.empty() || !options.tcp.named.empty();
+  options.one_address = discretion.one_address;
+  options.relays_only |= discretion.relays_only;
+  if (!options.tcp.proxy && ((theirs && theirs->by_proxy) || discretion.by_proxy))
     throw InputError("the client in {} uses a proxy; give `submit` the same --proxy",
                      options.state.string());
   if (!theirs) return;
   options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
   if (options.bind.empty() && !options.tcp.proxy) options.bind = std::move(theirs->locals);
-  if (options.relays_only || !options.neighbours.empty() || !options.tcp.named.empty()) return;
+  if (has_own_ways) return;
   options.tcp.named = std::move(theirs->servers);
   options.tcp.named.resize(std::min(options.tcp.named.size(), neighbours::kMostNamed));
   if (options.tcp.proxy) return;

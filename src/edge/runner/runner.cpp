@@ -73,7 +73,11 @@ class Runner::Impl : public Reporter {
   void run() {
     Apart::Member member(apart_);
     try {
-      if (state_ && options_.follow) state_->note_proxy(options_.tcp.proxy.has_value());
+      if (state_ && options_.follow) {
+        state_->note({.by_proxy = options_.tcp.proxy.has_value(),
+                      .one_address = shows_one_address(options_),
+                      .relays_only = !meets_strangers(options_)});
+      }
       if (options_.from && state_ && !state_->memory().record.has_begun()) on_first_debt();
       report_remembered_tip();
       while (!stopping_) step();
@@ -193,6 +197,7 @@ class Runner::Impl : public Reporter {
                                     : std::nullopt,
             .neighbours = options_.neighbours,
             .relays_only = options_.relays_only,
+            .one_address = options_.one_address,
             .forecasts = options_.forecasts,
             .site = options_.site,
             .catch_up = options_.catch_up};

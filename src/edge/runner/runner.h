@@ -87,6 +87,8 @@ struct Options {
   std::vector<wire::Endpoint> neighbours;
   // It sends to nobody but the roster's relays and `neighbours`.
   bool relays_only = false;
+  // Other clients see only one of its addresses, as they do of any pool.
+  bool one_address = false;
   bool forecasts = true;
   // For a listener that queues what it hears. While this is false, `state` does not count blocks as
   // delivered, so a restart brings them again. It is called where the listener is.

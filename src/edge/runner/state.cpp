@@ -14,7 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kProxyMark = "by-proxy";
+constexpr std::array kDiscretionMarks{std::pair("by-proxy", &Discretion::by_proxy),
+                                      std::pair("one-address", &Discretion::one_address),
+                                      std::pair("relays-only", &Discretion::relays_only)};
 
 Descriptor lock_directory(const fs::path& directory) {
   make_directory(directory);
@@ -91,12 +93,18 @@ std::vector<client::Memory::Relay> tickets_in(const fs::path& directory) {
   }
 }
 
-bool is_behind_proxy(const fs::path& directory) { return fs::exists(directory / kProxyMark); }
+Discretion discretion_in(const fs::path& directory) {
+  Discretion discretion;
+  for (const auto& [mark, rule] : kDiscretionMarks) discretion.*rule = fs::exists(directory / mark);
+  return discretion;
+}
 
-void State::note_proxy(bool has_one) const {
+void State::note(const Discretion& discretion) const {
   const fs::path directory = memory_path_.parent_path();
-  if (has_one == is_behind_proxy(directory)) return;
-  has_one ? write_file(directory / kProxyMark, {}) : Folder(directory).remove(kProxyMark);
+  for (const auto& [mark, rule] : kDiscretionMarks) {
+    if (discretion.*rule == fs::exists(directory / mark)) continue;
+    discretion.*rule ? write_file(directory / mark, {}) : Folder(directory).remove(mark);
+  }
 }
 
 void State::write_memory(client::Memory memory) {

@@ -13,8 +13,15 @@ namespace tessera::runner {
 wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::path& directory);
 // Likewise its tickets and vouchers. None if they cannot be read: they are private to its user.
 std::vector<client::Memory::Relay> tickets_in(const std::filesystem::path& directory);
-// Whether the last client that followed the chain there had a proxy.
-bool is_behind_proxy(const std::filesystem::path& directory);
+
+// What a client keeps from strangers. Each is an empty file, so that it binds a `submit` too.
+struct Discretion {
+  bool by_proxy = false;
+  bool one_address = false;
+  bool relays_only = false;
+};
+// That of the last client that followed the chain there.
+Discretion discretion_in(const std::filesystem::path& directory);
 
 class State {
  public:
@@ -31,8 +38,7 @@ class State {
   // The roster that it was opened with, or a later edition of it that was kept here.
   const wire::RosterPtr& roster() const { return roster_; }
 
-  // For is_behind_proxy(). It is the empty file `by-proxy`.
-  void note_proxy(bool has_one) const;
+  void note(const Discretion& discretion) const;
 
   // For a TipGuard.
   WorkFloor& floor() { return floor_; }

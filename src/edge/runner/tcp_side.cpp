@@ -13,7 +13,8 @@ using Way = tcp::Fallback::Way;
 std::vector<wire::Endpoint> sources_of(const Options& options,
                                        std::span<const wire::Endpoint> locals) {
   locals = locals.first(locals.size() - options.hidden_bind.size() - (options.serve ? 1 : 0));
-  if (options.pool_key && !std::ranges::all_of(locals, wire::is_wildcard)) locals = locals.first(1);
+  if (shows_one_address(options) && !std::ranges::all_of(locals, wire::is_wildcard))
+    locals = locals.first(1);
   return {locals.begin(), locals.end()};
 }
 
@@ -54,10 +55,11 @@ Options with_tcp_rules(Options options) {
 
 TcpSide::TcpSide(const Options& options, std::span<const wire::Endpoint> locals)
     : follows_(options.follow),
-      uses_listed_(!options.relays_only && (!options.pool_key || options.neighbours.empty())),
+      uses_listed_(meets_strangers(options)),
       has_named_(!options.tcp.named.empty()),
       sources_(sources_of(options, locals)),
-      shows_one_(options.pool_key && uses_listed_ && !options.tcp.proxy && sources_.size() == 2),
+      shows_one_(shows_one_address(options) && uses_listed_ && !options.tcp.proxy &&
+                 sources_.size() == 2),
       tunnels_(options.tcp, monotonic_now()) {
   tunnels_.set_sources(sources_);
   set_listed(options.tcp.listed);

@@ -13,6 +13,13 @@ namespace tessera::runner {
 // to no other client, so the result may keep to the relays.
 Options with_tcp_rules(Options options);
 
+inline bool shows_one_address(const Options& options) {
+  return options.pool_key || options.one_address;
+}
+inline bool meets_strangers(const Options& options) {
+  return !options.relays_only && (!options.pool_key || options.neighbours.empty());
+}
+
 class TcpSide {
  public:
   // `locals` are those of all UDP sockets.
