@@ -15,11 +15,14 @@ Behind [two outward links](deadline-52-two-outward-links-in-a-row.md) it lasts u
 |---|---|
 | The client tries each carrier again after 0.7 s | 5 |
 | A server polls a relay as soon as a neighbour says that it has lost it | 2. It was not kept, since it adds polls just when relays are overloaded. |
+| A client that hears nobody tries carriers before its proofs run out | 7. Behind two outward links it was 3 s late in place of 6.2, at the one place tried. |
+| One lost poll ends a server's claim to a relay that a neighbour has lost | 5 |
 
 Each server needs a second to miss a relay, and until the last has done so its old word draws the datagrams.
 
 If the first carrier does not hear the relay either, the client must find the pair of a carrier and its neighbour by lot, with one try a second for each relay.
 With 8 servers and 3 relays it was `stale` for 0 to 22 s in 7 simulated runs. A model tester saw over 20 s in 7 of 12 runs of real processes with 2 relays, and once over 67 s.
 With 32 neighbours there are 1,024 pairs, and so it takes minutes. More tries were not made: every client with no way at all would pay for them, and so would its carriers.
+No carrier can search for it, since only the client hears the relay's answer. So each pair takes one of the client's datagrams for each relay: 1,400 a second for eight relays within P8's 6 s.
 
 **Tests.** `UnheardCarriers.*`, `OneWayInMany.IsFoundBeforeTheClientGoesStale`, and P8 in `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, are expected to fail.

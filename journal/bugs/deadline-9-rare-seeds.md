@@ -66,6 +66,22 @@ One seed in a hundred has a deep fork, and those give most failures. With one fo
 With all these changes, 7 of 40,000 fresh seeds failed: no plain one, 3 with `--neighbours`, 2 with `--rogues` and 2 with `--pools`. None gave a wrong answer or left a block undelivered.
 At c6be8e33 it was 19 of 56,000, two of them undelivered.
 
+Two more causes of bursts are mended:
+
+| Seed | Cause | Fix | Test |
+|---|---|---|---|
+| `--neighbours` 1200001441 | After a pause of 6 s, a server passed on 597 old polls at once. | It drops polls that came over 1.5 s from when it last ran. | `OneWay.PollsThatPileUp…` |
+| Forced deep forks | The first 32 blocks of a run all repeated their offers at full pace. | The pace falls with every six that wait ahead. In the story, 4,361 datagrams became 3,829. | `LongRuns.ThatCannotGetOut…` |
+
+The second was measured on 1,000 `--neighbours` seeds with a deep fork forced into each, about half the bounds on sends, and 1.6 s for the backlog in place of 4.2. The last two rows were not kept.
+
+| Change | Late | A port sent too much | A client did |
+|---|---|---|---|
+| None | 14 | 39 | 40 |
+| The falling pace | 13 | 41 | 12 |
+| That; a read of headers goes on once its side block connects; no word is asked for that has come | 16 | 37 | 12 |
+| That pace; no word is asked for that has come; four questions for words at once; a run goes only to the guide and the neighbour that last got a block saved | 14 | 35 | 11 |
+
 **Open.**
 
 | What shows | Cause |
@@ -78,7 +94,9 @@ At c6be8e33 it was 19 of 56,000, two of them undelivered.
 | A block is 0.5 s late (`--neighbours` 950100935). | The relays' paths drop bodies, and two requests to the one holding neighbour are lost. Every path of every relay then has its turn before that neighbour. |
 | Two large blocks are 0.5 s late (`--pools` 910001003, at 351a803d). | A restarted client fetches from a sound neighbour, until it hears the relays. It then moves to their paths, which have heavy loss. |
 | Blocks of a long fork are about 0.3 s late (`--neighbours` 910000062, at 351a803d). | The only server with a relay has a thin downlink. Offers, receipts, carried polls and requests fill it, over half are lost, and all are repeated. |
-| A serving port sends about 800 datagrams beyond its rate, where it may send 700 (`--rogues` 910000580). | As in the first row: it is the one way to the relays for nine clients in a fork of 106. Each reads the headers twice, since its first read begins too high. |
+| A serving port sends about 800 datagrams beyond its rate, where it may send 700 (`--rogues` 910000580). | As in the first row: it is the one way to the relays for nine clients in a fork of 106. Each is told of most blocks twice, since bodies come before their words, and some read the headers twice. With fewer of those the blocks came sooner, and the burst grew. |
+| Blocks of a long fork are 2 s late while the relays' paths drop bodies. | Futile requests to the relays seem to take the client's whole budget, so a neighbour that has claimed a block is not asked for 3 s. |
+| A client is `fresh` for 1.1 s beside an isolated relay (`--pools` 1210002403, at 090b6d94). | That relay lies, and gives an old announcement as current. It could as well sign that it hears its peers, which no client can check. |
 
 Seeds marked with a commit pass since, which may be by timing alone.
 

@@ -69,7 +69,22 @@ TEST_F(LongRuns, ThatCannotGetOutAreOfferedCalmly) {
   world.run_for(5s);
   const uint64_t before = pool.meter().datagrams();
   world.run_for(10s);
-  EXPECT_LT(pool.meter().datagrams() - before, 10 * kLooseSendBounds[1].per_s);
+  EXPECT_LT(pool.meter().datagrams() - before, 4100U);
+}
+
+// As neighbours' seed 1200000193. A relay that is behind attests nothing, and still takes blocks.
+TEST_F(LongRuns, ABlockGoesUpAChainThatHasBroughtNoAttestation) {
+  const auto is_no_attestation = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::attested;
+  };
+  const auto is_not_carried = [](Packet& packet) { return !wire::Carried::split(packet.bytes); };
+  const Hosts server = only(gateway().host());
+  const auto attack = hijack();
+  const auto behind = apply({{relays(), server, Harm::impairs, is_no_attestation},
+                             {stranded(), server, Harm::impairs, is_not_carried}});
+  const Block& block = mine();
+  node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 5s));
 }
 
 class LongRunsForMany : public LongRuns {

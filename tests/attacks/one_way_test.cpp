@@ -280,6 +280,22 @@ TEST_F(OneWay, AFloodOfJunkSpendsNeitherTheCarriersShareNorItsClients) {
   EXPECT_EQ(servers.front()->client().route(), client::Route::relay);
 }
 
+// As neighbours' seed 1200001441.
+TEST_F(OneWay, PollsThatPileUpAtAPausedCarrierAreNotAllPassedOn) {
+  const auto attack = hijack_one_way();
+  world.run_for(10s);
+  size_t came = 0;
+  size_t passed = 0;
+  const auto count = apply({counting(stranded(), carrier(), wire::Type::carried, came),
+                            counting(carrier(), relays(), wire::Type::carried, passed)});
+  servers.front()->pause();
+  world.run_for(10s);
+  servers.front()->resume();
+  world.run_for(10ms);
+  EXPECT_LT(passed, came / 3);
+  EXPECT_TRUE(becomes(node, Status::fresh, 5s));
+}
+
 class TwoCarriers : public OneWay {
  protected:
   TwoCarriers() : OneWay(2) {}

@@ -14,6 +14,7 @@ constexpr int64_t kCopies = 2;
 // For each of eight relays two samples of 10 KB, and as much in offers.
 constexpr int64_t kRoomBesideCopies = 320'000;
 constexpr int kSidestepsPerLongShot = 8;
+constexpr Duration kShortestPause = 1500ms;
 
 // By work, since an easier branch is longer.
 bool is_within_a_window(const ledger::Entry& tip, const ledger::Entry& parent,
@@ -130,6 +131,8 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
   } else {
     const std::optional<wire::Sealed> sealed = wire::Sealed::split(carried.rest);
     if (!sealed || sealed->to_client()) return false;
+    const bool is_from_a_pause = ran_ && abs(now - *ran_) > kShortestPause;
+    if (is_from_a_pause && sealed->type() == wire::Type::poll) return false;
     room = on_question(*sealed, network, now);
   }
   const bool known = port_.knows(wire::network_of(path.remote), now);

@@ -13,6 +13,8 @@
 //    it. The push of a block with no room shuts its network's rooms until one of theirs is offered.
 // 5. A sender's sidestep stands for the same neighbour while nothing changes. It is mostly one
 //    that answers. But if none of those knows a way to the relay, it is mostly one that does not.
+// 6. Most polls that pile up while the client is paused stop here. Their senders have given them
+// up.
 //
 // A flood from forged addresses can use up the allowance for the questions of networks that the
 // port does not know, and those networks' shares that it names. Whoever hears of a block before
@@ -34,6 +36,8 @@ class Carrier {
 
   // False if it is dropped.
   bool receive(const wire::Path& path, wire::Carried carried, Instant now);
+  // Call it at least once a second.
+  void on_running(Instant now) { ran_ = now; }
   bool is_new(const ledger::Header& header) const;
   // Those for whom it has lately carried a question. It is for people: the addresses are unproven.
   std::vector<wire::Endpoint> senders(Instant now) const;
@@ -67,6 +71,7 @@ class Carrier {
   const Setup& setup_;
   ServingPort& port_;
   wire::RecentSeals recent_{1 << 10, {setup_.entropy.word(), setup_.entropy.word()}};
+  std::optional<Instant> ran_;
   Usage offers_{kMemory};
   boost::circular_buffer<Room> rooms_{wire::kForkWindow};  // the newest first
   Places<Sender> senders_{kMostSenders};

@@ -138,9 +138,12 @@ void Neighbours::on_announcement(const wire::Announcement& announcement,
 Neighbourhood::Members Neighbours::upstream(Instant now) const {
   Neighbourhood::Members upstream;
   if (direct(now) && !(server_ && server_->offers.stalled(now))) return upstream;
-  std::ranges::copy_if(
-      neighbourhood_.members(), std::back_inserter(upstream),
-      [&](const auto& each) { return each->answers() && each->attested != kLongAgo; });
+  // A relay that is behind attests nothing, and still takes blocks.
+  const auto may_lead_up = [&](const auto& each) {
+    return each->answers() &&
+           (each->attested != kLongAgo || (chain_.fails(now) && each->ways.bits != 0));
+  };
+  std::ranges::copy_if(neighbourhood_.members(), std::back_inserter(upstream), may_lead_up);
   std::ranges::stable_sort(upstream, std::greater(), [&](const auto& each) {
     return std::tuple(!each->source->lied, each.get() == chain_.guide(), each->attested);
   });

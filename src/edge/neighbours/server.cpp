@@ -159,6 +159,7 @@ Instant Server::push(Instant now) {
 Instant Server::advance(Instant now, WallTime wall) {
   port.set_time(now);
   port.budget().set_time(wall);
+  carrier_.on_running(now);
   Instant next = offers.advance(now, wall + kMostClockLag);
   // A head goes before the word of its block, which would make its receiver ask for the sketch.
   push(now);

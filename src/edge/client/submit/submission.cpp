@@ -19,9 +19,10 @@ constexpr Duration kLongestPush = 200ms;
 constexpr double kMostAhead = 5e6;
 // Two receipts count together only if both are this recent, or the first disk may be gone.
 constexpr Duration kReceiptLife = 1500ms;
-// Those behind this many repeat themselves less often. Otherwise the repeats fill a slow uplink,
-// no answer comes, and that calls for more repeats.
-constexpr size_t kSubmissionsAtFullPace = 32;
+// In a longer run, a block repeats itself the less often the more wait before it. Otherwise the
+// repeats fill a slow line, no answer comes, and that calls for more repeats.
+constexpr size_t kShortRun = 32;
+constexpr size_t kSubmissionsPerPace = 6;
 constexpr size_t kSubmissionsOnAllPaths = 4;
 // A block is offered to two neighbours at once. While it is not saved, two more join in turn.
 constexpr uint32_t kNeighboursAtOnce = 2;
@@ -54,7 +55,7 @@ transfer::RangeSet for_head(const transfer::RangeSet& unconfirmed, const wire::B
 
 // Of a long run, the first blocks try every way for all.
 bool is_led(const Submission::Company& company) {
-  return company.older >= kSubmissionsOnAllPaths && company.count > kSubmissionsAtFullPace;
+  return company.older >= kSubmissionsOnAllPaths && company.count > kShortRun;
 }
 
 // One taker can bring all receipts, so of a long run all but two of a kind hear ever more rarely.
@@ -546,9 +547,7 @@ std::vector<wire::Path> Submission::silent_carriers() const {
 }
 
 Instant Submission::advance(const Company& company, Instant now) {
-  patience_ = company.older < kSubmissionsAtFullPace
-                  ? 1
-                  : static_cast<int>(1 + company.count / kSubmissionsAtFullPace);
+  patience_ = is_led(company) ? static_cast<int>(1 + company.older / kSubmissionsPerPace) : 1;
   // Its time starts once those before it have left.
   if (company.parent != nullptr && uploads_.holder(now)) deadline_ = now + options_.timeout;
   if (company.parent != nullptr) blind_at_ = std::max(blind_at_, company.parent->blind_at_);
