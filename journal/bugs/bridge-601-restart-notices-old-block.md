@@ -4,5 +4,6 @@
 - **How it showed:** After a clean restart, `--on-header` and `hashblock` named an old race's loser, the tip of a lagging relay, or during a cut the tips of a node that was catching up. During a cut, `--on-header` never ran for a node's new blocks.
 - **Cause:** `follow` told its notifier of the last run's work, and the bridge did not. Nor had the notifier a block to repeat until a relay gave one.
 - **Fix:** The bridge passes on both the work and the stored tip.
-- **Cost:** The last run's tip is no longer noticed again at a start. If the stored headers end below the last tip that was told, as after a power cut, nothing is repeated until a relay gives a tip.
+- **Wrong guess:** That the last run's tip needs no notice. A model tester showed that a restart can end the call which the first one prompted, so it is repeated once the nodes have a tip (`Cases.restart_drops_owed_notice`).
+- **Cost:** Without `--rpc`, the last run's tip is no longer noticed again at a start. If the stored headers end below the last tip that was told, as after a power cut, nothing is repeated until a relay gives a tip.
 - **Test:** `Cases.restarted_bridge_notices_*`, `Cases.restart_in_cut_publishes_lower_tips` and `Cases.no_hook_after_restart_in_cut`. All failed before.

@@ -60,7 +60,11 @@ void Arrivals::on_had_before(const ledger::Hash& block, Instant now) {
 }
 
 void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {
-  if (Record* record = find(block)) (by_rpc ? record->taken_by_rpc : record->taken_by_peer) = true;
+  if (Record* record = find(block)) {
+    // A peer may itself be the node that answered a call so.
+    record->taken |= !by_rpc || record->had_before == kNever;
+    record->taken_by_rpc |= by_rpc;
+  }
 }
 
 void Arrivals::advance(Instant now) {
@@ -68,12 +72,8 @@ void Arrivals::advance(Instant now) {
     if (record.validated == kNever || record.way == Way::pool) continue;
     const bool node_first = record.way == Way::node;
     const Instant elsewhere = std::min(record.had_before, record.calls > 0 ? kNever : record.shown);
-    // A peer that was sent it answers a call as if it had had it before.
-    const bool taken = record.taken_by_peer || (record.taken_by_rpc && record.had_before == kNever);
-    const bool awaits_answers = record.calls > 1 && record.validated > now - kSettling;
-    if (!record.bridge_first &&
-        (node_first || (taken && !awaits_answers) || elsewhere <= now - kSettling)) {
-      record.bridge_first = !node_first && taken;
+    if (!record.bridge_first && (node_first || record.taken || elsewhere <= now - kSettling)) {
+      record.bridge_first = !node_first && record.taken;
       ++(*record.bridge_first ? totals_.bridge_first : totals_.other_peer_first);
       on_first_(record);
     }

@@ -1,9 +1,10 @@
 // When and by which way each new block came, and whether the bridge beat the node's other peers.
 //
-// The bridge was first if a node took the block from it, and none had it before. Its lead is the
-// time from the relays' copy being whole here to a node announcing one that it had elsewhere, and
-// is negative if the node was first. A node that has a block tells its peers, who then do not
-// announce it back, so the lead of a block that every node took from the bridge cannot be seen.
+// The bridge was first if a node took the block from it before any said that it had it already:
+// nodes may pass it on to each other. Its lead is the time from the relays' copy being whole here
+// to a node announcing one that it had elsewhere, and is negative if the node was first. A node
+// that has a block tells its peers, who then do not announce it back, so the lead of a block that
+// every node took from the bridge cannot be seen.
 //
 // A node also announces what a call gave it, at any time before or after its answer, and may keep
 // an orphan. So once a call has left, another peer was first only if the node says that it had the
@@ -82,7 +83,7 @@ class Arrivals {
     Instant announced = kNever;
     Instant had_before = kNever;
     bool is_news = true;
-    bool taken_by_peer = false;
+    bool taken = false;
     bool taken_by_rpc = false;
     int calls = 0;  // that may have given it to a node
   };

@@ -127,16 +127,24 @@ asio::awaitable<void> CallRouter::await_news() {
 }
 
 // A long call for anything but work would start anew with each block, so it stays while it can.
-// A long poll outlasts a better node's failure, so it tries that one again.
+// A long poll outlasts a better node's failure, so it tries that one again. It stays open
+// meanwhile, since a node may keep a thread for a poll whose caller has gone.
 asio::awaitable<void> CallRouter::await_better(Errand& errand, const RpcNodes::Node& node) {
-  const Instant again_at = monotonic_now() + RpcNodes::kWatchPeriod;
+  Instant again_at = monotonic_now() + RpcNodes::kWatchPeriod;
   while (!node.has_failed() || !nodes_.is_any_up()) {
     update(errand);
     if ((errand.call.asks_for_work() || node.is_down()) && nodes_.is_outdone(node, errand.tried))
       co_return;
     if (lend(errand.call)) co_return;
-    if (errand.polls_at(node) && monotonic_now() >= again_at && nodes_.is_outdone(node)) break;
-    co_await await_news();
+    RpcNodes::Node* best = nodes_.choose({});
+    if (errand.poll && errand.poll->tip != best_tip_ &&
+        std::ranges::count(errand.tried, best) > 0 && monotonic_now() >= again_at) {
+      const Attempt again = co_await attempt(errand, *best);
+      if (!again.failed) break;
+      again_at = monotonic_now() + RpcNodes::kWatchPeriod;
+    } else {
+      co_await await_news();
+    }
   }
   errand.tried.clear();  // The one that is up may have failed before.
 }

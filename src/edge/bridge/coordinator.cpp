@@ -261,7 +261,10 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_),
              std::bind_front(&runner::Runner::send_ahead, &runner_)),
       gains_(client.state) {
-  if (const auto stored = runner_.stored_tip()) notifier_.set_stored_tip(*stored);
+  if (const auto stored = runner_.stored_tip()) {
+    notifier_.set_stored_tip(*stored);
+    router_.on_restart();
+  }
   if (options.compare_peer && magic_) {
     compare_peer_.emplace(io, *options.compare_peer, *magic_, nonce_,
                           [this](const ledger::Hash& block, Duration lead) {

@@ -27,7 +27,7 @@ Reminder::Due Reminder::advance(const std::optional<NodeTip>& best, bool is_behi
     backoff_ = {};
   }
   if (!best) return loan ? Due::other_tip : Due::nothing;
-  if (!told_) told_ = best->hash;  // The tip at the start is no news.
+  if (!told_) told_ = best->hash;  // The tip at a first start is no news.
 
   const bool has_other = lowest_given_ && lowest_given_->hash != best->hash;
   const bool has_lower = lowest_given_ && lowest_given_->height < best->height;

@@ -6,7 +6,8 @@
 // - A loan has ended, whichever way.
 // - Since the last notice the pool was given a template on a lower tip, or none.
 // - Its first template on a tip took so long that it may have hung up.
-// - The nodes have reached a tip that no notice has told of, and are not behind the relays.
+// - The nodes have reached a tip that no notice of this run has told of, and are not behind the
+//   relays.
 //
 // Nodes that fall back bring none, since the pool is better off with what it has. A pool that gets
 // nothing better at a notice has more, with backoff.
@@ -22,6 +23,8 @@ class Reminder {
  public:
   enum class Due : uint8_t { nothing, same_tip, other_tip };
 
+  // What the pool got from the last run is unknown.
+  void on_restart() { told_.emplace(); }
   void on_notice(const ledger::Hash& tip);
   // A call for a template has been answered with a node's on this tip, or has failed.
   void on_template(const NodeTip& tip);

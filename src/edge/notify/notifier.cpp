@@ -102,6 +102,7 @@ void Notifier::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
 void Notifier::set_stored_tip(const ledger::Entry& entry) {
   const std::scoped_lock lock(publishing_);
   stored_tip_ = entry;
+  on_resumed(entry.work);
 }
 
 const ledger::Entry* Notifier::last_told() const {

@@ -57,6 +57,20 @@ TEST_F(Gains, TheLeadIsMeasuredOnlyAgainstAnotherPeersCopy) {
   EXPECT_THAT(ways, ElementsAre(Way::relay, Way::neighbours, Way::node));
 }
 
+TEST_F(Gains, OfSeveralNodesTheFirstToTellDecides) {
+  validate(0);
+  arrivals.on_had_before(chain[0]->hash(), now);
+  arrivals.on_taken(chain[0]->hash(), true);
+  wait(2s);
+  EXPECT_EQ(arrivals.recent(1).at(0).bridge_first, false);
+
+  validate(1);
+  arrivals.on_taken(chain[1]->hash(), true);
+  arrivals.on_had_before(chain[1]->hash(), now);
+  wait(2s);
+  EXPECT_EQ(arrivals.recent(1).at(0).bridge_first, true);
+}
+
 TEST_F(Gains, AfterACallOnlyTheNodesAnswerShowsThatAnotherPeerWasFirst) {
   for (size_t number = 0; number < 3; ++number) {
     validate(number);
