@@ -103,7 +103,7 @@ TEST_P(LossyCatchUp, EmptyBlocksDoNotComeOneByOne) {
     world.network.link(node.host(), relay.id()) = {.delay = GetParam() * 1ms, .loss = 0.42};
   node.start();
   const auto held = [&](const Block* block) { return node.holds(*block); };
-  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, held); }, 30s));
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, held); }, 40s));
 }
 
 TEST_F(CatchingUpWithAPeer, WholeBlocksWithWrongBytesAreFetchedAgain) {

@@ -14,6 +14,8 @@ using State = BlockTable::State;
 // Of the downloads in one window.
 constexpr size_t kMostActiveBytes = size_t{24} << 20;
 constexpr size_t kMostSideBlocks = 32;
+// A shorter one may come by a path that passes no more.
+constexpr size_t kFullSliceBytes = wire::kMaxPayload * 9 / 10;
 // Deeper blocks have left the relays' caches, and asking there first would cost a round trip.
 constexpr ledger::Height kCachedDepth = 16;
 
@@ -292,6 +294,8 @@ void Tracker::on_manifest(wire::RelayId relay, const wire::BlockInfo& info, cons
 void Tracker::on_slice(wire::RelayId relay, const wire::BlockSlice& slice, Instant now) {
   Holder& holder = holders_.at(relay);
   on_heard(relay, now);
+  if (slice.bytes.size() + slice.starts.size() * sizeof(ledger::Hash) > kFullSliceBytes)
+    full_slice_at_ = now;
   time_answer(relay, holder.slices.expects(slice), now);
   for (const SliceReader::Body& body : holder.slices.read(slice)) {
     const Entry* entry = tree_.find(body.block);
@@ -322,15 +326,13 @@ bool Tracker::needs_extents() const {
 }
 
 // A busy relay sends no block whole, and a download mends a loss with fewer bytes. But it needs
-// questions of its own, of which a client on a lossy line has few.
+// questions of its own, of which a client on a lossy line has few. So that goes on asking
+// while full slices come.
 bool Tracker::asks_whole(const Entry& entry, Instant now) const {
   if (!window_.small()) return false;
   const uint32_t rounds = table_.rounds(entry);
   if (all_sides_) return is_old(entry) && rounds <= 2;
-  const auto sends_whole = [&](const auto& each) {
-    return now < each.second.sliced + kSilenceLimit;
-  };
-  if (rounds % 3 == 0 && std::ranges::none_of(holders_, sends_whole)) return false;
+  if (rounds > 2 && now >= full_slice_at_ + kSilenceLimit) return false;
   const bool is_only_listed = entry.height > best_tip_->height;
   return is_old(entry) || (table_.size() > kCachedDepth && (rounds > 1 || is_only_listed));
 }

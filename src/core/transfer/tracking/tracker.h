@@ -215,6 +215,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   Link::Train answer_;
   HolderId answerer_ = 0;
   wire::Cursor next_page_;  // of that answer
+  Instant full_slice_at_ = kLongAgo;
   Instant due_ = kNever;
 };
 
