@@ -221,7 +221,8 @@ int drain(const fs::path& config_file, bool cancel) {
     std::this_thread::sleep_for(100ms);
   }
   log_line(
-      "Clients still come here: they reach no other front, or the router has not taken this one "
+      "Clients still come here: they reach no other front or relay, or the router has not taken "
+      "this one "
       "out of the shared address. It goes on draining until `drain --cancel`.");
   return kExitSilent;
 }

@@ -11,7 +11,9 @@ namespace {
 std::string obstacle(const supervisor::ChildResources& resources, const feed::Vitals& vitals,
                      const std::string& feed_trouble, Instant now) {
   const supervisor::SharedState& shared = resources.shared();
-  if (vitals.draining) return vitals.drained ? "it is drained" : "it is draining";
+  if (vitals.drained) return "it is drained";
+  // Not in a drain of the whole site, whose last clients have no other front to go to.
+  if (shared.fast.drains) return "it is draining";
   if (!feed_trouble.empty()) return "it has no feed: " + feed_trouble;
   if (shared.keys_in_gate == 0) return "it is starting";
   return std::string(hung_child(shared, now));
@@ -19,6 +21,7 @@ std::string obstacle(const supervisor::ChildResources& resources, const feed::Vi
 
 std::string state_of(const Status& status) {
   if (!status["ready"]) return "not ready: " + status["unready_because"].get<std::string>();
+  if (status["draining"]) return "serving, while its whole site drains";
   return status["advertising"] ? "serving" : "serving, but its relay is silent";
 }
 

@@ -255,11 +255,13 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
   const auto is_drained = [](const slowpath::Report::Front& front) {
     return front.heard ? front.vitals.drained : !front.name.empty();
   };
+  // Until then it is ready, or the router would cut off the clients that the site keeps.
+  const bool drained = draining && std::ranges::all_of(report.fronts, is_drained);
   return {{"relay", config.id},
           {"version", TESSERA_VERSION},
           {"slow_pid", getpid()},
           {"ready", report.advertising && report.behind_because.empty() &&
-                        report.incomplete_because.empty() && !draining},
+                        report.incomplete_because.empty() && !drained},
           {"advertising", report.advertising},
           {"silent_because", report.silent_because},
           {"behind_because", report.behind_because},
@@ -291,7 +293,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
           {"limits", limits_of(report.limits)},
           {"fronts", fronts_of(report)},
           {"draining", draining},
-          {"drained", draining && std::ranges::all_of(report.fronts, is_drained)},
+          {"drained", drained},
           {"mempool_transactions", report.mempool_transactions},
           {"listed_servers", report.listed_servers},
           {"quarantined_blocks", report.quarantined_blocks},

@@ -167,9 +167,18 @@ class FastPath::Impl {
     if (!upkeep) return Verdict::malformed;
     const auto& [poll, riders] = *upkeep;
     if (!riders.empty() && (carried || !wire::parse_riders(riders))) return Verdict::malformed;
-    if (state_.sends_away == State::SendsAway::to_other_relays && !wire::is_to_only_relay(poll))
-      return Verdict::misdirected;
     const wire::Credential& credential = sender.session.credential;
+    UpkeepQueue& queue = state_.upkeep[state_.cohorts.of(credential.admitted) == 0 ? 0 : 1];
+    const auto pass_on_riders = [&] {
+      if (upkeep->riders.empty()) return;
+      const std::scoped_lock lock(upkeep_mutex_);
+      queue.push(visit.path, sealed.whole, visit.now);
+    };
+    if (state_.sends_away == State::SendsAway::to_other_relays && !wire::is_to_only_relay(poll)) {
+      // The client may yet stay, and its repeat will have none.
+      if (sender.proven) pass_on_riders();
+      return Verdict::misdirected;
+    }
     Reply reply{poll.nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
     if (!sender.proven) {
       if (!may_answer(credential, sizeof reply.nonce, visit.now)) return Verdict::over_budget;
@@ -193,11 +202,7 @@ class FastPath::Impl {
     if (!may_answer(credential, sizeof reply.nonce + reply.rest.size(), visit.now)) {
       return Verdict::over_budget;
     }
-    UpkeepQueue& queue = state_.upkeep[state_.cohorts.of(credential.admitted) == 0 ? 0 : 1];
-    if (!riders.empty()) {
-      const std::scoped_lock lock(upkeep_mutex_);
-      queue.push(visit.path, sealed.whole, visit.now);
-    }
+    pass_on_riders();
     send(visit, sender.session, reply,
          queue.has_room() ? std::optional(wire::inviting_counter(poll.nonce)) : std::nullopt);
     state_.events.add(Event::polls);

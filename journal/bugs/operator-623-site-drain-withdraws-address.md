@@ -1,0 +1,8 @@
+# operator-623: a site's drain withdrew its shared address
+
+- **Found by:** A model tester.
+- **How it showed:** The router heeded `/readyz`, as the manual says. `drain` said "Drained", while a node that heard only that site was `stale`.
+- **Cause:** Every machine failed `/readyz` at once. No poll came any more, and that counted as drained.
+- **Fix:** In a site's drain, a machine is ready until it is drained. The one that has a kept client's polls is never drained.
+- **Cost:** While a site drains, `status` exits with 0.
+- **Test:** `Cases.site_drain_withdraws_shared_address`.
