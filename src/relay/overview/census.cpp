@@ -110,6 +110,11 @@ void Census::move(Client& client, wire::Network network) {
   count(client, 1);
 }
 
+bool Census::has(uint64_t tag) const {
+  const auto found = clients_.find(tag);
+  return found != clients_.end() && !found->second.has_left;
+}
+
 bool Census::is_old(const wire::Report& report) const {
   const auto found = clients_.find(report.tag);
   if (found == clients_.end()) return false;

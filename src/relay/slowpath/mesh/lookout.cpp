@@ -21,6 +21,11 @@ constexpr size_t kPortShares = 20;
 constexpr double kKeptBytesPerS = 23'000;
 constexpr Duration kLeastKeepPeriod = 10s;
 
+// No client can choose the tag that stands for another's socket, or for a pool.
+uint64_t census_tag(uint64_t chosen, std::string_view pool) {
+  return wire::siphash({overview::mark_of(pool), 0}, bytes_of(chosen));
+}
+
 }  // namespace
 
 Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
@@ -68,17 +73,20 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
     }
     return false;
   }
+  const auto leave = [&](uint64_t tag, std::string_view of_pool = {}) {
+    overview_.on_report({.tag = tag, .route = Route::leaving}, wire::network_of(from), of_pool,
+                        now);
+  };
   return wire::dispatch(sealed, [&](wire::Report report) {
     if (reported_.size() < overview::Census::kMostClients) reported_[sealed.envelope.id] = now;
     if (const auto found = renewals_.find(socket); found != renewals_.end()) {
-      if (found->second.regular >= kRenewalsWithoutReport)
-        overview_.on_report({.tag = socket, .route = Route::leaving}, wire::network_of(from), pool,
-                            now);
+      if (found->second.regular >= kRenewalsWithoutReport) leave(socket, pool);
       renewals_.erase(found);
     }
-    // No client can choose the tag that stands for another's socket, or for a pool.
-    report.tag = wire::siphash({overview::mark_of(pool), 0},
-                               bytes_of(wire::toggle_tag(report.tag, sender.session)));
+    const uint64_t chosen = wire::toggle_tag(report.tag, sender.session);
+    report.tag = census_tag(chosen, pool);
+    // A pool runs as a node until its key is listed.
+    if (is_pool && overview_.census().has(census_tag(chosen, {}))) leave(census_tag(chosen, {}));
     report.uptime_ds = std::max(report.uptime_ds, 1U);
     if (carried && report.route == Route::relay) report.route = Route::one_way;
     overview_.on_report(report, wire::network_of(from), pool, now);
