@@ -121,7 +121,12 @@ class HostCheck {
     if (!config_.lab.trace.empty()) new_file("lab.trace", config_.lab.trace);
     for (const wire::Endpoint& each : ports.clients) address("listen", each, SOCK_DGRAM);
     for (const wire::Endpoint& each : ports.mesh) address("mesh_listen", each, SOCK_DGRAM);
-    if (config_.monitor) address("monitor", *config_.monitor, SOCK_STREAM);
+    if (!config_.monitor) return;
+    if (net::is_own_address(*config_.monitor))
+      return address("monitor", *config_.monitor, SOCK_STREAM);
+    // A start must not wait for the link that it is on.
+    remarks.push_back(fmt::format("{} is not an address of this host now, so `monitor` is off",
+                                  to_string(*config_.monitor)));
   }
 
   void credentials(const fs::path& file) {

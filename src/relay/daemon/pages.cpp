@@ -1,24 +1,38 @@
 #include "daemon/pages.h"
 
-#include "base/error.h"
+#include <spdlog/spdlog.h>
 
 namespace tessera::daemon {
 namespace {
 
 // Writing a large snapshot takes minutes.
 const monitor::ServerLimits kControlLimits{.reply_within = 1h};
+// close() waits as long.
+constexpr Duration kListenRetry = 100ms;
 
 }  // namespace
 
 Pages::Pages(const settings::MachineConfig& config, const monitor::Handler& both)
     : on_control_(both), on_monitor_(both) {
   control_.emplace(config.control_socket, current(on_control_), kControlLimits);
-  try {
-    if (config.monitor) monitor_.emplace(*config.monitor, current(on_monitor_));
-  } catch (const InputError& error) {
-    throw InputError("{}; set `monitor` in {} to another address, or to \"off\"", error.what(),
-                     config.file.string());
-  }
+  if (!config.monitor) return;
+  const std::string trouble = open_monitor(*config.monitor);
+  if (trouble.empty()) return;
+  spdlog::warn("{}; `monitor` is off until it can listen", trouble);
+  opener_ = std::jthread([this, address = *config.monitor](const std::stop_token& stop) {
+    while (!open_monitor(address).empty()) {
+      if (stop.stop_requested()) return;
+      std::this_thread::sleep_for(kListenRetry);
+    }
+    spdlog::info("`monitor` listens again");
+  });
+}
+
+std::string Pages::open_monitor(const wire::Endpoint& address) try {
+  monitor_.emplace(address, current(on_monitor_));
+  return {};
+} catch (const std::exception& error) {
+  return error.what();
 }
 
 monitor::Handler Pages::current(const monitor::Handler& handler) {
@@ -37,6 +51,7 @@ void Pages::answer_with(monitor::Handler control, monitor::Handler monitor) {
 }
 
 void Pages::close() {
+  opener_ = {};
   monitor_.reset();
   control_.reset();
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <mutex>
+#include <thread>
 
 #include "monitor/http.h"
 #include "settings/machine_config.h"
@@ -11,7 +12,8 @@ namespace tessera::daemon {
 
 class Pages {
  public:
-  // Throws InputError if it cannot listen.
+  // Throws InputError if it cannot listen at the control socket. It keeps trying the port, without
+  // which clients can still be served.
   Pages(const settings::MachineConfig& config, const monitor::Handler& both);
 
   void answer_with(monitor::Handler control, monitor::Handler monitor);
@@ -19,6 +21,8 @@ class Pages {
   void close();
 
  private:
+  // Returns why it cannot, or nothing.
+  std::string open_monitor(const wire::Endpoint& address);
   monitor::Handler current(const monitor::Handler& handler);
 
   std::mutex mutex_;
@@ -26,6 +30,7 @@ class Pages {
   monitor::Handler on_monitor_;
   std::optional<monitor::Server> control_;
   std::optional<monitor::Server> monitor_;
+  std::jthread opener_;  // While it runs, it alone touches monitor_.
 };
 
 }  // namespace tessera::daemon
