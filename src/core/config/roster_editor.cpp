@@ -150,10 +150,11 @@ void RosterEditor::add_signer(const wire::PublicKey& key) {
   keys.push_back(key);
   // It may have fallen only for want of signers.
   if (quorum == former && quorum < signers_in_office(roster_).quorum) ++quorum;
+  const uint32_t chosen = quorum;
   // Two signers may have a quorum of one from an earlier release's default.
   if (former <= 2 || quorum == default_quorum(former))
     quorum = std::max(quorum, default_quorum(keys.size()));
-  save_signing();
+  save_signing(roster_.editions.empty() || (quorum == chosen && states_quorum()));
 }
 
 void RosterEditor::remove_signer(const wire::PublicKey& key) {
@@ -162,10 +163,11 @@ void RosterEditor::remove_signer(const wire::PublicKey& key) {
   }
   if (roster_.signers.keys.empty()) throw InputError("that is the last signer; add another first");
   auto& [keys, quorum] = roster_.signers;
+  const uint32_t in_office = signers_in_office(roster_).quorum;
+  if (!states_quorum()) quorum = std::max(default_quorum(keys.size()), std::min(quorum, in_office));
   // The next add_signer() must know to raise it again. Otherwise the result is refused.
-  if (quorum > keys.size() && (keys.size() == 1 || quorum <= signers_in_office(roster_).quorum))
-    --quorum;
-  save_signing();
+  if (quorum > keys.size() && (keys.size() == 1 || quorum <= in_office)) --quorum;
+  save_signing(states_quorum());
 }
 
 void RosterEditor::set_quorum(uint32_t signers) {
@@ -192,10 +194,19 @@ void RosterEditor::sign(const wire::SecretKey& key) {
   save_signing();
 }
 
-void RosterEditor::save_signing() {
+bool RosterEditor::states_quorum() const { return document().find("quorum").has_value(); }
+
+// A file that states no quorum has a majority. That tells one which nobody has chosen or signed.
+void RosterEditor::save_signing(bool with_quorum) {
+  with_quorum |= roster_.signers.quorum != default_quorum(roster_.signers.keys.size());
   uint32_t line = document().at("version").last_line();
   for (const auto& [key, value] : signing_values(roster_)) {
-    if (const std::optional<Value> old = document().find(key)) {
+    const std::optional<Value> old = document().find(key);
+    if (key == "quorum" && !with_quorum) {
+      if (old) erase_but_comments(old->line(), old->last_line());
+      continue;
+    }
+    if (old) {
       rewrite(*old, key, value);
     } else {
       lines_.insert(lines_.begin() + line, fmt::format("{} = {}", key, value));

@@ -36,7 +36,8 @@ class RosterEditor {
   void move(wire::RelayId relay, const std::vector<wire::Endpoint>& addresses,
             const std::vector<wire::Endpoint>& mesh_addresses);
 
-  // A quorum that is the default for the number of signers follows that number.
+  // A quorum that is a majority rises with the number of signers. Until that is signed, a removal
+  // takes it back.
   void add_signer(const wire::PublicKey& key);
   void remove_signer(const wire::PublicKey& key);
   void set_quorum(uint32_t signers);
@@ -50,7 +51,8 @@ class RosterEditor {
   void append(std::string_view table);
   void replace(const Value& value, std::string_view text);
   void rewrite(const Value& old, std::string_view key, std::string_view value);
-  void save_signing();
+  bool states_quorum() const;
+  void save_signing(bool with_quorum = true);
   void erase_table(const Value& table);
   void erase_but_comments(uint32_t first_line, uint32_t last_line);
   void erase(uint32_t first_line, uint32_t last_line);

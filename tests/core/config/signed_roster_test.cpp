@@ -203,6 +203,22 @@ TEST(SignedRoster, ReplacingASignerLowersNoQuorum) {
   }
 }
 
+TEST(SignedRoster, SignersWhoAreAddedFirstRaiseNoQuorum) {
+  const Scratch scratch;
+  for (const auto& [signers, replaced] : {std::pair{3, 1}, {3, 2}, {4, 2}, {5, 1}}) {
+    for (const bool raises : {false, true}) {
+      const auto file = scratch.write("r.toml", to_text(sample()));
+      for (int i = 1; i <= signers; ++i) RosterEditor(file).add_signer(signer(i).public_key());
+      const int majority = signers / 2 + 1;
+      for (int i = 1; i <= majority; ++i) RosterEditor(file).sign(signer(i));
+      for (int i = 1; i <= replaced; ++i) RosterEditor(file).add_signer(signer(9 + i).public_key());
+      if (raises) RosterEditor(file).set_quorum(majority + 1);
+      for (int i = 1; i <= replaced; ++i) RosterEditor(file).remove_signer(signer(i).public_key());
+      EXPECT_EQ(RosterEditor(file).roster().signers.quorum, majority + raises) << signers;
+    }
+  }
+}
+
 TEST(RosterChoice, WhatIsKeptCountsOnlyAsFarAsItFollowsFromTheFile) {
   const Roster own = changed(with_signers({1}, 1), {1});
   Roster third = changed(with_signers({2}, 1, own), {1, 2});
