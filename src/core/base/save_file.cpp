@@ -1,11 +1,11 @@
 #include "base/save_file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <climits>
-#include <fstream>
 
 #include "base/durable.h"
 #include "base/error.h"
@@ -37,18 +37,29 @@ void copy_access(const fs::path& from, int to) {
   if (acl_bytes > 0) checked(fsetxattr(to, kAcl, acl.data(), acl_bytes, 0), doing);
 }
 
+void write_to(int out, const fs::path& name, ByteView content) {
+  while (!content.empty()) {
+    const ssize_t written = write(out, content.data(), content.size());
+    if (written < 0) throw_errno("cannot write " + name.string());
+    content = content.subspan(written);
+  }
+}
+
 }  // namespace
 
 void save_file(const fs::path& path, ByteView content) {
-  const fs::file_status status = fs::status(path);
-  if (fs::is_other(status)) {
-    std::ofstream out(path, std::ios::binary);
-    std::ranges::copy(content, std::ostreambuf_iterator(out));
-    if (!out.flush()) throw_errno("cannot write " + path.string());
-    return;
-  }
   fs::path target = path;
-  while (fs::is_symlink(target)) target = target.parent_path() / fs::read_symlink(target);
+  const fs::file_status status = fs::status(path);  // It throws if the links form a loop.
+  for (; fs::is_symlink(target); target = target.parent_path() / fs::read_symlink(target)) {
+    // Opened anew, it would not share the shell's place in the file.
+    if (std::error_code absent; fs::equivalent(target.parent_path(), "/proc/self/fd", absent))
+      return write_to(std::stoi(target.filename()), path, content);
+  }
+  if (fs::is_other(status)) {
+    const Descriptor out(
+        checked(open(path.c_str(), O_WRONLY | O_CLOEXEC), "cannot write " + path.string()));
+    return write_to(out.get(), path, content);
+  }
   if (!fs::is_regular_file(status)) return write_file(target, content);
   write_file(target, content, [&](int draft) { copy_access(target, draft); });
 }

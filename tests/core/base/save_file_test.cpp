@@ -24,6 +24,17 @@ TEST(SaveFile, APipeIsWrittenToAndStays) {
   EXPECT_EQ(read(reader.get(), got.data(), got.size()), 3);
 }
 
+TEST(SaveFile, ADescriptorIsWrittenToWhereItStands) {
+  const Scratch scratch;
+  const fs::path file = scratch.write("file", "");
+  const Descriptor shells(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  fs::create_symlink("/dev/fd/" + std::to_string(shells.get()), scratch / "stdout");
+  ASSERT_EQ(write(shells.get(), "<", 1), 1);
+  save_file(scratch / "stdout", bytes_of_text("new"));
+  ASSERT_EQ(write(shells.get(), ">", 1), 1);
+  EXPECT_EQ(read_text(file), "<new>");
+}
+
 TEST(SaveFile, ALinkIsFollowedAndItsFileKeepsItsMode) {
   const Scratch scratch;
   fs::create_symlink("file", scratch / "link");
