@@ -70,7 +70,7 @@ bool Admission::set_keys(const wire::KeyPair& keys,
       return session && used && session->credential.id == used->credential.id;
     };
     if (is_used(other_)) std::swap(session_, other_);
-    return is_used(session_);
+    return is_used(session_) || former.has(keys.current);
   }
   if (keys.has(former.current) && (!former.next || keys.has(*former.next))) return true;
   joining_.reset();

@@ -24,7 +24,8 @@ class Admission {
   // A pool's session with the relay's other key, which the relay may have moved to.
   const std::optional<wire::Session>& other_session() const { return other_; }
 
-  // Drops whatever came from a key that is not among these. False if the session did.
+  // Drops whatever came from a key that is not among these. False if the session did, unless
+  // a pool has had one with the next key all along.
   bool set_keys(const wire::KeyPair& keys, const std::optional<wire::SecretKey>& pool_key);
 
   // Whether the datagram was sealed for this client by this relay.

@@ -152,7 +152,9 @@ void Contact::doubt_spare_of(size_t path) {
 bool Contact::follow(const wire::RosterRelay& relay) {
   if (relay.keys.current != relay_.keys.current) doubt_vouchers();
   const bool same_paths = std::exchange(relay_, relay).addresses == relay.addresses;
-  return identity_.set_keys(relay.keys, context_.options.pool_key) && same_paths &&
+  const bool session_stands = identity_.set_keys(relay.keys, context_.options.pool_key);
+  adopt_session();
+  return session_stands && same_paths &&
          (highest_.empty() ||
           context_.assembler.verify_announcement(highest_, *context_.options.roster));
 }
