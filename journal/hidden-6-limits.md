@@ -1,7 +1,7 @@
 # Whether the rest of hidden-6 has a fix
 
 A model wrote this argument for [hidden-6](bugs/hidden-6-foreign-blocks-and-visible-neighbours.md). A model tester checked it. The first half holds, once it is added that the
-hijacker can disconnect before the bridge calls `getpeerinfo`. The second is not proved: relays still hear the pool in run 2, and a pool with a working hidden address could poll its public neighbours only once that fails.
+hijacker can disconnect before the bridge calls `getpeerinfo`. The second was rewritten to meet that tester's two objections: relays may still hear the pool, and a pool with a working hidden address could poll its public neighbours only once that fails.
 
 ## Another's block
 
@@ -24,15 +24,24 @@ This leaves two ways out, and both are the operator's: a node with only trusted 
 
 ## The neighbours
 
-Take two runs. In both the pool's polls to all relays go unanswered from some moment on.
+The aim is that no neighbour sends to the pool's address by a route that the hijacker has, since the hijacker would read its source. No program knows its host's routes beyond the first hop.
 
-| Run | Why | What is owed |
-|---|---|---|
-| 1 | The relays' prefixes are taken, and one neighbour, which may be any, has a way to them. | P2: the block in 5 s. |
-| 2 | The pool's own prefix is taken. | No neighbour sends to the pool's address, since the hijacker would read its source. |
+A hijack of the pool's prefix takes the routes of some networks and not of others. In all three runs it takes those of all relays, and of all neighbours but perhaps one, N. All that the pool sends arrives, so the relays hear it in each.
 
-Until a datagram comes from a neighbour, the pool sees the same in both runs, and so sends the same. A neighbour that reaches the relays then sees the same in both too. In run 1 it must send to the pool's
-address. So it does in run 2. Since it may be any of them, each is shown in some such run.
+| Run | N's route to the pool | A hidden address | What is owed |
+|---|---|---|---|
+| 1 | Sound | None, or cut off | P2: the block in 5 s. Only N can bring it. |
+| 2 | Taken | None, or cut off | N sends nothing to the pool. |
+| 3 | Taken | Works | N sends nothing to the pool. |
 
-A neighbour could hide only by forging its source, which most networks drop and no NAT lets in. Fewer polls in peace would delay this by less than 5 s.
+**Without a working hidden address.** Runs 1 and 2 differ only in where a datagram from N to the pool ends. Until N sends one, every honest host sees the same in both, the relays too. So no word of theirs can help.
+In run 1 N must send, and so it does in run 2. A probe is no way out, since it bears N's address too. N may be any neighbour, and the pool hears none in run 2, so every one must have tried within the 5 s.
+
+**With one.** The pool could meet run 3 by doing without its public neighbours while a hidden address works. But it must still turn to them in run 1, and so in run 2.
+The hijacker then gets neighbours' datagrams in run 2 and none in run 3. By cutting off any set of addresses for a few seconds, it learns whether the hidden one is among them.
+That breaks the promise that a pool learns blocks there at no risk. It is why [the joined client](../src/edge/client/hidden/joined_client.h) lets no state of a hidden address steer the public one's polls.
+So run 3 must look like run 2, or give away the more valuable secret.
+
+**Not covered.** A neighbour could forge its source, which most networks drop and no NAT lets in. Or it could send through a third host, which the hijacker would then see, and could cut off in its place.
+
 What protects a pool is that its hidden address has other neighbours.

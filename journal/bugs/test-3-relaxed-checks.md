@@ -25,4 +25,6 @@
 
 - **`saved`.** [hidden-20](hidden-20-saved-and-not-told.md) and [hidden-342](hidden-342-deep-blocks-never-saved.md) have mended most causes. Others showed in 6 of 32,000 `--pools` seeds, of which four were read.
   In three, one of only two relays lied. In the fourth the pool had just started, and its block lay below the first tip that it heard. A hidden address with only neighbours also learns nothing of blocks over 100 deep.
+  Four more were read at ca3a514b. In two a relay lied, and in one the pool had just started. In the last, one of two relays had a clock that was 10 minutes slow, so its announcements through neighbours could not be dated.
+  To let the first tip stand for a block below it was weighed, and not done. A restarted pool that submits an old block again looks the same, and the relays may lack that one.
   Asking for receipts would tell, and expose the address. Test: `Seed.ThatFailsTellsAHiddenPool…`.
