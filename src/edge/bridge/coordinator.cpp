@@ -68,16 +68,6 @@ ledger::Height top_of(const RpcNodes& nodes) {
   return top;
 }
 
-// Whether some answer, and the relays know the tip of none of those.
-bool all_stray(const RpcNodes& nodes, const ChainView& chain) {
-  const auto is_down = [](const RpcNodes::Node& node) { return node.is_down(); };
-  return !std::ranges::all_of(nodes, is_down) &&
-         std::ranges::all_of(nodes, [&](const RpcNodes::Node& node) {
-           return is_down(node) ||
-                  (node.tip().height > 0 && chain.find(node.tip().hash) == nullptr);
-         });
-}
-
 std::string name_of(const Socket& socket) {
   boost::system::error_code ignored;
   return (std::ostringstream() << "node " << socket.remote_endpoint(ignored)).str();
@@ -553,8 +543,7 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   own_blocks_.on_submitting(*block, way, wall_now());
   // The relays that rejected its branch may lie or be out of date, so the pool's is worth a try.
   options.rejected =
-      rejected_.on_submitting(block->header(), all_stray(rpc_nodes_, chain_.furthest())) &&
-      way != Way::pool;
+      rejected_.on_submitting(block->header(), rpc_nodes_.best_is_rejected()) && way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.

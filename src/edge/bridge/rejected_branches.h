@@ -23,8 +23,8 @@ class RejectedBranches {
 
   // `top` is the height of the longest of the nodes' chains. Returns whether it starts a new one.
   bool on_rejected(const ledger::Header& block, ledger::Height top);
-  // Returns whether a verdict covers the block. `unavoidable`: the pool has no node that offers it
-  // work on the relays' chain instead.
+  // Returns whether a verdict covers the block. `unavoidable`: the pool's work comes from a node
+  // that is on a rejected branch.
   bool on_submitting(const ledger::Header& block, bool unavoidable);
 
   std::vector<ledger::Header> firsts() const;

@@ -78,6 +78,12 @@ bool RpcNodes::is_outdone(const Node& node, const Tried& tried) const {
   });
 }
 
+bool RpcNodes::best_is_rejected() const {
+  const auto best =
+      std::ranges::max_element(nodes_, {}, [&](const Node& node) { return rank_of(node); });
+  return best != nodes_.end() && best->rejected_ && strays_from(*best) != nullptr;
+}
+
 bool RpcNodes::is_any_up(Instant now) const {
   return std::ranges::any_of(nodes_, [&](const Node& node) { return !node.is_down(now); });
 }

@@ -80,6 +80,8 @@ class RpcNodes {
   Node& choose_only();
   // Whether one that has not been tried has a better tip, or as good a one and is up unlike this.
   bool is_outdone(const Node& node, const Tried& tried = {}) const;
+  // Whether the chain of the node that calls go to, or wait for, has a rejected block.
+  bool best_is_rejected() const;
   // That of the node which a call would go to. Nothing if none is up and has named one.
   std::optional<NodeTip> best_tip();
   // Of those that have neither failed to name one, nor been passed over for a rejected block. It is

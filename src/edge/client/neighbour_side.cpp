@@ -90,7 +90,7 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
                      neighbours::kMostNamed);
   }
   if (!options.neighbours.empty()) {
-    neighbours_.keep_family(is_ipv4(options.neighbours.front()));
+    neighbours_.settle_family(is_ipv4(options.neighbours.front()));
   } else if (!options.memory.neighbours.empty()) {
     neighbours_.choose_family(is_ipv4(options.memory.neighbours.front().address));
   }

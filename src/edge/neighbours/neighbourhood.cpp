@@ -1,5 +1,7 @@
 #include "neighbours/neighbourhood.h"
 
+#include <ranges>
+
 #include "transfer/push/lanes.h"
 
 namespace tessera::neighbours {
@@ -77,7 +79,13 @@ std::optional<size_t> Neighbourhood::place_for(const wire::Endpoint& address, Or
 
 void Neighbourhood::add(const wire::Endpoint& address, Origin origin, Instant now) {
   const std::optional<uint16_t> local = setup_.local_for(address);
-  if (!local || std::ranges::count(members_, address, &Neighbour::address) > 0) return;
+  if (!local && setup_.keeps_reserve &&
+      std::ranges::count(reserve_ | std::views::keys, address) == 0)
+    reserve_.push_back({address, origin});
+  const auto is_it = [&](const auto& member) {
+    return member->address() == address && (!member->ended() || is_stand_in(address));
+  };
+  if (!local || std::ranges::any_of(members_, is_it)) return;
   const std::optional<size_t> place = place_for(address, origin);
   if (!place) return;
   if (*place == members_.size()) members_.emplace_back();
@@ -96,6 +104,10 @@ void Neighbourhood::add(const wire::Endpoint& address, Origin origin, Instant no
   sources[*place] = member->source;
   ++changes_;
   due_ = kLongAgo;
+}
+
+void Neighbourhood::add_reserve(Instant now) {
+  for (const auto& [address, origin] : reserve_) add(address, origin, now);
 }
 
 void Neighbourhood::end(const wire::Endpoint& stand_in) {

@@ -41,6 +41,9 @@ class Neighbourhood {
 
   // Does nothing if it is known, cannot be reached from this client's addresses, or finds no place.
   void add(const wire::Endpoint& address, Origin origin, Instant now);
+  // Adds those that were noted under Setup::keeps_reserve.
+  void add_reserve(Instant now);
+  bool has_reserve() const { return !reserve_.empty(); }
   // The connection of this stand-in has ended.
   void end(const wire::Endpoint& stand_in);
 
@@ -67,6 +70,7 @@ class Neighbourhood {
   const Setup& setup_;
   std::function<void(const Neighbour&)> on_leaving_;
   Members members_;  // by place
+  boost::circular_buffer_space_optimized<std::pair<wire::Endpoint, Origin>> reserve_{32};
   Needs needs_;
   const ledger::Entry* tip_ = nullptr;  // only ever compared
   boost::circular_buffer<Instant> tips_moved_{4};

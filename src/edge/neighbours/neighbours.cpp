@@ -16,6 +16,8 @@ constexpr Duration kRelaysGrace = 1200ms;
 constexpr Duration kWariness = 5s;
 // After the first relay has answered, those of the other family have had their chance.
 constexpr uint64_t kReviewsForAFamily = 4;
+// By then a listed server that works has been dialled again, and has answered.
+constexpr Duration kLastResort = 3s;
 // A lost poll or a late reply must not cost a watch at every neighbour. Nor must a new client's
 // three round trips with the furthest relay, one of them lost.
 constexpr Duration kLateReply = 300ms;
@@ -249,7 +251,7 @@ void Neighbours::choose_family(bool ipv4) {
   if (found != setup_.locals.end() && may_show(local)) setup_.pools_local = local;
 }
 
-void Neighbours::keep_family(bool ipv4) {
+void Neighbours::settle_family(bool ipv4) {
   if (std::ranges::none_of(neighbourhood_.members(), answers_by_udp)) choose_family(ipv4);
   family_chosen_ = true;
   for (const auto& member : neighbourhood_.members()) {
@@ -257,22 +259,46 @@ void Neighbours::keep_family(bool ipv4) {
   }
 }
 
-// It stays with a family by which anyone has answered, or a hijack of that would reveal the other.
-void Neighbours::review_family(uint64_t turn, Instant now) {
-  const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
+void Neighbours::keep_family(bool ipv4) {
+  if (family_chosen_) return;
+  settle_family(ipv4);
+  setup_.keeps_reserve = true;
+  // Those of the other family go into it.
+  for (const auto& member : neighbourhood_.members())
+    neighbourhood_.add(member->address(), member->origin, member->joined);
+}
+
+bool Neighbours::shown_family_works(Instant now) const {
   const auto is_shown = [&](const RelayPath& path) {
     return path.source->channel.path.local == setup_.pools_local;
   };
-  if (std::ranges::any_of(neighbourhood_.members(), answers_by_udp) ||
-      std::ranges::any_of(paths, is_shown)) {
-    family_chosen_ = true;
-  } else if (!paths.empty() && turn >= kReviewsForAFamily) {
-    keep_family(is_ipv4(paths.front().source->channel.path.remote));
-  }
+  return std::ranges::any_of(neighbourhood_.members(), answers_by_udp) ||
+         std::ranges::any_of(setup_.host.relay_paths(now), is_shown);
+}
+
+// It stays with a family by which anyone has answered, or a hijack of that would reveal the other.
+void Neighbours::review_family(uint64_t turn, Instant now) {
+  const std::vector<RelayPath> paths = setup_.host.relay_paths(now);
+  family_chosen_ = shown_family_works(now);
+  if (!family_chosen_ && !paths.empty() && turn >= kReviewsForAFamily)
+    settle_family(is_ipv4(paths.front().source->channel.path.remote));
+}
+
+void Neighbours::review_reserve(Instant now) {
+  setup_.keeps_reserve = !shown_family_works(now);
+  const bool is_cut_off = now >= setup_.host.direct_until() && !chain_.hops(now);
+  in_want_since_ =
+      is_cut_off || setup_.host.is_in_want(now) ? std::min(in_want_since_, now) : kNever;
+  if (!setup_.keeps_reserve || !neighbourhood_.has_reserve() || in_want_since_ > now - kLastResort)
+    return;
+  setup_.keeps_reserve = family_chosen_ = false;
+  settle_family(!is_ipv4(setup_.locals[setup_.pools_local]));
+  neighbourhood_.add_reserve(now);
 }
 
 void Neighbours::review(uint64_t turn, Instant now) {
   if (setup_.pool && finds_ && !family_chosen_) review_family(turn, now);
+  if (setup_.keeps_reserve) review_reserve(now);
   if (finds_) finder_.review(turn, now);
   if (server_) {
     server_->enlister.review(turn, now);

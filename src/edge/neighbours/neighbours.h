@@ -25,6 +25,9 @@ class Neighbours {
   // one of this family, unless the choice has been made.
   void choose_family(bool ipv4);
   // The same for good. Neighbours of the other family hear no more from it.
+  void settle_family(bool ipv4);
+  // A listed server has seen this one. If no relay answers by it, the pool may have no neighbours
+  // there, so it turns to the other family once nothing else brings or takes a block.
   void keep_family(bool ipv4);
   // Whether a pool's neighbours see this address, or may yet come to.
   bool may_show(uint16_t local) const {
@@ -79,6 +82,8 @@ class Neighbours {
   Instant mind_missed_relays(bool in_reach, Instant now);
   Instant chase(bool direct, Instant now);
   void review_family(uint64_t turn, Instant now);
+  bool shown_family_works(Instant now) const;
+  void review_reserve(Instant now);
   void poll_close();
   void poll_by_turns(Instant now);
 
@@ -86,6 +91,7 @@ class Neighbours {
   bool follows_;
   bool finds_;
   bool family_chosen_ = false;
+  Instant in_want_since_ = kNever;  // while it keeps a reserve
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   transfer::RollCall roll_{[this] { return setup_.entropy.word(); }};

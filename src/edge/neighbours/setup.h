@@ -103,6 +103,8 @@ struct Setup {
   transfer::Tracker& tracker;
   Host& host;
   uint16_t pools_local = 0;
+  // The pool notes servers of its other family, and says nothing to them.
+  bool keeps_reserve = false;
 
   std::optional<uint16_t> local_for(const wire::Endpoint& remote) const {
     if (is_stand_in(remote)) return 0;
@@ -115,7 +117,7 @@ struct Setup {
   // Whether a relay sees on this path the address that neighbours do. That is the first line which
   // is among the `working` paths.
   bool is_shown(const wire::Path& path, std::span<const RelayPath> working) const {
-    if (pool) return local_for(path.remote) == path.local;
+    if (pool) return keeps_reserve || local_for(path.remote) == path.local;
     return std::ranges::none_of(working, [&](const RelayPath& each) {
       const wire::Path& other = each.source->channel.path;
       return is_ipv4(other.remote) == is_ipv4(path.remote) && other.local < path.local;

@@ -110,6 +110,7 @@ void TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take,
   const Instant now = monotonic_now();
   if (port_) port_->receive(polled, now, take);
   for (const tcp::Tunnels::Change& change : tunnels_.receive(polled, now, take)) {
+    has_connected_ = true;
     if (shows_one_) client.own().keep_family(is_ipv4(sources_[dials_ipv6_ ? 1 : 0]));
     change.ended ? client.own().end_stand_in(change.stand_in)
                  : client.own().add_neighbour(change.stand_in, now);
@@ -146,7 +147,7 @@ Instant TcpSide::advance(const client::Client& client) {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
-  if (shows_one_) choose_family(client, now);
+  if (shows_one_ && !has_connected_) choose_family(client, now);
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();
   const bool by_listed = hops > 0 && guide && tunnels_.is_listed(*guide);

@@ -47,6 +47,7 @@ class TcpSide {
   std::optional<wire::HostPort> proxy_;
   std::vector<wire::Endpoint> sources_;
   bool shows_one_;  // of its two wildcards, of which the first is IPv4
+  bool has_connected_ = false;
   Instant family_due_ = kLongAgo;
   bool tries_ipv6_ = false;
   bool dials_ipv6_ = false;
