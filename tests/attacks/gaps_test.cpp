@@ -1,5 +1,6 @@
 // A node returns from an absence, and the one relay in its reach has pruned what it missed.
 #include "attacks/chain_story.h"
+#include "wire/extent.h"
 
 namespace tessera::sim {
 namespace {
@@ -43,6 +44,16 @@ class Gaps : public ChainStory {
   Interference narrow_path(Hosts from, Hosts to) {
     return apply(
         {{from, to, Harm::impairs, [](Packet& each) { return each.bytes.size() < 1000; }}});
+  }
+  Interference drop_extents_of(wire::RelayId relay) {
+    return apply({{only(relay), ~Hosts{}, Harm::none,
+                   [](Packet& each) { return wire::type_of(each.bytes) != wire::Type::extent; }}});
+  }
+  void make_relay_1_the_only_keeper() {
+    world.relay(0).kill();
+    world.relay(0).store_options.retain_blocks = wire::kForkWindow;
+    world.relay(0).start();
+    world.run_for(kResyncTime);
   }
   Hosts keepers() const { return only(0) | only(1); }
   Hosts server() const { return only(servers.front()->host()); }
@@ -131,10 +142,7 @@ TEST_F(Gaps, TheSizesOfPrunedBlocksAreAskedThroughANeighbour) {
 }
 
 TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyBriefly) {
-  world.relay(0).kill();
-  world.relay(0).store_options.retain_blocks = wire::kForkWindow;
-  world.relay(0).start();
-  world.run_for(kResyncTime);
+  make_relay_1_the_only_keeper();
   miss(node, 700, 2000);
   world.relay(1).kill();
   node.start();
@@ -167,7 +175,7 @@ TEST_F(GapsBehindAServer, AreToldBesideADeadRelay) {
   const auto hijacked = separate(only(node.host()), relays());
   world.relay(0).kill();
   node.start();
-  EXPECT_TRUE(tells_a_gap(40s));
+  EXPECT_TRUE(tells_a_gap(150s));
   EXPECT_TRUE(has_all_that_relay_2_keeps());
 }
 
@@ -179,13 +187,20 @@ TEST_F(GapsBehindAServer, AreToldSoonThoughNobodyReachesTwoRelays) {
   EXPECT_TRUE(has_all_that_relay_2_keeps());
 }
 
+TEST_F(GapsBehindAServer, AreToldThoughTheMeshIsALine) {
+  miss(node, 10, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  const auto server_too = separate(server(), keepers());
+  const auto line = separate(only(2), only(0));
+  node.start();
+  EXPECT_TRUE(tells_a_gap(30s));
+}
+
 TEST_F(GapsBehindAServer, ThatCannotBeToldHoldUpNoLaterBlock) {
   miss(node, 700, 300);
   const auto hijacked = separate(only(node.host()), relays());
   const auto server_too = separate(server(), only(0));
-  const auto signs_nothing = apply({{only(0), relays(), Harm::none, [](Packet& each) {
-                                       return wire::type_of(each.bytes) != wire::Type::extent;
-                                     }}});
+  const auto signs_nothing = drop_extents_of(0);
   node.start();
   EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 90s));
   EXPECT_TRUE(has_all_that_relay_2_keeps());
@@ -199,16 +214,55 @@ TEST_F(Gaps, NoneIsToldBehindAServerThatDoesNotReachTheKeepers) {
   EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 120s));
 }
 
+TEST_F(Gaps, NoneIsToldBehindAServerThatDrawsOnAKeeperWhichNoRelayHears) {
+  make_relay_1_the_only_keeper();
+  miss(node, 1200, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  const auto split = separate(only(1), relays());
+  const auto signs_nothing = drop_extents_of(1);
+  world.network.link(servers.front()->host(), 1).delay = 100ms;
+  node.start();
+  expect_all_and_no_gap(300s);
+}
+
+// The others' last extents are older than the blocks.
+TEST_F(Gaps, ARelaySignsAwayNoBlockOfTheOthers) {
+  miss(node, 10, 300);
+  bool passes_on = true;
+  const auto prunes_all = [&](Packet& packet) {
+    auto answer = sealed_message<wire::SignedExtent>(packet);
+    auto said = answer ? wire::peek<wire::Extent>(answer->statement) : std::nullopt;
+    if (!answer || !said) return true;
+    if (said->relay != 2) return passes_on;
+    said->lowest_block = UINT32_MAX;
+    const Bytes lie = wire::sign(*said, world.blocks.params(), world.relay_keys[2]);
+    answer->statement = lie;
+    return Forger(world).reseal(packet, wire::Type::extent, encoded(*answer));
+  };
+  const auto lies = apply({{relays(), only(node.host()), Harm::none, prunes_all}});
+  auto keepers_away = separate(only(node.host()) | server(), keepers());
+  node.start();
+  world.run_for(8s);
+  passes_on = false;
+  auto away = separate(only(node.host()), ~Hosts{});
+  for (size_t more = 0; more < 3 * wire::kForkWindow; ++more) {
+    pool.submit(*missed.emplace_back(&mine({.bytes = 300})));
+    ASSERT_TRUE(world.run_until([&] { return saved(*missed.back()); }, 5s));
+  }
+  away.lift();
+  world.run_for(10s);
+  EXPECT_TRUE(node.client().verdicts().given_up.empty());
+  keepers_away.lift();
+  expect_all_and_no_gap(30s);
+}
+
 TEST_F(Gaps, TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns) {
-  world.relay(0).kill();
-  world.relay(0).store_options.retain_blocks = wire::kForkWindow;
-  world.relay(0).start();
-  world.run_for(kResyncTime);
+  make_relay_1_the_only_keeper();
   miss(node, 10, 300);
   const auto hijacked = separate(only(node.host()), relays());
   world.relay(1).kill();
   node.start();
-  ASSERT_TRUE(tells_a_gap(40s));
+  ASSERT_TRUE(tells_a_gap(90s));
   world.run_for(60s);
   world.relay(1).start();
   EXPECT_TRUE(comes_true([&] { return !has_gap(node) && node.status() == Status::fresh; }, 90s));

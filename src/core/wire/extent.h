@@ -9,8 +9,9 @@ namespace tessera::wire {
 struct AskExtents {
   static constexpr Type kType = Type::ask_extents;
   Nonce nonce{};
-  uint8_t hops = 0;  // serving clients that have passed it on
-  TESSERA_FIELDS(nonce, hops)
+  uint8_t hops = 0;    // serving clients that have passed it on, or on the mesh relays
+  uint64_t asked = 0;  // On the mesh: a bit for each relay that it need not be passed on to.
+  TESSERA_FIELDS(nonce, hops, asked)
 };
 
 // "I held nothing beyond this after `root` was chosen." A relay that advertises nothing says it

@@ -15,9 +15,8 @@ Ration ration_for(wire::Type question) {
   using enum wire::Type;
   const bool brief = question == request || question == request_status || question == watch ||
                      question == offer || question == describe || question == ask_sizes ||
-                     question == ask_extents || question == noted ||
-                     question == wire::AskCatalogue::kType || question == wire::HoldLanes::kType ||
-                     question == wire::AskStripe::kType;
+                     question == noted || question == wire::AskCatalogue::kType ||
+                     question == wire::HoldLanes::kType || question == wire::AskStripe::kType;
   return brief ? Ration::brief : Ration::listing;
 }
 
@@ -59,10 +58,17 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
   std::optional<wire::Channel> channel = port.open(path, *sealed, arrived);
   if (!channel) return depository_.receive(*sealed, arrived);
   if (sealed->type() == wire::Type::upload) return offers.on_upload(sealed->payload, arrived);
-  bool taken = wire::dispatch(*sealed, [&](const wire::AskAttestation& ask) {
-    port.budget().on_cut_off(wire::network_of(path.remote), arrived);
-    chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
-  });
+  bool taken = wire::dispatch(
+      *sealed,
+      [&](const wire::AskAttestation& ask) {
+        port.budget().on_cut_off(wire::network_of(path.remote), arrived);
+        chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
+      },
+      [&](const wire::AskExtents& ask) {
+        const double quarter = port.cap().rate() / 4 * to_seconds(transfer::RollCall::kGap);
+        roll_.on_ask(*channel, ask, static_cast<size_t>(quarter / kExtentBytes),
+                     setup_.roster->relays.size(), arrived);
+      });
   if (taken) return true;
   port.ration(ration_for(sealed->type()), path, arrived,
               [&] { taken = answer(*channel, *sealed, arrived); });
@@ -112,11 +118,6 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
           backorders.on_asked(channel, hash, now);
         }
         words.on_describe(channel, request);
-      },
-      [&](const wire::AskExtents& ask) {
-        const double quarter = port.cap().rate() / 4 * to_seconds(transfer::RollCall::kGap);
-        roll_.on_ask(channel, ask, static_cast<size_t>(quarter / kExtentBytes),
-                     setup_.roster->relays.size(), now);
       },
       [&](const wire::AskSizes& ask) { words.on_ask_sizes(channel, ask); },
       [&](const wire::AskCatalogue& ask) { words.on_ask(channel, ask); },

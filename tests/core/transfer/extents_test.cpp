@@ -25,14 +25,7 @@ class ExtentsTest : public testing::Test {
   }
   bool is_pruned() {
     extents.advance(now);
-    return extents.pruned_by(block).any();
-  }
-  bool comes_to_be_pruned(Duration within, const std::function<void()>& each_second) {
-    for (const Instant end = now + within; now < end; now += 1s) {
-      each_second();
-      if (is_pruned()) return true;
-    }
-    return false;
+    return extents.pruning_of(block).by.any();
   }
 
   std::shared_ptr<wire::Roster> roster = std::make_shared<wire::Roster>();
@@ -53,32 +46,31 @@ TEST_F(ExtentsTest, TakeEveryRelaysWordAndLapse) {
   EXPECT_FALSE(is_pruned());
 }
 
-TEST_F(ExtentsTest, ARelayThatLagsDeniesABlockUntilItHasIt) {
+TEST_F(ExtentsTest, ARelayThatLagsMayYetHaveTheBlock) {
   sign({0, 1, 2}, kAll);
   sign({3}, kAll, 1, 49);
   EXPECT_TRUE(is_pruned());
+  EXPECT_EQ(extents.pruning_of(block).others, RelaySet(0b1000));
   now += 1s;
   sign({3}, kAll, 50, 50);
   EXPECT_FALSE(is_pruned());
 }
 
-TEST_F(ExtentsTest, ARelayIsDownOnlyAfterTheSilenceLimit) {
-  const auto without_relay_3 = [&] { sign({0, 1, 2}, 0b0111); };
-  EXPECT_FALSE(comes_to_be_pruned(kSilenceLimit, without_relay_3));
-  EXPECT_TRUE(comes_to_be_pruned(1s, without_relay_3));
-  now += 1min;
-  EXPECT_FALSE(comes_to_be_pruned(kSilenceLimit, without_relay_3));
+TEST_F(ExtentsTest, SoMayOneThatNobodyHears) {
+  sign({0, 1, 2}, 0b0111);
+  EXPECT_TRUE(is_pruned());
+  EXPECT_EQ(extents.pruning_of(block).others, RelaySet(0b1000));
 }
 
 TEST_F(ExtentsTest, NoRelayIsLeftOutThatOneSignerHears) {
-  EXPECT_FALSE(comes_to_be_pruned(2min, [&] {
-    sign({0, 1}, 0b0111);
-    sign({2}, kAll);
-  }));
+  sign({0, 1}, 0b0111);
+  sign({2}, kAll);
+  EXPECT_FALSE(is_pruned());
 }
 
-TEST_F(ExtentsTest, AMinorityCannotCallTheOthersDown) {
-  EXPECT_FALSE(comes_to_be_pruned(2min, [&] { sign({0}, 0b0001); }));
+TEST_F(ExtentsTest, AMinorityDoesNotSpeakForTheOthers) {
+  sign({0}, 0b0001);
+  EXPECT_FALSE(is_pruned());
 }
 
 TEST_F(ExtentsTest, WordsUnderAnotherRosterCountNoMore) {

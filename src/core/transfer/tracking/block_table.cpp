@@ -163,7 +163,7 @@ std::vector<const ledger::Entry*> BlockTable::refused() const {
     const auto lowest = rows_.lower_bound({lane, 0, {}});
     if (lowest == rows_.end()) break;
     const Row& row = lowest->second;
-    if (row.is_long_denied() || row.said.pruned_by.any()) entries.push_back(row.entry);
+    if (row.is_long_denied() || row.said.pruning.by.any()) entries.push_back(row.entry);
   }
   return entries;
 }
@@ -231,7 +231,7 @@ void BlockTable::give_up(const Row& row, Decisions& decisions, Instant now) {
   scout_.until = now + Hearing::kPatience * kSilenceLimit;
   Verdict& verdict = decisions.unavailable.emplace_back(row.entry);
   for (const HolderId relay : hearing_.relays()) {
-    if (!row.said.says_no_more(relay) && !row.said.pruned_by[relay])
+    if (!row.said.says_no_more(relay) && !row.said.pruning.by[relay])
       verdict.open_to.push_back(relay);
   }
   if (!hearing_.all_relays_deny(row.said)) verdict.open_to.push_back(Verdicts::kNeighbours);
@@ -299,7 +299,7 @@ BlockTable::Rows::iterator BlockTable::visit(Rows::iterator it, Loads& loads, co
   if (room == Loads::Room::none) return ++it;
   row.pass = pass_;
   State state = owner.state_of(*row.entry);
-  row.said.pruned_by = owner.pruned_by(*row.entry);
+  row.said.pruning = owner.pruning_of(*row.entry);
   const bool refused = state != State::unwanted && row.said.denied_by_a_relay();
   if (state == State::unwanted) hearing_.on_arrived(row.said);
   // Without room nothing is asked, so nobody can be to blame.

@@ -74,8 +74,7 @@ class BlockTable {
     // All but those that are known to be down.
     virtual RelaySet running_relays() const = 0;
     virtual Motion motion_of(const ledger::Entry& entry) const = 0;
-    // As in extents.h.
-    virtual RelaySet pruned_by(const ledger::Entry& /*entry*/) const { return {}; }
+    virtual Pruning pruning_of(const ledger::Entry& /*entry*/) const { return {}; }
     // If so it may still leave a crowded table, until it is wanted again.
     virtual bool is_rival(const ledger::Entry& /*entry*/) const { return false; }
   };

@@ -1,16 +1,23 @@
-// What the relays have signed of their extents. It counts as their denial of a block, by whatever
-// way it has come, and says nothing of what a neighbour holds.
+// What the relays have signed of their extents. Each speaks only for itself, by whatever way its
+// word has come, and only of the blocks below its extent: any other may have come to it since.
 //
-// 1. The relays have *spoken* if each has lately signed, or is down.
-// 2. A relay is *down* if half of the roster have just signed, and no signer has heard it for
-//    kSilenceLimit before that. So a neighbour cannot leave out a relay that an honest one hears.
-// 3. A block is *pruned* if they have spoken, it lies below some relay's extent, and within none.
+// 1. The relays have *spoken* if half of the roster have lately signed, and so has each that any of
+//    those hears. So a neighbour cannot leave out a relay that an honest signer hears.
+// 2. A block is *pruned* if they have spoken, it lies below some relay's extent, and within none.
 #pragma once
 
 #include "transfer/tracking/holder.h"
 #include "wire/extent.h"
 
 namespace tessera::transfer {
+
+// Of one block. Both are empty unless it is pruned.
+struct Pruning {
+  RelaySet by;
+  RelaySet others;  // They lag or are not heard, and may have it all the same.
+
+  bool is_by_all() const { return by.any() && others.none(); }
+};
 
 class Extents {
  public:
@@ -20,9 +27,8 @@ class Extents {
   void advance(Instant now);
 
   // These three are as of the last advance().
-  bool have_spoken() const { return signers_.any(); }
-  // Empty unless it is pruned.
-  RelaySet pruned_by(const ledger::Entry& entry) const;
+  bool have_spoken() const { return have_spoken_; }
+  Pruning pruning_of(const ledger::Entry& entry) const;
   // No relay has the header of this height.
   bool lack_header(ledger::Height height) const;
 
@@ -33,13 +39,9 @@ class Extents {
   const Word* last_of(wire::RelayId relay) const;
 
  private:
-  bool is_down(wire::RelayId relay, Instant now) const;
-
   wire::RosterPtr roster_;
   std::map<wire::RelayId, Word> words_;
-  std::map<wire::RelayId, Instant> ran_until_;  // for all that the words show
-  Instant last_asked_ = kLongAgo;
-  RelaySet signers_;  // if they have spoken
+  bool have_spoken_ = false;
 };
 
 }  // namespace tessera::transfer

@@ -16,7 +16,7 @@ Word Testimony::word_of(HolderId id) const {
 }
 
 bool Testimony::denied_by_a_relay() const {
-  return pruned_by.any() || std::ranges::any_of(cells, [](const auto& cell) {
+  return pruning.by.any() || std::ranges::any_of(cells, [](const auto& cell) {
            return is_relay(cell.first) && cell.second.word == Word::denied;
          });
 }
@@ -27,7 +27,7 @@ bool Testimony::says_no_more(HolderId id) const {
 
 bool Testimony::is_no_more() const {
   return std::ranges::any_of(cells, [&](const auto& cell) {
-    return cell.second.word == Word::denied && (cell.second.passed || pruned_by.any());
+    return cell.second.word == Word::denied && (cell.second.passed || pruning.by.any());
   });
 }
 
@@ -55,7 +55,7 @@ void Hearing::on_heard(HolderId id) {
 
 bool Hearing::on_answer(HolderId id, Testimony& block, bool held) {
   on_heard(id);
-  heard_ |= block.pruned_by.any();
+  heard_ |= block.pruning.by.any();
   Record& holder = holders_.at(id);
   Testimony::Cell& cell = block.cells[id];
   if (cell.ignored > 0 && ++holder.answered == kRemembered) {
@@ -151,13 +151,14 @@ bool Hearing::stays_away(HolderId id, const Facts& facts) const {
 }
 
 bool Hearing::awaits_neighbours(const Testimony& block, const Facts& facts) const {
-  if (!facts.at_stake || !has_credit() || block.pruned_by.any() ||
+  if (!facts.at_stake || !has_credit() ||
       std::ranges::all_of(holders_ | std::views::keys, is_relay))
     return false;
-  return std::ranges::any_of(relays(), [&](HolderId id) {
-    return block.word_of(id) != Word::denied &&
-           block.waited < (facts.running[id] ? kPatience : 1) * kSilenceLimit;
-  });
+  RelaySet may_have = block.pruning.others;
+  for (const HolderId id : relays())
+    may_have[id] = block.word_of(id) != Word::denied && !block.pruning.by[id];
+  const int patience = (may_have & facts.running).any() ? kPatience : 1;
+  return may_have.any() && block.waited < patience * kSilenceLimit;
 }
 
 bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
@@ -166,8 +167,8 @@ bool Hearing::rules_out(HolderId id, const Testimony& block, const Facts& facts,
   const auto found = block.cells.find(id);
   const Testimony::Cell cell = found != block.cells.end() ? found->second : Testimony::Cell{};
   const bool by_chance = !is_relay(id) && relays_deny;
-  const bool pruned = block.pruned_by.any();
-  if (pruned && (is_relay(id) ? cell.word != Word::described : cell.word == Word::denied))
+  if (is_relay(id) ? block.pruning.by[id] && cell.word != Word::described
+                   : block.pruning.is_by_all() && cell.word == Word::denied)
     return true;
   if ((holder.away_since && by_chance) || stays_away(id, facts)) return true;
   const uint32_t most_ignored = holder.patience() * kMostIgnored;

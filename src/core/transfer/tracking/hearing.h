@@ -22,9 +22,8 @@
 // 6. A neighbour's bytes may be false, and come as slowly as it likes. So once the neighbours have
 //    been sending such blocks for kCredit and have finished none, their descriptions count for
 //    nothing and they are not waited for. That ends with a block, or when they have stopped.
-// 7. If the relays have signed that the block is *pruned* (extents.h), that stands for rule 1 and
-//    for the denial of each, in reach or not. The neighbours are still asked, and their answers
-//    then count for rule 5.
+// 7. If the block is *pruned* (extents.h), each relay that has signed so has said no more, in reach
+//    or not, and the neighbours' answers count for rule 5. All other holders keep their rights.
 //
 // So liars delay a window of blocks by a few minutes at most, and cannot have
 // one given up that an honest holder in reach has.
@@ -34,7 +33,7 @@
 #include <functional>
 #include <ranges>
 
-#include "transfer/tracking/holder.h"
+#include "transfer/tracking/extents.h"
 
 namespace tessera::transfer {
 
@@ -75,7 +74,7 @@ struct Testimony {
   void on_sent(HolderId id);
 
   boost::container::flat_map<HolderId, Cell> cells;
-  RelaySet pruned_by;
+  Pruning pruning;
   std::optional<Duration> timed;  // by the Hearing's clock
   Duration waited{};              // for the neighbours, by rule 3
 };

@@ -418,7 +418,7 @@ bool Tracker::may_give_up(const Entry& entry) const {
   const auto has_it = [&](HolderId id) { return table_.described(entry, id); };
   if (all_sides_ && std::ranges::any_of(holders_ | std::views::keys, has_it)) return false;
   return entry.height + wire::kForkWindow <= best_tip_->height || owner_.is_optional(entry) ||
-         pruned_by(entry).any();
+         pruning_of(entry).is_by_all();
 }
 
 bool Tracker::on_best_chain(const Entry& entry) const {

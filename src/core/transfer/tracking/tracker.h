@@ -174,8 +174,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool has_passed(HolderId relay, const ledger::Entry& entry) const override;
   RelaySet running_relays() const override { return owner_.running_relays(); }
   Motion motion_of(const ledger::Entry& entry) const override;
-  RelaySet pruned_by(const ledger::Entry& entry) const override {
-    return extents_.pruned_by(entry);
+  Pruning pruning_of(const ledger::Entry& entry) const override {
+    return extents_.pruning_of(entry);
   }
 
   uint64_t questions_dropped() const override { return owner_.questions_dropped(); }

@@ -1,4 +1,5 @@
-// Tells clients how far this relay's chain goes, and brings them each peer's word of its own.
+// Tells clients how far this relay's chain goes, and brings them each other relay's word of its
+// own.
 #pragma once
 
 #include "slowpath/context.h"
@@ -15,16 +16,19 @@ class ExtentDesk {
 
   void on_ask(const wire::Channel& client, const wire::AskExtents& ask, Instant now);
   void on_ask(Peer& peer, const wire::AskExtents& ask);
-  void on_answer(const wire::SignedExtent& answer) { roll_.on_answer(answer, context_.roster()); }
+  void on_answer(const wire::SignedExtent& answer);
   Instant advance(Instant now);
 
  private:
+  Instant advance(transfer::RollCall& roll, uint64_t asked, Instant now);
   Bytes sign(const wire::Nonce& root) const;
 
   Context& context_;
   const Inventory& inventory_;
   Mesh& mesh_;
-  transfer::RollCall roll_{[this] { return context_.random(); }};
+  transfer::RollCall for_clients_{[this] { return context_.random(); }};
+  transfer::RollCall for_peers_{[this] { return context_.random(); }};
+  uint64_t asked_by_peers_ = 0;  // by each of those who wait
 };
 
 }  // namespace tessera::slowpath
