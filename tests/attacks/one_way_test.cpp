@@ -296,6 +296,28 @@ TEST_F(OneWay, PollsThatPileUpAtAPausedCarrierAreNotAllPassedOn) {
   EXPECT_TRUE(becomes(node, Status::fresh, 5s));
 }
 
+// As pools' seed 1300002508.
+TEST_F(OneWay, ABlockWhoseOnlyRelayHasGoneIsCarriedAgain) {
+  const Hosts victim = only(node.host());
+  const Block& block = mine({.bytes = 20'000});
+  auto apart = apply({block_bodies(~Hosts{}, relays() & ~only(0))});
+  node.submit(block, {.first = {0}});
+  ASSERT_TRUE(world.run_until([&] { return servers.front()->holds(block); }, 3s));
+  world.relay(0).cut_power();
+  const auto attack = apply({cut(stranded(), relays()), cut(carrier(), stranded())});
+  const auto is_not_its_own_offer = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::offer;
+  };
+  const auto is_no_request = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::UploadRequest::kType;
+  };
+  const auto only_carries = apply({{carrier(), relays(), Harm::impairs, is_not_its_own_offer},
+                                   {relays(), ~(victim | relays()), Harm::impairs, is_no_request}});
+  world.run_for(5s);
+  apart.lift();
+  EXPECT_TRUE(world.run_until([&] { return world.relay(1).holds(block); }, 5s));
+}
+
 class TwoCarriers : public OneWay {
  protected:
   TwoCarriers() : OneWay(2) {}

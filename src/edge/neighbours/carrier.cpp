@@ -59,9 +59,12 @@ Carrier::Room* Carrier::on_question(const wire::Sealed& sealed, wire::Network ne
   wire::dispatch(sealed, [&](const wire::Offer& offer) {
     const ledger::Header& header = offer.info.header;
     if (offer.data_follows) set_open(network, false);
-    if (!has_unheard_work(header)) return;
-    offers_.charge(network, 1, now);
     const ledger::Hash hash = header.hash();
+    const ledger::Entry* known = setup_.tree.find(hash);
+    if (known != nullptr ? known->work <= setup_.host.relays_tip().work : !has_unheard_work(header))
+      return;
+    offers_.charge(network, 1, now);
+    if (known != nullptr) return;
     auto found = std::ranges::find(rooms_, hash, &Room::block);
     if (found == rooms_.end()) {
       if (!is_new(header) || !transfer::plausible(offer.info, setup_.roster->chain)) return;
