@@ -7,4 +7,4 @@
 - **Wrong guess:** That a silent node does not count. A model tester showed that calls still wait for it (`Cases.rejected_branch_exposes_hidden` with `--busy`).
 - **Cost:** If all of a pool's running nodes follow a branch that is truly invalid, and it grows in a hijack, that exposes the address unless the payees tell. The bridge cannot tell this from mended rules.
 - **What is left:** A node that is only a peer is not asked for a rejected branch again for ten minutes, and in a hijack that branch then waits.
-- **Test:** `Cases.own_block_waits_behind_foreign` with `--buried`, and `Cases.mended_rules_block_stays_in_hijack` with `--to-node`. Both failed before.
+- **Test:** `Cases.own_block_waits_behind_foreign` with `--buried`, and `Cases.mended_rules_block_stays_in_hijack` with `--to-node`. Both failed before. With `--peer` too, the second is expected to fail.
