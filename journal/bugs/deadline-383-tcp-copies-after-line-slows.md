@@ -1,10 +1,8 @@
-# deadline-383: a TCP client draws copies after its line has slowed
+# deadline-383: a TCP client drew copies after its line had slowed
 
-- **Found by:** A model tester. It is open.
-- **How it showed:** The line fell from 100 to 3.5 Mbit/s. The client then drew about 3.5 copies of each block, and blocks that came 3 s apart took 5 to 22 s. On a line that was slow from the start it was 1.1 copies and 3.7 s.
-- **Cause:** Not traced. By reading, a neighbour's slow replies never lower the link's rate (`Link::on_slowed_train`), so requests time out while their replies wait in the stream.
-- **Fix:** None has been tried.
-- **Test:** `Cases.tcp_copies_after_line_slows`, which is expected to fail.
-
-A model tester also showed it after a spell of 45% loss, on a line that is shaped to 4 or 5 Mbit/s. The further connections of deadline-221 then stay for two minutes, and half the blocks
-of 1.5 MB took 9 to over 20 s. Before those, only the first block after the loss could be late. They were kept, since without them a loss of 20% makes blocks late on any line.
+- **Found by:** A model tester.
+- **How it showed:** The line fell from 100 to 3.5 Mbit/s. The client then drew about 3.5 copies of each block, which took up to 22 s. After a spell of 45% loss on a line shaped to 4 Mbit/s, it drew 3 to 12 copies.
+- **Cause:** A stream loses nothing, so nothing told the lanes that they overrated it. Each push seemed to stall, the download asked beside it, and repeated what only waited in the stream. The further connections of deadline-221 stayed for two minutes, and each held back what was then asked of another.
+- **Fix:** A slow push lowers its stream's measured rate, and lanes take no object that this rate cannot bring in time. A request is not repeated while its stream brings data, has no spare there, and about 0.5 s of them stand in a stream. Further connections end 2 s after their download.
+- **Cost:** Under lasting loss, each block must open those again.
+- **Test:** `Cases.tcp_copies_after_line_slows`, `Cases.tcp_helpers_jam_shaped_line`, `Downloading.NothingIsAskedTwiceOfAStream*` and `Inflows.ThatAStreamWasTooSlowFor*`.

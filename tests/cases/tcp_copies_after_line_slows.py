@@ -8,7 +8,7 @@ import time
 
 from kit.bridges import save
 from kit.followers import padded_chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, sh, until, verdict
+from kit.harness import CONTROL, init, ready, relay, sh, until, verdict
 from kit.meters import like_tessera
 from kit.neighbours import RELAYS, cut, tip_of
 from kit.tcp import PORT, follower, volunteer
@@ -20,7 +20,6 @@ def rate(kbit):
     sh(f"tc class replace dev lo parent 1: classid 1:1 htb rate {kbit}kbit quantum 1500")
 
 
-known_bug("deadline-383")
 sh("ip link set lo mtu 1500 gso_max_segs 1 && tc qdisc add dev lo root handle 1: htb")
 init()
 like_tessera()

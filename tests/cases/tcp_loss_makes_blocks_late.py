@@ -10,7 +10,7 @@ from kit.bridges import save
 from kit.followers import padded_chain, relays_for_other_hosts
 from kit.harness import CONTROL, known_bug, other_host, sh, state, until, verdict
 from kit.neighbours import tip_of
-from kit.tcp import PORT, block_udp, follower, volunteer
+from kit.tcp import PORT, block_udp, follower, lose, volunteer
 
 MILDER = "--milder" in sys.argv
 if not MILDER:
@@ -22,12 +22,8 @@ block_udp("10.9.0.0/16")
 sh("ip link set dev v0 gso_max_segs 1")
 follower("client", "--neighbour", f"tcp://10.7.0.1:{PORT}", before=there)
 assert until(lambda: state("client") == "fresh", 20)
-for host, device in (" ".join(there), "eth0"), ("", "v0"):
-    sh(
-        f"{host} nft 'add table ip loss; add chain ip loss in {{ type filter hook input priority"
-        f" 0; }}; add rule ip loss in iif {device} numgen random"
-        f" mod {8 if MILDER else 5} < {int(not CONTROL)} drop'"
-    )
+for host, device in (there, "eth0"), ((), "v0"):
+    lose(host, device, 0 if CONTROL else 1 / 8 if MILDER else 1 / 5)
 for block in padded_chain(5, 990_000, chain.GENESIS):
     assert save([block]).returncode == 0
     if not until(lambda: tip_of("client") == block.hash, 5):

@@ -162,6 +162,8 @@ Instant TcpSide::advance(const client::Client& client) {
                                  .bytes = client.counters().data_bytes,
                                  .listed_bytes = tunnels_.listed_bulk()},
                                 now);
+  const uint64_t useful = client.counters().neighbour_bytes;
+  if (std::exchange(useful_bytes_, useful) < useful) tunnels_.on_progress(now);
   return tunnels_.advance(way, served && way >= Way::listed, in_want, guide, now);
 }
 

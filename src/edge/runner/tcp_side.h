@@ -51,6 +51,7 @@ class TcpSide {
   Instant family_due_ = kLongAgo;
   bool tries_ipv6_ = false;
   bool dials_ipv6_ = false;
+  uint64_t useful_bytes_ = 0;
   tcp::Supply supply_;
   tcp::Tunnels tunnels_;
   std::optional<tcp::Port> port_;

@@ -17,8 +17,11 @@ constexpr Duration kFurtherAttempt = 4s;
 constexpr Duration kSilence = 2500ms;
 // With a fifth of the packets lost, a connection carries about 100 KB a second.
 constexpr size_t kHelpers = 7;
-// They take a volunteer's places, so they are kept for only a few blocks.
-constexpr Duration kHelpLasts = 2min;
+// After the last progress. They take a volunteer's places, and on a line that is only slow, each
+// holds back what the client then asks of another.
+constexpr Duration kHelpLasts = 2s;
+// After the last stall.
+constexpr Duration kLongestHelp = 5s;
 // At once, from one connection.
 constexpr size_t kMostReads = 32;
 
@@ -155,8 +158,8 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
       if (bytes > 0 && !proxy_ &&
           tunnel.stalls.on_read(bytes, connection.stream().is_within_frame(), tunnel.standing.rtt,
                                 now)) {
-        if (!helped_) helped_ = tunnel.server;
-        helped_until_ = now + kHelpLasts;
+        stalled_ = now;
+        if (!helped_) std::tie(helped_, helped_until_) = std::pair(tunnel.server, now + kHelpLasts);
       }
       if (bytes < Connection::kReadBytes) break;
     }
@@ -189,8 +192,14 @@ void Tunnels::flush(Instant now) {
   }
 }
 
+void Tunnels::on_progress(Instant now) {
+  helped_until_ = std::min(now + kHelpLasts, stalled_ + kLongestHelp);
+}
+
 void Tunnels::direct_helpers(Instant now) {
-  const auto is_helped = [&](const Tunnel& each) { return !each.helps && each.server == helped_; };
+  const auto is_helped = [&](const Tunnel& each) {
+    return !each.helps && each.connection && each.server == helped_;
+  };
   if (now >= helped_until_ || std::ranges::none_of(tunnels_, is_helped)) helped_.reset();
   for (Tunnel& tunnel : tunnels_) {
     if (tunnel.helps) tunnel.turn_to(helped_);

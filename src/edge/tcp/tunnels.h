@@ -14,7 +14,7 @@
 // One whose line is slow yields to one by a better line (see Lines).
 //
 // Under heavy loss one connection carries too little (see Stalls). Further tunnels then *help*, by
-// connecting to the same server.
+// connecting to the same server. They end with the download, the stalls or that connection.
 #pragma once
 
 #include <set>
@@ -53,6 +53,8 @@ class Tunnels {
   void send_train(const wire::Endpoint& stand_in, ByteView train, size_t stride);
   // Call it at least once a second.
   void flush(Instant now);
+  // Bytes that the client lacked have come.
+  void on_progress(Instant now);
   // Chooses and dials. Returns when it must be called again.
   Instant advance(Fallback::Way way, bool fresh, bool in_want,
                   const std::optional<wire::Endpoint>& guide, Instant now);
@@ -94,6 +96,7 @@ class Tunnels {
   std::set<std::string> failed_;
   uint64_t listed_bulk_ = 0;
   std::optional<wire::HostPort> helped_;
+  Instant stalled_ = kLongAgo;
   Instant helped_until_ = kLongAgo;
 };
 

@@ -274,6 +274,16 @@ TEST_F(Downloading, AFarNeighbourFillsTheLineBeforeItHasAnswered) {
   EXPECT_EQ(most_in_flight, body_bytes);
 }
 
+TEST_F(Downloading, NothingIsAskedTwiceOfAStreamThatStillBringsOtherData) {
+  Supplier& server = add_neighbour(Manner::honest, 40ms);
+  server.source->channel.path.remote = wire::stand_in(0, 1);
+  server.rtt = 3s;
+  for (const Instant end = now + server.rtt; now < end; run_for(10ms))
+    server.source->sent_data = now;
+  EXPECT_GT(counters.timeouts, 0U);
+  EXPECT_LE(counters.requests, 2U);
+}
+
 TEST_F(Downloading, ADoubtedRelayYieldsToAFartherNeighbour) {
   add_relay(Manner::silent, 20ms).source->doubted = true;
   add_neighbour(Manner::honest, 150ms);

@@ -93,6 +93,17 @@ TEST_F(Inflows, OfTwoBlocksAreSlowedToTheLinesRateOnce) {
   EXPECT_THAT(outbox.take(), testing::IsEmpty());
 }
 
+TEST_F(Inflows, ThatAStreamWasTooSlowForAreNotAskedForAgain) {
+  source->channel.path.remote = wire::stand_in(0, 1);
+  ASSERT_GT(lanes.terms().most_bytes, content.size());
+  Inflow& inflow = open();
+  now += 2s;
+  send(inflow, source->channel.session, 0, pieces);
+  inflow.close(now);
+  review();
+  EXPECT_LE(lanes.terms().most_bytes, pieces * kPieceBytes);
+}
+
 TEST_F(Inflows, LeaveRequestsOnlyTheRestOfTheLine) {
   source->link->on_request(kPieceBytes, now);
   const Instant before = source->link->free_at();

@@ -6,6 +6,7 @@
 // a path's first use is often its most urgent. Whether a source lies is no matter for this class.
 #pragma once
 
+#include <algorithm>
 #include <limits>
 
 #include "base/time.h"
@@ -59,6 +60,8 @@ class PathEstimator {
   void on_false_data() { delivery_ = std::min(delivery_, 1.0 / 16); }
   void on_timeout(Instant sent, Instant now);
   void on_rate(double bytes_per_s);
+  // It has been no faster than this over many replies' time.
+  void limit_rate(double bytes_per_s) { rate_ = std::min(rate_, bytes_per_s); }
 
  private:
   Duration leeway_;

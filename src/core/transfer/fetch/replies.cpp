@@ -92,6 +92,7 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
     const auto feed = std::ranges::find_if(
         feeds_, [&](const Feed& each) { return each.has_token(header.token); });
     if (feed == feeds_.end()) return false;
+    feed->source->sent_data = arrived;
     feed->source->link->on_late_datagram(header, arrived);
     take_chunks(*feed, header.part, chunks, arrived);
     late_data_ = true;
@@ -99,7 +100,8 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
     return true;
   }
   const Feed& feed = feeds_[flight->feed];
-  const Source& source = *feed.source;
+  Source& source = *feed.source;
+  source.sent_data = arrived;
   if (flight->waits()) on_first_data(*flight, header.wait_ms * 1ms, arrived);
   const bool placed = !flight->pushed() && header.left < flight->datagrams;
   source.link->on_datagram(
@@ -280,7 +282,8 @@ void Download::on_deadline(size_t index, Instant now) {
   if (!flight.answered && move_if_better(index, now)) return;
   // An offerer takes a token that it has seen for a replay. Of a silent source one thing is asked.
   // But one that has told of a queue may only be late to read, and would charge a new token again.
-  const bool may_stand = flight.acknowledged != kNever || source.is_busy(now);
+  const bool may_stand =
+      flight.acknowledged != kNever || source.is_busy(now) || source.holds_back(now);
   if (source.channel.to_client || (unanswered() && !may_stand && flights_.size() > 1)) {
     feed.rested = now + path.backoff();
     return end_flight(index, now);

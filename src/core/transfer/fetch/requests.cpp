@@ -35,6 +35,7 @@ constexpr Duration kMendsPatience = 250ms;
 // Each range spoils a piece or two, and a block's repair data has about thirty.
 constexpr size_t kLeastScattered = 16;
 constexpr Duration kLinksQueue = 100ms;
+constexpr Duration kStreamsQueue = wire::kStreamLeeway / 3;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 
 // Its silence is neither a cut nor a queue, and so no reason to ask less.
@@ -140,8 +141,8 @@ void Download::send_spare(const Flight& flight, wire::Request request, Instant n
   const Source& source = *feed.source;
   const bool queued = source.wait > kShortQueue;
   const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
-  if (!unasked_.empty() || source.channel.to_client || feed.archive || unanswered() ||
-      (queued && !mends) || source.channel.outbox->takes_request_at() > now)
+  if (!unasked_.empty() || source.channel.to_client || source.by_stream() || feed.archive ||
+      unanswered() || (queued && !mends) || source.channel.outbox->takes_request_at() > now)
     return;
   // All who lack a few transactions share a relay's port, and this would double their bytes. But
   // few are far from it.
@@ -188,6 +189,9 @@ void Download::send(Flight& flight, Instant now) {
   flight.answered = false;
   flight.deadline = flight.retry.due(
       timeout, loses_by_chance(source, now) ? timeout : std::max(timeout, kRetryLimit));
+  if (flight.retry.times() > 1 && source.holds_back(now) &&
+      now < flight.began + wire::kRequestLife / 2)
+    return;
 
   const wire::Request request{
       .block = hash_,
@@ -199,7 +203,7 @@ void Download::send(Flight& flight, Instant now) {
       .ranges = {flight.ranges.begin(), flight.ranges.end()}};
   // Every supplier drops the second of two copies.
   const uint32_t counter = source.channel.counter;
-  for (int copies = goes_twice(flight) ? 2 : 1; copies > 0; --copies) {
+  for (int copies = goes_twice(flight) && !source.by_stream() ? 2 : 1; copies > 0; --copies) {
     source.channel.counter = counter;
     source.channel.to_client ? source.channel.send(wire::UploadRequest{request, bytes_received_})
                              : feed.send(request);
@@ -286,8 +290,10 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     const bool behind = std::ranges::count(full, &link) > 0;
     const bool fits = has_room(*feed, bytes, now);
     // More would stand in a neighbour's queue, or overflow an uplink that is thinner than it
-    // thinks.
-    const bool sated = source.time_for(source.bytes_due) > source.path.timeout();
+    // thinks. And what stands in a stream cannot be withdrawn.
+    const bool sated =
+        source.time_for(source.bytes_due) >
+        (source.by_stream() ? 2 * source.path.rtt() + kStreamsQueue : source.path.timeout());
     // Older blocks' requests may stand for seconds, so a new tip always has one.
     if (behind || ((!fits || sated) && (!urgent_ || asked > 0))) {
       if (!fits && !behind && !unanswered()) full.push_back(&link);

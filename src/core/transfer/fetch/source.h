@@ -7,6 +7,7 @@
 #include "transfer/fetch/path_estimator.h"
 #include "transfer/fetch/window.h"
 #include "transfer/tracking/retry.h"
+#include "wire/by_stream.h"
 #include "wire/channel.h"
 
 namespace tessera::transfer {
@@ -34,6 +35,7 @@ struct Source {
   Duration wait{};       // of its queue, as it last told
   Instant reported = kLongAgo;
   Instant delivered = kLongAgo;  // most of a reply
+  Instant sent_data = kLongAgo;  // any, asked or not
   uint32_t bytes_due = 0;        // of all blocks
   Backoff backoff{};             // Answers to polls mend `path`, and say nothing of this.
 
@@ -48,6 +50,9 @@ struct Source {
   bool lied = false;    // It alone supplied a bad segment.
 
   bool delivers(Instant now) const { return now < delivered + 1500ms; }
+  bool by_stream() const { return is_stand_in(channel.path.remote); }
+  // A stream loses nothing, so what has not come waits behind what does.
+  bool holds_back(Instant now) const { return by_stream() && now < sent_data + path.margin(); }
   void note_reply(uint32_t bytes, uint32_t lacking, Instant now) {
     constexpr double kMemory = 15.0 / 16;
     asked = asked * kMemory + bytes;

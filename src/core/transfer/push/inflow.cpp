@@ -157,9 +157,21 @@ void Inflow::stop(Flow& flow, Instant now) {
   flow.state = State::free;
 }
 
+// A stream that is too slow for its lanes loses nothing, and so shows it only by their time.
+void Inflow::time_streams(Instant now) {
+  if (now < began_ + lane_time_ + kPatience) return;
+  for (const Sender& sender : senders_) {
+    uint32_t bytes = 0;
+    for (const Flow& flow : flows_) bytes += flow.sender == &sender ? flow.pieces * kPieceBytes : 0;
+    if (sender.source->by_stream() && bytes > StripeLayout::kBytesPerStripe)
+      sender.parent->source->path.limit_rate(bytes / to_seconds(now - began_));
+  }
+}
+
 // The spares of a single stripe have come before a stop could arrive. They are still judged.
 void Inflow::close(Instant now) {
   if (!open()) return;
+  time_streams(now);
   if (layout().needed > 1) {
     for (Flow& flow : flows_) stop(flow, now);
   }
@@ -217,6 +229,7 @@ bool Inflow::on_data(const Pieces& pieces, bool known_address) {
   });
   if (flow == flows_.end() || (flow->sender->parent->source->neighbour && !known_address))
     return false;
+  flow->sender->parent->source->sent_data = pieces.last;
   // Requests beside the lanes get what those leave of the line.
   if (Link& link = *flow->sender->source->link;
       layout().object_bytes > kLargeBytes && open() && link.in_flight() > 0)

@@ -118,6 +118,7 @@ class Inflow {
   void set_rate(Flow& flow, uint32_t kbit, Instant now);
   void hurry(Instant now);
   bool is_flooded() const;
+  void time_streams(Instant now);
 
   CargoPtr cargo_;
   Lanes& lanes_;

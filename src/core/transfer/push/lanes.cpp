@@ -205,8 +205,9 @@ void Lanes::update_terms(const Needs& needs) {
   // A power of two seldom changes.
   double supply = 0;
   for (const ParentPtr& parent : parents_) {
-    if (std::ranges::count(lanes_, parent, &Choice::parent) > 0)
-      supply += 1e6 * kUsualStripeBytes / std::max(parent->said.lane_us, 1U);
+    if (std::ranges::count(lanes_, parent, &Choice::parent) == 0) continue;
+    supply += std::min(1e6 * kUsualStripeBytes / std::max(parent->said.lane_us, 1U),
+                       parent->source->by_stream() ? parent->source->path.rate() : HUGE_VAL);
   }
   const double most = kbit_to_bytes_per_s(terms_.line_kbit) * to_seconds(kLongestObject) / 2;
   terms_.most_bytes = static_cast<uint32_t>(
