@@ -1,6 +1,5 @@
 // Full blocks over links that have little more than the time to carry them.
 #include "story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -190,9 +189,7 @@ TEST_F(FarStart, ASubmitterBySatelliteGetsItsBlockOutInTime) {
   EXPECT_TRUE(a_block_gets_out(600ms));
 }
 
-TEST_F(FarStart, SoDoesOneThatIsStillFurther) {
-  known_bug("deadline-202", [&] { EXPECT_TRUE(a_block_gets_out(900ms)); });
-}
+TEST_F(FarStart, SoDoesOneThatIsStillFurther) { EXPECT_TRUE(a_block_gets_out(900ms)); }
 
 // Relays ask again and again for what never reaches them. The one that it does reach is farthest.
 class SwallowedUploads : public ThinLinks,

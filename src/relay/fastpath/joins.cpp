@@ -8,7 +8,8 @@ Verdict check_join(const Keyring& keyring, const wire::Delivery& delivery, Insta
     return Verdict::misdirected;
   const auto parsed = wire::parse<wire::Join>(wire::unsealed_payload(delivery.datagram));
   if (!parsed) return Verdict::malformed;
-  if (!keyring.accepts(parsed->cookie, delivery.path.remote, 0, now)) return Verdict::unproven;
+  if (parsed->cookie != 0 && !keyring.accepts(parsed->cookie, delivery.path.remote, 0, now))
+    return Verdict::unproven;
   join = *parsed;
   return Verdict::accepted;
 }

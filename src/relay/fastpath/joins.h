@@ -8,7 +8,8 @@
 
 namespace tessera::fastpath {
 
-// For a datagram whose type_of() is that of a join. Sets `join` if it is accepted.
+// For a datagram whose type_of() is that of a join. Sets `join` if it is accepted. The caller
+// must ration those without a cookie.
 Verdict check_join(const Keyring& keyring, const wire::Delivery& delivery, Instant now,
                    wire::Join& join);
 

@@ -5,6 +5,7 @@
 #include "front/standing.h"
 #include "front/subscribers.h"
 #include "front/usage_exchange.h"
+#include "gate/queue.h"
 #include "transfer/coding/packer.h"
 #include "wire/dispatch.h"
 #include "wire/recent_seals.h"
@@ -78,6 +79,7 @@ class Front::Impl {
   UsageExchange usage_{context_};
   fastpath::Load load_{context_.limits, context_.fast, context_.port, context_.limits.servers};
   std::array<uint32_t, feed::kQueues.size()> passed_{};  // and not yet taken
+  transfer::Pacer early_joins_{gate::kEarlyJoinsPerS};
   feed::Stream pieces_;
   size_t counted_ = 0;  // of the bytes that wait in the line
   size_t untold_ = 0;   // of all that were counted
@@ -140,6 +142,12 @@ Verdict Front::Impl::on_join(Rank rank, const wire::Delivery& delivery, Instant 
   const Verdict verdict = fastpath::check_join(context_.keyring, delivery, now, ask.join);
   if (verdict != Verdict::accepted) return verdict;
   if (rank != Rank::joins && passed(Rank::joins) >= kCrowdJoins) return Verdict::over_budget;
+  if (ask.join.cookie == 0) {
+    // The gate does this too, but a relay may run without one.
+    if (early_joins_.free_at() > now + early_joins_.time_for(gate::kEarlyJoinsBurst))
+      return Verdict::over_budget;
+    early_joins_.charge(1, now);
+  }
   ++passed(Rank::joins);
   line_->out.put(ask);
   return verdict;

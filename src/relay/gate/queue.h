@@ -27,5 +27,8 @@ inline constexpr uint64_t kJuniorsPerS = 300'000;
 // That of all who are shed: see fastpath/shortage.h. It takes a hundredth of a thread.
 inline constexpr uint64_t kShedPerS = 2000;
 inline constexpr uint64_t kShedBurst = 256;
+// That of joins without a cookie, which take a thousandth of a thread.
+inline constexpr uint64_t kEarlyJoinsPerS = 20;
+inline constexpr uint64_t kEarlyJoinsBurst = 40;
 
 }  // namespace tessera::gate

@@ -133,6 +133,8 @@ Verdict read_claim(Datagram& packet, uint64_t now, Claim& claim) {
   Account account = kUnproven;
   if (claim.payer.proven) {
     account = join ? kJoins : slow ? kSlow : type == Type::poll ? kPolls : kRequests;
+  } else if (join && envelope.pass == 0) {
+    account = kJoins;
   } else if (wire::may_be_blind(type, pool) || (carried && vouched && type == Type::report)) {
     // A client that hears no relay can get no pass, so its voucher must do. See wire/report.h.
     account = kBlind;
@@ -280,7 +282,12 @@ Verdict judge_client(Datagram packet) {
     return packet.size() == wire::kHelloBytes ? budgeted(Queue::hellos) : Verdict::malformed;
   }
   if (claim.queue == Queue::joins) {
-    return packet.size() == wire::kJoinBytes ? budgeted(charge(claim, now)) : Verdict::malformed;
+    if (packet.size() != wire::kJoinBytes) return Verdict::malformed;
+    if (claim.payer.proven) return budgeted(charge(claim, now));
+    // Its source may be forged, and so is not charged.
+    return spend<Queue::joins, Datagram::kLastCheck>(kEarlyJoinsPerS, kEarlyJoinsBurst, now)
+               ? Verdict::accepted
+               : Verdict::over_budget;
   }
 
   if (is_shed<false>(claim.envelope, now)) return Verdict::over_budget;
@@ -322,6 +329,7 @@ Queue choose_queue(Datagram packet) {
   Claim claim{};
   const Verdict form = read_claim(packet, now, claim);
   if (form != Verdict::accepted || claim.queue == Queue::hellos) return Queue::hellos;
+  if (claim.queue == Queue::joins && !claim.payer.proven) return Queue::slow_crowd;
   claim.tariff.cost = 0;
   const Queue queue = charge(claim, now);
   // The fast path takes no joins.

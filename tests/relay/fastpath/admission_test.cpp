@@ -188,7 +188,7 @@ TEST_F(Admission, AnUnprovenSenderNeverGetsMoreThanItSent) {
 
   const wire::Request request{.block = block->hash(), .ranges = {{0, 5000}}};
   std::vector<Bytes> datagrams{
-      framed(wire::Hello{}),
+      framed(wire::Hello{}), framed(wire::Join{relay_key.public_key().epoch(), 0, {9}}),
       framed(wire::Join{relay_key.public_key().epoch(), keyring->pass_for(kHome, 0, now), {9}})};
   for (int number = 0; number < 256; ++number) {
     const auto type = static_cast<wire::Type>(number);

@@ -215,6 +215,7 @@ TEST_P(GateTest, AgreesWithXdpAndUserSpaceOnATableOfDatagrams) {
       {without_pass(senior).seal(Upload{}), into(Queue::slow_crowd)},
       {hello, into(Queue::hellos)},
       {join, into(Queue::joins)},
+      {framed(wire::Join{epoch, 0, {9}}), into(Queue::slow_crowd)},
       {senior.seal(poll), into(Queue::polls)},
       {senior.seal(request), into(Queue::requests)},
       {senior.seal(subscribe), into(Queue::slow_nodes)},

@@ -105,18 +105,34 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
     // Another path's cookie may differ although the last one was good.
     if (std::exchange(joining_->path, path) == path && differs) send_at_ = now;
   }
+  if (awaits_cookie()) joining_.reset();  // It is for another key.
   if (joining_) return true;
   if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
   for (const wire::PublicKey& key : keys_.all()) {
-    if (key.epoch() != cookie.epoch) continue;
-    const std::optional<wire::JoinSecret> secret = wire::start_join(entropy_.key(), key);
-    if (!secret) continue;
-    wire::Join join{cookie.epoch, cookie.cookie, secret->one_time_public};
-    if (former_) wire::FormerTicket::of(*former_, join.one_time_public).put_into(join);
-    joining_ = std::make_unique<Joining>(Joining{*secret, join, cookie.nonce & kPathMask});
-    send_at_ = now;
+    if (key.epoch() == cookie.epoch && begin_join(key, cookie)) send_at_ = now;
   }
   return true;
+}
+
+bool Admission::begin_join(const wire::PublicKey& key, const wire::Cookie& cookie) {
+  const std::optional<wire::JoinSecret> secret = wire::start_join(entropy_.key(), key);
+  if (!secret) return false;
+  wire::Join join{key.epoch(), cookie.cookie, secret->one_time_public};
+  if (former_) wire::FormerTicket::of(*former_, join.one_time_public).put_into(join);
+  joining_ = std::make_unique<Joining>(Joining{*secret, join, cookie.nonce & kPathMask});
+  return true;
+}
+
+void Admission::join_early(wire::Outbox& outbox, std::span<const wire::Path> paths) {
+  if (session_ || joining_ || std::exchange(joined_early_, true) || !begin_join(keys_.current, {}))
+    return;
+  wire::DatagramBuffer buffer;
+  outbox.send(paths[next_path(paths.size())], wire::frame(buffer, joining_->message));
+}
+
+// As polls do, joins spread over more than two addresses, which may be those of fronts.
+size_t Admission::next_path(size_t paths) const {
+  return ((paths > 2 ? hello_nonce_ / (kPathMask + 1) : 0) + hellos_) % paths;
 }
 
 bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
@@ -143,7 +159,7 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
   const bool is_urgent = urgent > 0 && !session_ && hellos_ < kUrgentHellos;
   const Duration turn =
       std::clamp(static_cast<int>(urgent) * kUrgentHelloGap, kUrgentHelloPeriod, kHelloRetry);
-  if (joining_ && joining_->tries++ < kJoinTries) {
+  if (joining_ && !awaits_cookie() && joining_->tries++ < kJoinTries) {
     const size_t path = joining_->path % paths.size();
     outbox.send(paths[path], wire::frame(buffer, joining_->message));
     // The cookie may be the trouble: it was altered, the port changed, or the relay restarted.
@@ -158,10 +174,9 @@ Instant Admission::advance(wire::Outbox& outbox, std::span<const wire::Path> pat
         hurry ? std::min(turn * static_cast<int>(1 + paths.size()), kHelloRetry) : kHelloRetry;
     return send_at_ = now + std::max(wait, rtt_) + entropy_.below(wait);
   }
-  joining_.reset();
-  // As polls do, joins spread over more than two addresses, which may be those of fronts.
-  const size_t first = paths.size() > 2 ? hello_nonce_ / (kPathMask + 1) : 0;
-  const size_t path = (first + hellos_++) % paths.size();
+  if (!awaits_cookie()) joining_.reset();
+  const size_t path = next_path(paths.size());
+  ++hellos_;
   outbox.send(paths[path], wire::frame(buffer, wire::Hello{nonce | path}));
   const bool hurry = is_urgent && hellos_ > kCalmHellos;
   const Duration wait = hellos_ < paths.size() ? kUrgentHelloPeriod

@@ -42,6 +42,9 @@ class Admission {
   // True if the session changed.
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome);
 
+  // Joins without a cookie, once, which saves a round trip. A relay takes few of those, so it is
+  // for a client whose block waits. The hellos go on beside it.
+  void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths);
   // Call while there is no session, or it goes unanswered. `urgent`: how many relays are being
   // tried if none answers, and otherwise 0.
   Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
@@ -55,9 +58,14 @@ class Admission {
     uint32_t tries = 0;
   };
 
+  bool begin_join(const wire::PublicKey& key, const wire::Cookie& cookie);
+  bool awaits_cookie() const { return joining_ && joining_->message.cookie == 0; }
+  size_t next_path(size_t paths) const;
+
   wire::KeyPair keys_;  // the relay's
   wire::Entropy& entropy_;
   bool is_pool_;
+  bool joined_early_ = false;
   std::optional<wire::Session> session_;
   std::optional<wire::Session> other_;
   std::optional<wire::Session> former_;

@@ -648,6 +648,7 @@ Instant Contact::advance(const Company& company, Instant now) {
       unanswered % kPollsPerHello != 0)
     return due_;
   const size_t urgent = alone_ ? context_.options.roster->relays.size() : 0;
+  if (company.submitting) identity_.join_early(context_.outbox, routes_);
   const Instant hello_at = identity_.advance(context_.outbox, routes_, urgent, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;

@@ -50,6 +50,9 @@ class Identity {
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
     return node_.on_welcome(sealed, welcome);
   }
+  void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths) {
+    if (!is_pool()) node_.join_early(outbox, paths);
+  }
   Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
                   Instant now) {
     return node_.advance(outbox, paths, is_pool() ? 0 : urgent, now);
