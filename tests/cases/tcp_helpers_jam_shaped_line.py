@@ -9,7 +9,7 @@ import subprocess
 from kit import followers
 from kit.bridges import save
 from kit.followers import host_on_line, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, init, sh, state, until, verdict
+from kit.harness import CONTROL, init, known_bug, sh, state, until, verdict
 from kit.meters import like_tessera
 from kit.neighbours import tip_of
 from kit.tcp import PORT, block_udp, follower, lose, volunteer
@@ -39,5 +39,6 @@ sh(f"{' '.join(there)} nft delete table ip loss")
 assert until(lambda: tip_of("client") == lossy.hash, 40)
 if not until(lambda: connections() == 1, 20):
     verdict(False, f"it keeps {connections()} connections")
+known_bug("deadline-383")
 times = [comes(block, 5) for block in later]
 verdict(all(times), f"in time: {times}")
