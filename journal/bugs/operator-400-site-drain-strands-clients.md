@@ -9,7 +9,8 @@
 - **Cost:** A relay of an earlier release answers such a poll with its whole announcement. A client of an earlier release is still sent away.
 - **Test:** `Cases.site_drain_strands_clients`, which failed in two runs of two before, `Cases.drain_strands_one_way_pool` and `Cases.drain_leaves_client_to_stuck_relay`.
 - **Left as it was:** A client whose roster lists one relay is still sent away. `Cases.site_changes_while_it_runs` requires that, and no wait would help it.
-- **Missed again:** A path that passes polls but no block counted as serving. A client that has lacked a block for a second now says that no other relay serves it (`Cases.drain_leaves_client_without_bodies`, which failed before).
+- **Missed again:** A path that passes polls but no block counted as serving. A client that has lacked a block for a second now says so, and is served (`Cases.drain_leaves_client_without_bodies`, which failed before).
+  At first it used the same mark, so clients with bad lines of their own made `drain` exit with 1, as a model tester showed. It has a mark of its own, for which no drain waits (`Cases.stuck_client_holds_drain`, which failed before).
 - **Open:** Until a block comes, that client cannot know, so `drain` returns and the relay may be stopped (`--stopped`). It would take a probe of the other path.
   And two lost polls mark the next, so 100 nodes that lose 20% and have two relays make `drain` exit with 1 (`Cases.lossy_clients_hold_drain`).
-  To mark only a doubt that has lasted would strand clients when two relays are drained at once, so it would take a second mark.
+  To mark only a doubt that has lasted would strand clients when two relays are drained at once. The second mark does not help, since each would answer it, and so seem to serve.

@@ -22,7 +22,7 @@ MONITORS = re.search('monitor = "(.*)"', settings(0).read_text())[1], "127.0.0.1
 
 def is_healthy(i):
     words = "curl", "-fs", "--noproxy", "*", "-o", "/dev/null", f"http://{MONITORS[i]}/readyz"
-    return subprocess.run([*site.hosts[i], *words]).returncode == 0
+    return subprocess.run([*site.hosts[i], *words], capture_output=True).returncode == 0
 
 
 def router():

@@ -16,6 +16,10 @@ inline bool is_to_only_relay(const Poll& poll) {
   return poll.edition != 0 && (poll.edition & kEditionMark) == 0;
 }
 
+// Another relay answers, but the client lacks a block. A relay that drains serves it too, but does
+// not wait for it, since the fault may be the client's own.
+inline constexpr uint64_t kLacksBlockEdition = 2;
+
 inline bool has_edition(const Poll& poll, uint64_t edition) {
   return (poll.edition | kEditionMark) == (edition | kEditionMark);
 }

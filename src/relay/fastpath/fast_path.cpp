@@ -174,7 +174,8 @@ class FastPath::Impl {
       const std::scoped_lock lock(upkeep_mutex_);
       queue.push(visit.path, sealed.whole, visit.now);
     };
-    if (state_.sends_away == State::SendsAway::to_other_relays && !wire::is_to_only_relay(poll)) {
+    const bool site_drains = state_.sends_away == State::SendsAway::to_other_relays;
+    if (site_drains && !wire::is_to_only_relay(poll)) {
       // The client may yet stay, and its repeat will have none.
       if (sender.proven) pass_on_riders();
       return Verdict::misdirected;
@@ -205,7 +206,8 @@ class FastPath::Impl {
     pass_on_riders();
     send(visit, sender.session, reply,
          queue.has_room() ? std::optional(wire::inviting_counter(poll.nonce)) : std::nullopt);
-    state_.events.add(Event::polls);
+    // A drain waits for as long as this count grows.
+    if (!site_drains || poll.edition != wire::kLacksBlockEdition) state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
       send(visit, sender.session,

@@ -499,9 +499,12 @@ wire::Poll Contact::poll_for(size_t path, uint64_t nonce) const {
   wire::Poll message = poll_with(nonce);
   // Not at the first try, since a client that is just starting has heard no relay yet.
   // With one relay on the roster, a drain would wait for good.
-  if (polling_[path].unanswered > 0 && !another_serves_ &&
-      context_.options.roster->relays.size() > 1)
+  if (polling_[path].unanswered == 0 || context_.options.roster->relays.size() == 1) return message;
+  if (!another_serves_) {
     wire::mark_only_relay(message);
+  } else if (lacks_a_block_) {
+    message.edition = wire::kLacksBlockEdition;  // A path may carry polls and no blocks.
+  }
   return message;
 }
 
@@ -588,8 +591,8 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
   if (std::exchange(alone_, company.alone) != alone_) due_ = kLongAgo;
   routeless_ = company.routeless;
-  // A path may carry polls and no blocks.
-  another_serves_ = company.sound > (is_sound() ? 1 : 0) && !company.lacks_a_block;
+  another_serves_ = company.sound > (is_sound() ? 1 : 0);
+  lacks_a_block_ = company.lacks_a_block;
   asks_age_ = company.lacks_a_block && undated_;
   const bool dispensable = company.has_a_way && company.mesh_is_whole && near != nullptr &&
                            near != this && announcement_ && now >= cookie_came_ + kPathLife &&
@@ -684,6 +687,8 @@ Reason Contact::trouble(Instant now) const {
   // A relay that lacks the key gives only short answers at first.
   if (reason == Reason::small_datagrams_only && identity_.key_in_doubt())
     return Reason::unknown_pool_key;
+  // So does one that drains, until the polls say that no other serves.
+  if (reason == Reason::small_datagrams_only && another_serves_) return Reason::no_answer;
   if (reason != Reason::none) return reason;
   if (announcement_ && !announcement_->hears_half()) return Reason::relay_isolated;
   return key_refused() ? Reason::unknown_pool_key : Reason::none;

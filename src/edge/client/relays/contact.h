@@ -231,6 +231,7 @@ class Contact {
   bool serves_ = false;
   bool serves_directly_ = false;
   bool another_serves_ = false;
+  bool lacks_a_block_ = false;
   bool submitting_ = false;
   bool last_chance_ = false;
   bool routeless_ = false;
