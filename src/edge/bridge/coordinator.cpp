@@ -149,6 +149,7 @@ class Coordinator::Node : public RelayPort {
       });
     };
     options.foreign = coordinator_.payouts_.is_anothers(*block);
+    options.unclaimed = true;
     // It may still be under way as news, for relays that have gone, and with too short a branch.
     coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_, true);
   }
@@ -208,6 +209,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       is_pool_(client.pool_key.has_value()),
       send_all_transactions_(options.send_all_transactions),
       sends_templates_(is_pool_ && options.send_templates),
+      serves_pool_software_(options.rpc.has_value()),
       instant_templates_(options.instant_templates),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
       notifier_(options.notify, {}),
@@ -546,6 +548,8 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
       rejected_.on_submitting(block->header(), rpc_nodes_.best_is_rejected()) && way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
+  // Without pool software, the pool's own come by the node too, and nothing tells them apart.
+  options.unclaimed = way != Way::pool && serves_pool_software_ && !payouts_.is_pools(*block);
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done, way, header = block->header(),
                  since = monotonic_now()](const client::SubmitResult& result) {

@@ -103,6 +103,7 @@ class Coordinator : private client::Listener {
   const bool is_pool_;
   const bool send_all_transactions_;
   const bool sends_templates_;
+  const bool serves_pool_software_;
   const bool instant_templates_;
   const uint64_t nonce_;
   notify::Notifier notifier_;  // Used on the client's thread.

@@ -38,11 +38,14 @@ void Payouts::on_pools_block(const ledger::Block& block) {
 }
 
 bool Payouts::is_anothers(const ledger::Block& block) const {
-  if (!confirmed_ || common_.empty()) return false;
+  return confirmed_ && !common_.empty() && !is_pools(block);
+}
+
+bool Payouts::is_pools(const ledger::Block& block) const {
   std::map<Bytes, double> shares = shares_of(block);
   double largest = 0;
   for (const auto& [payee, least] : common_) largest = std::max(largest, least);
-  return std::ranges::none_of(common_, [&](const auto& each) {
+  return std::ranges::any_of(common_, [&](const auto& each) {
     return each.second >= std::min(kLeastMainShare, largest) &&
            shares[each.first] >= each.second / 2;
   });

@@ -15,6 +15,8 @@ namespace tessera::bridge {
 class Payouts {
  public:
   void on_pools_block(const ledger::Block& block);
+  // Neither holds while too little is known.
+  bool is_pools(const ledger::Block& block) const;
   bool is_anothers(const ledger::Block& block) const;
 
  private:

@@ -763,7 +763,7 @@ void Client::leave(Instant now) {
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   change().contacts_due_ = kLongAgo;
   const Unconfirmed unconfirmed = impl_->transactions_.unconfirmed(*block);
-  if (impl_->options_.pool_key && impl_->tree_.find(block->hash()) == nullptr)
+  if (impl_->options_.pool_key && !options.unclaimed && impl_->tree_.find(block->hash()) == nullptr)
     impl_->self_report_.on_block(block->hash(), now);
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
   impl_->update_budget(now);

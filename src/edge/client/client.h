@@ -204,6 +204,8 @@ struct SubmitOptions {
   bool foreign = false;
   // Relays have rejected it or an ancestor, so it is foreign even if it was once claimed.
   bool rejected = false;
+  // It is not to count toward the pool's mining power.
+  bool unclaimed = false;
 };
 
 // Who may be shown a transaction before it is mined.

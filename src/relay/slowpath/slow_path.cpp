@@ -21,6 +21,7 @@
 #include "slowpath/mesh/roster_watch.h"
 #include "wire/dispatch.h"
 #include "wire/recent_seals.h"
+#include "wire/unclaimed.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -323,8 +324,9 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
       wire::dispatch(
           *sealed,
           [&](const wire::Offer& offer) {
-            if (pool) pools_.on_offer(sender->member, offer.info.header.hash());
-            intake_.on_client_offer(*sender, channel, offer, now);
+            if (pool && !wire::is_unclaimed(offer))
+              pools_.on_offer(sender->member, offer.info.header.hash());
+            intake_.on_client_offer(*sender, channel, wire::without_mark(offer), now);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& /*terms*/) {

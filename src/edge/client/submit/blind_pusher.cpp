@@ -5,6 +5,7 @@
 #include "client/timers.h"
 #include "transfer/coding/repair.h"
 #include "wire/deposit.h"
+#include "wire/unclaimed.h"
 
 namespace tessera::client {
 namespace {
@@ -184,7 +185,8 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   ++record.pushes_;
 
   const auto begin = [&](wire::Channel& channel, Duration rtt) {
-    const wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt)};
+    wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt)};
+    if (record.unclaimed_) wire::mark_unclaimed(offer);
     push_.emplace(Push{&record, way.key, former, goes_ahead, rate,
                        push_behind(offer, is_tiny(info), channel, plan)});
   };

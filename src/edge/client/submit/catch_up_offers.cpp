@@ -1,5 +1,7 @@
 #include "client/submit/catch_up_offers.h"
 
+#include "wire/unclaimed.h"
+
 namespace tessera::client {
 namespace {
 
@@ -40,7 +42,9 @@ void CatchUpOffers::offer_next(Contact& contact, Lag& lag, const Entry& tip, Ins
   transfer::Source* source = contact.best_source(now);
   if (item == nullptr || source == nullptr) return;
   lag.offered = next->hash;
-  source->channel.send(offer_of(item->info, *source));
+  wire::Offer offer = offer_of(item->info, *source);
+  if (contact.is_pool()) wire::mark_unclaimed(offer);
+  source->channel.send(offer);
 }
 
 }  // namespace tessera::client

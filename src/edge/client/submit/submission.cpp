@@ -5,11 +5,17 @@
 #include "client/submit/transaction_sender.h"
 #include "client/timers.h"
 #include "wire/branch.h"
+#include "wire/unclaimed.h"
 
 namespace tessera::client {
 namespace {
 
 using State = wire::OfferStatus::State;
+
+// A hidden address has no key, and must look like any node.
+bool disclaims(const Context& context, const SubmitOptions& options, bool carried) {
+  return context.options.pool_key && (carried || options.unclaimed);
+}
 using Priority = Uploads::Priority;
 using wire::Part;
 
@@ -87,7 +93,8 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
       began_(now),
       deadline_(now + options_.timeout),
       blind_at_(now),
-      blind_(prepared_, for_head(unconfirmed_, prepared_->info())) {
+      blind_(prepared_, for_head(unconfirmed_, prepared_->info()),
+             disclaims(context_, options_, carried)) {
   const Uploads::Item* earlier = uploads.find(prepared_->hash());
   second_body_ =
       earlier != nullptr && earlier->block->bytes().size() != prepared_->info().body_bytes;
@@ -239,7 +246,10 @@ uint32_t Submission::longest_push() const {
 // A neighbour passes each nonce on toward the relays. A carrier needs no receipts by that way.
 wire::Offer Submission::offer_to(const Route& route, Instant now) const {
   const bool wants_receipt = !carried || route.taker->relay();
-  return offer_of(prepared_->info(), *route.path, wants_receipt ? context_.stamps.make(now) : 0);
+  wire::Offer offer =
+      offer_of(prepared_->info(), *route.path, wants_receipt ? context_.stamps.make(now) : 0);
+  if (route.taker->relay() && disclaims(context_, options_, carried)) wire::mark_unclaimed(offer);
+  return offer;
 }
 
 // With no plan, only the offer goes, and at once.
