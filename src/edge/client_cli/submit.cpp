@@ -122,6 +122,7 @@ std::optional<Detours> owners_detours(const std::filesystem::path& state) {
   if (auto running = running_clients_detours(state)) return running;
   if (!is_for_another_user(state)) return std::nullopt;
   Detours stored;
+  if (runner::discretion_in(state).relays_only) return stored;
   for (const auto& neighbour : runner::read_neighbours(state / "neighbours"))
     stored.neighbours.push_back(neighbour.address);
   return stored;
