@@ -1,5 +1,6 @@
 // Clients and relays that are far behind, on the production code from end to end.
 #include "attacks/story.h"
+#include "support/known_bug.h"
 #include "wire/small_blocks.h"
 
 namespace tessera::sim {
@@ -91,19 +92,27 @@ TEST_F(CatchingUp, FromARelayThatSendsNoBlockWhole) {
 class LossyCatchUp : public Story, public testing::WithParamInterface<int> {
  protected:
   LossyCatchUp() : Story({.block_bytes = kBlockBytes, .has_deadlines = false}) {}
+
+  bool catches_up(size_t bytes, Duration limit) {
+    publish(mine());
+    node.stop();
+    std::vector<const Block*> missed;
+    while (missed.size() < 240) missed.push_back(&publish(mine({.bytes = bytes})));
+    for (const RelayHost& relay : world.relays)
+      world.network.link(node.host(), relay.id()) = {.delay = GetParam() * 1ms, .loss = 0.42};
+    node.start();
+    const auto held = [&](const Block* block) { return node.holds(*block); };
+    return world.run_until([&] { return std::ranges::all_of(missed, held); }, limit);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(DelayMs, LossyCatchUp, testing::Values(1, 25, 100));
 
-TEST_P(LossyCatchUp, EmptyBlocksDoNotComeOneByOne) {
-  publish(mine());
-  node.stop();
-  std::vector<const Block*> missed;
-  while (missed.size() < 240) missed.push_back(&publish(mine({.bytes = 0})));
-  for (const RelayHost& relay : world.relays)
-    world.network.link(node.host(), relay.id()) = {.delay = GetParam() * 1ms, .loss = 0.42};
-  node.start();
-  const auto held = [&](const Block* block) { return node.holds(*block); };
-  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(missed, held); }, 40s));
+TEST_P(LossyCatchUp, EmptyBlocksDoNotComeOneByOne) { EXPECT_TRUE(catches_up(0, 40s)); }
+
+// Blocks of 30 KB need half as long.
+TEST_P(LossyCatchUp, BlocksOfAFewDatagramsAreNoSlowerThanLargerOnes) {
+  const bool in_time = catches_up(8000, 130s);
+  known_bug("deadline-506", [&] { EXPECT_TRUE(in_time); });
 }
 
 TEST_F(CatchingUpWithAPeer, WholeBlocksWithWrongBytesAreFetchedAgain) {

@@ -167,6 +167,19 @@ TEST_F(Ordered, ItGoesOnAfterAnyBlockOfTheLastWeekWhateverItsFixedHeight) {
   }
 }
 
+TEST_F(Ordered, ABlockAboveAnEarlierPlaceCanStillBeDisconnected) {
+  const Entry& fork = grow(genesis, 2);
+  const Entry& loser = grow(fork, 1);
+  const Entry& top = grow(fork, 2);
+  start(1);
+  settle(loser);
+  start(1, fork.parent->hash);
+  settle(top);
+  start(1, loser.hash);
+  settle(top);
+  EXPECT_EQ(written(), "-3+3+4");
+}
+
 TEST_F(Ordered, AStoredChainCannotShowThatACheckedBlockIsReplaced) {
   const Entry& named = grow(genesis, 3);
   start(4, named.hash);

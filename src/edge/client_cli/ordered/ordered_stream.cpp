@@ -83,6 +83,9 @@ Resumption OrderedStream::resumption_at(const ReadersPlace& place,
 }
 
 void OrderedStream::begin_at(Resumption resumption) {
+  for (; chain_ && !chain_->links.empty() && chain_->next() > resumption.chain.next();
+       chain_->links.pop_back())
+    past_.note({Step::Kind::disconnect, chain_->links.back()});
   chain_ = std::move(resumption.chain);
   told_ = dropped_ += lines_.size();  // So the old note is of none of the lines.
   lines_.resize(resumption.repeated.end);

@@ -18,6 +18,7 @@ void ToldBlocks::note(const ConnectedChain::Step& step) {
   const ledger::Height height = step.kind == gap ? step.first : step.block.height;
   while (!connected.empty() && connected.back().height >= height) connected.pop_back();
   if (step.kind == connect) connected.push_back({height, shortened(step.block.hash)});
+  if (!replaced.empty() && replaced.back().hash == step.block.hash) replaced.pop_back();
   if (step.kind == disconnect) replaced.push_back(step.block);
   if (connected.size() > client::kWeekOfHeights) connected.pop_front();
   while (replaced.size() > client::kWeekOfHeights ||
