@@ -187,6 +187,24 @@ TEST_F(GapsBehindAServer, AreToldSoonThoughNobodyReachesTwoRelays) {
   EXPECT_TRUE(has_all_that_relay_2_keeps());
 }
 
+TEST_F(GapsBehindAServer, AreToldIfTheRelaysKeepExactlyTheForkWindow) {
+  miss(node, 10, 300);
+  const auto keeps_more = [&](const RelayHost& relay) {
+    const Block* block = &world.blocks.best();
+    for (size_t depth = 0; depth < wire::kForkWindow; ++depth)
+      block = world.blocks.find(block->header.parent);
+    return relay.holds(*block);
+  };
+  for (size_t more = 0; std::ranges::any_of(world.relays, keeps_more); ++more) {
+    ASSERT_LT(more, 2 * wire::kForkWindow);
+    publish(mine({.bytes = 300}));
+  }
+  const auto alone = separate(only(node.host()), server());
+  const auto signs_nothing = drop_extents_of(0);
+  node.start();
+  EXPECT_TRUE(tells_a_gap(30s));
+}
+
 TEST_F(GapsBehindAServer, AreToldThoughTheMeshIsALine) {
   miss(node, 10, 300);
   const auto hijacked = separate(only(node.host()), relays());

@@ -44,6 +44,7 @@ if not CONTROL:
 client = Run(*flags, "--neighbour", f"{OLD}:8500")
 fresh = until(lambda: client.at(blocks[-1]), 90)
 gaps = [(line["from_height"], line["to_height"]) for line in client.of("gap")]
-held = set([*range(700, 751), *kept][-STOCK:]) - set(kept) | set(kept[-100:])
+held = set([*range(700, 751), *kept][-STOCK:]) - set(kept)
+held |= set(range(min(map(lowest_block, range(2))), 1601))
 false = [height for height in held if any(first <= height <= last for first, last in gaps)]
 verdict(fresh and not false, f"{client.state()}, gaps {gaps}; of those, held: {spans(false)}")
