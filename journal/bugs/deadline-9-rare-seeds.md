@@ -82,6 +82,18 @@ The second was measured on 1,000 `--neighbours` seeds with a deep fork forced in
 | That; a read of headers goes on once its side block connects; no word is asked for that has come | 16 | 37 | 12 |
 | That pace; no word is asked for that has come; four questions for words at once; a run goes only to the guide and the neighbour that last got a block saved | 14 | 35 | 11 |
 
+A sweep of 367ff618, with the later changes to client-380, ran 20,000 fresh seeds in each family. In all, 25 failed.
+
+| Family | First seed | Wrong | Undelivered | Late | Too many sends |
+|---|---|---|---|---|---|
+| `--pools` | 1300000000 | 1 | 2 | 11 | 3 |
+| `--neighbours` | 1300100000 | 0 | 0 | 1 | 1 |
+| `--rogues` | 1300200000 | 0 | 0 | 2 | 2 |
+| Plain | 1300300000 | 0 | 0 | 2 | 0 |
+
+The two undelivered are [neighbour-544](neighbour-544-lost-block-not-carried.md), and pass since. Four of the late ones are test-3.
+In 1300012137 a relay announced less than a client could have shown it, which breaks P4. That seed passes at ca3a514b, and its cause has not been read.
+
 **Open.**
 
 | What shows | Cause |
