@@ -18,7 +18,7 @@ A hello times the path, so the relay no longer asks a far submitter for everythi
 
 **A submitter's first contact.** With R for the round trip, hello and join took 2 R, so the first byte came after 2.5 R. A client whose block waits now also sends one join without a cookie, beside its first hello.
 A join costs 50 us of X25519, so each front takes only 20 of those a second, behind all others. The welcome is no larger than the join, and only a true source gets its pass. The block was then at a relay after 1.6 s.
-A relay of an earlier release drops such a join, and a flood can use up their budget. The cookie's join then follows as before.
+A welcome that overtakes the cookie times the path in its place. A relay of an earlier release drops such a join, and a flood can use up their budget. The cookie's join then follows as before.
 
 **Open.** A push that overflows the uplink costs further round trips.
 

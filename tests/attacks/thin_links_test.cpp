@@ -191,6 +191,14 @@ TEST_F(FarStart, ASubmitterBySatelliteGetsItsBlockOutInTime) {
 
 TEST_F(FarStart, SoDoesOneThatIsStillFurther) { EXPECT_TRUE(a_block_gets_out(900ms)); }
 
+TEST_F(FarStart, SoDoesOneWhoseWelcomeComesBeforeAnyCookie) {
+  const auto is_no_cookie = [](Packet& packet) {
+    return wire::type_of(packet.bytes) != wire::Type::cookie;
+  };
+  const auto no_cookies = apply({{~Hosts(), ~Hosts(), Harm::none, is_no_cookie}});
+  EXPECT_TRUE(a_block_gets_out(900ms));
+}
+
 // Relays ask again and again for what never reaches them. The one that it does reach is farthest.
 class SwallowedUploads : public ThinLinks,
                          public testing::WithParamInterface<std::tuple<bool, double, size_t>> {};

@@ -123,9 +123,9 @@ bool Admission::begin_join(const wire::PublicKey& key, const wire::Cookie& cooki
   return true;
 }
 
-void Admission::join_early(wire::Outbox& outbox, std::span<const wire::Path> paths) {
-  if (session_ || joining_ || std::exchange(joined_early_, true) || !begin_join(keys_.current, {}))
-    return;
+void Admission::join_early(wire::Outbox& outbox, std::span<const wire::Path> paths, Instant now) {
+  if (session_ || joining_ || joined_early_ != kNever || !begin_join(keys_.current, {})) return;
+  joined_early_ = now;
   wire::DatagramBuffer buffer;
   outbox.send(paths[next_path(paths.size())], wire::frame(buffer, joining_->message));
 }
@@ -135,10 +135,12 @@ size_t Admission::next_path(size_t paths) const {
   return ((paths > 2 ? hello_nonce_ / (kPathMask + 1) : 0) + hellos_) % paths;
 }
 
-bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
+bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
   const bool joined = joining_ && sealed_in(sealed, joining_->secret.session);
   if (!joined && !(session_ && sealed_in(sealed, *session_))) return false;
   const wire::Secret carrier = joined ? joining_->secret.session.secret : session_->secret;
+  // It has overtaken the cookie, which would have timed the path.
+  if (joined && awaits_cookie()) rtt_ = std::min(now - std::min(joined_early_, now), kLongestRtt);
   // Replies in the old session are still on their way.
   other_ = std::exchange(
       session_, wire::Session{welcome.ticket,

@@ -40,11 +40,11 @@ class Admission {
   // Of the last hello that was answered; 0 before that.
   Duration rtt() const { return rtt_; }
   // True if the session changed.
-  bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome);
+  bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now);
 
   // Joins without a cookie, once, which saves a round trip. A relay takes few of those, so it is
   // for a client whose block waits. The hellos go on beside it.
-  void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths);
+  void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths, Instant now);
   // Call while there is no session, or it goes unanswered. `urgent`: how many relays are being
   // tried if none answers, and otherwise 0.
   Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
@@ -65,7 +65,6 @@ class Admission {
   wire::KeyPair keys_;  // the relay's
   wire::Entropy& entropy_;
   bool is_pool_;
-  bool joined_early_ = false;
   std::optional<wire::Session> session_;
   std::optional<wire::Session> other_;
   std::optional<wire::Session> former_;
@@ -75,6 +74,7 @@ class Admission {
   uint32_t hellos_ = 0;
   uint32_t quick_joins_ = 0;
   uint32_t doubts_ = 0;  // cookies that named another key since the ticket last worked
+  Instant joined_early_ = kNever;
   Instant send_at_ = kLongAgo;
 };
 

@@ -237,6 +237,14 @@ void Contact::on_short_answer(Instant now) {
   sign_of_life_ = now;
 }
 
+// Offers and requests leave before a poll has timed the path.
+void Contact::assume_admissions_rtt() {
+  const Duration rtt = std::max(identity_.rtt(), transfer::PathEstimator().rtt());
+  for (const transfer::SourcePtr& source : sources_) {
+    if (!source->path.measured()) source->path = transfer::PathEstimator(rtt);
+  }
+}
+
 bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
   if (!identity_.on_cookie(cookie, now)) return false;
   cookie_came_ = now;
@@ -245,18 +253,15 @@ bool Contact::on_cookie(const wire::Cookie& cookie, Instant now) {
   } else if (identity_.ticket()) {
     on_short_answer(now);
   }
-  // Offers and requests leave before a poll has timed the path.
-  for (const transfer::SourcePtr& source : sources_) {
-    if (!has_session() && !source->path.measured())
-      source->path =
-          transfer::PathEstimator(std::max(identity_.rtt(), transfer::PathEstimator().rtt()));
-  }
+  if (!has_session()) assume_admissions_rtt();
   due_ = kLongAgo;
   return true;
 }
 
 void Contact::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
-  if (!identity_.on_welcome(sealed, welcome)) return;
+  const bool is_first = !has_session();
+  if (!identity_.on_welcome(sealed, welcome, now)) return;
+  if (is_first) assume_admissions_rtt();
   on_short_answer(now);
   due_ = kLongAgo;
   if (is_pool()) {  // The ticket is only there to compare with.
@@ -651,7 +656,7 @@ Instant Contact::advance(const Company& company, Instant now) {
       unanswered % kPollsPerHello != 0)
     return due_;
   const size_t urgent = alone_ ? context_.options.roster->relays.size() : 0;
-  if (company.submitting) identity_.join_early(context_.outbox, routes_);
+  if (company.submitting) identity_.join_early(context_.outbox, routes_, now);
   const Instant hello_at = identity_.advance(context_.outbox, routes_, urgent, now);
   if (!has_session()) due_ = std::min(due_, hello_at);
   return due_;

@@ -191,6 +191,7 @@ class Contact {
   bool answers(size_t path, Instant now) const;
   void update_steady();
   bool covered_by(const Contact& near) const;
+  void assume_admissions_rtt();
   void adopt_session();
   void on_short_answer(Instant now);
   void doubt_vouchers();

@@ -47,11 +47,11 @@ class Identity {
   // These four are Admission's, for the ticket.
   bool on_cookie(const wire::Cookie& cookie, Instant now) { return node_.on_cookie(cookie, now); }
   Duration rtt() const { return node_.rtt(); }
-  bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome) {
-    return node_.on_welcome(sealed, welcome);
+  bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
+    return node_.on_welcome(sealed, welcome, now);
   }
-  void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths) {
-    if (!is_pool()) node_.join_early(outbox, paths);
+  void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths, Instant now) {
+    if (!is_pool()) node_.join_early(outbox, paths, now);
   }
   Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
                   Instant now) {
