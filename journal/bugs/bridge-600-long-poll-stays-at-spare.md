@@ -7,3 +7,4 @@
 - **Wrong guess:** To hang up on the spare for that. A model tester showed that a node which keeps a thread for each abandoned poll soon answers nothing (`Cases.long_polls_pile_up_at_spare`).
 - **Cost:** A failing node is asked once a second for each long poll.
 - **Test:** `Cases.long_poll_stays_after_node_recovers`, which failed in four runs of four before.
+- **Missed at first,** as a model tester showed: a poll whose id is from before the bridge's restart (`Cases.long_poll_stays_after_bridge_restart`).

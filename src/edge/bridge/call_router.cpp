@@ -45,6 +45,11 @@ CallRouter::CallRouter(const asio::any_io_executor& executor, RpcNodes& nodes, H
       handlers_(std::move(handlers)),
       news_(executor, asio::steady_timer::time_point::max()) {}
 
+void CallRouter::on_restart() {
+  reminder_.on_restart();
+  if (has_pool_) std::ranges::for_each(nodes_, RpcNodes::ask_now);
+}
+
 void CallRouter::on_tip(const NewTip& tip, bool noticed) {
   handover_.on_tip(tip, monotonic_now());
   if (noticed) reminder_.on_notice(tip.hash);
@@ -137,8 +142,8 @@ asio::awaitable<void> CallRouter::await_better(Errand& errand, const RpcNodes::N
       co_return;
     if (lend(errand.call)) co_return;
     RpcNodes::Node* best = nodes_.choose({});
-    if (errand.poll && errand.poll->tip != best_tip_ &&
-        std::ranges::count(errand.tried, best) > 0 && monotonic_now() >= again_at) {
+    if (errand.poll && nodes_.is_outdone(node) && std::ranges::count(errand.tried, best) > 0 &&
+        monotonic_now() >= again_at) {
       const Attempt again = co_await attempt(errand, *best);
       if (!again.failed) break;
       again_at = monotonic_now() + RpcNodes::kWatchPeriod;

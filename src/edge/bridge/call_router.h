@@ -34,7 +34,7 @@ class CallRouter {
   CallRouter(const boost::asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
              bool has_pool, Handlers handlers);
 
-  void on_restart() { reminder_.on_restart(); }
+  void on_restart();
   // `noticed`: a notice tells of it.
   void on_tip(const NewTip& tip, bool noticed);
   void on_own_block(const ledger::Header& header);

@@ -112,7 +112,7 @@ Instant Egress::takes_request_at() const {
 bool Egress::is_question(ByteView datagram) {
   constexpr std::array kAnswers{Type::data,           Type::greeting, Type::upload,
                                 Type::request_status, Type::filler,   Type::marked_tx_data,
-                                Type::ask_stripe};
+                                Type::ask_stripe,     Type::witness};
   const std::optional<Type> type = wire::type_of(datagram);
   return type && (datagram[1] & wire::kToClient) == 0 && std::ranges::count(kAnswers, *type) == 0;
 }

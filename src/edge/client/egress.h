@@ -13,7 +13,7 @@
 //    the first eight tokens that requests earn are kept for requests. So a search for neighbours
 //    cannot starve a download.
 //    And a regular poll, of which each path has one in a period, leaves even if there is no token:
-//    a relay that has lost its disk may need this client's witness.
+//    a relay that has lost its disk may need this client's witness, which answers its silence.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
 //    carries for others, which its Carrier rations, or an AskStripe: an Inflow bounds those.
 //

@@ -59,6 +59,11 @@ TEST_F(Budgeting, EachAnswerPaysForAQuestionButCannotBeSavedUp) {
   EXPECT_NEAR(drain(), budget.depth, 1);
 }
 
+TEST_F(Budgeting, AWitnessNeedsNoToken) {
+  drain();
+  EXPECT_TRUE(passes(egress, Type::witness));
+}
+
 TEST_F(Budgeting, EachKindLeavesSomeToTheNext) {
   for (const Type type : EgressModel::kKinds) EXPECT_GT(drain(type), 0U);
   egress.set_time(now += 1h);
