@@ -1,9 +1,9 @@
 # operator-412: a relay with a new key can forget that it has lost blocks
 
-- **State:** Open.
-- **Found by:** reading the fix of operator-320.
-- **How it showed:** A model tester restored three pruned relays in turn from old backups, each with a new key. Blocks 251 to 300 ended on none. The stranded restart has not been run.
-- **Cause:** A relay with a new key that replays part of the chain, is stranded by a peer's damage and is then restarted no longer knows of its loss. It then takes a shallow snapshot.
-  Once the old key is revoked, its peers testify only to height 1, which a backup exceeds.
-- **Also:** Since operator-320, a relay that is restored from a backup can keep asking for a snapshot below its only peer's damage, or of a peer that cannot make one. It then stays silent until its disk is emptied. No test has that.- **Fix:** None has been tried.
-- **Test:** `Cases.restored_key_jumps_to_snapshot` with `--pruned --backup --new-key`, which is expected to fail.
+- **Found by:** reading the fix of operator-320, and a model tester.
+- **How it showed:** Three pruned relays were restored in turn from old backups, each with a new key. Blocks 251 to 300 ended on none. A restored relay also kept asking for a snapshot below its only peer's damage, or of a peer that can make none.
+- **Cause:** Both ends guessed. The relay kept a flag for "refilling", which a restart cleared and which the peers' note of height 1 did not set again. The peer allowed for its damage and its validator only if the asker seemed empty.
+- **Fix:** Every peer keeps the most work that each id has ever held, and tells it so for as long as it has less. The relay is owed blocks just while it has less, so there is no flag. Where a snapshot can be made is a question of its own, whose answer does not depend on the asker. Every stranded relay names that block.
+- **Weighed:** To make every relay wait for its whole retention. But the manual promises that any recent snapshot starts a new relay, and mends one that was down. To fetch the blocks below a snapshot afterwards would serve them unvalidated, against P5, and could not bring side blocks back.
+- **Cost:** A datagram each 150 ms to a peer that refills. An id whose stolen key has claimed false work takes only deep snapshots from then on.
+- **Tests:** `Cases.restored_key_jumps_to_snapshot` with `--pruned --backup --new-key` and `--twice`, `Cases.restored_relay_stuck_below_hole`, `Cases.refill_advises_validator_relay` with `--backup`, `Offers.*`.

@@ -2,12 +2,16 @@
 """An emptied relay's advice must name a snapshot that can be made, and bring it back.
 
 Relay 1 has an external validator and retains 150 blocks, as does relay 0. Relay 2 began at the
-roster's snapshot, 100 deep. Relay 0 loses its data. --control: relay 1 has the built-in rules.
+roster's snapshot, 100 deep. Relay 0 loses its data, or is restored from a --backup of height 10.
+--control: relay 1 has the built-in rules.
 """
+# Variant: --backup
 import re
 import shutil
+import sys
 
 from kit import chain, operators, stores
+from kit.backups import back_up, restore
 from kit.bridges import node, validate_by
 from kit.harness import CONTROL, ready, relay, verdict
 from kit.operators import command, headline, height, is_ready, lowest_block, own, reload, said, soon
@@ -30,7 +34,12 @@ if not CONTROL:
 relays = [relay(i) for i in range(3)]
 assert ready(20, 3)
 operators.stop(relays[2])
-operators.save(chain.empty_chain(400), timeout=60)
+blocks = chain.empty_chain(400)
+if BACKUP := "--backup" in sys.argv:
+    operators.save(blocks[:10])
+    relays[0] = back_up(relays[0], 0, 10)
+    assert ready(20)
+operators.save(blocks, timeout=60)
 assert soon(lambda: lowest_block(0) > 1 and lowest_block(1) > 1, 30)
 assert command(0, "snapshot", "--update-roster").returncode == 0
 for i in 1, 2:
@@ -38,7 +47,7 @@ for i in 1, 2:
 relay(2)
 assert soon(lambda: height(2) == 400, 30) and ready(20, 3)
 operators.stop(relays[0])
-shutil.rmtree(stores.data(0))
+restore(0) if BACKUP else shutil.rmtree(stores.data(0))
 relay(0)
 made = ""
 if not soon(lambda: is_ready(0), 15):

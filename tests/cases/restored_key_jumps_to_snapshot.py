@@ -8,7 +8,8 @@ before the next. All must get every block back. With --removed it is off the ros
 
 With --pruned they retain 150, so that none can replay the chain, and the operator makes a deeper
 snapshot if one asks for that. With --raised they come back to retain 1,000, which no peer has.
-With --backup the disk is restored from height 10.
+With --backup the disk is restored from height 10, and with --twice once more, after relay 0 has
+announced that height.
 """
 # Variant: --new-key
 # Variant: --new-key --removed
@@ -17,12 +18,14 @@ With --backup the disk is restored from height 10.
 # Variant: --pruned --raised
 # Variant: --pruned --backup
 # Variant: --pruned --backup --new-key
+# Variant: --pruned --backup --new-key --twice
 import re
 import shutil
 import sys
 
 from kit import chain, operators
-from kit.harness import CONTROL, known_bug, ready, relay, settings, sh, verdict
+from kit.backups import back_up, prune_past_backup, restore
+from kit.harness import CONTROL, ready, relay, settings, verdict
 from kit.operators import command, edit, headline, height, home, lowest_block, own, reload, soon
 
 
@@ -51,12 +54,11 @@ blocks = chain.empty_chain(400)
 if BACKUP := "--backup" in sys.argv:
     operators.save(blocks[:10])
     for i in range(3):
-        assert soon(lambda: height(i) == 10, 10)
-        operators.stop(relays[i])
-        sh(f"cd {home(i)} && tar cf ../{i}.tar data floor-*")
-        relays[i] = relay(i)
+        relays[i] = back_up(relays[i], i, 10)
     assert ready(20, 3)
-operators.save(blocks, timeout=60)
+    prune_past_backup(blocks, range(3))
+else:
+    operators.save(blocks, timeout=60)
 assert soon(lambda: all(height(i) == 400 for i in range(3)), 10)
 assert RETAINED > 400 or soon(lambda: all(lowest_block(i) > 1 for i in range(3)), 20)
 if not CONTROL:
@@ -77,12 +79,15 @@ for i in range(3):
         edit(own(i), "promote", "--relay", i)
         hand_out_roster(i, {0, 1, 2} - {i})
     if BACKUP:
-        sh(f"cd {home(i)} && tar xf ../{i}.tar")
+        restore(i)
+    if "--twice" in sys.argv and i == 0:
+        first_try = relay(i)
+        assert soon(lambda: "behind its peers" in headline(i), 30)
+        operators.stop(first_try)
+        restore(i)
     if "--raised" in sys.argv:
         settings(i).write_text(settings(i).read_text().replace("blocks = 150", "blocks = 1000"))
     relay(i)
     assert soon(lambda: is_ready_or_advised(i), 30)
 lowest = [lowest_block(i) for i in range(3)]
-if {"--backup", "--new-key"} <= set(sys.argv):
-    known_bug("operator-412")
 verdict(max(lowest) <= max(1, 401 - RETAINED), f"the relays keep blocks from {lowest}")

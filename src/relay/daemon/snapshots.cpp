@@ -29,8 +29,8 @@ Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
       past_(std::random_device()()),
-      refilling_(slowpath::Floor::shows_blocks(setup.host.floor_copy(), setup.chain.below_best(0))),
-      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !refilling_ &&
+      most_held_(slowpath::Floor::held_by(setup.host.floor_copy())),
+      starting_(usable_snapshot() != nullptr && !keeps_every_block() && !is_owed_blocks() &&
                 setup.chain.below_best(0).height == 0),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
 
@@ -39,6 +39,11 @@ const wire::RosterSnapshot* Snapshots::usable_snapshot() const {
   const bool usable =
       named && !setup_.config.validator && named->anchor.work > setup_.chain.below_best(0).work;
   return usable ? &*named : nullptr;
+}
+
+uint64_t Snapshots::snapshot_name() const {
+  const wire::RosterSnapshot* named = usable_snapshot();
+  return named != nullptr ? snapshot::name_of(named->digest) : 0;
 }
 
 bool Snapshots::takes(ByteView mesh_datagram) const {
@@ -54,10 +59,11 @@ void Snapshots::overhear(const wire::Path& path, ByteView datagram, Instant now)
   const std::optional<PeerChannels::Received> received = setup_.peers.open(path, datagram, now);
   if (!received) return;
   wire::dispatch(received->sealed, [&](const wire::Testimony& testimony) {
-    if (past_.receive(received->peer, testimony, now) <= setup_.chain.below_best(0).height) return;
-    refilling_ = true;
+    const bool was_owed = is_owed_blocks();
+    most_held_ = std::max(most_held_, past_.receive(received->peer, testimony, now));
+    if (was_owed || !is_owed_blocks()) return;
     starting_ &= fetch_.has_value();
-    if (starting_) fetch_->abandon();
+    if (fetch_) fetch_->abandon();
   });
 }
 
@@ -134,41 +140,43 @@ snapshot::History Snapshots::history_for(const snapshot::AskHistory& ask) const 
   for (const ledger::Hash& block : ask.blocks) shared = std::max(shared, height_of(block));
   const bool at_hole = shared && holes_.contains(*shared + 1);
   const std::optional<ledger::Height> snapshot = height_of(ask.snapshot);
-  const ledger::Hash genesis = setup_.config.roster->chain.genesis.hash();
-  const bool has_none =
-      !shared && std::ranges::count(ask.blocks, genesis) == std::ssize(ask.blocks);
   // A snapshot for the asker must be above all damage, and a relay with a validator makes none.
   ledger::Height start = base.height;
-  if ((at_hole || has_none) && !holes_.empty()) start = std::max(start, *holes_.rbegin());
-  if (has_none && setup_.config.validator && ask.snapshot != ledger::Hash{})
-    start = setup_.chain.below_best(0).height;
+  if ((at_hole || ask.blocks.empty()) && !holes_.empty()) start = std::max(start, *holes_.rbegin());
   return {.nonce = ask.nonce,
           .continues = shared && !at_hole,
           .continues_snapshot = snapshot && holes_.upper_bound(*snapshot) == holes_.end(),
-          .lowest_block = start + 1};
+          .lowest_block = ask.blocks.empty() && setup_.config.validator ? UINT32_MAX : start + 1};
 }
 
-// A question about the snapshot alone has its name for a nonce.
 void Snapshots::on_history(wire::RelayId peer, const snapshot::History& answer) {
-  history_.receive(peer, answer);
-  const wire::RosterSnapshot* named = usable_snapshot();
-  if (named != nullptr && answer.continues_snapshot &&
-      answer.nonce == snapshot::name_of(named->digest)) {
-    continued_snapshot_ = named->digest;
-  }
+  if (answer.nonce != snapshot_name()) return history_.receive(peer, answer);
+  if (past_.has_testified(peer)) offers_.receive(peer, answer);
+}
+
+void Snapshots::send(wire::RelayId peer, const snapshot::AskHistory& ask) const {
+  for (wire::Channel& channel : setup_.peers.to(*setup_.config.roster->find(peer)))
+    channel.send(ask);
+}
+
+void Snapshots::ask_for_offers(Instant now) {
+  if (!history_.stranded() && !snapshot_spares_replay()) return offers_.keep_only({});
+  offers_.keep_only(peers_ahead_);
+  inquire(now);
+  snapshot::AskHistory ask{.nonce = snapshot_name()};
+  if (const auto* named = usable_snapshot()) ask.snapshot = named->anchor.header.hash();
+  for (const wire::RelayId peer : peers_ahead_) send(peer, ask);
 }
 
 void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const {
   snapshot::AskHistory ask{.nonce = nonce};
-  if (const auto* snapshot = usable_snapshot()) ask.snapshot = snapshot->anchor.header.hash();
   const ledger::Height next = setup_.chain.below_best(0).height + 1;
   ask.blocks.push_back(setup_.chain.below_best(next - std::min(next, lowest_block)).header.hash());
   ask.blocks.push_back(setup_.logic.value().last_held_of(peer));
   for (uint32_t depth = 0; ask.blocks.size() < ask.blocks.capacity(); depth = 2 * depth + 1) {
     ask.blocks.push_back(setup_.chain.below_best(depth).header.hash());
   }
-  for (wire::Channel& channel : setup_.peers.to(*setup_.config.roster->find(peer)))
-    channel.send(ask);
+  send(peer, ask);
 }
 
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
@@ -178,8 +186,6 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   }
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
   if (report.events.contains("accepted")) situation.accepted = report.events.at("accepted");
-  const wire::RosterSnapshot* snapshot = usable_snapshot();
-  if (snapshot != nullptr) situation.snapshot = snapshot->digest;
   awaited_peers_.clear();
   std::optional<ledger::Height> lowest_tip;
   for (const slowpath::Report::Peer& peer : report.peers) {
@@ -188,20 +194,14 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
     situation.peers_ahead.push_back(peer.id);
     lowest_tip = std::min(lowest_tip.value_or(peer.height), peer.height);
   }
-  refilling_ &= !report.advertising || report.height == 0 || !report.behind_because.empty();
+  peers_ahead_ = situation.peers_ahead;
   const bool holds_nothing_to_retain =
       !keeps_every_block() && lowest_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
-  if (holds_nothing_to_retain && !refilling_) awaited_peers_.clear();
+  if (holds_nothing_to_retain && !is_owed_blocks()) awaited_peers_.clear();
   const bool prunes = !keeps_every_block() && lowest_tip > setup_.config.retain_blocks;
   first_retained_ = prunes ? lowest_tip.value_or(0) - setup_.config.retain_blocks + 1 : 1;
-  const bool deep_enough =
-      refilling_ && snapshot != nullptr && snapshot->anchor.height < first_retained_;
-  spares_replay_ = deep_enough && continued_snapshot_ == snapshot->digest;
-  if (deep_enough && !spares_replay_) {
-    for (const wire::RelayId peer : situation.peers_ahead)
-      ask_history(peer, snapshot::name_of(snapshot->digest), 0);
-  }
   history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
+  ask_for_offers(now);
 }
 
 void Snapshots::on_fetch_ended(Instant now) {
@@ -215,8 +215,8 @@ void Snapshots::on_fetch_ended(Instant now) {
     return;
   }
   const bool may_come = state == State::unanswered || (state == State::refused && fetch_was_early_);
-  starting_ = may_come && !refilling_ && !sources().empty();
-  if (!starting_ && !refilling_ && state != State::installed) {
+  starting_ = may_come && !is_owed_blocks() && !sources().empty();
+  if (!starting_ && !is_owed_blocks() && state != State::installed) {
     spdlog::warn("no peer gave the roster's snapshot, so the whole chain will be replayed");
   }
 }
@@ -228,18 +228,30 @@ void Snapshots::inquire(Instant now) {
   }
 }
 
-bool Snapshots::has_snapshot_for(const snapshot::HistoryCheck::Stranded& stranded) const {
-  const wire::RosterSnapshot* snapshot = usable_snapshot();
-  return snapshot != nullptr && stranded.snapshot_helps &&
-         (!refilling_ || snapshot->anchor.height < first_owed(stranded));
+// No snapshot at or below its own tip can be used, even if that is on a branch that has lost.
+ledger::Height Snapshots::highest_without_loss(const snapshot::Offers::Deepest& deepest) const {
+  return std::max(
+      {first_retained_ - 1, deepest.lowest_block - 1, setup_.chain.below_best(0).height + 1});
+}
+
+bool Snapshots::snapshot_spares_replay() const {
+  const wire::RosterSnapshot* named = usable_snapshot();
+  return is_owed_blocks() && named != nullptr && named->anchor.height < first_retained_;
+}
+
+bool Snapshots::snapshot_will_do() const {
+  const wire::RosterSnapshot* named = usable_snapshot();
+  if (named == nullptr || !offers_.continue_from(named->digest)) return false;
+  const auto deepest = offers_.deepest(peers_ahead_);
+  return snapshot_spares_replay() ||
+         (deepest && (!is_owed_blocks() || named->anchor.height <= highest_without_loss(*deepest)));
 }
 
 Instant Snapshots::advance(Instant now) {
   if (starting_) inquire(now);
   if (!fetch_) {
-    const auto stranded = history_.stranded();
-    const bool needed =
-        spares_replay_ || (stranded && has_snapshot_for(*stranded) && awaited_peers_.empty());
+    const bool stranded = history_.stranded() && awaited_peers_.empty();
+    const bool needed = (stranded || snapshot_spares_replay()) && snapshot_will_do();
     if (!starting_ && !(needed && now >= fetch_at_)) return kNever;
     const wire::RosterSnapshot* wanted = usable_snapshot();
     starting_ &= wanted != nullptr;
@@ -265,27 +277,29 @@ std::string Snapshots::progress() const {
     return "it is asking its peers whether to start from the roster's coin snapshot";
   std::string fetching = fetch_ ? fetch_->progress() : "";
   const auto stranded = history_.stranded();
-  if (!stranded) return fetching;
+  const auto deepest = offers_.deepest(peers_ahead_);
+  if (!stranded || !deepest) return fetching;
   const std::string cause = stranded->lowest_block <= setup_.chain.base().height + 1
                                 ? "its oldest block is on a branch that has lost"
                                 : fmt::format(
                                       "its peers have pruned the blocks that it needs, and keep "
                                       "only those from height {}",
                                       stranded->lowest_block);
-  return fmt::format("{}: {}", cause, fetch_ ? fetching : remedy(*stranded));
+  return fmt::format("{}: {}", cause, fetch_ ? fetching : remedy(*deepest));
 }
 
-std::string Snapshots::remedy(const snapshot::HistoryCheck::Stranded& stranded) const {
+std::string Snapshots::remedy(const snapshot::Offers::Deepest& deepest) const {
   if (setup_.config.validator) {
     return "copy the data directory of a relay with the same kind of validator";
   }
-  if (!stranded.snapshot_helps || (awaited_peers_.empty() && !has_snapshot_for(stranded))) {
+  const wire::RosterSnapshot* named = usable_snapshot();
+  const bool helps = named != nullptr && offers_.continue_from(named->digest);
+  if (!helps || (awaited_peers_.empty() && !snapshot_will_do())) {
     std::string how = "on a peer";
-    if (const auto block =
-            refilling_ ? setup_.logic.value().header_at(first_owed(stranded) - 1) : std::nullopt) {
+    if (const auto block = setup_.logic.value().header_at(highest_without_loss(deepest))) {
       how =
           fmt::format("--block {} on relay {}; a higher one would skip blocks that it is to retain",
-                      block->hex(), stranded.holder);
+                      block->hex(), deepest.maker);
     }
     return fmt::format(
         "name a recent snapshot in the roster (tessera-relay snapshot --update-roster {}) and "

@@ -4,12 +4,16 @@
 // when it is stranded (see history_check.h) and hears every peer. Its slow path must then start
 // again.
 //
-// A relay that prunes does the same, but waits for peers that it does not hear only while it
-// refills an empty disk, or if it would give up blocks that it is to retain. If it is new, by its
-// own disks and by its peers' word, it asks for the snapshot before its slow path starts. If some
-// answer and none has the right bytes, it replays the chain instead. While none that runs answers
-// it keeps asking. One that has lost its blocks is owed them back, so it takes no snapshot, even
-// when it is stranded, that skips a block which it is to retain and a peer holds.
+// A relay that prunes does the same, but waits for peers that it does not hear only while it is
+// owed blocks, or if it would give up blocks that it is to retain. If it is new, by its own disks
+// and by its peers' word, it asks for the snapshot before its slow path starts. If some answer and
+// none has the right bytes, it replays the chain instead. While none that runs answers it keeps
+// asking.
+//
+// A relay is *owed* blocks while it has less work than its id has ever held, which its floor and
+// every peer record (slowpath/mesh/testimonies.h). How it lost them does not matter. It then takes
+// no snapshot, even when it is stranded, that skips a block which it is to retain and which a
+// deeper snapshot would bring back.
 #pragma once
 
 #include <set>
@@ -19,6 +23,7 @@
 #include "daemon/snapshot_fetch.h"
 #include "snapshot/history_check.h"
 #include "snapshot/lasting_damage.h"
+#include "snapshot/offers.h"
 #include "snapshot/past_check.h"
 
 namespace tessera::daemon {
@@ -62,31 +67,34 @@ class Snapshots {
   std::vector<SnapshotFetch::Source> sources() const;
   void serve(const wire::Channel& back, const snapshot::Ask& ask, Instant now);
   snapshot::History history_for(const snapshot::AskHistory& ask) const;
-  std::string remedy(const snapshot::HistoryCheck::Stranded& stranded) const;
+  std::string remedy(const snapshot::Offers::Deepest& deepest) const;
   std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const {
     return setup_.logic ? setup_.logic->height_on_best_chain(block) : std::nullopt;
   }
   void on_history(wire::RelayId peer, const snapshot::History& answer);
   void ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block) const;
+  void ask_for_offers(Instant now);
+  void send(wire::RelayId peer, const snapshot::AskHistory& ask) const;
   const wire::RosterSnapshot* usable_snapshot() const;
+  uint64_t snapshot_name() const;
   void inquire(Instant now);
-  ledger::Height first_owed(const snapshot::HistoryCheck::Stranded& stranded) const {
-    return std::max(first_retained_, stranded.lowest_block);
-  }
-  bool has_snapshot_for(const snapshot::HistoryCheck::Stranded& stranded) const;
+  bool is_owed_blocks() const { return most_held_ > setup_.chain.below_best(0).work; }
+  ledger::Height highest_without_loss(const snapshot::Offers::Deepest& deepest) const;
+  bool snapshot_spares_replay() const;
+  bool snapshot_will_do() const;
   void on_fetch_ended(Instant now);
 
   Setup setup_;
   size_t reads_waiting_ = 0;
   snapshot::HistoryCheck history_;
+  snapshot::Offers offers_;
   snapshot::PastCheck past_;
   snapshot::LastingDamage damage_;
   std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
-  bool refilling_;  // It began with less than it has held, and has not caught up yet.
+  std::vector<wire::RelayId> peers_ahead_;
+  ledger::Work most_held_;
   ledger::Height first_retained_ = 1;  // by the peers' tips
-  std::optional<ledger::Hash> continued_snapshot_;
-  bool spares_replay_ = false;
   bool starting_;
   bool replaced_chain_ = false;
   std::optional<SnapshotFetch> fetch_;

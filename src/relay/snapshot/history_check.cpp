@@ -4,7 +4,7 @@ namespace tessera::snapshot {
 
 void HistoryCheck::observe(Situation situation, Instant now, const Ask& ask) {
   if (situation.tip != situation_.tip || situation.accepted != situation_.accepted ||
-      situation.snapshot != situation_.snapshot || situation_.peers_ahead.empty()) {
+      situation_.peers_ahead.empty()) {
     ++nonce_;
     answers_.clear();
     ask_at_ = now + kPeriod;
@@ -33,9 +33,7 @@ std::optional<HistoryCheck::Stranded> HistoryCheck::stranded() const {
   for (const wire::RelayId peer : situation_.peers_ahead) {
     const auto answer = answers_.find(peer);
     if (answer == answers_.end() || answer->second.continues) return std::nullopt;
-    if (answer->second.lowest_block < stranded.lowest_block) stranded.holder = peer;
     stranded.lowest_block = std::min(stranded.lowest_block, answer->second.lowest_block);
-    stranded.snapshot_helps |= answer->second.continues_snapshot;
   }
   return stranded;
 }

@@ -19,7 +19,7 @@ namespace tessera::snapshot {
 struct AskHistory {
   static constexpr wire::Type kType = wire::Type::ask_history;
   uint64_t nonce = 0;
-  wire::List<ledger::Hash, 24> blocks;  // the tip, and some other held blocks
+  wire::List<ledger::Hash, 24> blocks;  // the tip and some other held blocks, or see offers.h
   ledger::Hash snapshot{};              // the block of the roster's snapshot
   TESSERA_FIELDS(nonce, blocks, snapshot)
 };
@@ -41,13 +41,10 @@ class HistoryCheck {
   struct Situation {
     ledger::Hash tip;
     uint64_t accepted = 0;  // Blocks on any branch.
-    ledger::Hash snapshot;
     std::vector<wire::RelayId> peers_ahead;  // of those that are heard
   };
   struct Stranded {
     uint32_t lowest_block = 0;  // that any of the peers has
-    wire::RelayId holder = 0;   // of that one
-    bool snapshot_helps = false;
   };
   // The question must name the block below the height `lowest_block`, if the relay has one.
   using Ask = std::function<void(wire::RelayId peer, uint64_t nonce, uint32_t lowest_block)>;

@@ -27,8 +27,8 @@ class PastCheck {
   static wire::Testimony abstention(const wire::Inquiry& inquiry) {
     return {.nonce = ~inquiry.nonce};
   }
-  // Returns the height that it shows the relay to have held, whichever question it answers.
-  ledger::Height receive(wire::RelayId peer, const wire::Testimony& testimony, Instant now) {
+  // Returns the work that it shows the relay to have held, whichever question it answers.
+  ledger::Work receive(wire::RelayId peer, const wire::Testimony& testimony, Instant now) {
     one_advertises_ |= testimony.nonce == nonce_ && testimony.advertising;
     if (testimony.nonce == nonce_) testified_.insert(peer);
     if (testimony.nonce == nonce_ || testimony.nonce == ~nonce_) {
@@ -36,7 +36,7 @@ class PastCheck {
       gives_up_at_ = std::min(gives_up_at_, now + kPatience);
     }
     const auto announcement = wire::peek<wire::Announcement>(testimony.announcement);
-    return announcement ? announcement->holdings.height : 0;
+    return announcement ? announcement->holdings.work : ledger::Work{};
   }
   bool has_testified(wire::RelayId peer) const { return testified_.contains(peer); }
   // Whether only relays that do not advertise have answered, and others are still to.

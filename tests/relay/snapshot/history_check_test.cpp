@@ -68,23 +68,20 @@ TEST_F(Stranding, ItTakesANoFromEveryPeerThatIsAhead) {
   answer(2, {.continues_snapshot = true, .lowest_block = 400});
   ASSERT_TRUE(check.stranded());
   EXPECT_EQ(check.stranded()->lowest_block, 400);
-  EXPECT_TRUE(check.stranded()->snapshot_helps);
 
   situation.peers_ahead.push_back(3);
   observe_after(0s);
   EXPECT_FALSE(check.stranded());
 }
 
-TEST_F(Stranding, AnswersAboutAnotherTipOrSnapshotDoNotCount) {
-  for (ledger::Hash* changed : {&situation.tip, &situation.snapshot}) {
-    ask();
-    for (const wire::RelayId peer : {1, 2}) answer(peer, {});
-    ASSERT_TRUE(check.stranded());
-    ++changed->bytes[0];
-    observe_after(0s);
-    for (const wire::RelayId peer : {1, 2}) answer(peer, {});
-    EXPECT_FALSE(check.stranded());
-  }
+TEST_F(Stranding, AnswersAboutAnotherTipDoNotCount) {
+  ask();
+  for (const wire::RelayId peer : {1, 2}) answer(peer, {});
+  ASSERT_TRUE(check.stranded());
+  ++situation.tip.bytes[0];
+  observe_after(0s);
+  for (const wire::RelayId peer : {1, 2}) answer(peer, {});
+  EXPECT_FALSE(check.stranded());
 }
 
 }  // namespace

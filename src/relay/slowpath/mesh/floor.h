@@ -19,10 +19,8 @@ class Floor {
  public:
   explicit Floor(Context& context);
 
-  // Whether a record is of a relay that has held more than `base`.
-  static bool shows_blocks(ByteView record, const ledger::Anchor& base) {
-    return Record::read(record).own > base.work;
-  }
+  // The work that a record shows its relay to have held.
+  static ledger::Work held_by(ByteView record) { return Record::read(record).own; }
 
   const ledger::Work& work() const { return wanted_.work; }
   // False for an empty or damaged disk, or one that a witness has contradicted.

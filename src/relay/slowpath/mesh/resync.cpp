@@ -27,7 +27,7 @@ Resync::Resync(Context& context, const Inventory& inventory, Mesh& mesh, Detours
       mesh_(mesh),
       detours_(detours),
       floor_(floor),
-      testimonies_(context, mesh) {
+      testimonies_(context, inventory, mesh) {
   start_again(now);
   listens_until_ = std::min(context.witnessed.since, now) + kListen;
   on_witness(context.witnessed.highest, now);
@@ -65,8 +65,9 @@ void Resync::on_witness(ByteView signed_announcement, Instant now) {
 
 void Resync::on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour, Instant now) {
   pruning_.on_inquiry(peer, now);
+  const Bytes announcement = testimonies_.about(peer);
   const wire::Testimony testimony{inquiry.nonce, done(), inventory_.tip().hash,
-                                  inventory_.tip().work, peer.announcement};
+                                  inventory_.tip().work, announcement};
   // One that asks before its slow path runs sends no heartbeats, which would show a working path.
   peer.on_likely_paths(now, [&](size_t /*path*/) { peer.channel().send(testimony); });
   if (by_detour) detours_.send(peer, testimony, now);
