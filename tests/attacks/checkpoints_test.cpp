@@ -123,7 +123,7 @@ TEST(NoCheckpoint, RepliesThatLoseTheirEndsBringTheTipInTime) {
 }
 
 TEST(NoCheckpoint, SoDoRepliesThatLosePagesAtRandom) {
-  for (uint64_t seed = 0; seed < 16; ++seed)
+  for (uint64_t seed = 0; seed < 64; ++seed)
     EXPECT_TRUE(has_the_tip_in_time_on_a_thin_far_line(seed, 2ms)) << seed;
 }
 

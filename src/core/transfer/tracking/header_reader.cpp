@@ -125,14 +125,21 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
   while (now >= mend_lost_at()) mends_.pop_front();
   Source* path = holder.path(now);
   gap_seen_ = pages_.empty() ? kNever : std::min(gap_seen_, now);
+  const Instant gap_is_loss_at =
+      path != nullptr && window_ == 1 && gap_seen_ != kNever
+          ? std::max(gap_seen_, asked_in_full_ + path->path.rtt()) + kOvertaking
+          : kLongAgo;
+  // A thin line's first gap is asked for in full before its other pages have come. That reply will
+  // have gaps too, so it is not waited for.
+  if (!thin_ && window_ == 1 && (now >= gap_is_loss_at || !mends_.empty()) &&
+      count_gaps(cursor_, pages_) >= kGapsOfAThinLine) {
+    thin_ = true;
+    mends_.clear();
+  }
   while (path != nullptr && next_request()) {
     // A short read waits for nothing, since a new tip may depend on it.
     if (window_ > 1 && now < path->link->free_at()) return path->link->free_at();
-    if (window_ == 1 && gap_seen_ != kNever) {
-      const Instant lost = std::max(gap_seen_, asked_in_full_ + path->path.rtt()) + kOvertaking;
-      if (now < lost) return lost;
-    }
-    thin_ |= window_ == 1 && count_gaps(cursor_, pages_) >= kGapsOfAThinLine;
+    if (now < gap_is_loss_at) return gap_is_loss_at;
     const Request request = next_request().value();
     ask(request.from);
     asked_ = now;
