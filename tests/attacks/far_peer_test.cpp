@@ -19,7 +19,7 @@ Duration time_to_refill(uint64_t seed) {
 }
 
 TEST(FarPeer, RefillsAnEmptiedRelayInTime) {
-  for (uint64_t seed = 1; seed <= 12; ++seed) EXPECT_LE(time_to_refill(seed), kResyncTime) << seed;
+  for (uint64_t seed = 1; seed <= 40; ++seed) EXPECT_LE(time_to_refill(seed), kResyncTime) << seed;
 }
 
 }  // namespace

@@ -344,6 +344,13 @@ void Tracker::ask(HolderId id, std::vector<ledger::Hash> blocks, Instant now) {
   questions_.describe(id, {blocks.begin(), whole.begin()}, now);
   questions_.describe(id, whole, now, true);
   if (!whole.empty()) window_.on_asked_whole(whole.size(), now);
+  if (!all_sides_) return;
+  // A relay can use nothing above a block that it lacks, and of a thousand some are lost again and
+  // again. So it sends each repeat twice.
+  const auto is_first = [&](const ledger::Hash& block) {
+    return table_.rounds(*tree_.find(block)) < 2;
+  };
+  questions_.describe(id, std::ranges::stable_partition(whole, is_first), now, true);
 }
 
 State Tracker::state_of(const Entry& entry) const {
