@@ -40,7 +40,7 @@ class HistoryCheck {
 
   struct Situation {
     ledger::Hash tip;
-    uint64_t accepted = 0;  // Blocks on any branch.
+    uint64_t accepted = 0;                   // Blocks on any branch.
     std::vector<wire::RelayId> peers_ahead;  // of those that are heard
   };
   struct Stranded {

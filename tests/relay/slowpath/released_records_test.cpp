@@ -16,8 +16,7 @@ Bytes released(const std::string& name) {
 
 // Each regtest block has a work of 2, the genesis too.
 TEST(ReleasedRecords, TheFloorsCopyHasTheWorkOfTheLastTip) {
-  EXPECT_TRUE(Floor::shows_blocks(released("floor"), {.work = ledger::Work{{921}}}));
-  EXPECT_FALSE(Floor::shows_blocks(released("floor"), {.work = ledger::Work{{922}}}));
+  EXPECT_EQ(Floor::held_by(released("floor")), ledger::Work{{922}});
 }
 
 TEST(ReleasedRecords, ThePeersAnnouncementsAreRead) {
