@@ -1,6 +1,6 @@
 # deadline-1: a crowd makes admitted nodes late
 
-**Found by** full-size runs of `scenarios/flood/`, repeated by a model tester. Rank 2. **Open:** see "Shedding".
+**Found by** full-size runs of `scenarios/flood/`, repeated by a model tester. Rank 2. **Open:** see the last section.
 
 **How it shows.** Beside 15,000 or 30,000 newcomers, admitted nodes wait up to 12.2 s for a block, nearly all
 of them nodes that reach one relay. [The order of service](../order-of-service.md) has the runs.
@@ -122,3 +122,34 @@ Only shedding is clearly beyond the noise. The naps halved the processor time of
 And relay 0 often ends a second after the others: it gives about a second of its port to nodes that have a choice, beside the 1.85 s for those that have none.
 
 **Tests.** `Shedding.*`, `GateTest.ThoseWhoAreShed…` and `VirtualLab.NewcomersDoNotTakeTheProcessorTime…`. `FullSize.AModestAmbushMakesNoAdmittedNodeLate` runs on request, and is expected to fail.
+
+## Nodes with one relay
+
+Each relay logged, ten times a second, to whom its port went, at full size in real time.
+
+| Seen in `ambush-modest` | Fix | Cost |
+|---|---|---|
+| Relay 0 gave 0.8 to 1.2 s of its port to nodes with a choice. They are older, so they passed its queue, and were served before they could withdraw. | Behind 1.5 s of seniors, one that has asked other relays too lets others pass for 0.75 s. | A senior crowd that fills all of its relays can add that to each of its requests. |
+| Nodes for whom a wave had no push were told last, so their queue showed late. | They are told first. | Pushes wait for those notices. |
+| The waves of notices, most of them for the crowd, took over two cores for 1.5 s. | A node gets none while it is shed. | It learns of the block by a poll. |
+| About 2,000 of the crowd are seniors, and take 0.4 to 0.6 s of the ports. | None | |
+
+| Longest wait, s (withheld) | Seed 4 | 4801 | 4802 |
+|---|---|---|---|
+| `ambush-modest`, before | **5.2** (11), **5.4** (5), **5.3** (50) | 4.9 (3) | |
+| `ambush-modest` | 4.7 | 4.6 (4) | 4.9 (2) |
+| `ambush` | not run | 4.5 (7) | not run |
+| `ambush-after-restart` | not run | 4.4 (10) | not run |
+
+All runs had the logging, and three of the first row a profiler. The fixes were not timed apart. `world-attack` took 1.7 and 1.9 s with seed 4 before them, and was not run after.
+The bug stays open: a tenth of a second is no slack, and the last three rows are of a calm host.
+
+| Tried, and taken out again | Why |
+|---|---|
+| Seniors share a place for 2.5 s. | Later seniors then take too much from their elders, which a test forbids. |
+| That, and seniors are counted with their framing. | 4.8 (33), **5.06** (37) and 4.5 (46) on the three seeds. It failed ten tests of the order. In the miss, relay 0 left a node's requests unanswered for 1.5 s, which was not traced. |
+| A port makes up for stalls of 25 ms, in a larger send buffer. | No gain beyond the noise: 5.2 and 4.9 s against 5.06 and 4.9. |
+| A node with one relay asks for all before any answer. | It broke the tests of silent relays. |
+| Herds follow [the rules for a backlog](deadline-5-backlog.md). | 5.2 to 5.4 s |
+
+**Tests.** `Serving.AnElderWhoHasAnotherRelay…`, `Feed.ANodeGetsNoNotice…` and `Feed.ANodeThatMustAsk…`.

@@ -33,3 +33,7 @@ The three under the hijack took 2,070, 2,954 and 1,983 ms, the second with 1 s o
 
 **In real time,** on 32 idle cores, one run of `world-attack` with three servers in ten corrupt and seed 4 broke P2: 35 deliveries were late, the last at 6.2 s. The swarm lagged by up to 1.6 s.
 With honest servers that seed takes 4.4 s, where two others take 2. It was not traced. `FullSize.CorruptServersMakeNobodyLate` runs on request, and is expected to fail.
+
+Two more runs of seed 4 differ widely. On a host that withheld nothing, every promise held at 2.8 s, and virtual time takes 1.8 s. Both have deadline-341's fix, so that alone is not the cause.
+After the changes for deadline-1 and deadline-5, the test's run was void, with a wait of 18.7 s; the host withheld at most 20 core-seconds. It was not traced, so those changes are not ruled out.
+`world-attack` has [collapsed like that](deadline-1-crowds.md#shedding) on this seed before. With honest servers, the first block of its hijack already keeps 31 of the 32 cores busy.

@@ -50,4 +50,21 @@ The first class has taken its part of a shared relay, which another needed more.
 
 At full size in real time, with A, it took 5.5 s. `hijack-end.toml` took 8.1 s there, with its ports 80% useful.
 
-**Test.** `FullSize.ABacklogThatUnevenPortsCanCarryArrivesInTime` runs on request, and is expected to fail.
+**Cause.** A log of every reply showed two faults in the client. A poll's answer tells of the queue for a new block, which passes a backlog and so is short.
+A node on a fast line then asked for its whole backlog at once. The queues grew to 1 s, in which a slow line got two requests, and it was left with a second's work for the end.
+And a client forgot a relay's queue after 0.1 s, so it used a shared relay as much as its own.
+
+**Fix.** In a backlog a client goes by the queues that its own requests have met in the last 2 s. It keeps two requests standing, plus those on their way, and weighs a queue twice against a round trip.
+Neither is enough alone: the limit by itself left 5.27 s at a tenth.
+
+| Full size, real time, one run each | Seed 4, s | 4801, s | 4802, s |
+|---|---|---|---|
+| Before | 5.45 | | |
+| After | 4.97 | 4.84 | 4.87 |
+
+That is little slack. The first class still ends 0.5 s before the others. A limit in proportion to what a client lacks gained nothing.
+The backlog of 4.4 s above stays open.
+
+**Cost.** In `tessera-sim --crowd hijack-end --port true`, seeds 18 to 23, the ports are 90 to 92% useful, against 91 to 94%.
+
+**Tests.** `Downloading.InABacklog*`, and `FullSize.ABacklogThatUnevenPortsCanCarryArrivesInTime` on request, which keeps its mark. Only that one covers the limit on what stands.

@@ -15,3 +15,6 @@
 
 **At a twentieth,** in virtual time, seeds 71 to 73 of `scenarios/scale/twentieth-of-whole-network.toml` take 5.2, 7.8 and 4.4 s, with 3, 24 and no late deliveries.
 They were not traced, and no further fix has been tried. `FullSize.TheLastClientsOfTwoLargeBlocksAreInTime` runs the second on request, and is expected to fail.
+
+A later run of seed 72 took 6.7 s, with six late deliveries, all of two blocks that came 32 ms apart. The slowest client got its last bytes from relays, through carriers, only after 6.5 s.
+Two others got no data for 0.5 and 0.7 s just before their end, while they pulled from neighbours. The cause of those pauses was not found. With deadline-5's fix and others it takes 6.2 s.

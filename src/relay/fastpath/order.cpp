@@ -158,6 +158,12 @@ bool Order::outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) co
   return shares_.debt(socket_name(asker.from), kPace, time, clock_at(now)) > time.allowance;
 }
 
+bool Order::has_choice(const Asker& asker, Instant now) const {
+  const auto [here, everywhere] = accounts_of(asker);
+  return taken(everywhere, asker.block, 0, now) >
+         taken(here, asker.block, 0, now) + kLeastShareBytes;
+}
+
 // A refund undoes a charge where it went, so it pays off no debt of another block.
 uint64_t Order::pay(Account account, BlockTag block, int64_t bytes, Instant now) const {
   if (block.bytes == 0) return debt(account, bytes, now);

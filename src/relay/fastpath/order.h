@@ -51,7 +51,7 @@ class Order {
   // next one too, since a client finishes what it has begun.
   static constexpr Place kJuniors = kSeniors + 2;
   static constexpr Place kLastNodes = 93;
-  // Not given by place(): for requests that wait for the other relays' reports.
+  // Not given by place(): for requests that wait for other relays' reports, or to be withdrawn.
   static constexpr Place kUnconfirmed = kLastNodes + 1;
   static constexpr Place kLateBlocks = kUnconfirmed + 1;
   static constexpr Place kPoolForecasts = kLateBlocks + 1;
@@ -95,6 +95,8 @@ class Order {
   // Notes a request. True if the asker would be over its share, unseen, had it asked as much of
   // every relay within the mesh's delay.
   bool outruns_mesh(const Asker& asker, uint32_t datagrams, Instant now) const;
+  // Other relays have told that it has asked them for this block too.
+  bool has_choice(const Asker& asker, Instant now) const;
   // A negative count refunds.
   void charge(const Asker& asker, int64_t datagrams, Instant now) const;
   // What another relay has reported.

@@ -24,6 +24,8 @@ constexpr uint32_t kMostMendingDatagrams = 24;
 // than their part. Honest nodes must fit: an elder that passes them sees no queue, and stays at a
 // relay that is all they have. See journal/order-of-service.md.
 constexpr Duration kSeniorsQueue = 1500ms;
+// A round trip of a far and busy node. See journal/bugs/deadline-1-crowds.md.
+constexpr Duration kTimeToLeave = kSeniorsQueue / 2;
 // A reply that is lost whole is asked for again only when the wait that was told is over.
 constexpr Duration kLongestTold = kDeadline / 2;
 // A crowd can make an older junior wait this long for each of a whole block's six requests.
@@ -78,6 +80,13 @@ Duration Scheduler::least_told(const Job& job, Instant now) const {
   return all > kSeniorsQueue ? std::min(all, kLongestTold) : Duration{};
 }
 
+bool Scheduler::should_leave(const Job& job, Instant now) const {
+  constexpr Lane kLastSeniors = kFirstSeniors + Cohorts::kSeniorParts - 1;
+  return job.place == Order::kSeniors &&
+         pace(now).time_for(table_.ahead_of(kLastSeniors)) > kSeniorsQueue &&
+         setup_.order.has_choice(job.asker(), now);
+}
+
 Duration Scheduler::expected_wait(const wire::Credential& ticket) const {
   const Place place = ticket.epoch == 0 ? Order::kPools : setup_.order.place_by_age(ticket);
   return waits_ms_[lane_of(place, ticket)].load(std::memory_order_relaxed) * 1ms;
@@ -126,8 +135,11 @@ wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
   if (held != nullptr && !job.request.withdraws()) steps_forward(*held, now);
   const Lane own = lane_of(job.place, ticket);
   const Lane lane = held == nullptr ? pass(job, own, datagrams, now) : own;
+  const bool may_leave = lane == own && should_leave(job, now);
+  transfer::Pace its_pace = pace(now);
+  if (may_leave) its_pace.lead += kTimeToLeave;
   const Table::Admission admission =
-      table_.admit(job.request, {key, lane, datagrams, now, {}, job}, pace(now));
+      table_.admit(job.request, {key, lane, datagrams, now, {}, job}, its_pace);
 
   wire::List<StatusReply, 2> replies;
   if (const auto& status = admission.status) {
@@ -156,6 +168,7 @@ wire::List<StatusReply, 2> Scheduler::admit(Job job, Instant now) {
       setup_.order.outruns_mesh(job.asker(), datagrams, now)) {
     entered.confirmed = now + Order::kMeshDelay;
   }
+  if (may_leave) entered.confirmed = now + kTimeToLeave;
   // A place is paid for in advance, so that one asker cannot take many. Background work is paid for
   // when served, so that an honest client that is starved there works its debt off.
   if (!in_background(job.place)) {

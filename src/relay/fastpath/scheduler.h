@@ -21,7 +21,8 @@
 // 6. No port idles while anything but background work waits.
 // 7. The *timely* are the seniors, and as many more as the ports have time for while blocks are
 //    small. Once their requests fill 1.5 s, even the eldest is told of that whole queue, and so
-//    leaves the port to nodes that have no other.
+//    leaves the port to nodes that have no other. Every node comes to see that queue, so a senior
+//    that has asked other relays too is not served before it could withdraw.
 //
 // For one thread at a time, but for expected_wait(). It sends nothing: callers do that after
 // leaving their lock.
@@ -42,7 +43,7 @@ struct Job {
   Place place = 0;
   std::optional<Place> paid_at;  // where it stood when its asker was charged
   bool in_share = false;
-  Instant confirmed = kLongAgo;  // Until then it may be one of as many at every relay.
+  Instant confirmed = kLongAgo;  // Until then it lets other nodes pass.
   wire::Request request;
 
   Asker asker() const { return {session.credential, path.remote, purpose, block}; }
@@ -88,6 +89,7 @@ class Scheduler {
   transfer::Pace pace(Instant now) const;
   Place last_timely() const;
   Duration least_told(const Job& job, Instant now) const;
+  bool should_leave(const Job& job, Instant now) const;
   void charge(const Job& job, int64_t datagrams, Instant now) const;
   void drop(const Entry& entry, Instant now) const;
   void note_debt(const Job& job, Instant now);

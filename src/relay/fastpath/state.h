@@ -106,6 +106,9 @@ struct State {
   }
   // Of processor time: see Shortage.
   bool is_short(Instant now) const { return now < shed_until.load(); }
+  bool sheds(uint32_t admitted, Instant now) const {
+    return is_short(now) && admitted >= shed_from;
+  }
 
   Counters<Event, kEventNames.size()> events;
   VerdictCounters verdicts;

@@ -31,8 +31,8 @@ constexpr Duration kBackupDelay = 250ms;
 // A recipe with 2% of a block, its repair data and its notices.
 constexpr size_t kTypicalPushDatagrams = 32;
 
-// What a node is pushed.
-enum Wave : uint8_t { kBody, kSketch, kNoticeOnly };
+// What a node is pushed. The first need the whole block, and are pushed none of it.
+enum Wave : uint8_t { kMustAskForAll, kBody, kSketch, kNoticeOnly };
 
 uint64_t key_of(const wire::Channel& channel, bool pool) {
   const uint64_t id = channel.session.credential.id;
@@ -173,16 +173,19 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
   const bool first_to_tell = &queue == &to_nodes_ && !subscriber.terms.backup;
   const bool twice = datagrams > 0 || (first_to_tell && has_spare_notices(now));
   context_.port.on_sent(datagrams);
-  queue.push({subscriber.channel, std::move(plan), token,
-              [announcement = news_->announcement, datagrams, tail, recipe, rival,
-               twice](wire::Channel& channel) {
-                if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
-                const size_t spare =
-                    wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
-                const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
-                const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
-                twice ? channel.send_twice(notice) : channel.send(notice);
-              }});
+  queue.push(
+      {subscriber.channel, std::move(plan), token,
+       [this, announcement = news_->announcement, datagrams, tail, recipe, rival,
+        twice](wire::Channel& channel) {
+         // The gate would drop the request that it draws.
+         if (datagrams == 0 && context_.fast.sheds(channel.session.credential.admitted, now_))
+           return;
+         if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
+         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
+         const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
+         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
+         twice ? channel.send_twice(notice) : channel.send(notice);
+       }});
 }
 
 void Subscribers::push(const transfer::Parcel& parcel, Instant now) {
@@ -287,6 +290,7 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
     const double datagrams = turn.plan->datagrams() * (turn.plan->recipe_bytes() > 0 ? 0.5 : 1);
     budget -= datagrams / (turn.place == Order::kSeniors ? 1 : Order::kBackgroundPart);
     if (budget < 0) turn.plan = news_->plans->brief(turn.follow, pushed_end);
+    if (!turn.node->terms.sketch) turn.wave = kMustAskForAll;
     if (!turn.plan) continue;
     turn.wave = turn.node->terms.sketch || turn.plan->recipe_bytes() > 0 ? kSketch : kBody;
     const transfer::PreparedBlock& block = turn.plan->prepared();
@@ -309,6 +313,7 @@ void Subscribers::tell_nodes(bool backups, Instant now) {
 }
 
 Instant Subscribers::advance(Instant now) {
+  now_ = now;
   if (!to_pools_.idle()) {
     // Those that have had their push may still lack a few transactions.
     to_pools_.set_part(context_.fast.waiting > 0 ? kNodeShare : 1);

@@ -79,6 +79,7 @@ class Subscribers final : transfer::Pusher::Owner {
   Table nodes_;
   size_t carried_pools_ = 0;
   size_t carried_nodes_ = 0;
+  Instant now_ = kLongAgo;  // of the last advance()
   uint64_t recipes_pushed_ = 0;
   uint32_t admitted_limit_ = UINT32_MAX;  // Later nodes found the table full.
   transfer::SendQueue to_pools_;

@@ -66,7 +66,8 @@ class DownloadStage {
 
   // Every relay claims the block, and each neighbour that `claims`.
   void start() {
-    download.emplace(prepared.info(), prepared.hash(), assembler_, counters, suppliers, now);
+    download.emplace(prepared.info(), prepared.hash(), assembler_, counters, suppliers, now,
+                     urgent);
     for (const Supplier& each : all)
       download->add_claim(each.source, {.segments = each.claims ? kAllSegments : Segments{}}, now);
   }
@@ -90,6 +91,7 @@ class DownloadStage {
   Suppliers suppliers;
   std::deque<Supplier> all;
   std::shared_ptr<Link> link = std::make_shared<Link>();
+  bool urgent = true;
   FetchCounters counters;
   std::vector<Asked> asked;
   std::optional<uint32_t> lost_datagram;  // the number of a data datagram that is lost

@@ -176,6 +176,14 @@ TEST_F(Downloading, LittleIsInFlightUntilARelayHasToldItsQueueAndBehindAQueue) {
   EXPECT_LT(most_in_flight, body_bytes);
 }
 
+TEST_F(Downloading, InABacklogItLeavesANearRelayWithALongerQueueToOthers) {
+  urgent = false;
+  add_relay(Manner::honest, 10ms).queue = 200ms;
+  add_relay(Manner::honest, 80ms).queue = 150ms;
+  ASSERT_TRUE(run_for(kDeadline));
+  EXPECT_EQ(std::ranges::count(asked, 0U, &Asked::supplier), 1);
+}
+
 TEST_F(Downloading, ANodeWithOneRelayAsksForAllOnceItHasHeardOfTheQueue) {
   link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
   add_relay(Manner::honest, 20ms).queue = 300ms;

@@ -1,6 +1,8 @@
 // Open bugs that show only in large runs. Set TESSERA_FULL_SIZE to run them, one at a time, on 32
 // idle cores.
 
+#include <fmt/core.h>
+
 #include <thread>
 
 #include "e2e/process.h"
@@ -27,6 +29,7 @@ class FullSize : public lab::ResultsTest {
     // Process::wait() has too little patience.
     for (Process lab(command); lab.running();) std::this_thread::sleep_for(1s);
     const Json result = summary();
+    fmt::print("longest wait: {} ms\n", result["client_wait_ms"].dump());
     ASSERT_THAT(result["void"], testing::IsEmpty());
     for (const Json& violation : result["violations"])
       EXPECT_TRUE(violation["promise"] == "P2" || violation["promise"] == "P7") << violation;

@@ -657,6 +657,22 @@ TEST_F(Serving, AnElderWhoPassesOtherSeniorsIsToldOfALongQueue) {
   EXPECT_GE(fate.promised, fate.asked + 1500ms);
 }
 
+TEST_F(Serving, AnElderWhoHasAnotherRelayPassesALongQueueOnlyOnceItCouldHaveLeft) {
+  state.peers_heard = 14;
+  Caller elder = admit_many(10).front();
+  run(1s);
+  std::vector<Caller> younger = admit_many(250);
+  run(1s);
+  for (Caller& caller : younger) ask(caller, 5000);
+  order.charge({tag_of(wanted, kBlockBytes), {Order::socket_name(elder.address), 20}}, now);
+  const Fate& fate = fates[ask(elder, 5000)];
+  run(500ms);
+  EXPECT_GE(fate.promised, fate.asked + 1500ms);
+  EXPECT_FALSE(fate.served);
+  run(300ms);
+  EXPECT_TRUE(fate.served);
+}
+
 TEST_F(Serving, LaterSeniorsWhoAskFirstTakeLittleFromTheirElders) {
   state.peers_heard = 14;
   std::vector<Caller> honest = admit_many(100);
@@ -748,7 +764,7 @@ class Shedding : public Serving {
   }
 
   bool is_shed(const Caller& caller) const {
-    return state.is_short(now) && caller.session.credential.admitted >= state.shed_from;
+    return state.sheds(caller.session.credential.admitted, now);
   }
   // The eldest ask, and the serving thread then stalls.
   void stall_beside(size_t requests, Duration stall) {

@@ -262,6 +262,36 @@ TEST_F(Feed, AClientThatHasMovedIsToldByItsNewFrontAlone) {
   EXPECT_TRUE(node.open<wire::Notice>(b->sent.items.at(0).bytes));
 }
 
+TEST_F(Feed, ANodeGetsNoNoticeWhileItIsShed) {
+  a->hear(node, wire::Subscribe{});
+  const auto is_told = [&](uint32_t shed_from, Duration shortage) {
+    a->sent.items.clear();
+    a->state.shed_from = shed_from;
+    a->state.shed_until = a->now + shortage;
+    fronts.tell(Bytes(300, 1), work, std::nullopt);
+    run(30ms);
+    return !a->sent.items.empty();
+  };
+  const uint32_t admitted = node.session.credential.admitted;
+  EXPECT_FALSE(is_told(admitted, 400ms));
+  EXPECT_TRUE(is_told(admitted + 1, 400ms));
+  EXPECT_TRUE(is_told(admitted, 0ms));
+}
+
+TEST_F(Feed, ANodeThatMustAskForTheWholeBlockIsToldBeforeThoseThatArePushedSome) {
+  run(1s);
+  Caller unpushed = admit(fastpath::address_number(2));
+  a->port.set_ceiling(100'000);  // A wave has room for one push.
+  for (Caller* each : {&node, &unpushed}) a->hear(*each, wire::Subscribe{.body_datagrams = 8});
+  const store::ValidBlock tip = fastpath::Mint().next(100'000);
+  const auto prepared = std::make_shared<transfer::PreparedBlock>(tip.block());
+  fronts.publish(tip, *prepared, true);
+  fronts.tell(Bytes(300, 1), work, Arrival{prepared});
+  run(300ms);
+  ASSERT_GT(a->sent.items.size(), 8U);
+  EXPECT_EQ(a->sent.items.front().to, unpushed.address);
+}
+
 TEST_F(Feed, AnAnswerLeavesByTheFrontThatWasAsked) {
   b->hear(node, wire::GetHeaders{});
   run(30ms);

@@ -147,6 +147,7 @@ class Download {
   void end_flight(size_t index, Instant now);
   void on_deadline(size_t index, Instant now);
 
+  bool in_backlog() const { return !urgent_ && !suppliers_.first_in_line; }
   bool is_needless(const Flight& flight, bool due) const;
   bool move_if_better(size_t index, Instant now);
   void withdraw(size_t index, Instant now);

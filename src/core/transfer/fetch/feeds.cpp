@@ -11,6 +11,9 @@ constexpr Duration kMeshSpread = 150ms;
 constexpr Duration kGrudge = 1s;
 // A failure counts for as long as a block may take.
 constexpr Duration kMemory = 5s;
+// In a backlog a queue counts twice, since a request lengthens it for nodes that may have less
+// choice. Beyond this, a relay that has failed would seem better than a busy one.
+constexpr Duration kLongestWeighed = 333ms;
 
 bool may_have(const Feed& feed) {
   return feed.source->usable &&
@@ -59,6 +62,13 @@ std::optional<Duration> Feeds::last_wait(const Feed* but) const {
   return latest != nullptr ? std::optional(latest->wait) : std::nullopt;
 }
 
+Duration Feeds::queue_at(const Feed& feed, Instant now) const {
+  Duration longest{};
+  for (const Feed& each : feeds_)
+    longest = std::max(longest, each.source->met.at(now).value_or(0s));
+  return feed.source->met.at(now).value_or(longest);
+}
+
 bool Feeds::has_other_than(const Feed& feed) const {
   return std::ranges::any_of(feeds_, [&](auto& each) { return &each != &feed && may_have(each); });
 }
@@ -74,8 +84,10 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
   const Instant now = terms.now;
   const bool guessed = !source.neighbour && source.reported < terms.since;
   const Duration guess = terms.by_lot ? terms.guess * feed.lot / 256 : terms.guess;
-  Duration cost = std::min(source.path.expected_time(), kMemory / 2) +
-                  std::max(source.expected_wait(now), guessed ? guess : 0s) +
+  Duration queue = std::max(source.expected_wait(now), guessed ? guess : 0s);
+  if (terms.backlog && !source.neighbour)
+    queue = std::max(queue, 2 * std::min(source.met.at(now).value_or(queue), kLongestWeighed));
+  Duration cost = std::min(source.path.expected_time(), kMemory / 2) + queue +
                   source.time_for(source.bytes_due);
   const bool spares_relays = in_herd || terms.futile > 0;
   if (source.neighbour ? !spares_relays : terms.futile == 0) cost += source.handicap;

@@ -52,6 +52,7 @@ class Feeds {
     Instant since = kLongAgo;
     Duration guess{};
     bool by_lot = false;
+    bool backlog = false;  // Queues then last, so each is taken to be as it was met.
     const Feed* but = nullptr;
   };
   struct Choice {
@@ -77,6 +78,8 @@ class Feeds {
 
   // What a relay has last told of its queue since the download began.
   std::optional<Duration> last_wait(const Feed* but = nullptr) const;
+  // The queue that was lately met there, or else the longest at any relay.
+  Duration queue_at(const Feed& feed, Instant now) const;
   bool has_other_than(const Feed& feed) const;
   bool a_neighbour_holds() const;
   Duration cost_of(const Feed& feed, const Terms& terms) const;

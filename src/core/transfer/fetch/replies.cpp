@@ -57,6 +57,8 @@ void Download::expect_at_most(Flight& flight, uint32_t bytes) {
 void Download::on_answer(Flight& flight, Duration wait, Instant arrived) {
   Source& source = *feeds_[flight.feed].source;
   source.note_wait(wait, arrived);
+  if (!source.neighbour && (flight.lost == 0 || flight.datagrams >= wire::kTrainPieces))
+    source.met = {wait, arrived};
   if (std::exchange(flight.answered, true)) return;
   ++counters_.answers;
   answered_ = true;

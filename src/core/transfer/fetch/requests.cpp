@@ -126,6 +126,13 @@ bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   if (!link.has_room(bytes, rtt, source.expected_wait(now))) return false;
   if (link.in_flight() == 0 || suppliers_.first_in_line) return true;
   if (source.neighbour) return !urgent_ || !would_collide(source, bytes, now);
+  // Each node keeps as much standing, so that all have the same rate whatever their lines and
+  // distances. Otherwise the slowest lines would be left with the most, and the ports idle.
+  if (const Duration queue = feeds_.queue_at(feed, now);
+      in_backlog() && queue > kAtOnce && feeds_.has_other_than(feed)) {
+    return link.in_flight() + bytes <=
+           kMostQueuedRequests * wire::kMaxRequestBytes * (queue + rtt) / queue;
+  }
   const std::optional<Duration> wait = feeds_.last_wait();
   if (wait && (*wait <= kShortQueue || !feeds_.has_other_than(feed))) return true;
   const auto requests = static_cast<uint32_t>(1 + source.path.rtt() / kDistancePerRequest);
@@ -262,7 +269,7 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     const Duration wait = suppliers_.first_in_line ? 0s : feeds_.last_wait().value_or(0s);
     const Feeds::Choice best =
         feeds_.choose({now, last_progress_, futile_requests_, now - kReportLife,
-                       std::min(wait, kLongestGuess), true});
+                       std::min(wait, kLongestGuess), true, in_backlog()});
     const auto bound = std::ranges::find_if(feeds_, [&](const Feed& each) {
       return each.source->usable && (failed_checks_ > 0 ? sole_ == each.id : each.lost > 0);
     });

@@ -25,6 +25,17 @@ struct Backoff {
   void on_delivery() { *this = {.wasted = std::min(wasted, kRetryLimit) / 2}; }
 };
 
+// The queue that a request for much has last met at a relay. Polls tell only of a new block's.
+struct MetQueue {
+  Duration wait{};
+  Instant when = kLongAgo;
+
+  // A relay that is avoided for its queue is tried again twice within a deadline.
+  std::optional<Duration> at(Instant now) const {
+    return now < when + 2s ? std::optional(wait) : std::nullopt;
+  }
+};
+
 struct Source {
   wire::Channel channel;
   std::shared_ptr<Link> link;
@@ -37,7 +48,8 @@ struct Source {
   Instant delivered = kLongAgo;  // most of a reply
   Instant sent_data = kLongAgo;  // any, asked or not
   uint32_t bytes_due = 0;        // of all blocks
-  Backoff backoff{};             // Answers to polls mend `path`, and say nothing of this.
+  MetQueue met{};
+  Backoff backoff{};  // Answers to polls mend `path`, and say nothing of this.
 
   // Of its last replies, in bytes. Polls and a block's short last piece hardly mend this.
   double asked = 0;
