@@ -2,6 +2,7 @@
 
 A model wrote this argument for [hidden-6](bugs/hidden-6-foreign-blocks-and-visible-neighbours.md). A model tester checked it. The first half holds, once it is added that the
 hijacker can disconnect before the bridge calls `getpeerinfo`. The second was rewritten to meet that tester's two objections: relays may still hear the pool, and a pool with a working hidden address could poll its public neighbours only once that fails.
+Another model tester read that. It holds without a working hidden address. With one it shows a conflict between two promises, and not that no fix is possible.
 
 ## Another's block
 

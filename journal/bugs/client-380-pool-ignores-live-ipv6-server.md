@@ -9,3 +9,4 @@
 - **Wrong guess:** That the first family may be kept for good. A model tester showed that a hijack then cut the pool off, once its listed server had gone (`Cases.tcp_start_strands_pool`).
 - **Wrong guess:** Turns of a fixed length. A model tester showed that a slow name server outlasted each, and that a server which came back was as often found by IPv6.
 - **Test:** `Cases.pool_ignores_live_ipv6_server`, which failed before, and `Cases.slow_names_starve_pool`, which failed with the wrong guess. `Cases.pool_shows_servers_both_families --late` failed with two choices.
+- **Open:** A model tester showed that the pool is still cut off if the relays have IPv6 too, or if it restarts into the hijack, and that a block at the hijack's start takes up to 5.5 s. The other family's neighbours are dropped once a relay answers in the shown one, and are not stored. These came with the fix, which stays because a leak is worse. `Cases.tcp_start_strands_pool` is expected to fail with each of its flags.

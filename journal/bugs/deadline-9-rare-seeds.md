@@ -92,7 +92,7 @@ A sweep of 367ff618, with the later changes to client-380, ran 20,000 fresh seed
 | Plain | 1300300000 | 0 | 0 | 2 | 0 |
 
 The two undelivered are [neighbour-544](neighbour-544-lost-block-not-carried.md), and pass since. Four of the late ones are test-3.
-In 1300012137 a relay announced less than a client could have shown it, which breaks P4. That seed passes at ca3a514b, and its cause has not been read.
+In 1300012137 a relay announced less than a client could have shown it, which breaks P4. That was [relay-606](relay-606-witness-dropped-by-budget.md).
 
 **Open.**
 
