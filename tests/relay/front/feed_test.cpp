@@ -146,6 +146,19 @@ TEST_F(Feed, ATicketOfOneFrontHasTheSlowPathsAgeAndCountsAtAnother) {
   EXPECT_EQ(b->poll(newcomer).value().state, Reply::State::changed);
 }
 
+TEST_F(Feed, AFrontTakesTwentyJoinsASecondWithoutACookie) {
+  const auto secret = wire::start_join({7}, relay_key.public_key()).value();
+  const wire::Join join{relay_key.public_key().epoch(), 0, secret.one_time_public};
+  size_t welcomes = 0;
+  for (uint32_t i = 0; i < 300; ++i) {
+    a->front.receive(Rank::joins, {fastpath::address_number(i + 2)}, fastpath::framed(join),
+                     a->now);
+    run(10ms);
+    welcomes += std::exchange(a->sent.items, {}).size();
+  }
+  EXPECT_NEAR(welcomes, 40 + 3 * 20, 2) << "It has a burst of 40.";
+}
+
 TEST_F(Feed, AFrontSendsNothingFromAnAddressThatItNoLongerHas) {
   a->hear(node, wire::GetHeaders{});
   run(30ms);
