@@ -5,10 +5,12 @@ none of its blocks before it has been shown them all (P1).
 The branch has 267 MB, and the nodes are down until it has overfilled the quarantines. With --huge
 it has more than the 256 MiB that a submitter keeps under way. With --control it has 40 MB.
 With --crash each node once forgets the last blocks that it was shown.
-With --bridge the branch comes from a node.
+With --bridge the branch comes from a node. With --late the second node is back only once the first
+relay holds the whole branch.
 """
 # Variant: --crash
 # Variant: --huge
+# Variant: --huge --late
 # Variant: --huge --bridge
 import sys
 
@@ -83,6 +85,8 @@ assert CONTROL or until(
 )
 for node in nodes:
     node.down = False
+    if "--late" in sys.argv:
+        until(lambda: height(0) == LENGTH, 100)
 until(lambda: any(len(node.branches) > 1.95 * LENGTH for node in nodes), 120)
 verdict(
     until(lambda: height(0) == height(1) == LENGTH, 120),

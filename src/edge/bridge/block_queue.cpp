@@ -35,6 +35,10 @@ void BlockQueue::on_missing(const ledger::Hash& block) {
   if (std::ranges::find(requested_, block) != requested_.end()) forget(block);
 }
 
+void BlockQueue::on_held_alone(const ledger::Hash& block) {
+  if (window_.gives_way(block)) relays_.withdraw(block);
+}
+
 void BlockQueue::on_withheld(const ledger::Hash& block) {
   for (const ledger::Hash& each : window_.on_withheld(block)) relays_.withdraw(each);
 }

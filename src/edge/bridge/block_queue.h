@@ -28,6 +28,7 @@ class BlockQueue {
   bool take(const ledger::Block& block, Instant now);
   void on_missing(const ledger::Hash& block);
   // It leaves its place to the blocks that it waits for.
+  void on_held_alone(const ledger::Hash& block);
   void on_withheld(const ledger::Hash& block);
   // Returns whether it will be asked of the node and submitted again.
   bool sets_aside(const client::SubmitResult& result) { return window_.sets_aside(result); }

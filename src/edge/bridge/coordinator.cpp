@@ -429,6 +429,10 @@ void Coordinator::on_unavailable(const ledger::Entry& entry) {
   });
 }
 
+void Coordinator::on_held_alone(const ledger::Hash& block) {
+  asio::post(io_, [this, block] { drive_all([&](Peer& peer) { peer.on_held_alone(block); }); });
+}
+
 void Coordinator::on_withheld(const ledger::Hash& block, wire::RelayId /*relay*/) {
   asio::post(io_, [this, block] { drive_all([&](Peer& peer) { peer.on_withheld(block); }); });
 }

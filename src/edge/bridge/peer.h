@@ -40,6 +40,10 @@ class Peer {
   bool on_submitted(const client::SubmitResult& result, Instant now) {
     return collector_.on_submitted(result, now);
   }
+  void on_held_alone(const ledger::Hash& block) {
+    collector_.on_held_alone(block);
+    refill_.on_held_alone(block);
+  }
   void on_withheld(const ledger::Hash& block) {
     collector_.on_withheld(block);
     refill_.on_withheld(block);

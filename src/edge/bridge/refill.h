@@ -44,6 +44,7 @@ class Refill {
   bool on_block(const ledger::BlockPtr& block, Instant now);
   void on_missing(const ledger::Hash& block) { queue_.on_missing(block); }
 
+  void on_held_alone(const ledger::Hash& block) { queue_.on_held_alone(block); }
   void on_withheld(const ledger::Hash& block) { queue_.on_withheld(block); }
   void on_submitted(const client::SubmitResult& result);
 

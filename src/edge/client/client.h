@@ -76,6 +76,8 @@ class Listener {
   // This relay has the submitted block whole, and its validator has put it on a side branch. It
   // will be judged only if later blocks make that the best. Once for each relay.
   virtual void on_withheld(const ledger::Hash& /*block*/, wire::RelayId /*relay*/) {}
+  // One relay has held the submitted block for longer than a second one should need. Once.
+  virtual void on_held_alone(const ledger::Hash& /*block*/) {}
   // Enough relays have rejected the submitted block. Unless another saves it, that is its result
   // within kWaitForOthers.
   virtual void on_contested(const ledger::Hash& /*block*/) {}

@@ -196,6 +196,10 @@ class Batch : public client::Listener {
     for (const ledger::Hash& each : window_.on_withheld(block)) runner_.withdraw(each);
     if (!finished_) start_more();
   }
+  void on_held_alone(const ledger::Hash& block) override {
+    const std::scoped_lock lock(mutex_);
+    if (window_.gives_way(block)) runner_.withdraw(block);
+  }
   void on_contested(const ledger::Hash& block) override {
     const std::scoped_lock lock(mutex_);
     contested_.insert(block);

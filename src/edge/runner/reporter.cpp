@@ -165,6 +165,10 @@ void Reporter::on_contested(const ledger::Hash& block) {
   soon([this, block] { listener_.on_contested(block); });
 }
 
+void Reporter::on_held_alone(const ledger::Hash& block) {
+  soon([this, block] { listener_.on_held_alone(block); });
+}
+
 void Reporter::on_withheld(const ledger::Hash& block, wire::RelayId relay) {
   soon([this, block, relay] { listener_.on_withheld(block, relay); });
 }

@@ -38,6 +38,7 @@ class Reporter : public client::Listener {
   void on_delivered(const ledger::Hash& block) override;
   void on_carried(const ledger::Hash& block) override;
   void on_contested(const ledger::Hash& block) override;
+  void on_held_alone(const ledger::Hash& block) override;
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override;
   void on_header(const ledger::Entry& entry) override;
   void on_neighbours(const std::vector<wire::Endpoint>& known) override;

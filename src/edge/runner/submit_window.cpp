@@ -66,6 +66,19 @@ std::vector<ledger::Hash> SubmitWindow::on_withheld(const ledger::Hash& block) {
   return withdrawn;
 }
 
+bool SubmitWindow::gives_way(const ledger::Hash& block) {
+  const auto found = items_.find(block);
+  if (found == items_.end() || found->second.stage != Stage::withheld || found->second.gave_way ||
+      std::ranges::all_of(aside_, [](const auto& each) { return each.second->gave_way; }))
+    return false;
+  Item& item = found->second;
+  move(item, Stage::withdrawn);
+  item.turn = ++turns_;
+  item.gave_way = true;
+  ++steps_;
+  return true;
+}
+
 bool SubmitWindow::sets_aside(const client::SubmitResult& result) {
   const auto found = items_.find(result.block);
   if (found == items_.end()) return false;

@@ -7,6 +7,8 @@
 // - Withheld blocks may fill three quarters of those bytes. The lowest, which are needed first,
 //   have two. The newest have one, since a validator that crashes loses those.
 // - Those between are set aside: withdrawn, and submitted again when they are among the lowest.
+// - A relay that lags may never have seen those. So blocks that only one relay holds give way to
+//   them and go last: that relay then gets the whole branch, and its peers get it from there.
 // - A withheld block's timeout does not count while such a branch gets on.
 //
 // It holds no bodies, and does no I/O. Blocks are added parents first.
@@ -26,6 +28,8 @@ class SubmitWindow {
   void add(const ledger::Hash& block, size_t bytes);
   // Returns the blocks to withdraw.
   std::vector<ledger::Hash> on_withheld(const ledger::Hash& block);
+  // For Listener::on_held_alone(). Returns whether to withdraw the block.
+  bool gives_way(const ledger::Hash& block);
   // Returns whether the block is set aside, so that this is not its last result.
   bool sets_aside(const client::SubmitResult& result);
   // A block to submit again now, if there is one.
@@ -43,6 +47,7 @@ class SubmitWindow {
     uint64_t steps = 0;  // at its submission
     Stage stage = Stage::moving;
     bool was_aside = false;
+    bool gave_way = false;
   };
 
   static size_t weight_of(const Item& item);

@@ -34,6 +34,11 @@ struct Branch {
     if (shown < overtakes_at && under_way.contains(shown)) {
       for (const ledger::Hash& each : window.on_withheld(hash_of(shown++)))
         end(number_of(each), State::timed_out);
+    } else if (second_lags && held_alone < length) {
+      if (shown >= overtakes_at && under_way.contains(held_alone)) {
+        if (window.gives_way(hash_of(held_alone))) end(held_alone, State::timed_out);
+        ++held_alone;
+      }
     } else if (shown >= overtakes_at && under_way.contains(saved)) {
       end(saved, State::saved);
     }
@@ -50,7 +55,9 @@ struct Branch {
   size_t length = 0;
   size_t bytes = 0;
   size_t overtakes_at = 0;
-  size_t timeout = 0;  // in steps
+  size_t timeout = 0;        // in steps
+  bool second_lags = false;  // It gets nothing until the first relay holds all.
+  size_t held_alone = 0;
   SubmitWindow window;
   std::map<size_t, size_t> under_way;  // and since when
   size_t now = 0;
@@ -63,7 +70,7 @@ struct Branch {
 
 TEST(SubmitWindow, ABranchOfAnySizeIsSavedInOneGo) {
   for (Branch branch : {Branch{1000, 1'000'000, 1000, 300}, Branch{1000, 4'000'000, 400, 100},
-                        Branch{9000, 200, 9000, 4000}}) {
+                        Branch{9000, 200, 9000, 4000}, Branch{1000, 1'000'000, 1000, 300, true}}) {
     branch.run();
     EXPECT_EQ(branch.saved, branch.length);
     EXPECT_LE(branch.most_bytes, kMaxLaneBytes * 3 / 2);

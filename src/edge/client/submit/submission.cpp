@@ -431,9 +431,13 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   note_answer(now);
   note_delivered(now);
   accepted_ = true;
+  if (receipts_.empty()) alone_at_ = now + 2 * kReceiptLife;
   std::erase_if(receipts_, [&](const auto& other) { return other.second < now - kReceiptLife; });
   receipts_[receipt.relay] = *asked;
-  if (receipts_.size() >= 2) end(SubmitResult::State::saved, "");
+  if (receipts_.size() >= 2) return end(SubmitResult::State::saved, "");
+  if (now < alone_at_ || carried) return;
+  alone_at_ = kNever;
+  context_.listener.on_held_alone(prepared_->hash());
 }
 
 void Submission::on_withholding(const wire::Withholding& withholding, Instant now) {

@@ -160,6 +160,7 @@ class Submission {
   Instant delivered_at_ = kNever;
   std::string deferred_because_;
   std::map<wire::RelayId, Instant> receipts_;  // when each was asked for
+  Instant alone_at_ = kNever;                  // when the second is overdue
   std::set<wire::RelayId> receipt_givers_;     // however late
   std::set<wire::RelayId> withholders_;
   std::map<wire::RelayId, Instant> waits_at_;  // by their signed word on an offer of that time
