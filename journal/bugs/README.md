@@ -43,6 +43,7 @@ among the [known issues](../../docs/known-issues.md).
 | [store-281](store-281-late-floor-dir-loses-editions.md) | A late mount of `floor_dir` lost the roster's editions |  |
 | [store-322](store-322-pruning-outruns-snapshot-fetch.md) | Relays pruned past the snapshot that a new peer was fetching |  |
 | [store-323](store-323-read-only-keys-cost-floor.md) | A relay with read-only keys kept no copy of its floor |  |
+| [store-640](store-640-full-disk-with-one-log.md) | A full disk that holds only one log is not pruned | yes |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -86,6 +87,9 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-283](relay-283-ready-before-older-headers.md) | A refilled relay is ready before it has the headers below its snapshot |  |
 | [relay-324](relay-324-own-blocks-end-lag.md) | Six blocks of its own made a relay that was behind keep clients fresh |  |
 | [relay-413](relay-413-stray-heartbeats.md) | Stray heartbeats count as hearing half of the roster | yes |
+| [relay-581](relay-581-deaf-resyncing-holder.md) | A deaf relay that had announced nothing made all clients stale |  |
+| [relay-606](relay-606-witness-dropped-by-budget.md) | A busy client's witness was dropped, so an emptied relay announced less |  |
+| [relay-624](relay-624-lost-monitor-address.md) | A relay ended for want of its monitor's address |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -142,11 +146,18 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-135](bridge-135-busy-second-node-spins-bridge.md) | A call spun while the second node was busy |  |
 | [bridge-136](bridge-136-race-loser-stalls-rpc-collector.md) | With `--node-rpc` alone, the block that decided a race was late |  |
 | [bridge-137](bridge-137-spare-on-invalid-branch-stops-collector.md) | A spare on an invalid branch kept a valid block from the relays |  |
-| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected | yes |
+| [bridge-138](bridge-138-calls-go-to-spare-on-invalid-branch.md) | The pool's calls go to a spare on a branch that the relays have rejected |  |
 | [bridge-326](bridge-326-servers-echo-lowest-block.md) | Cut-off servers echoed old word of where the blocks begin |  |
 | [bridge-401](bridge-401-shorter-branch-at-one-node.md) | With a spare, a node's shorter branch with more work never got out |  |
 | [bridge-402](bridge-402-rawblock-precedes-sync.md) | `rawblock` told of a tip before its record was on the disk |  |
 | [bridge-409](bridge-409-rawblock-burst.md) | A long run of bodies that waited for one sync overflows ZeroMQ | yes |
+| [bridge-542](bridge-542-long-easy-branch.md) | A long branch of easier blocks stayed at the node |  |
+| [bridge-600](bridge-600-long-poll-stays-at-spare.md) | A long poll stayed at a lagging spare after the better node had recovered |  |
+| [bridge-601](bridge-601-restart-notices-old-block.md) | A restarted bridge told of blocks below its last tip, or of none | yes |
+| [bridge-602](bridge-602-no-notice-after-pool-gave-up.md) | A template that came after the pool had hung up counted as given |  |
+| [bridge-603](bridge-603-notice-precedes-subscribers.md) | The notice of a block that came during a restart reached no subscriber |  |
+| [bridge-604](bridge-604-wallet-call-at-lagging-spare.md) | A call that is not safe to repeat went to a lagging spare while the first node was busy |  |
+| [bridge-605](bridge-605-report-credits-bridge-for-spare.md) | The report called the bridge first although one node had the block before | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -227,7 +238,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-220](client-220-stop-kills-hook.md) | An ordinary stop killed the running hook |  |
 | [client-221](client-221-older-word-hides-deep-fork.md) | A neighbour's older word hid a fork below the checkpoint |  |
 | [client-222](client-222-side-block-below-checkpoint.md) | A side block below a new client's checkpoint never came |  |
-| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example | yes |
+| [client-223](client-223-small-faults.md) | Small faults of `follow`, the library and the example |  |
 | [client-224](client-224-checked-after-not-stored.md) | A checked `--after` was not stored until the next block |  |
 | [client-225](client-225-submit-skips-the-proxy.md) | Beside a paused client, `submit --state` went round its proxy |  |
 | [client-300](client-300-submit-skips-another-users-proxy.md) | `submit --state` went round the proxy of a client that it could not ask |  |
@@ -235,10 +246,19 @@ among the [known issues](../../docs/known-issues.md).
 | [client-302](client-302-hook-lost-at-task-limit.md) | A hook that could not start was skipped |  |
 | [client-303](client-303-words-outlive-their-keys.md) | A relay's words counted after its key had left the roster |  |
 | [client-304](client-304-restored-state-reuses-seq.md) | A restored state gave new lines old numbers |  |
-| [client-305](client-305-after-refused-after-long-catch-up.md) | `--after` was refused once the stream had gone 4,096 blocks further | yes |
-| [client-306](client-306-pruned-hole-behind-a-server.md) | Behind a server, pruned blocks held up those that the relays kept, and were never told as a gap | yes |
-| [client-307](client-307-stream-stuck-behind-lagging-tip.md) | A new stream once connected nothing behind a lagging tip | yes |
+| [client-305](client-305-after-refused-after-long-catch-up.md) | `--after` was refused once the stream had gone 4,096 blocks further |  |
+| [client-306](client-306-pruned-hole-behind-a-server.md) | Behind a server, pruned blocks held up those that the relays kept, and were never told as a gap |  |
+| [client-307](client-307-stream-stuck-behind-lagging-tip.md) | A new stream once connected nothing behind a lagging tip |  |
 | [client-380](client-380-pool-ignores-live-ipv6-server.md) | A pool ignored the only live listed server | yes |
+| [client-500](client-500-gap-waits-for-relay-out-of-reach.md) | A `gap` took a minute or more while a relay was out of reach |  |
+| [client-501](client-501-gap-near-the-tip.md) | A gap that ended near the tip was never told |  |
+| [client-502](client-502-checked-after-judged-by-stored-chain.md) | `--after` was refused at each restart by the stored chain |  |
+| [client-504](client-504-extents-spoke-for-other-relays.md) | Signed extents gave false gaps |  |
+| [client-505](client-505-extents-stop-after-one-hop.md) | A relay that was two mesh links away never signed its extent |  |
+| [client-522](client-522-lagging-relay-stops-the-window.md) | A relay whose validator lagged stopped a huge branch |  |
+| [client-541](client-541-submit-shows-second-address.md) | `submit --state` showed a volunteer what its pool keeps from it |  |
+| [client-627](client-627-key-promotion-makes-pool-stale.md) | A pool was briefly `stale` when its relays' keys were promoted |  |
+| [client-628](client-628-drained-relay-blamed-on-line.md) | A client said of a drained relay that large datagrams are dropped |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -269,6 +289,7 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-404](hidden-404-shared-payee-exposes.md) | Another's block that shared a minor payee exposed the hidden address |  |
 | [hidden-405](hidden-405-own-block-behind-foreign.md) | In a hijack, a pool's block waited a minute behind foreign ones |  |
 | [hidden-410](hidden-410-own-block-buried.md) | In a hijack, a pool's block in the midst of over 100 foreign ones is not seen | yes |
+| [hidden-540](hidden-540-restart-forgets-rejection.md) | After a restart, a rejected branch exposed the hidden address |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -309,6 +330,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-184](neighbour-184-nothing-older-than-a-week.md) | A server gave no block that was over a week old |  |
 | [neighbour-185](neighbour-185-days-total.md) | A restart inflated the day's total, and a clock's step reset it |  |
 | [neighbour-343](neighbour-343-new-block-by-height.md) | A carrier judged by height whether a block is new |  |
+| [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -373,7 +395,13 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-406](operator-406-refill-counts-as-mining.md) | Old blocks that one relay fetched counted as newly mined at all |  |
 | [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
 | [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |
-| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks | yes |
+| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks |  |
+| [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard |  |
+| [operator-621](operator-621-drain-mutes-kept-clients.md) | A client that a draining site kept was shown as lost |  |
+| [operator-622](operator-622-listed-pool-leaves-lost-nodes.md) | Listing a pool's key raised an incident |  |
+| [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address | yes |
+| [operator-625](operator-625-replaced-signer-raises-quorum.md) | The steps for a stolen signer turned 2 of 3 into 3 of 3 |  |
+| [operator-626](operator-626-stdout-file-replaced.md) | `report --html /dev/stdout >> FILE` replaced the file | yes |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
@@ -450,7 +478,13 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-382](deadline-382-uploads-wait-for-the-wrong-taker.md) | Uploads waited for takers that could not use the uplink |  |
 | [deadline-383](deadline-383-tcp-copies-after-line-slows.md) | A TCP client draws copies after its line has slowed | yes |
 | [deadline-414](deadline-414-small-block-behind-repeats.md) | A deaf pool's small block waits behind repeats of large ones | yes |
-| [deadline-415](deadline-415-two-promisers-take-turns.md) | Two relays that only promise keep a block's last bytes from an honest one | yes |
+| [deadline-415](deadline-415-two-promisers-take-turns.md) | Two relays that only promise keep a block's last bytes from an honest one |  |
+| [deadline-503](deadline-503-lossy-catch-up-crawls.md) | Small missed blocks came at a few a second under heavy loss |  |
+| [deadline-506](deadline-506-lossy-catch-up-of-short-blocks.md) | Missed blocks of 4 to 8 KB come very slowly under heavy loss | yes |
+| [deadline-520](deadline-520-thin-line-seen-late.md) | A reader of headers did not see that its line was thin |  |
+| [deadline-521](deadline-521-stragglers-hold-up-a-refill.md) | A few blocks that were lost twice held up a refill |  |
+| [deadline-543](deadline-543-no-attestation-no-offer.md) | A block waited for an attestation before it went to any neighbour |  |
+| [deadline-580](deadline-580-promise-renewed-unasked.md) | A relay could hold a request for ever by repeating its promise |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
