@@ -39,6 +39,8 @@ struct Branch {
         if (window.gives_way(hash_of(held_alone))) end(held_alone, State::timed_out);
         ++held_alone;
       }
+    } else if (second_lags && !under_way.empty()) {
+      end(under_way.begin()->first, State::saved);
     } else if (shown >= overtakes_at && under_way.contains(saved)) {
       end(saved, State::saved);
     }
@@ -56,7 +58,7 @@ struct Branch {
   size_t bytes = 0;
   size_t overtakes_at = 0;
   size_t timeout = 0;        // in steps
-  bool second_lags = false;  // It gets nothing until the first relay holds all.
+  bool second_lags = false;  // It gets the branch only from a peer that holds all of it.
   size_t held_alone = 0;
   SubmitWindow window;
   std::map<size_t, size_t> under_way;  // and since when
