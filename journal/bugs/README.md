@@ -395,8 +395,8 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-406](operator-406-refill-counts-as-mining.md) | Old blocks that one relay fetched counted as newly mined at all |  |
 | [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
 | [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |
-| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks |  |
-| [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard |  |
+| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks | yes |
+| [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard | yes |
 | [operator-621](operator-621-drain-mutes-kept-clients.md) | A client that a draining site kept was shown as lost |  |
 | [operator-622](operator-622-listed-pool-leaves-lost-nodes.md) | Listing a pool's key raised an incident |  |
 | [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address | yes |

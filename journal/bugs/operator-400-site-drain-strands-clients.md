@@ -14,3 +14,4 @@
 - **Open:** Until a block comes, that client cannot know, so `drain` returns and the relay may be stopped (`--stopped`). It would take a probe of the other path.
   And two lost polls mark the next, so 100 nodes that lose 20% and have two relays make `drain` exit with 1 (`Cases.lossy_clients_hold_drain`).
   To mark only a doubt that has lasted would strand clients when two relays are drained at once. The second mark does not help, since each would answer it, and so seem to serve.
+- **Also open:** with two drains at once, the last relay of a node that was catching up said "Drained" in two runs of nine. A model tester showed that. It is not traced, and no test has it.

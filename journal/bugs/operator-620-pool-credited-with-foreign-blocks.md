@@ -7,3 +7,4 @@
 - **Cost:** The mark is the highest bit of the offer's round trip. A relay of an earlier release takes that for 1 s until it has measured the path, so upgrade the relays first. A pool with `--rpc` whose software never submits there has no share.
 - **Left as it was:** A bridge without `--rpc` has nothing to tell its pool's blocks by, and claims all that it brings first. Otherwise that pool's hijack would raise no alert of mining power.
 - **Test:** `Cases.pool_credited_with_foreign_blocks`.
+- **Open,** as a model tester showed: a pool whose payees change, and that gives a block to its node just before the bridge, gets no share for it. The node's copy is offered as unclaimed, and nothing claims it later. This came with the fix (`Cases.pool_that_submits_twice_has_no_share`, expected to fail).
