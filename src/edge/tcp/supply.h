@@ -1,10 +1,9 @@
 // Judges a client's way by the blocks that it brings. One that only answers is none. No I/O.
 //
 // 1. While something is overdue, a way that has brought next to nothing for kSpell is `none`, and
-// one
-//    that has completed no block for kPatience is `slow`.
+//    one that has completed no block for kPatience is `slow`.
 // 2. If listed servers had to carry most of the last sizeable block beside another way, the way is
-//    still `listed`.
+//    still `listed`. A block that was under way as that way returned does not count.
 #pragma once
 
 #include "ledger/header_tree.h"
@@ -37,6 +36,7 @@ class Supply {
   uint64_t bytes_ = 0;      // by `fed_`
   Instant fed_ = kLongAgo;
   Instant waits_since_ = kLongAgo;
+  Instant judged_from_ = kLongAgo;  // by rule 2
   bool needs_listed_ = false;
 };
 

@@ -53,5 +53,14 @@ TEST_F(Supplies, AWayThatReturnsNeedNotWaitForABlock) {
   EXPECT_EQ(after(1s, 0), Way::other);
 }
 
+TEST_F(Supplies, NorIsItJudgedByABlockThatWasUnderWayAsItReturned) {
+  standing.answers = Way::listed;
+  after(1s, 0);
+  standing.answers = Way::other;
+  EXPECT_EQ(after_a_block(500'000, 500'000), Way::other);
+  after(Supply::kPatience, 0);
+  EXPECT_EQ(after_a_block(500'000, 500'000), Way::listed);
+}
+
 }  // namespace
 }  // namespace tessera::tcp
