@@ -12,10 +12,13 @@ import sys
 import time
 
 from kit import chain
+from kit.disks import small_disk
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
 from kit.harness import CONTROL, DIR, verdict
 from kit.meters import submit_all
 
+# A `tip` waits until its file is synced, which on a disk that other tests load can take seconds.
+small_disk(DIR / "blocks", 400)
 relays_for_other_hosts()
 hosts = [host_on_line(n, 8, "3kb" if "--even" in sys.argv else "64kb") for n in range(3)]
 made = chain.empty_chain(3000)
@@ -26,7 +29,7 @@ given = {made[-3].height: time.monotonic()}
 runs = [
     Run(
         "--blocks",
-        DIR / f"blocks-{n}",
+        DIR / f"blocks/{n}",
         *(["--history", 0] if CONTROL else []),
         before=there,
         on_line=lambda r, line: line.update(at=time.monotonic()),

@@ -9,10 +9,13 @@ import sys
 import time
 
 from kit import chain
+from kit.disks import small_disk
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
 from kit.harness import CONTROL, DIR, verdict
 from kit.meters import submit_all
 
+# A `tip` waits until its file is synced, which on a disk that other tests load can take seconds.
+small_disk(DIR / "blocks", 400)
 relays_for_other_hosts()
 lines = [a.split(":") for a in sys.argv[1:] if ":" in a] or [
     (3, "256kb"),
@@ -29,7 +32,7 @@ given = {made[-5].height: time.monotonic()}
 runs = [
     Run(
         "--blocks",
-        DIR / f"blocks-{n}",
+        DIR / f"blocks/{n}",
         *(["--history", 0] if CONTROL else []),
         before=there,
         on_line=lambda r, line: line.update(at=time.monotonic()),
