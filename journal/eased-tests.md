@@ -14,3 +14,4 @@ The following were restored by a model that had not written them. A model tester
 | fc416f10 | Crowds left `fresh` with no word of the block out of their count. | The checker is as before that commit, with no excuse for a port's drops. [deadline-13](bugs/deadline-13-fresh-under-gross-overload.md) has the fix. |
 | 4a120c9c | A narrow path dropped small blocks too. | It is as before. A model tester checked it. |
 | b060fd4f, 5b8239b9 | A node had 25 s to leave a one-way path, and reports were not counted. | It has 15 s, and all count. Two model testers checked it. |
+| b57e50b8 | `LossyCatchUp.EmptyBlocksDoNotComeOneByOne` had 40 s, where it had had 30. | It has 30 s again, which needed no change to the client. Its three runs take 24, 12 and 10 s, and 30 runs with other delays took 3 to 25 s. |

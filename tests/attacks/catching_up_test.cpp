@@ -1,6 +1,5 @@
 // Clients and relays that are far behind, on the production code from end to end.
 #include "attacks/story.h"
-#include "support/known_bug.h"
 #include "wire/small_blocks.h"
 
 namespace tessera::sim {
@@ -107,12 +106,11 @@ class LossyCatchUp : public Story, public testing::WithParamInterface<int> {
 };
 INSTANTIATE_TEST_SUITE_P(DelayMs, LossyCatchUp, testing::Values(1, 25, 100));
 
-TEST_P(LossyCatchUp, EmptyBlocksDoNotComeOneByOne) { EXPECT_TRUE(catches_up(0, 40s)); }
+TEST_P(LossyCatchUp, EmptyBlocksDoNotComeOneByOne) { EXPECT_TRUE(catches_up(0, 30s)); }
 
 // Blocks of 30 KB need half as long.
 TEST_P(LossyCatchUp, BlocksOfAFewDatagramsAreNoSlowerThanLargerOnes) {
-  const bool in_time = catches_up(8000, 130s);
-  known_bug("deadline-506", [&] { EXPECT_TRUE(in_time); });
+  EXPECT_TRUE(catches_up(8000, 130s));
 }
 
 TEST_F(CatchingUpWithAPeer, WholeBlocksWithWrongBytesAreFetchedAgain) {

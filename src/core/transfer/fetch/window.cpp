@@ -229,7 +229,7 @@ void Link::on_train_ended(const Train& train, uint32_t expected, Instant now) {
   if (train.timed >= kLeastTrain / 2 && std::max(expected, train.received) >= least_train_) {
     take_sample(train);
   }
-  if (train.of_start && expected >= kLeastTrain) {
+  if (train.of_start && expected >= kStartDatagrams) {
     starts_ = {starts_.sent * kStartsMemory + kStartDatagrams,
                starts_.lost * kStartsMemory + kStartDatagrams -
                    std::min(*train.of_start, kStartDatagrams)};
