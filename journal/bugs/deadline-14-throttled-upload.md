@@ -26,4 +26,4 @@ No rule for the lease can mend that. Of an upload of 4 s, throttled to two fifth
 
 **A shaper's burst** was taken for the rate, so that a relay asked for up to eight times the block. It now [finds the bucket](deadline-222-policer-draws-many-copies.md). And two relays could pass the lease
 back and forth while a third never had it, so those that have not had it now go first. In the simulator the worst of 1 MB fell from 6.0 to 4.8 s, which at a round trip of 120 ms is still 0.1 s late.
-`Cases.shaped_upload_is_late` still failed once in 13 runs for a model tester, which is not traced, and keeps its mark.
+`Cases.shaped_upload_is_late` still failed once in 13 runs for a model tester, which is not traced. It passed ten later runs, and keeps its mark.

@@ -36,5 +36,5 @@ A new client needs 5 R and its line's time. In the simulator that is 5.8 s at 0.
 
 **Open.** 4 of 24 such backlogs are still late, by up to 1.3 s. At 45% a node's upload of 1.5 MB takes 1.1 s in the median, but up to 3.3 s (5.3 s before). After a long cut a client polls each relay once a second, and 72% of those polls get no answer. With three relays it can so need seconds to notice that its path is back.
 
-**Tests.** `FarStart.*` and `HeavyLoss.ABacklogComesInTime`, which failed before. `Cases.far_push_overflows_uplink` is expected to fail.
+**Tests.** `FarStart.*` and `HeavyLoss.ABacklogComesInTime`, which failed before. `Cases.far_push_overflows_uplink` keeps its mark, though ten later runs took at most 2.2 s of its 2.7.
 - **Also open,** as a model tester showed: if a relay's first address is dead and it does not answer the join without a cookie, the usual join waits for a timer, and `submit` loses 0.2 to 0.5 s. No test has it.

@@ -41,4 +41,4 @@ Clients also [find their bucket's rate](deadline-222-policer-draws-many-copies.m
 
 **Open.** The first pushes over lines that were overrated still cut the server's rate to a third. Where the shapers' queues hold only 100 ms, 3 of 12 blocks were late for twenty clients, by up to 1.4 s. It was 8.
 
-**Tests.** `ShapedClients.DoNotSlowTheirServer` and `TwentyShapedClients.*`, which failed before. `tests/cases/shaped_clients_slow_their_server.py` now mostly passes, and keeps its mark.
+**Tests.** `ShapedClients.DoNotSlowTheirServer` and `TwentyShapedClients.*`, which failed before. `tests/cases/shaped_clients_slow_their_server.py` passed its last ten runs, with up to 4.5 s, and keeps its mark.

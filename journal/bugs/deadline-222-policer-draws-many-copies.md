@@ -7,4 +7,5 @@
 - **Wrong guess:** The first version laid one relay's full port to the client's link, which then sent the other relays hundreds of tiny requests (`Crowds.AnEntryThatDropsPackets*`). So a change of supplier lifts the limits until two have been cut, and requests stay near 120 a second.
 - **Cost:** A burst of ten datagrams so carries about 10 Mbit/s at most. In the simulator a backlog of five blocks of 1.5 MB takes 11 s there, against 13 s before. A supplier that cuts the ends off its replies can hold a client's link to 4 Mbit/s meanwhile.
 - **Open:** The first block after a quiet minute still draws about four copies, since all of it is asked for before a loss is known. Trying the second supplier at a bounded rate saved little, and an upload of that crowd test was then late, so it was not kept.
-- **Test:** `BehindABucket.*`, which failed before. Its bound of two copies behind a shaper is expected to fail, at 2.1. `Cases.policer_draws_many_copies` keeps its mark, since one run reached its bound of three copies.
+- **Also tried:** A surplus of 1.1 in place of 1.25, a growth of 1.2 in place of 1.5, and a third less doubt before a cut. Each saved under 1%. Behind the story's shaper the three blocks draw 1.05, 4.15 and 1.09 copies, and none of these changes the second.
+- **Test:** `BehindABucket.*`, which failed before. Its bound of two copies behind a shaper is expected to fail, at 2.1. `Cases.policer_draws_many_copies` keeps its mark, since 7 of 10 runs went over its bound of three copies, with up to 3.8. No block took over 1.4 s.

@@ -6,4 +6,4 @@
 - **Fix:** A slow push lowers its stream's measured rate, and lanes take no object that this rate cannot bring in time. A request is not repeated while its stream brings data, has no spare there, and about 0.5 s of them stand in a stream. Further connections end 2 s after their download.
 - **Cost:** Under lasting loss, each block must open those again.
 - **Test:** `Cases.tcp_copies_after_line_slows`, `Cases.tcp_helpers_jam_shaped_line`, `Downloading.NothingIsAskedTwiceOfAStream*` and `Inflows.ThatAStreamWasTooSlowFor*`.
-- **Open:** Blocks that follow such a loss without a pause were still late in 2 of 14 runs. That half of the second case is expected to fail.
+- **Open:** Blocks that follow such a loss without a pause were still late in 2 of 14 runs, and in 1 of 10 more. That half of the second case is expected to fail.

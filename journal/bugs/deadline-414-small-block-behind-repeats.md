@@ -4,5 +4,5 @@
 - **Found by:** a model tester.
 - **How it showed:** With eight addresses for each relay, a pool that heard nothing sent four blocks of 0.95 MB, 2 s apart, and then one of 100 kB. That took 6 to 10 s, and 0.1 s before. With two addresses it took 1.3 s.
 - **Cause:** `room_at` takes its limit from the asking block's size, but sums the pushes of all blocks.
-- **Fix:** None has been tried. A new block's first push should go first.
-- **Test:** None.
+- **Tried:** `room_at` took its limit, and the size of a copy, from the largest block in need. All of `DeafPools.*` then passed, and the small blocks took under 1.5 s. That is not merged, since the seeds have not been run with it.
+- **Test:** `DeafPools.SendASmallBlockAheadOfTheRepeatsOfLargeOnes`, expected to fail.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "chain_story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -193,6 +194,25 @@ TEST(DeafPools, SendOneRelayAtMost2000DatagramsASecond) {
     most = std::max(most, std::lower_bound(first, run.sent_at.end(), *first + 1s) - first);
   ASSERT_GT(most, 0);
   EXPECT_LE(most, 2000);
+}
+
+TEST(DeafPools, SendASmallBlockAheadOfTheRepeatsOfLargeOnes) {
+  constexpr size_t kLarge = 950'000;
+  World world(traced({.addresses_per_relay = 8, .block_bytes = kLarge}));
+  ClientHost& pool = world.add_client({.pool_key = 0});
+  world.start_all();
+  world.run_for(kResyncTime + 1s);
+  const Interference deaf(world.network, {cut(world.relay_hosts(), only(pool.host()))});
+  std::vector<size_t> late;
+  for (const size_t bytes : {kLarge, kLarge, kLarge, kLarge, kLarge / 10, kLarge / 10}) {
+    world.run_for(2s);
+    const Block& block = world.blocks.mine({.bytes = bytes, .time = block_time(world.now())});
+    pool.submit(block);
+    if (!world.run_until([&] { return world.relay(0).holds(block); }, 2s)) late.push_back(bytes);
+  }
+  EXPECT_THAT(world.observer.violations(), testing::IsEmpty());
+  EXPECT_THAT(late, testing::Not(testing::Contains(kLarge)));
+  known_bug("deadline-414", [&] { EXPECT_THAT(late, testing::IsEmpty()); });
 }
 
 TEST(DeafPools, MakeAStormByWhatTheyPushToAllAddressesTogether) {
