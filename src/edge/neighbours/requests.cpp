@@ -71,7 +71,7 @@ void Requests::on_request(wire::Channel& asker, const wire::Request& request, In
   const auto standing = std::make_shared<const wire::Request>(request);
   transfer::Transmission reply(data, request, block);
   reply.keepsake = standing;
-  reply.bytes_per_s = uplink_.rate_for(network, now);
+  reply.bytes_per_s = uplink_.rate_for(asker.path, now);
   if (!queue_.on_request(asker, request, lane, std::move(reply), now)) return;
   asked_bytes.charge(network, transfer::count_datagrams(request.range_span()) * wire::kPieceBytes,
                      now);

@@ -1,6 +1,7 @@
 #include "neighbours/uplink.h"
 
 #include "transfer/coding/packer.h"
+#include "wire/by_stream.h"
 
 namespace tessera::neighbours {
 namespace {
@@ -24,6 +25,11 @@ constexpr double kLeastQueue = 30;
 // What a poor line loses by itself.
 constexpr double kOpeningLoss = 0.05;
 constexpr wire::Network kAnyone = 0;
+
+wire::Network account_of(const wire::Path& path) {
+  const wire::Network network = wire::network_of(path.remote);
+  return path.source == wire::kByStream ? ~network : network;
+}
 
 // Returns how many datagrams of these the request asks for again.
 uint32_t take(transfer::RangeSet& sent, const wire::Request& request) {
@@ -70,13 +76,13 @@ bool Uplink::is_repair(const wire::Channel& asker, const wire::Request& request,
 
 void Uplink::on_request(const wire::Channel& asker,
                         const std::shared_ptr<const wire::Request>& request, Instant now) {
-  const wire::Network network = wire::network_of(asker.path.remote);
+  const wire::Network account = account_of(asker.path);
   const Repeats lost = take_repeats(asker, *request, now);
-  asked_.charge(network, transfer::count_datagrams(request->range_span()), now);
-  lost_.charge(network, lost.all, now);
+  asked_.charge(account, transfer::count_datagrams(request->range_span()), now);
+  lost_.charge(account, lost.all, now);
   Reply reply{asker, request, request->block, request->part, request->token};
   for (const wire::Range& range : request->ranges) reply.ranges.add(range);
-  reply.tests_rate = rate_for(network, now).value_or(0) < 2 * cap_.rate();
+  reply.tests_rate = rate_for(asker.path, now).value_or(0) < 2 * cap_.rate();
   replies_.add(std::move(reply));
 
   lost_since_cut_.charge(kAnyone, lost.at_present_rate, now);
@@ -139,8 +145,9 @@ void Uplink::on_sent(uint32_t datagrams, Instant now) {
   }
 }
 
-std::optional<double> Uplink::rate_for(wire::Network network, Instant now) const {
-  if (lost_.of(network, now) > kOwnLoss * asked_.of(network, now)) return std::nullopt;
+std::optional<double> Uplink::rate_for(const wire::Path& path, Instant now) const {
+  const wire::Network account = account_of(path);
+  if (lost_.of(account, now) > kOwnLoss * asked_.of(account, now)) return std::nullopt;
   return cap_.ceiling();
 }
 

@@ -9,7 +9,8 @@
 // 3. An asker's own queue has room for the *opening* of a reply that follows a pause, and the
 //    port's full queue spares no part. So repeats move the rate only while openings are lost too.
 // 4. The lower rate binds only networks that have themselves lost data in the last minutes. A slow
-//    line soon makes that all of them. A stranger who feigns loss slows its own replies.
+//    line soon makes that all of them. A stranger who feigns loss slows its own replies. A
+//    network's streams count apart, since it turns to them when its datagrams are lost.
 //
 // journal/serving-port.md has the measurements.
 #pragma once
@@ -37,8 +38,8 @@ class Uplink {
   // Whether it asks for only a few datagrams, of a block that this asker has just been sent.
   bool is_repair(const wire::Channel& asker, const wire::Request& request, Instant now) const;
 
-  // For a reply to this network, if that is not the port's rate.
-  std::optional<double> rate_for(wire::Network network, Instant now) const;
+  // For a reply by this path, if that is not the port's rate.
+  std::optional<double> rate_for(const wire::Path& path, Instant now) const;
 
  private:
   struct Reply {
