@@ -20,3 +20,5 @@ and the tallies by which the relay would have cut its rate.
 still come (`LostPeers.*`).
 
 **Test.** That test, which no longer counts as expected to fail.
+
+**Not all seeds hold.** At 88f8b515, two of seeds 100 to 131 of `tessera-sim --crowd slow-entry --port packets` fail. The slowest mesh took 2.06 s. They were not traced.

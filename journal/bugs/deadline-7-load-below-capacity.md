@@ -25,3 +25,10 @@ Clients still waited up to 12.7 s, and a crowd of juniors could then take 2.5 s 
 
 **Tests.** `Crowds.SmoothedAt90PercentReachEveryone`, `SmoothedAt150Percent`, `SmoothedAt300Percent` and
 `PacketsAt300Percent`, expected to fail. Each still fails outright on a wrong answer.
+
+**Two of them no longer show it, but it is not fixed.** They ask only for half of the goodput, and for recovery within 50 and 110 s. Further seeds on `smoothed` ports, at 88f8b515, meet that with next to no slack, so the marks stay.
+
+| Load, seeds | Goodput | Longest wait | Recovery |
+|---|---|---|---|
+| 1.5, 101 to 104 | 56 to 59% | 43 to 46 s | 47.8 to 49.7 s |
+| 3, 101 to 103 | 52 to 54% | 89 to over 115 s, with two deliveries still open | 99 to 109.5 s |

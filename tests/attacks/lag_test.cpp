@@ -1,6 +1,7 @@
 // A relay that cannot keep up with its peers must not pass for current, and no peer can make it
 // seem so by a claim.
 #include "attacks/story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -253,6 +254,13 @@ TEST_F(Lagging, OnlyForAMomentByOnePeerThatWithholdsARealBlockAfterACut) {
   outage.lift();
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 3s));
   expect_never_behind();
+}
+
+TEST_F(Lagging, StrayHeartbeatsMakeUpNoHalfWhileAPeerMayHideABlock) {
+  const Interference hiding = overflow(only(2), 30);
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
+  const Interference other = overflow(only(1), 5);
+  known_bug("relay-413", [&] { EXPECT_TRUE(becomes(node, Status::isolated, 6s)); });
 }
 
 TEST_F(Lagging, OneBarelyHeardPeerDoesNotSpoilALossyPathToAnother) {

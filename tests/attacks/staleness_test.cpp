@@ -1,6 +1,7 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
 #include "attacks/story.h"
 #include "client/freshness.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -62,6 +63,20 @@ TEST_F(OverflowingPort, RelaysDoNotVouchForATipThatABarelyHeardPeerHasPassed) {
   pool.submit(mine(), {.first = {2}, .only_first = true});
   EXPECT_TRUE(becomes(node, Status::stale, 6s));
   EXPECT_FALSE(becomes(node, Status::fresh, 20s));
+}
+
+TEST_F(OverflowingPort, ANodeThatHasTheBlockOfABarelyHeardRelayStaysFresh) {
+  const auto thin = [sent = std::array<int, 2>()](Packet& packet) mutable {
+    return wire::type_of(packet.bytes) == wire::Type::heartbeat && ++sent.at(packet.to) % 5 == 0;
+  };
+  const auto overflow = apply({{only(2), only(0) | only(1), Harm::none, thin},
+                               block_bodies(~(only(0) | only(1)), only(0) | only(1))});
+  const Block& block = mine();
+  pool.submit(block, {.first = {2}, .only_first = true});
+  ASSERT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+  const auto away = separate(only(2), victim());
+  world.run_for(6s);
+  known_bug("relay-760", [&] { EXPECT_TRUE(becomes(node, Status::fresh, 6s)); });
 }
 
 TEST_F(Staleness, ARelayThatIsLongDeadMakesNoBlockOld) {
