@@ -7,7 +7,7 @@ data and is given a snapshot 150 deep, as the manual says. --control: relay 3 wa
 import shutil
 
 from kit import chain, operators, stores
-from kit.harness import CONTROL, ready, relay, known_bug, verdict
+from kit.harness import CONTROL, ready, relay, verdict
 from kit.operators import command, headline, height, lowest_block, own, save, soon, stop
 
 operators.network(4)
@@ -36,5 +36,4 @@ relay(0)
 back = soon(lambda: height(0) == 900, 25)
 says = headline(0)
 named = [block.height for block in blocks if block.hash in says]
-known_bug("operator-412")
 verdict(back, f"relay 0 is at {height(0)}, names height {named}: {says}")

@@ -71,7 +71,8 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
           {{data_dir_ / "witnessed", config.roster->chain, "what the peers have announced"},
            {data_dir_ / "rejected", config.roster->chain, "the list of invalid branches"},
            {data_dir_ / "refill", config.roster->chain, "the list of peers that refill this relay"},
-           {data_dir_ / "laggards", config.roster->chain, "the list of peers that catch up"}}},
+           {data_dir_ / "laggards", config.roster->chain, "the list of peers that catch up"},
+           {data_dir_ / "owed", config.roster->chain, "the note that it has lost blocks"}}},
       overview_(read_memo(data_dir_ / kOverviewFile, overview::kMostRecordBytes)),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
@@ -79,8 +80,9 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
       witness_("witness", store::kBackgroundNiceness, mailbox),
       floor_writer_("floor", 0, mailbox) {
   opening.read("the copies beside its settings", [&] { move_copies_to_keys(config); });
-  KeptRecord::read_all(
-      {&floor_, &candidate_, &memos_.at(0), &memos_.at(1), &memos_.at(2), &memos_.at(3)}, opening);
+  KeptRecord::read_all({&floor_, &candidate_, &memos_.at(0), &memos_.at(1), &memos_.at(2),
+                        &memos_.at(3), &memos_.at(4)},
+                       opening);
   floor_.guard_unseen_content();
   if (config.lab.trace.empty()) return;
   trace_ = Descriptor(

@@ -73,7 +73,7 @@ class Host final : public slowpath::Host {
   KeptRecord floor_;
   bool watching_floor_dir_ = false;
   KeptRecord candidate_;
-  std::array<KeptRecord, 4> memos_;
+  std::array<KeptRecord, 5> memos_;
   Bytes overview_;  // as it was at the start
   WriteLog overview_log_{"the history of blocks and incidents"};
   WriteLog older_headers_log_{"the chain of headers below the snapshot"};

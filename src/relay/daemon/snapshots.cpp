@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "overview/overview.h"
 #include "slowpath/mesh/floor.h"
 #include "wire/dispatch.h"
 
@@ -29,7 +30,7 @@ Snapshots::Snapshots(const Setup& setup)
     : setup_(setup),
       history_(uint64_t{std::random_device()()} << 32),
       past_(std::random_device()()),
-      most_held_(slowpath::Floor::held_by(setup.host.floor_copy())),
+      due_work_(slowpath::Floor::held_by(setup.host.floor_copy())),
       starting_(usable_snapshot() != nullptr && !keeps_every_block() && !is_owed_blocks() &&
                 setup.chain.below_best(0).height == 0),
       worker_("snapshots", store::kBackgroundNiceness, setup.mailbox) {}
@@ -60,8 +61,9 @@ void Snapshots::overhear(const wire::Path& path, ByteView datagram, Instant now)
   if (!received) return;
   wire::dispatch(received->sealed, [&](const wire::Testimony& testimony) {
     const bool was_owed = is_owed_blocks();
-    most_held_ = std::max(most_held_, past_.receive(received->peer, testimony, now));
+    due_work_ = std::max(due_work_, past_.receive(received->peer, testimony, now));
     if (was_owed || !is_owed_blocks()) return;
+    set_owed(true, now);
     starting_ &= fetch_.has_value();
     if (fetch_) fetch_->abandon();
   });
@@ -179,6 +181,13 @@ void Snapshots::ask_history(wire::RelayId peer, uint64_t nonce, uint32_t lowest_
   send(peer, ask);
 }
 
+bool Snapshots::says_it_lags(wire::RelayId peer, Instant now) const {
+  const auto& relays = setup_.logic.value().overview().witnesses().relays();
+  const auto news = relays.find(peer);
+  return news != relays.end() && now < news->second.heard + overview::Witnesses::kBreak &&
+         (news->second.vitals.behind || !news->second.vitals.advertising);
+}
+
 void Snapshots::observe(const slowpath::Report& report, Instant now) {
   holes_.clear();
   for (const ledger::Hash& block : damage_.observe(setup_.chain.damaged(), now)) {
@@ -187,19 +196,31 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   snapshot::HistoryCheck::Situation situation{.tip = report.tip};
   if (report.events.contains("accepted")) situation.accepted = report.events.at("accepted");
   awaited_peers_.clear();
-  std::optional<ledger::Height> lowest_tip;
+  // The lowest tip stands for the network's, since anyone can claim a high one.
+  const slowpath::Report::Peer* leader = nullptr;
+  const auto rank = [&](const auto& peer) {
+    return std::pair(says_it_lags(peer.id, now), peer.height);
+  };
   for (const slowpath::Report::Peer& peer : report.peers) {
     if (!peer.heard) awaited_peers_.push_back(peer.id);
     if (!peer.heard || peer.work <= report.work) continue;
     situation.peers_ahead.push_back(peer.id);
-    lowest_tip = std::min(lowest_tip.value_or(peer.height), peer.height);
+    if (leader == nullptr || rank(peer) < rank(*leader)) leader = &peer;
   }
+  if (is_owed_blocks() && leader != nullptr) due_work_ = std::max(due_work_, leader->work);
+  const bool has_compared = report.advertising && report.incomplete_because.empty();
+  set_owed(has_compared ? lacks_due_work() : is_owed_blocks(), now);
+  const ledger::Height peers_tip = leader != nullptr ? leader->height : 0;
   peers_ahead_ = situation.peers_ahead;
   const bool holds_nothing_to_retain =
-      !keeps_every_block() && lowest_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
+      !keeps_every_block() && peers_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
   if (holds_nothing_to_retain && !is_owed_blocks()) awaited_peers_.clear();
-  const bool prunes = !keeps_every_block() && lowest_tip > setup_.config.retain_blocks;
-  first_retained_ = prunes ? lowest_tip.value_or(0) - setup_.config.retain_blocks + 1 : 1;
+  const bool prunes = !keeps_every_block() && peers_tip > setup_.config.retain_blocks;
+  first_retained_ = prunes ? peers_tip - setup_.config.retain_blocks + 1 : 1;
+  holders_ = peers_ahead_;
+  for (const slowpath::Report::Peer& peer : report.peers) {
+    if (peer.height < first_retained_) std::erase(holders_, peer.id);
+  }
   history_.observe(std::move(situation), now, std::bind_front(&Snapshots::ask_history, this));
   ask_for_offers(now);
 }
@@ -242,7 +263,7 @@ bool Snapshots::snapshot_spares_replay() const {
 bool Snapshots::snapshot_will_do() const {
   const wire::RosterSnapshot* named = usable_snapshot();
   if (named == nullptr || !offers_.continue_from(named->digest)) return false;
-  const auto deepest = offers_.deepest(peers_ahead_);
+  const auto deepest = offers_.deepest(holders_);
   return snapshot_spares_replay() ||
          (deepest && (!is_owed_blocks() || named->anchor.height <= highest_without_loss(*deepest)));
 }
@@ -277,7 +298,7 @@ std::string Snapshots::progress() const {
     return "it is asking its peers whether to start from the roster's coin snapshot";
   std::string fetching = fetch_ ? fetch_->progress() : "";
   const auto stranded = history_.stranded();
-  const auto deepest = offers_.deepest(peers_ahead_);
+  const auto deepest = offers_.deepest(holders_);
   if (!stranded || !deepest) return fetching;
   const std::string cause = stranded->lowest_block <= setup_.chain.base().height + 1
                                 ? "its oldest block is on a branch that has lost"

@@ -10,10 +10,11 @@
 // none has the right bytes, it replays the chain instead. While none that runs answers it keeps
 // asking.
 //
-// A relay is *owed* blocks while it has less work than its id has ever held, which its floor and
-// every peer record (slowpath/mesh/testimonies.h). How it lost them does not matter. It then takes
-// no snapshot, even when it is stranded, that skips a block which it is to retain and which a
-// deeper snapshot would bring back.
+// A relay is *owed* blocks once it has less work than its id has ever held, which its floor and
+// every peer record (slowpath/mesh/testimonies.h). How it lost them does not matter. That lasts,
+// across restarts, until it has caught up with its peers. Meanwhile it takes no snapshot, even when
+// it is stranded, that skips a block which it is to retain and which a deeper snapshot would bring
+// back.
 #pragma once
 
 #include <set>
@@ -21,6 +22,7 @@
 #include "daemon/host.h"
 #include "daemon/peer_channels.h"
 #include "daemon/snapshot_fetch.h"
+#include "slowpath/mesh/kept_peers.h"
 #include "snapshot/history_check.h"
 #include "snapshot/lasting_damage.h"
 #include "snapshot/offers.h"
@@ -78,7 +80,10 @@ class Snapshots {
   const wire::RosterSnapshot* usable_snapshot() const;
   uint64_t snapshot_name() const;
   void inquire(Instant now);
-  bool is_owed_blocks() const { return most_held_ > setup_.chain.below_best(0).work; }
+  bool lacks_due_work() const { return due_work_ > setup_.chain.below_best(0).work; }
+  bool is_owed_blocks() const { return owed_.contain(setup_.config.id) || lacks_due_work(); }
+  void set_owed(bool owed, Instant now) { owed_.set(uint64_t{owed} << setup_.config.id, now); }
+  bool says_it_lags(wire::RelayId peer, Instant now) const;
   ledger::Height highest_without_loss(const snapshot::Offers::Deepest& deepest) const;
   bool snapshot_spares_replay() const;
   bool snapshot_will_do() const;
@@ -93,8 +98,10 @@ class Snapshots {
   std::set<ledger::Height> holes_;  // On the best chain.
   std::vector<wire::RelayId> awaited_peers_;
   std::vector<wire::RelayId> peers_ahead_;
-  ledger::Work most_held_;
-  ledger::Height first_retained_ = 1;  // by the peers' tips
+  std::vector<wire::RelayId> holders_;  // Those of them that have reached first_retained_.
+  ledger::Work due_work_;               // Its id's most, or its peers' while it is owed blocks.
+  slowpath::KeptPeers owed_{setup_.host, slowpath::Host::Memo::owed};  // Itself, or nobody.
+  ledger::Height first_retained_ = 1;                                  // by the peers' tips
   bool starting_;
   bool replaced_chain_ = false;
   std::optional<SnapshotFetch> fetch_;

@@ -82,14 +82,15 @@ class Host {
   virtual void keep_candidate(const std::function<Bytes()>& /*record*/, const OnWritten& done) {
     done({"there is no disk for it"});
   }
-  // Likewise the peers' announcements, the rejected branches, the peers that it waits for, the
-  // overview, the checkpoint's certificate and the headers below a snapshot, but nothing waits. The
-  // certificate is given back in Setup.
+  // Likewise the peers' announcements, the rejected branches, the peers that it waits for, whether
+  // it is owed blocks, the overview, the checkpoint's certificate and the headers below a snapshot,
+  // but nothing waits. The certificate is given back in Setup.
   enum class Memo : uint8_t {
     testimony,
     rejected,
     refill,
     laggards,
+    owed,
     overview,
     certificate,
     older_headers
