@@ -166,6 +166,16 @@ TEST_F(Downloading, ARelayCannotRenewItsPromiseUnasked) {
   }
 }
 
+TEST_F(Downloading, RequestsThatStandSideBySideCountOnceAgainstANeighbour) {
+  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  add_neighbour(Manner::honest, 20ms).queue = 700ms;
+  run_for(600ms);
+  ASSERT_GT(asked.size(), 2U);
+  download->withdraw_all(now);
+  EXPECT_GT(download->feeds()[0].in_vain, 500ms);
+  EXPECT_LE(download->feeds()[0].in_vain, 600ms);
+}
+
 TEST_F(Downloading, LittleIsInFlightUntilARelayHasToldItsQueueAndBehindAQueue) {
   link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
   for (const Duration rtt : {20ms, 30ms}) add_relay(Manner::honest, rtt).queue = 300ms;

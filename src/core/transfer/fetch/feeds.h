@@ -27,6 +27,7 @@ struct Feed {
   Instant denied = kLongAgo;
   Instant rested = kLongAgo;  // It is not asked before then.
   Duration in_vain{};         // So long have requests stood there since it last delivered.
+  Instant blamed = kLongAgo;  // No time before then is added again.
   uint32_t lost = 0;          // datagrams, not yet reported
   uint8_t lot = 0;            // differs between receivers, sources and blocks
   bool archive = false;

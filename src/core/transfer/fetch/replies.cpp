@@ -196,7 +196,10 @@ void Download::end_flight(size_t index, Instant now) {
   if (lacking > 0 || flight.ranges.empty()) unasked_as_of_.reset();
   Feed& feed = feeds_[flight.feed];
   if (lacking > flight.bytes / 2) {
-    feed.in_vain += now - flight.began;
+    // Dozens of small requests stand side by side at a slow neighbour, and count once. At a relay
+    // each counts, which keeps a crowd from returning to a full port.
+    feed.in_vain += now - std::max(flight.began, std::min(feed.blamed, now));
+    if (feed.source->neighbour) feed.blamed = std::max(feed.blamed, now);
   } else if (!met_a_liar() &&
              2 * flight.train.received > std::max(flight.datagrams, kCheapDatagrams)) {
     feed.in_vain = {};
