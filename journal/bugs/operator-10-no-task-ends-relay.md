@@ -11,3 +11,6 @@ supervisor that its input is bad and that another start is of no use.
 **Fix.** A failed `fork` backs off as a death does. A path that lacks tasks, memory or descriptors exits with 1.
 
 **Test.** `Cases.no_task_ends_relay`.
+
+**Again,** as that test showed on eight cores: Asio reports a thread that cannot start by Boost's
+`system_error`, which is not the standard one. It now counts the same.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/system/system_error.hpp>
 #include <cstdlib>
 
 #include "base/error.h"
@@ -30,13 +31,19 @@ Descriptors read_descriptors() {
 }  // namespace
 
 int run_child(std::string_view program, const std::function<int()>& body) {
+  const auto log_if_passing = [&](const auto& error) {
+    constexpr std::array kPassing{EAGAIN, ENOMEM, ENFILE, EMFILE};
+    if (std::ranges::count(kPassing, error.code().value()) == 0) return false;
+    log_line("{}: {}", program, error.what());
+    return true;
+  };
   return run_program(program, [&] {
     try {
       return body();
     } catch (const std::system_error& error) {
-      constexpr std::array kPassing{EAGAIN, ENOMEM, ENFILE, EMFILE};
-      if (std::ranges::count(kPassing, error.code().value()) == 0) throw;
-      log_line("{}: {}", program, error.what());
+      if (!log_if_passing(error)) throw;
+    } catch (const boost::system::system_error& error) {
+      if (!log_if_passing(error)) throw;
     } catch (const std::bad_alloc&) {
       log_line("{}: there is no memory", program);
     }
