@@ -6,7 +6,6 @@ Two relays keep 150 blocks. Relay 0 is emptied and mended by a snapshot. Later r
 """
 import re
 import shutil
-import time
 
 from kit import chain
 from kit.harness import CONTROL, init, known_bug, ready, relay, verdict
