@@ -6,4 +6,4 @@
 - **Fix:** It writes to the descriptor. The lab's and the planner's output go the same way.
 - **Left as it was:** A plain file is still replaced by a rename, so that a crash cannot tear it. So another hard link keeps the old content, and a file that is a mount point is refused.
 - **Test:** `SaveFile.ADescriptorIsWrittenToWhereItStands`.
-- **Open,** as a model tester showed: the descriptor now shares the caller's flags, so output to a pipe that does not block ends at 64 KiB with an error (`Cases.nonblocking_pipe_cuts_output`, expected to fail). `/proc/PID/fd/1` still replaces its file, which no test has.
+- **Missed at first,** as a model tester showed: the descriptor shares the caller's flags, so output to a pipe that does not block ended at 64 KiB. It now waits for room, by the call that logs and `follow` use (`Cases.nonblocking_pipe_cuts_output`). And `/proc/PID/fd/1` still replaced its file. It is written to if it was inherited, and otherwise appended to (`SaveFile.SoIsThatOfAnotherProcess`).

@@ -7,7 +7,7 @@ import os
 import subprocess
 import time
 
-from kit.harness import BIN, CONTROL, known_bug, verdict
+from kit.harness import BIN, CONTROL, verdict
 
 ours, theirs = os.pipe()
 os.set_blocking(theirs, CONTROL)
@@ -19,5 +19,4 @@ size = 0
 while data := os.read(ours, 1 << 16):
     size += len(data)
     time.sleep(0.005)
-known_bug("operator-626")
 verdict(plan.wait() == 0, f"exit {plan.returncode} after {size} bytes")

@@ -79,4 +79,15 @@ std::optional<Bytes> try_read_file(const std::filesystem::path& path) {
   }
 }
 
+size_t write_whole(int descriptor, ByteView bytes) {
+  size_t done = 0;
+  while (done < bytes.size()) {
+    const ssize_t written = write(descriptor, bytes.data() + done, bytes.size() - done);
+    if (written < 0 && errno != EAGAIN) break;
+    if (pollfd room{descriptor, POLLOUT}; written < 0) poll(&room, 1, -1);
+    done += std::max<ssize_t>(written, 0);
+  }
+  return done;
+}
+
 }  // namespace tessera

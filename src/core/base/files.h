@@ -38,6 +38,10 @@ std::optional<Bytes> try_read_file(const std::filesystem::path& path);
 // The file's text without a UTF-8 byte-order mark.
 std::string read_text(const std::filesystem::path& path, size_t most_bytes = kMostFileBytes);
 
+// Waits for room, also where the descriptor does not block. Returns how much was written, and if
+// that is not all, errno says why.
+size_t write_whole(int descriptor, ByteView bytes);
+
 // Replaces the file in one step: a reader, or a restart after a power cut, finds the old content
 // or the new.
 void write_file(const std::filesystem::path& path, ByteView content, mode_t mode = 0644);

@@ -1,6 +1,5 @@
 #include "base/log.h"
 
-#include <poll.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/files.h"
 #include "base/time.h"
 
 namespace tessera {
@@ -17,16 +17,8 @@ namespace {
 
 constexpr Duration kLongestFlush = 1s;
 
-bool write_whole(std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written = write(STDERR_FILENO, text.data(), text.size());
-    if (written > 0) {
-      text.remove_prefix(static_cast<size_t>(written));
-    } else if (pollfd room{STDERR_FILENO, POLLOUT}; errno != EAGAIN || poll(&room, 1, -1) < 0) {
-      return false;
-    }
-  }
-  return true;
+bool print(std::string_view text) {
+  return write_whole(STDERR_FILENO, bytes_of_text(text)) == text.size();
 }
 
 class Log {
@@ -53,7 +45,7 @@ class Log {
     std::unique_lock lock(mutex_);
     // The parent of a new PID namespace can start no thread.
     for (; !started_ && !waiting_.empty(); waiting_.pop_front()) {
-      write_whole(waiting_.front().text + '\n');
+      print(waiting_.front().text + '\n');
     }
     changed_.wait_for(lock, kLongestFlush, [&] { return waiting_.empty(); });
   }
@@ -86,7 +78,7 @@ class Log {
       lost += line.lost_before;
       const std::string note =
           lost > 0 ? fmt::format("({} lines of the log were lost)\n", lost) : "";
-      lost = write_whole(note + line.text + '\n') ? 0 : lost + 1;
+      lost = print(note + line.text + '\n') ? 0 : lost + 1;
       lock.lock();
       waiting_bytes_ -= line.text.size();
       waiting_.pop_front();

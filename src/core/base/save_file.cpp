@@ -38,11 +38,26 @@ void copy_access(const fs::path& from, int to) {
 }
 
 void write_to(int out, const fs::path& name, ByteView content) {
-  while (!content.empty()) {
-    const ssize_t written = write(out, content.data(), content.size());
-    if (written < 0) throw_errno("cannot write " + name.string());
-    content = content.subspan(written);
-  }
+  if (write_whole(out, content) < content.size()) throw_errno("cannot write " + name.string());
+}
+
+void append_to(const fs::path& path, ByteView content) {
+  const Descriptor out(checked(open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC),
+                               "cannot write " + path.string()));
+  write_to(out.get(), path, content);
+}
+
+// Of any process.
+bool names_a_descriptor(const fs::path& link) {
+  const fs::path folder = fs::canonical(fs::absolute(link).parent_path());
+  return folder.filename() == "fd" && folder.native().starts_with("/proc/");
+}
+
+bool is_open_as(int descriptor, const fs::path& file) {
+  struct stat own{};
+  struct stat named{};
+  return fstat(descriptor, &own) == 0 && stat(file.c_str(), &named) == 0 &&
+         own.st_dev == named.st_dev && own.st_ino == named.st_ino;
 }
 
 }  // namespace
@@ -51,15 +66,12 @@ void save_file(const fs::path& path, ByteView content) {
   fs::path target = path;
   const fs::file_status status = fs::status(path);  // It throws if the links form a loop.
   for (; fs::is_symlink(target); target = target.parent_path() / fs::read_symlink(target)) {
+    if (!names_a_descriptor(target)) continue;
     // Opened anew, it would not share the shell's place in the file.
-    if (std::error_code absent; fs::equivalent(target.parent_path(), "/proc/self/fd", absent))
-      return write_to(std::stoi(target.filename()), path, content);
+    const int number = std::stoi(target.filename());
+    return is_open_as(number, target) ? write_to(number, path, content) : append_to(path, content);
   }
-  if (fs::is_other(status)) {
-    const Descriptor out(
-        checked(open(path.c_str(), O_WRONLY | O_CLOEXEC), "cannot write " + path.string()));
-    return write_to(out.get(), path, content);
-  }
+  if (fs::is_other(status)) return append_to(path, content);
   if (!fs::is_regular_file(status)) return write_file(target, content);
   write_file(target, content, [&](int draft) { copy_access(target, draft); });
 }

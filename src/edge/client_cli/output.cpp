@@ -10,6 +10,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/files.h"
+
 namespace tessera::client_cli {
 namespace {
 
@@ -21,16 +23,11 @@ void take_back(int descriptor, off_t bytes) {
 
 // A line at a time, since a pipe never cuts one write of a line's length. Returns errno, or 0.
 int write_line(int descriptor, std::string_view line) {
-  for (std::string_view rest = line; !rest.empty();) {
-    const ssize_t written = write(descriptor, rest.data(), rest.size());
-    if (const int error = errno; written < 0 && error != EAGAIN) {
-      take_back(descriptor, static_cast<off_t>(line.size() - rest.size()));
-      return error;
-    }
-    if (pollfd room{descriptor, POLLOUT}; written < 0) poll(&room, 1, -1);
-    rest.remove_prefix(std::max<ssize_t>(written, 0));
-  }
-  return 0;
+  const size_t written = write_whole(descriptor, bytes_of_text(line));
+  if (written == line.size()) return 0;
+  const int error = errno;
+  take_back(descriptor, static_cast<off_t>(written));
+  return error;
 }
 
 }  // namespace

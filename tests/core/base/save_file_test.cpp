@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/posix_acl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -33,6 +34,23 @@ TEST(SaveFile, ADescriptorIsWrittenToWhereItStands) {
   save_file(scratch / "stdout", bytes_of_text("new"));
   ASSERT_EQ(write(shells.get(), ">", 1), 1);
   EXPECT_EQ(read_text(file), "<new>");
+}
+
+TEST(SaveFile, SoIsThatOfAnotherProcess) {
+  const Scratch scratch;
+  const fs::path file = scratch.write("file", "");
+  Descriptor shared(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  const pid_t shell = fork();
+  ASSERT_GE(shell, 0);
+  if (shell == 0) _exit(pause());
+  const fs::path name = "/proc/" + std::to_string(shell) + "/fd/" + std::to_string(shared.get());
+  EXPECT_NO_THROW(save_file(name, bytes_of_text("inherited")));
+  EXPECT_EQ(write(shared.get(), ",", 1), 1);
+  shared = {};
+  EXPECT_NO_THROW(save_file(name, bytes_of_text("or not")));
+  kill(shell, SIGKILL);
+  waitpid(shell, nullptr, 0);
+  EXPECT_EQ(read_text(file), "inherited,or not");
 }
 
 TEST(SaveFile, ALinkIsFollowedAndItsFileKeepsItsMode) {
