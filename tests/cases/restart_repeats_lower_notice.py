@@ -9,7 +9,7 @@ import time
 
 from kit.bridges import save, start_bridge, stop
 from kit.chain import empty_chain
-from kit.harness import CONTROL, DIR, known_bug, sh, until, verdict
+from kit.harness import CONTROL, DIR, sh, until, verdict
 from kit.neighbours import RELAYS, cut, padded, relays
 from kit.pools import MiningNode
 
@@ -31,5 +31,4 @@ cut(OWN, RELAYS)
 start_bridge(*flags, fresh=False)
 time.sleep(14)
 heights = list(map(int, runs.read_text().split()))
-known_bug("bridge-601")
 verdict(heights == sorted(heights), f"--on-header ran for the heights {heights}")

@@ -20,7 +20,7 @@ constexpr Duration kReaderPatience = 250ms;
 class Printer : public client::Listener {
  public:
   Printer(const FollowOptions& options, const runner::Options& client)
-      : options_(options), notifier_(options.notify, client.blocks) {}
+      : options_(options), notifier_(options.notify, client) {}
 
   // It must exist while the runner runs.
   void print_to(Output& output, const runner::Runner& runner) {

@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "notify/publisher.h"
-#include "runner/runner.h"
 
 namespace tessera::notify {
 namespace {
@@ -21,8 +20,10 @@ Hook::Variables variables_of(const ledger::Entry& entry) {
 
 }  // namespace
 
-Notifier::Notifier(const Options& options, std::filesystem::path blocks)
-    : blocks_(std::move(blocks)),
+Notifier::Notifier(const Options& options, const runner::Options& client)
+    : blocks_(client.blocks),
+      state_(options.on_header.empty() && options.zmq.empty() ? "" : client.state),
+      roster_(client.roster),
       on_header_("--on-header", options.on_header, Hook::Runs::newest),
       on_tip_("--on-tip", options.on_tip, Hook::Runs::each),
       on_newest_tip_("--on-newest-tip", options.on_newest_tip, Hook::Runs::newest),
@@ -42,7 +43,7 @@ Notifier::~Notifier() {
 
 bool Notifier::is_news(const ledger::Entry& entry) const {
   const std::scoped_lock lock(publishing_);
-  return entry.work > tip_work_ &&
+  return entry.work > tip_work_ && (!earlier_ || entry.work >= earlier_->work) &&
          (!newest_ || (entry.work >= newest_->work && entry.hash != newest_->hash));
 }
 
@@ -68,6 +69,7 @@ void Notifier::on_tip_announced(const ledger::Entry& entry) {
   const std::scoped_lock lock(publishing_);
   if (!is_news(entry)) return;
   newest_ = entry;
+  if (record_) record_->keep(entry);
   if (publisher_) {
     publish_hash(entry.hash);
     Bytes header;
@@ -106,6 +108,8 @@ void Notifier::set_stored_tip(const ledger::Entry& entry) {
 }
 
 const ledger::Entry* Notifier::last_told() const {
+  if (earlier_ && earlier_->work > std::max(tip_work_, newest_ ? newest_->work : tip_work_))
+    return &*earlier_;
   if (newest_) return &*newest_;
   return stored_tip_ && stored_tip_->work == tip_work_ ? &*stored_tip_ : nullptr;
 }
@@ -158,6 +162,9 @@ void Notifier::on_trouble(const runner::Trouble& trouble) {
 void Notifier::on_resumed(const ledger::Work& work) {
   const std::scoped_lock lock(publishing_);
   tip_work_ = std::max(tip_work_, work);
+  // Only now is the directory this process's own.
+  if (!record_ && !state_.empty())
+    earlier_ = record_.emplace(state_, roster_->chain.genesis.hash()).stored();
   if (publisher_ && work > ledger::Work{}) publisher_->await_subscribers();
 }
 

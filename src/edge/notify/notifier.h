@@ -6,7 +6,8 @@
 
 #include "base/hook.h"
 #include "client/client.h"
-#include "runner/troubles.h"
+#include "notify/last_notice.h"
+#include "runner/runner.h"
 
 namespace tessera::notify {
 
@@ -25,8 +26,8 @@ struct Options {
 
 class Notifier : public client::Listener {
  public:
-  // `blocks` is runner::Options::blocks. Throws InputError if ZeroMQ cannot listen.
-  Notifier(const Options& options, std::filesystem::path blocks);
+  // Throws InputError if ZeroMQ cannot listen.
+  Notifier(const Options& options, const runner::Options& client);
   // Waits, for 8 s at most, until the hooks have begun every run that is due.
   ~Notifier() override;
 
@@ -56,6 +57,8 @@ class Notifier : public client::Listener {
   Hook::Variables tip_variables() const;
 
   const std::filesystem::path blocks_;
+  const std::filesystem::path state_;
+  const wire::RosterPtr roster_;
   Hook on_header_;
   Hook on_tip_;
   Hook on_newest_tip_;
@@ -70,6 +73,8 @@ class Notifier : public client::Listener {
   std::optional<ledger::Entry> newest_;  // that has been told of
   ledger::Work tip_work_;                // of earlier runs too
   std::optional<ledger::Entry> stored_tip_;
+  std::optional<LastNotice> record_;
+  std::optional<ledger::Entry> earlier_;  // the best that earlier runs told of
   std::optional<ledger::Entry> newest_whole_;
   // Whole blocks above the tip. Each is published once a stored tip is or builds on it.
   std::multimap<ledger::Work, ledger::BlockPtr> ahead_;

@@ -1,5 +1,5 @@
-// The work of the best tip that was told before the header log had it. The file's room is taken
-// beforehand, and it is overwritten in place, so it can be written on a full disk.
+// The work of the best block that was told of before the header log had it. The file's room is
+// taken beforehand, and it is overwritten in place, so it can be written on a full disk.
 #pragma once
 
 #include <filesystem>
@@ -21,8 +21,11 @@ class WorkFloor {
   WorkFloor(std::filesystem::path path, const ledger::Hash& genesis);
 
   Mark mark() const;
+  // What was given with the mark.
+  Bytes note() const;
   // Unless it returns an error, at least this much is durable. Any thread may call it.
-  [[nodiscard]] std::error_code raise(const ledger::Work& work, const ledger::Hash& block);
+  [[nodiscard]] std::error_code raise(const ledger::Work& work, const ledger::Hash& block,
+                                      ByteView note = {});
   // Takes the room, if there is any.
   void reserve() { std::ignore = raise({}, {}); }
 
@@ -32,6 +35,7 @@ class WorkFloor {
   ledger::Hash genesis_;
   mutable std::mutex mutex_;
   Mark mark_;
+  Bytes note_;
   bool durable_ = false;  // What was read may be in the cache alone.
 };
 

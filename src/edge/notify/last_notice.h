@@ -1,0 +1,28 @@
+// The best block that has been told of, as `noticed` in the state directory. A notice comes before
+// the body, so it may be above every stored tip. No notice waits for this record.
+#pragma once
+
+#include "runner/work_floor.h"
+#include "runner/worker.h"
+
+namespace tessera::notify {
+
+class LastNotice {
+ public:
+  LastNotice(const std::filesystem::path& state, const ledger::Hash& genesis)
+      : floor_(state / "noticed", genesis) {}
+
+  // It is not linked to its ancestors.
+  std::optional<ledger::Entry> stored() const;
+  void keep(const ledger::Entry& entry);
+
+ private:
+  void write();
+
+  runner::WorkFloor floor_;
+  std::mutex mutex_;
+  std::optional<ledger::Entry> unwritten_;
+  runner::Worker writer_{[] {}};
+};
+
+}  // namespace tessera::notify
