@@ -61,7 +61,9 @@ groups:
           summary: The disk or the validator keeps the relay from accepting blocks.
 
       - alert: TesseraFlood
-        expr: sum without (part, reason) (rate(tessera_relay_drops_total[4m])) > 50000
+        expr: >
+          sum without (part, reason)
+          (rate(tessera_relay_drops_total[4m]) or rate(tessera_front_drops_total[4m])) > 50000
         labels: {severity: warning}
         annotations:
           summary: The relay drops over 50,000 datagrams a second.
@@ -106,7 +108,9 @@ groups:
           summary: The relay's port is {{ $value | humanizePercentage }} full. Add capacity before it is half.
 
       - alert: TesseraLimitReached
-        expr: tessera_relay_limit_used >= (tessera_relay_limit > 0)
+        expr: >
+          tessera_relay_limit_used >= (tessera_relay_limit > 0)
+          or tessera_front_limit_used >= (tessera_front_limit > 0)
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -210,7 +214,8 @@ groups:
           summary: The kernel refuses over 100 sends a second.
 
       - alert: TesseraPartRestarting
-        expr: increase(tessera_relay_restarts_total[10m]) > 0
+        expr: >
+          (increase(tessera_relay_restarts_total[10m]) or increase(tessera_front_restarts_total[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: tessera-{{ $labels.part }} died and was restarted.

@@ -172,3 +172,18 @@ tests:
           - {labels: '{alertname="TesseraLimitReached"}', value: 1}
           - {labels: '{alertname="TesseraPortFilling"}', value: 1}
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
+
+  - name: A further front's troubles
+    interval: 1m
+    input_series:
+      - {series: 'tessera_front_drops_total{part="gate",reason="forged"}', values: 0+6000000x20}
+      - {series: 'tessera_front_restarts_total{part="fast"}', values: 0x9 1x10}
+      - {series: tessera_front_limit, values: 100x20}
+      - {series: tessera_front_limit_used, values: 100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TesseraFlood"}', value: 1}
+          - {labels: '{alertname="TesseraLimitReached"}', value: 1}
+          - {labels: '{alertname="TesseraPartRestarting"}', value: 1}

@@ -45,6 +45,16 @@ monitor::Response metrics_of(const Status& status) {
              "reason");
   add_counts(metrics, "tessera_front_events_total", "Things done.", status["events"], "part",
              "event");
+  for (const auto& [part, count] : status["restarts"].items()) {
+    metrics.counter("tessera_front_restarts_total", "Times that a child process died.",
+                    count.get<double>(), {{"part", part}});
+  }
+  for (const auto& [name, limit] : status["limits"].items()) {
+    metrics.gauge("tessera_front_limit", "What a table or budget allows.",
+                  limit["most"].get<double>(), {{"limit", name}});
+    metrics.gauge("tessera_front_limit_used", "The most that was used of it lately.",
+                  limit["used"].get<double>(), {{"limit", name}});
+  }
   return metrics.response();
 }
 

@@ -256,7 +256,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
     return front.heard ? front.vitals.drained : !front.name.empty();
   };
   // Until then it is ready, or the router would cut off the clients that the site keeps.
-  const bool drained = draining && std::ranges::all_of(report.fronts, is_drained);
+  // While the store opens, nothing is known of any front.
+  const bool drained =
+      draining && !report.fronts.empty() && std::ranges::all_of(report.fronts, is_drained);
   return {{"relay", config.id},
           {"version", TESSERA_VERSION},
           {"slow_pid", getpid()},

@@ -44,6 +44,12 @@ std::optional<ConnectedChain> ToldBlocks::chain_up_to(const ledger::Hash& top,
   const Link& lowest = chain.links.front();
   if (lowest.height < chain.from) return std::nullopt;
   if (lowest.parent == ledger::Hash{}) chain.forgotten = lowest.height - 1;
+  if (const auto shared = std::ranges::find(present.links, lowest.hash, &Link::hash);
+      shared != present.links.end()) {
+    chain.links.pop_front();
+    chain.links.insert(chain.links.begin(), present.links.begin(), std::next(shared));
+    chain.forgotten = present.forgotten;
+  }
   return chain;
 }
 
