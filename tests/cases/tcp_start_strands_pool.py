@@ -17,7 +17,7 @@ import time
 from kit.bridges import save
 from kit.chain import empty_chain
 from kit.harness import CONTROL, DIR, ROSTER, init, move_relays_to, other_host, ready, relay
-from kit.harness import known_bug, settings, sh, state, until, verdict
+from kit.harness import settings, sh, state, until, verdict
 from kit.neighbours import stop, tip_of
 from kit.operators import edit
 from kit.tcp import PORT, follower, list_servers, route, volunteer
@@ -80,6 +80,4 @@ assert save(blocks[1:]).returncode == 0
 began = time.monotonic()
 came = until(lambda: tip_of("pool") == blocks[1].hash, 20)
 took = time.monotonic() - began
-if sys.argv[1:]:
-    known_bug("client-380")
 verdict(came and took < 5, f"the block came: {came}, {took:.1f} s; the pool is {state('pool')}")

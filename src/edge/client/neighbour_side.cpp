@@ -91,8 +91,9 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
   }
   if (!options.neighbours.empty()) {
     neighbours_.settle_family(is_ipv4(options.neighbours.front()));
-  } else if (!options.memory.neighbours.empty()) {
-    neighbours_.choose_family(is_ipv4(options.memory.neighbours.front().address));
+  } else if (const auto& stored = options.memory.neighbours; !stored.empty()) {
+    const bool ipv4 = is_ipv4(stored.front().address);
+    neighbours_.resume_family(ipv4, is_ipv4(stored.back().address) != ipv4);
   }
   neighbours::Neighbourhood& neighbourhood = neighbours_.neighbourhood();
   for (const wire::Endpoint& address : options.neighbours) {
@@ -471,12 +472,20 @@ void NeighbourSide::save(Memory& memory) const {
     memory.neighbours = earlier.neighbours;
     return;
   }
+  const auto keep = [&](const wire::Endpoint& address, const neighbours::Origin& origin) {
+    if (origin.kind != Kind::named &&
+        std::ranges::count(memory.neighbours, address, &Memory::Neighbour::address) == 0)
+      memory.neighbours.push_back({address, origin.kind == Kind::near, origin.relay});
+  };
   // Those that did not answer last time are kept too: that may have been during an attack.
   for (const auto& member : neighbours_.neighbourhood().members()) {
-    if (member->origin.kind == Kind::named || member->source->lied) continue;
-    memory.neighbours.push_back(
-        {member->address(), member->origin.kind == Kind::near, member->origin.relay});
+    if (!member->source->lied) keep(member->address(), member->origin);
   }
+  for (const auto& [address, origin] : neighbours_.neighbourhood().reserve()) keep(address, origin);
+  // The first tells the next run which family a pool has shown.
+  std::ranges::stable_partition(memory.neighbours, [&](const Memory::Neighbour& each) {
+    return neighbours_.local_for(each.address).has_value();
+  });
 }
 
 }  // namespace tessera::client

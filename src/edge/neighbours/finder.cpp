@@ -50,6 +50,13 @@ void Finder::review(uint64_t turn, Instant now) {
   if (moved || few || turn <= kReviewsPerRound || !nearest_answered_) {
     paths.front().source->channel.send(wire::AskNeighbours{nonce_});
   }
+  // A relay lists only the family by which it is asked.
+  if (setup_.keeps_reserve && neighbourhood_.reserve().empty()) {
+    const auto unshown = std::ranges::find_if(paths, [&](const RelayPath& path) {
+      return path.source->channel.path.local != setup_.pools_local;
+    });
+    if (unshown != paths.end()) unshown->source->channel.send(wire::AskNeighbours{nonce_});
+  }
   if (const size_t others = paths.size() - 1; others > 0) {
     const RelayPath& other = paths[1 + round_++ % others];
     // The first server is to be known within 10 s.

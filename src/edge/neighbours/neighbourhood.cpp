@@ -106,8 +106,18 @@ void Neighbourhood::add(const wire::Endpoint& address, Origin origin, Instant no
   due_ = kLongAgo;
 }
 
+void Neighbourhood::end_other_family() {
+  for (const auto& member : members_) {
+    if (member->ended() || setup_.local_for(member->address())) continue;
+    member->end();
+    // That can only put it into the reserve.
+    if (!member->source->lied) add(member->address(), member->origin, member->joined);
+  }
+}
+
 void Neighbourhood::add_reserve(Instant now) {
-  for (const auto& [address, origin] : reserve_) add(address, origin, now);
+  for (const auto& [address, origin] : std::exchange(reserve_, Reserve(reserve_.capacity())))
+    add(address, origin, now);
 }
 
 void Neighbourhood::end(const wire::Endpoint& stand_in) {

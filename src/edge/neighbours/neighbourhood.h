@@ -34,6 +34,7 @@ class Neighbourhood {
     bool operator==(const Needs&) const = default;
   };
   using Members = std::vector<std::shared_ptr<Neighbour>>;
+  using Reserve = boost::circular_buffer_space_optimized<std::pair<wire::Endpoint, Origin>>;
 
   // `on_leaving` is told before a neighbour is forgotten.
   Neighbourhood(const Setup& setup, std::function<void(const Neighbour&)> on_leaving)
@@ -41,9 +42,12 @@ class Neighbourhood {
 
   // Does nothing if it is known, cannot be reached from this client's addresses, or finds no place.
   void add(const wire::Endpoint& address, Origin origin, Instant now);
-  // Adds those that were noted under Setup::keeps_reserve.
+  // Ends those of the family that a pool does not show.
+  void end_other_family();
+  // Adds those of the reserve that are of the family which it shows.
   void add_reserve(Instant now);
-  bool has_reserve() const { return !reserve_.empty(); }
+  // Those that were noted under Setup::keeps_reserve.
+  const Reserve& reserve() const { return reserve_; }
   // The connection of this stand-in has ended.
   void end(const wire::Endpoint& stand_in);
 
@@ -70,7 +74,7 @@ class Neighbourhood {
   const Setup& setup_;
   std::function<void(const Neighbour&)> on_leaving_;
   Members members_;  // by place
-  boost::circular_buffer_space_optimized<std::pair<wire::Endpoint, Origin>> reserve_{32};
+  Reserve reserve_{32};
   Needs needs_;
   const ledger::Entry* tip_ = nullptr;  // only ever compared
   boost::circular_buffer<Instant> tips_moved_{4};

@@ -16,8 +16,9 @@ constexpr Duration kRelaysGrace = 1200ms;
 constexpr Duration kWariness = 5s;
 // After the first relay has answered, those of the other family have had their chance.
 constexpr uint64_t kReviewsForAFamily = 4;
-// By then a listed server that works has been dialled again, and has answered.
-constexpr Duration kLastResort = 3s;
+// By then a listed server that works has been dialled again, and has answered. A hijack takes a
+// second to notice, so a block still has over a second of its five.
+constexpr Duration kLastResort = 2500ms;
 // A lost poll or a late reply must not cost a watch at every neighbour. Nor must a new client's
 // three round trips with the furthest relay, one of them lost.
 constexpr Duration kLateReply = 300ms;
@@ -254,18 +255,19 @@ void Neighbours::choose_family(bool ipv4) {
 void Neighbours::settle_family(bool ipv4) {
   if (std::ranges::none_of(neighbourhood_.members(), answers_by_udp)) choose_family(ipv4);
   family_chosen_ = true;
-  for (const auto& member : neighbourhood_.members()) {
-    if (!setup_.local_for(member->address())) member->end();
-  }
+  neighbourhood_.end_other_family();
 }
 
 void Neighbours::keep_family(bool ipv4) {
   if (family_chosen_) return;
-  settle_family(ipv4);
   setup_.keeps_reserve = true;
-  // Those of the other family go into it.
-  for (const auto& member : neighbourhood_.members())
-    neighbourhood_.add(member->address(), member->origin, member->joined);
+  settle_family(ipv4);
+}
+
+void Neighbours::resume_family(bool ipv4, bool knows_both) {
+  choose_family(ipv4);
+  setup_.keeps_reserve = knows_both && !ipv4 && setup_.pool && finds_ &&
+                         setup_.locals.size() == 2 && may_show(0) && may_show(1);
 }
 
 bool Neighbours::shown_family_works(Instant now) const {
@@ -284,21 +286,29 @@ void Neighbours::review_family(uint64_t turn, Instant now) {
     settle_family(is_ipv4(paths.front().source->channel.path.remote));
 }
 
-void Neighbours::review_reserve(Instant now) {
-  setup_.keeps_reserve = !shown_family_works(now);
-  const bool is_cut_off = now >= setup_.host.direct_until() && !chain_.hops(now);
-  in_want_since_ =
-      is_cut_off || setup_.host.is_in_want(now) ? std::min(in_want_since_, now) : kNever;
-  if (!setup_.keeps_reserve || !neighbourhood_.has_reserve() || in_want_since_ > now - kLastResort)
-    return;
-  setup_.keeps_reserve = family_chosen_ = false;
-  settle_family(!is_ipv4(setup_.locals[setup_.pools_local]));
+// Once IPv4 is shown and works, the pool is where UDP alone would have put it.
+Instant Neighbours::mind_reserve(bool in_reach, Instant now) {
+  const bool ipv4 = is_ipv4(setup_.locals[setup_.pools_local]);
+  if (ipv4 && shown_family_works(now)) {
+    setup_.keeps_reserve = false;
+    neighbourhood_.add_reserve(now);
+  }
+  const bool in_want = (!in_reach && !chain_.hops(now)) || setup_.host.is_in_want(now);
+  if (!in_want || neighbourhood_.reserve().empty()) {
+    turns_at_ = kNever;
+    return in_reach ? setup_.host.direct_until() : kNever;
+  }
+  turns_at_ = std::min(turns_at_, now + kLastResort);
+  if (now < turns_at_) return turns_at_;
+  if (shown_family_works(now)) return kNever;
+  family_chosen_ = false;
+  settle_family(!ipv4);
   neighbourhood_.add_reserve(now);
+  return turns_at_ = now + kLastResort;
 }
 
 void Neighbours::review(uint64_t turn, Instant now) {
   if (setup_.pool && finds_ && !family_chosen_) review_family(turn, now);
-  if (setup_.keeps_reserve) review_reserve(now);
   if (finds_) finder_.review(turn, now);
   if (server_) {
     server_->enlister.review(turn, now);
@@ -321,6 +331,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   if ((!in_reach && direct_until != kLongAgo) || stalled) wary_until_ = now + kWariness;
   const bool direct = this->direct(now);
 
+  const Instant turns_at = setup_.keeps_reserve ? mind_reserve(in_reach, now) : kNever;
   const Instant missed_at = mind_missed_relays(in_reach, now);
   const auto set_needs = [&] {
     const bool watches_all = follows_ && now < watches_all_until_;
@@ -335,7 +346,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   if (const std::optional<wire::AskExtents> question = roll_.take_question(now)) {
     for (transfer::Source* way : ways_to_words(now)) way->channel.send(*question);
   }
-  next = std::min(next, roll_.due());
+  next = std::min({next, roll_.due(), turns_at});
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();

@@ -22,13 +22,13 @@ class Neighbours {
 
   void serve(const wire::Endpoint& address, double mbit, DailyBudget budget);
   // A pool that is bound to wildcards has named no address for its neighbours. This makes that the
-  // one of this family, unless the choice has been made.
-  void choose_family(bool ipv4);
-  // The same for good. Neighbours of the other family hear no more from it.
+  // one of this family, unless the choice has been made. Those of the other hear no more from it.
   void settle_family(bool ipv4);
-  // A listed server has seen this one. If no relay answers by it, the pool may have no neighbours
-  // there, so it turns to the other family once nothing else brings or takes a block.
+  // A listed server has seen this one. The pool may have no neighbours there, so it turns to the
+  // other family whenever nobody answers in this, and nothing else brings or takes a block.
   void keep_family(bool ipv4);
+  // The last run's has the first turn. If that run left neighbours of both, it kept a reserve.
+  void resume_family(bool ipv4, bool knows_both);
   // Whether a pool's neighbours see this address, or may yet come to.
   bool may_show(uint16_t local) const {
     return local == setup_.pools_local ||
@@ -81,9 +81,10 @@ class Neighbours {
   bool direct(Instant now) const { return now < setup_.host.direct_until() && now >= wary_until_; }
   Instant mind_missed_relays(bool in_reach, Instant now);
   Instant chase(bool direct, Instant now);
+  void choose_family(bool ipv4);
   void review_family(uint64_t turn, Instant now);
   bool shown_family_works(Instant now) const;
-  void review_reserve(Instant now);
+  Instant mind_reserve(bool in_reach, Instant now);
   void poll_close();
   void poll_by_turns(Instant now);
 
@@ -91,7 +92,7 @@ class Neighbours {
   bool follows_;
   bool finds_;
   bool family_chosen_ = false;
-  Instant in_want_since_ = kNever;  // while it keeps a reserve
+  Instant turns_at_ = kNever;  // to its reserve
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   transfer::RollCall roll_{[this] { return setup_.entropy.word(); }};
