@@ -6,5 +6,5 @@
 - **Fix:** A client marks all three rules in its state directory, and `submit` obeys them, also once that client has stopped.
 - **Missed at first:** From another user's stopped client it still took the stored neighbours, as named ones. A model tester showed that (`--stopped`).
 - **Cost:** Two empty files, `one-address` and `relays-only`. A block whose only way is the forbidden one is not saved, as at the bridge.
-- **What is left:** A stopped client's addresses are not stored, so `submit` then needs its `--bind`. With none it chooses its family anew.
-- **Test:** `Cases.submit_shows_pools_second_address`, also with `--relays-only`. Both failed before.
+- **Missed too:** A stopped client's `--bind` was not stored, so the host's routes chose the address. It is now in the file `addresses`. If a pool's host has none of them any more, `submit` exits with 2 until it is given `--bind`.
+- **Test:** `Cases.submit_shows_pools_second_address`, also with `--relays-only` and with `--down`. All failed before.

@@ -5,7 +5,9 @@ Both of a pool's lines are cut off from the relays, and the first from its neigh
 clients.md says for a hijack, `submit` is given the bridge's --state. --control: and --key too.
 --relays-only: the bridge has that flag, so a server that the roster lists must see nothing at all.
 --stopped: an earlier run had met that server, the bridge has stopped, and it is another user's.
+--down: the bridge has stopped, and the host's routes would choose the second address.
 """
+# Variant: --down
 # Variant: --relays-only --stopped
 # Variant: --relays-only
 import re
@@ -36,6 +38,9 @@ if STOPPED:
     assert until((DIR / "state/relays-only").exists, 10)
     stop(bridge, signal.SIGTERM)
     sh(f"chown -R nobody {DIR}/state")
+if "--down" in sys.argv:
+    stop(bridge, signal.SIGTERM)
+    sh(f"ip route add local {SERVER} dev lo src {SECOND} table local")
 sh(f"nft insert rule ip t in ip saddr {SECOND} ip daddr {SERVER} counter")
 if ONLY:
     sh(f"nft insert rule ip t in ip saddr {FIRST} ip daddr {SERVER} counter")

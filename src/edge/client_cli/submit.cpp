@@ -17,6 +17,7 @@
 #include "client_cli/output.h"
 #include "client_cli/status.h"
 #include "neighbours/neighbourhood.h"
+#include "net/interfaces.h"
 #include "runner/neighbour_file.h"
 #include "runner/state.h"
 #include "runner/submit_window.h"
@@ -140,10 +141,16 @@ void share_with_owner(runner::Options& options) {
   if (!options.tcp.proxy && ((theirs && theirs->by_proxy) || discretion.by_proxy))
     throw InputError("the client in {} uses a proxy; give `submit` the same --proxy",
                      options.state.string());
+  if (options.bind.empty() && !options.tcp.proxy) {
+    if (theirs) options.bind = std::move(theirs->locals);
+    // The host may have been renumbered since its client stopped. Only a pool has to be asked.
+    if (options.bind.empty() &&
+        (discretion.one_address || std::ranges::any_of(discretion.addresses, net::is_own_address)))
+      options.bind = discretion.addresses;
+  }
   if (!theirs) return;
   options.tickets = runner::tickets_in(options.state);
   options.roster = runner::roster_in_force(*options.roster, std::exchange(options.state, {}));
-  if (options.bind.empty() && !options.tcp.proxy) options.bind = std::move(theirs->locals);
   if (has_own_ways) return;
   options.tcp.named = std::move(theirs->servers);
   options.tcp.named.resize(std::min(options.tcp.named.size(), neighbours::kMostNamed));

@@ -76,7 +76,8 @@ class Runner::Impl : public Reporter {
       if (state_ && options_.follow) {
         state_->note({.by_proxy = options_.tcp.proxy.has_value(),
                       .one_address = shows_one_address(options_),
-                      .relays_only = !meets_strangers(options_)});
+                      .relays_only = !meets_strangers(options_),
+                      .addresses = hidden_.empty() ? options_.bind : public_locals()});
       }
       if (options_.from && state_ && !state_->memory().record.has_begun()) on_first_debt();
       report_remembered_tip();
@@ -170,6 +171,12 @@ class Runner::Impl : public Reporter {
     return addresses;
   }
 
+  std::vector<wire::Endpoint> public_locals() const {
+    std::vector<wire::Endpoint> locals = sockets_.locals();
+    locals.resize(locals.size() - options_.hidden_bind.size());
+    return locals;
+  }
+
   client::Options client_options() const {
     client::Memory memory = state_ ? state_->memory() : client::Memory{.relays = options_.tickets};
     if (!options_.catch_up) memory.record = client::Deliveries({.floor = resumed_work_});
@@ -179,8 +186,7 @@ class Runner::Impl : public Reporter {
     }
     if (options_.from) memory.record = owing_from(*options_.from, memory.record, state_.get());
     if (!options_.catch_up) memory.tip.reset();
-    std::vector<wire::Endpoint> locals = sockets_.locals();
-    locals.resize(locals.size() - options_.hidden_bind.size());
+    std::vector<wire::Endpoint> locals = public_locals();
     const auto last_local = static_cast<uint16_t>(locals.size() - 1);
     return {.roster = state_ ? state_->roster() : options_.roster,
             .locals = std::move(locals),

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <sstream>
+
 #include "base/log.h"
 #include "config/kept_roster.h"
 #include "runner/memory_file.h"
@@ -17,6 +19,12 @@ namespace fs = std::filesystem;
 constexpr std::array kDiscretionMarks{std::pair("by-proxy", &Discretion::by_proxy),
                                       std::pair("one-address", &Discretion::one_address),
                                       std::pair("relays-only", &Discretion::relays_only)};
+constexpr const char* kAddresses = "addresses";
+
+std::string addresses_in(const fs::path& directory) {
+  const Bytes bytes = try_read_file(directory / kAddresses).value_or(Bytes());
+  return {bytes.begin(), bytes.end()};
+}
 
 Descriptor lock_directory(const fs::path& directory) {
   make_directory(directory);
@@ -96,6 +104,10 @@ std::vector<client::Memory::Relay> tickets_in(const fs::path& directory) {
 Discretion discretion_in(const fs::path& directory) {
   Discretion discretion;
   for (const auto& [mark, rule] : kDiscretionMarks) discretion.*rule = fs::exists(directory / mark);
+  std::istringstream words(addresses_in(directory));
+  for (std::string word; words >> word;) {
+    if (const auto address = wire::parse_endpoint(word)) discretion.addresses.push_back(*address);
+  }
   return discretion;
 }
 
@@ -104,6 +116,18 @@ void State::note(const Discretion& discretion) const {
   for (const auto& [mark, rule] : kDiscretionMarks) {
     if (discretion.*rule == fs::exists(directory / mark)) continue;
     discretion.*rule ? write_file(directory / mark, {}) : Folder(directory).remove(mark);
+  }
+  std::string text;
+  for (wire::Endpoint address : discretion.addresses) {
+    address.port = 0;
+    text += to_string(address) + "\n";
+  }
+  if (text == addresses_in(directory)) return;
+  if (fs::exists(directory / kAddresses)) Folder(directory).remove(kAddresses);
+  try {
+    if (!text.empty()) write_file(directory / kAddresses, bytes_of_text(text));
+  } catch (const std::runtime_error& error) {
+    log_line("warning: {}; once this client has stopped, `submit` needs its --bind", error.what());
   }
 }
 

@@ -14,11 +14,12 @@ wire::RosterPtr roster_in_force(const wire::Roster& own, const std::filesystem::
 // Likewise its tickets and vouchers. None if they cannot be read: they are private to its user.
 std::vector<client::Memory::Relay> tickets_in(const std::filesystem::path& directory);
 
-// What a client keeps from strangers. Each is an empty file, so that it binds a `submit` too.
+// What a client keeps from strangers. Each is a file, so that it binds a `submit` too.
 struct Discretion {
   bool by_proxy = false;
   bool one_address = false;
   bool relays_only = false;
+  std::vector<wire::Endpoint> addresses{};  // the public ones that it binds. Ports are not kept.
 };
 // That of the last client that followed the chain there.
 Discretion discretion_in(const std::filesystem::path& directory);
