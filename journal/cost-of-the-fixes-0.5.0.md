@@ -31,3 +31,18 @@ So the fixes show no cost in the first two. [deadline-1](bugs/deadline-1-crowds.
 | 8cb1e776 | 2.01 | 3.69 | 1.73 |
 
 The lab's own lag was 0.7 to 1.1 s, and 1.3 s in the slowest run.
+
+## At 47cc30e6
+
+The first two commands above, and the same for `world-steady`, ran by turns on 32 idle cores. Every promise held, and no run was void.
+
+| Scenario | Commit | Time to all, ms | Reach, % | Pool delay, ms |
+|---|---|---|---|---|
+| `world-attack` | 351a803d | 3,589, 4,493, 3,186 | 99.97 | 265, 281, 248 |
+| | 47cc30e6 | 4,339, 1,940, 2,644 | 99.97, 100, 100 | 265, 120, 140 |
+| `world-steady` | 351a803d | 716, 675, 628 | 100 | 98, 98, 95 |
+| | 47cc30e6 | 716, 753, 776 | 100 | 96, 95, 98 |
+| `world-herd` | 351a803d | 1,645, 1,610, 1,637 | 100 | 391, 416, 427 |
+| | 47cc30e6 | 1,747, 1,626, 1,582 | 100 | 437, 423, 410 |
+
+The median of `world-steady` is 12% higher, and that of CPU time 3.9%. Both lie above the earlier range. `world-attack` shows no gain: in its two quick runs no block left from a hidden address, for a reason that was not traced.

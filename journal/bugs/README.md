@@ -90,6 +90,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-581](relay-581-deaf-resyncing-holder.md) | A deaf relay that had announced nothing made all clients stale |  |
 | [relay-606](relay-606-witness-dropped-by-budget.md) | A busy client's witness was dropped, so an emptied relay announced less |  |
 | [relay-624](relay-624-lost-monitor-address.md) | A relay ended for want of its monitor's address |  |
+| [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` | yes |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -153,7 +154,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-409](bridge-409-rawblock-burst.md) | A long run of bodies that waited for one sync overflows ZeroMQ | yes |
 | [bridge-542](bridge-542-long-easy-branch.md) | A long branch of easier blocks stayed at the node |  |
 | [bridge-600](bridge-600-long-poll-stays-at-spare.md) | A long poll stayed at a lagging spare after the better node had recovered |  |
-| [bridge-601](bridge-601-restart-notices-old-block.md) | A restarted bridge told of blocks below its last tip, or of none | yes |
+| [bridge-601](bridge-601-restart-notices-old-block.md) | A restarted bridge told of blocks below its last tip, or of none |  |
 | [bridge-602](bridge-602-no-notice-after-pool-gave-up.md) | A template that came after the pool had hung up counted as given |  |
 | [bridge-603](bridge-603-notice-precedes-subscribers.md) | The notice of a block that came during a restart reached no subscriber |  |
 | [bridge-604](bridge-604-wallet-call-at-lagging-spare.md) | A call that is not safe to repeat went to a lagging spare while the first node was busy |  |
@@ -249,7 +250,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-305](client-305-after-refused-after-long-catch-up.md) | `--after` was refused once the stream had gone 4,096 blocks further |  |
 | [client-306](client-306-pruned-hole-behind-a-server.md) | Behind a server, pruned blocks held up those that the relays kept, and were never told as a gap |  |
 | [client-307](client-307-stream-stuck-behind-lagging-tip.md) | A new stream once connected nothing behind a lagging tip |  |
-| [client-380](client-380-pool-ignores-live-ipv6-server.md) | A pool ignored the only live listed server | yes |
+| [client-380](client-380-pool-ignores-live-ipv6-server.md) | A pool ignored the only live listed server |  |
 | [client-500](client-500-gap-waits-for-relay-out-of-reach.md) | A `gap` took a minute or more while a relay was out of reach |  |
 | [client-501](client-501-gap-near-the-tip.md) | A gap that ended near the tip was never told |  |
 | [client-502](client-502-checked-after-judged-by-stored-chain.md) | `--after` was refused at each restart by the stored chain |  |
@@ -259,6 +260,9 @@ among the [known issues](../../docs/known-issues.md).
 | [client-541](client-541-submit-shows-second-address.md) | `submit --state` showed a volunteer what its pool keeps from it |  |
 | [client-627](client-627-key-promotion-makes-pool-stale.md) | A pool was briefly `stale` when its relays' keys were promoted |  |
 | [client-628](client-628-drained-relay-blamed-on-line.md) | A client said of a drained relay that large datagrams are dropped |  |
+| [client-692](client-692-tips-wait-for-old-files.md) | On a slow disk, new tips wait for the history's files | yes |
+| [client-720](client-720-after-forgets-chain-below.md) | After one `--after`, a shallow reorganisation ends the ordered stream |  |
+| [client-780](client-780-tcp-kept-after-udp-returns.md) | A client kept its TCP servers after UDP had returned |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -330,7 +334,8 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-184](neighbour-184-nothing-older-than-a-week.md) | A server gave no block that was over a week old |  |
 | [neighbour-185](neighbour-185-days-total.md) | A restart inflated the day's total, and a clock's step reset it |  |
 | [neighbour-343](neighbour-343-new-block-by-height.md) | A carrier judged by height whether a block is new |  |
-| [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path |  |
+| [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path | yes |
+| [neighbour-690](neighbour-690-lost-datagrams-slow-a-stream.md) | Lost datagrams slowed the same client's stream |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -395,19 +400,22 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-406](operator-406-refill-counts-as-mining.md) | Old blocks that one relay fetched counted as newly mined at all |  |
 | [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
 | [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |
-| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks | yes |
+| [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks |  |
 | [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard | yes |
 | [operator-621](operator-621-drain-mutes-kept-clients.md) | A client that a draining site kept was shown as lost |  |
 | [operator-622](operator-622-listed-pool-leaves-lost-nodes.md) | Listing a pool's key raised an incident |  |
 | [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address | yes |
 | [operator-625](operator-625-replaced-signer-raises-quorum.md) | The steps for a stolen signer turned 2 of 3 into 3 of 3 |  |
-| [operator-626](operator-626-stdout-file-replaced.md) | `report --html /dev/stdout >> FILE` replaced the file | yes |
+| [operator-626](operator-626-stdout-file-replaced.md) | `report --html /dev/stdout >> FILE` replaced the file |  |
+| [operator-700](operator-700-refill-advice-refused.md) | An emptied relay names no block, and refuses the snapshot that it advises | yes |
+| [operator-721](operator-721-slow-restart-ends-drain.md) | `drain` says "Drained" when the slow path restarts |  |
+| [operator-722](operator-722-front-faults-raise-no-alert.md) | A flood or a dying fast path at a further front raises no alert |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
 | [deadline-4](deadline-4-stale-as-a-hijack-begins.md) | A client says `stale` as a hijack begins |  |
 | [deadline-5](deadline-5-backlog.md) | The backlog after a long hijack is late | yes |
-| [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late |  |
+| [deadline-6](deadline-6-slow-entry.md) | A block that enters by a slow port is late | yes |
 | [deadline-7](deadline-7-load-below-capacity.md) | Honest load below the ports' capacity makes clients late | yes |
 | [deadline-8](deadline-8-carrier-tries-its-guide.md) | A carrier tries only its own guide |  |
 | [deadline-9](deadline-9-rare-seeds.md) | Some fresh seeds miss a deadline or send too much | yes |
@@ -480,11 +488,12 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-414](deadline-414-small-block-behind-repeats.md) | A deaf pool's small block waits behind repeats of large ones | yes |
 | [deadline-415](deadline-415-two-promisers-take-turns.md) | Two relays that only promise keep a block's last bytes from an honest one |  |
 | [deadline-503](deadline-503-lossy-catch-up-crawls.md) | Small missed blocks came at a few a second under heavy loss |  |
-| [deadline-506](deadline-506-lossy-catch-up-of-short-blocks.md) | Missed blocks of 4 to 8 KB come very slowly under heavy loss | yes |
+| [deadline-506](deadline-506-lossy-catch-up-of-short-blocks.md) | Missed blocks of 4 to 8 KB come very slowly under heavy loss |  |
 | [deadline-520](deadline-520-thin-line-seen-late.md) | A reader of headers did not see that its line was thin |  |
 | [deadline-521](deadline-521-stragglers-hold-up-a-refill.md) | A few blocks that were lost twice held up a refill |  |
 | [deadline-543](deadline-543-no-attestation-no-offer.md) | A block waited for an attestation before it went to any neighbour |  |
 | [deadline-580](deadline-580-promise-renewed-unasked.md) | A relay could hold a request for ever by repeating its promise |  |
+| [deadline-691](deadline-691-parallel-requests-blame-supplier.md) | One pause put the only working supplier half a minute behind |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
@@ -499,3 +508,4 @@ among the [known issues](../../docs/known-issues.md).
 | [test-13](test-13-hint-after-the-hook.md) | A test took a hook's line for the last |  |
 | [test-200](test-200-pool-asks-for-what-is-pushed.md) | A pool asks for a block that is about to be pushed | yes |
 | [test-411](test-411-ports-clash.md) | Tests of whole programs shared their ports |  |
+| [test-781](test-781-shaped-lines-timed-the-disk.md) | Two cases on shaped lines timed the machine's disk |  |

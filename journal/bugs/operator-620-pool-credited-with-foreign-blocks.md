@@ -8,3 +8,4 @@
 - **Left as it was:** A bridge without `--rpc` has nothing to tell its pool's blocks by, and claims all that it brings first. Otherwise that pool's hijack would raise no alert of mining power.
 - **Test:** `Cases.pool_credited_with_foreign_blocks`.
 - **Open,** as a model tester showed: a pool whose payees change, and that gives a block to its node just before the bridge, gets no share for it. The node's copy is offered as unclaimed, and nothing claims it later. This came with the fix (`Cases.pool_that_submits_twice_has_no_share`, expected to fail).
+- **Tried:** [a later claim](operator-620-later-claim.patch). It is unfinished: `Runner::submit` must still call `count_as_mined` for a claimed block. Without that call the case fails, and with it nothing has been run.

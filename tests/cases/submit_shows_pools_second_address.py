@@ -40,7 +40,7 @@ if STOPPED:
     sh(f"chown -R nobody {DIR}/state")
 if "--down" in sys.argv:
     stop(bridge, signal.SIGTERM)
-    sh(f"ip route add local {SERVER} dev lo src {SECOND} table local")
+    sh(f"ip route replace local {SERVER} dev lo src {SECOND} table local")
 sh(f"nft insert rule ip t in ip saddr {SECOND} ip daddr {SERVER} counter")
 if ONLY:
     sh(f"nft insert rule ip t in ip saddr {FIRST} ip daddr {SERVER} counter")
