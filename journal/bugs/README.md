@@ -90,6 +90,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-581](relay-581-deaf-resyncing-holder.md) | A deaf relay that had announced nothing made all clients stale |  |
 | [relay-606](relay-606-witness-dropped-by-budget.md) | A busy client's witness was dropped, so an emptied relay announced less |  |
 | [relay-624](relay-624-lost-monitor-address.md) | A relay ended for want of its monitor's address |  |
+| [relay-693](relay-693-huge-branch-stalls.md) | A branch of over 256 MiB sometimes stalls | yes |
 | [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` | yes |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |

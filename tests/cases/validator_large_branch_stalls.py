@@ -21,6 +21,7 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
+    known_bug,
     ready,
     relay,
     sha2,
@@ -88,6 +89,8 @@ for node in nodes:
     if "--late" in sys.argv:
         until(lambda: height(0) == LENGTH, 100)
 until(lambda: any(len(node.branches) > 1.95 * LENGTH for node in nodes), 120)
+if sys.argv[1:] == ["--huge"]:
+    known_bug("relay-693")
 verdict(
     until(lambda: height(0) == height(1) == LENGTH, 120),
     f"the nodes were shown {[len(node.branches) - LENGTH for node in nodes]} of {LENGTH} blocks",
