@@ -2,9 +2,11 @@
 // serves both directions. Neither direction allocates.
 //
 // A field is a Plain value, a bool, another message, a List (a count byte, then the items),
-// Padding, or, last of all, a ByteView that takes the rest.
+// Padding, or, last of all, a ByteView that takes the rest or an optional that is there if any byte
+// is left.
 //
-// A released message keeps its layout. The protocol grows by new types, which older programs drop.
+// The protocol grows by new types and by such optionals, so that older programs go on reading what
+// they need. They drop a message that has either.
 #pragma once
 
 #include <algorithm>
@@ -47,6 +49,8 @@ void encode(Writer& out, const T& value) {
   } else if constexpr (requires { T::static_capacity; }) {
     out.put(static_cast<uint8_t>(value.size()));
     for (const auto& item : value) encode(out, item);
+  } else if constexpr (requires { value.has_value(); }) {
+    if (value) encode(out, *value);
   } else {
     out.put(value);
   }
@@ -69,6 +73,9 @@ void decode(Reader& in, T& value) {
     if (count > T::static_capacity) return in.fail();
     value.resize(count);
     for (auto& item : value) decode(in, item);
+  } else if constexpr (requires { value.has_value(); }) {
+    value.reset();
+    if (!in.rest().empty()) decode(in, value.emplace());
   } else {
     value = in.get<T>();
   }

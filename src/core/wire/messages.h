@@ -80,10 +80,14 @@ struct Silence {
   TESSERA_FIELDS(floor, tip)
 };
 
-// The relay runs, but cannot keep up with its peers.
+// The relay runs, but cannot keep up with its peers. Nothing else makes the reply overdue, so it
+// proves freshness to a client that has the work which the relay has lacked for too long.
 struct Behind {
   uint32_t peers_height = 0;
-  TESSERA_FIELDS(peers_height)
+  ledger::Work peers_work{};
+  TESSERA_FIELDS(peers_height, peers_work)
+
+  bool operator==(const Behind&) const = default;
 };
 
 // Asks for a Notice of each new announcement, for kSubscriptionLife.

@@ -70,7 +70,8 @@ struct Receipt {
   TESSERA_FIELDS(relay, block, nonce)
 };
 
-// "These were my tip and side blocks after `root` was chosen, and I am not behind."
+// "These were my tip and side blocks after `root` was chosen, and I am not behind, or my peers
+// have no more than `peers_work`."
 struct Attestation {
   static constexpr uint8_t kKind = 3;
   static constexpr uint8_t kHearsAll = 0x80;
@@ -82,8 +83,9 @@ struct Attestation {
   std::array<uint8_t, 16> root{};  // of a NonceTree
   ledger::Header tip{};
   ledger::Work work{};
+  std::optional<ledger::Work> peers_work{};  // only while the relay is behind its peers
 
-  TESSERA_FIELDS(relay, time_ms, mark, root, tip, work)
+  TESSERA_FIELDS(relay, time_ms, mark, root, tip, work, peers_work)
 
   bool hears_half() const { return mark > 0; }
   bool hears_all() const { return mark >= kHearsAll; }

@@ -24,6 +24,8 @@ constexpr std::array<Words, kReasons> kWords{{
     {"relay_isolated", "hearing less than half of the roster"},
     {"small_datagrams_only", "small datagrams arrive, but no large ones"},
     {"block_overdue", "an announced block, or one below it, has not come"},
+    {"claimed_by_one_relay",
+     "only one relay has announced it, and it has not come; it may be withheld or lost"},
     {"clock_behind", "an announced block is dated too far ahead of this host's clock"},
     {"slow_disk", "a tip is waiting for the disk, or for the program that takes it"},
 }};

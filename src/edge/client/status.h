@@ -29,6 +29,7 @@ enum class Reason : uint8_t {
   relay_isolated,
   small_datagrams_only,
   block_overdue,
+  claimed_by_one_relay,  // It may withhold the block or have lost it, so nobody can tell.
   clock_behind,
   slow_disk,  // or a slow listener; only a runner::Runner gives this
 };

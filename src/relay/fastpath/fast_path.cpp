@@ -189,13 +189,17 @@ class FastPath::Impl {
     }
 
     const Bulletin bulletin = cache_.bulletin();
-    reply.overdue = bulletin.behind || visit.now - bulletin.refreshed > wire::kRefreshDue;
+    const bool stalled = visit.now - bulletin.refreshed > wire::kRefreshDue;
+    std::array<uint8_t, sizeof(wire::Behind)> buffer;
+    Writer behind(buffer);
+    if (bulletin.behind && !stalled) wire::encode(behind, *bulletin.behind);
+    reply.overdue = bulletin.behind || stalled;
     if (!bulletin.advertising(visit.now) || poll.heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
     } else if (wire::has_edition(poll, bulletin.edition)) {
       reply.state = Reply::State::unchanged;
-      if (bulletin.behind) reply.rest = bytes_of(*bulletin.behind);
+      reply.rest = behind.written();
     } else {
       reply.state = Reply::State::changed;
       reply.rest = bulletin.announcement();

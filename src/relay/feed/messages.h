@@ -18,7 +18,7 @@
 
 namespace tessera::feed {
 
-inline constexpr uint32_t kVersion = 3;
+inline constexpr uint32_t kVersion = 4;
 
 // A front sends its Vitals this often, but only once the last have been answered.
 inline constexpr Duration kVitalsPeriod = 100ms;

@@ -90,6 +90,17 @@ TEST(Codec, MessagesKeepTheLayoutsThatRelease010Sends) {
   expect_layout(PeerOffer{.data_follows = true}, zeroes(216) + "000000000000000001");
 }
 
+TEST(Codec, AnAbsentOptionalLeavesTheReleasedLayout) {
+  constexpr size_t kReleasedBytes = 138;
+  DatagramBuffer buffer;
+  Writer out(buffer);
+  encode(out, Attestation{.peers_work = ledger::Work{{9}}});
+  const ByteView bytes = out.written();
+  EXPECT_EQ(parse<Attestation>(bytes).value().peers_work, ledger::Work{{9}});
+  EXPECT_FALSE(parse<Attestation>(bytes.first(kReleasedBytes)).value().peers_work);
+  EXPECT_FALSE(parse<Attestation>(bytes.first(kReleasedBytes + 1)));
+}
+
 TEST(Codec, PaddingIsSkipped) {
   const Bytes announcement{kMaxRelays - 1, Padding::kFiller};
   const Bytes datagram = sealed(Notice{.padding = {500}, .announcement = announcement});

@@ -78,9 +78,7 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
 
   const ledger::Hash tip = holdings.tip.header.hash();
   Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());
-  context_.fronts.announce(
-      bytes, next.edition, holdings.work, tip, now,
-      lag_.behind() ? std::optional(wire::Behind{lag_.peers_height()}) : std::nullopt);
+  context_.fronts.announce(bytes, next.edition, holdings.work, tip, now, lag_.notice());
   mesh_.on_announced(bytes, next.edition);
   std::erase_if(unpushed_, [&](const Arrival& arrival) {
     const bool announced = arrival.parcel->manifest.work <= holdings.work;
@@ -107,7 +105,7 @@ Instant Announcer::advance(Instant now) {
   const wire::Holdings& holdings = inventory_.holdings();
   if (resync_.done()) floor_.raise(holdings.work);
   const bool covered = floor_.covers(holdings.work);
-  const bool was_behind = lag_.behind();
+  const std::optional<wire::Behind> was_behind = lag_.notice();
   lag_.update(covered || !current_ ? holdings.work : current_->holdings.work, advertising(), now);
   if (!resync_.done() || (!covered && !current_) || inventory_.damaged(inventory_.tip())) {
     fall_silent();
@@ -116,7 +114,7 @@ Instant Announcer::advance(Instant now) {
   // While the floor is being written, the last announcement stands.
   const wire::Holdings announced = covered ? holdings : current_->holdings;
   if (!current_ || now >= refresh_at_ || current_->holdings.inventory != announced.inventory ||
-      current_->heard != heard_mask() || was_behind != lag_.behind()) {
+      current_->heard != heard_mask() || was_behind != lag_.notice()) {
     sign(announced, now);
   }
   return refresh_at_;

@@ -172,11 +172,8 @@ void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
   sightings_.erase(sightings_.begin(), sightings_.lower_bound(own));
   next_look_ = now + kPeriod;
   const std::optional<Tip> target = find_target(own, now);
-  if (!target) {
-    debts_.clear();
-    behind_ = false;
-    return;
-  }
+  overdue_.reset();
+  if (!target) return debts_.clear();
   target_ = *target;
   for (Debt& debt : debts_) debt.work = std::min(debt.work, target->work);
   while (!debts_.empty() && debts_.front().work <= own) debts_.pop_front();
@@ -187,7 +184,14 @@ void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
     const Instant since = trickle.is_faint(now) ? trickle.seen_without() : now;
     debts_.push_back({target->work, advertising ? since + kGrace : now});
   }
-  behind_ = debts_.front().due <= now;
+  for (const Debt& debt : debts_) {
+    if (debt.due <= now) overdue_ = debt.work;
+  }
+}
+
+std::optional<wire::Behind> Lag::notice() const {
+  if (!overdue_) return std::nullopt;
+  return wire::Behind{target_.height, *overdue_};
 }
 
 Instant Lag::first_seen(const ledger::Work& work) const {

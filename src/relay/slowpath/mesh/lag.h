@@ -20,8 +20,8 @@
 // peer that is heard well and withholds a block, or a minority with one that is early by their own
 // clocks.
 //
-// A relay that is behind goes on announcing and serving what it has. It only proves no freshness.
-// So even peers that all lie can take no block from its clients.
+// A relay that is behind goes on announcing and serving what it has. It only proves no freshness to
+// a client that lacks the same work. So even peers that all lie can take no block from its clients.
 #pragma once
 
 #include <deque>
@@ -48,15 +48,16 @@ class Lag {
   // `own` is what the relay announces. One that announces nothing yet gets no grace.
   void update(const ledger::Work& own, bool advertising, Instant now);
 
-  bool behind() const { return behind_; }
+  bool behind() const { return overdue_.has_value(); }
+  // What polls are told while it is behind.
+  std::optional<wire::Behind> notice() const;
   // The work that would make it behind if it went on lacking it. None if there is no such work.
   ledger::Work awaited() const { return debts_.empty() ? ledger::Work{} : debts_.back().work; }
   // When it first saw a peer with so much work, if that was more than its own. Else kNever.
   Instant first_seen(const ledger::Work& work) const;
   // The peers that count as silent, a bit for each.
   uint64_t lapsed_mask() const { return lapsed_mask_; }
-  // These two are for a relay that is behind.
-  ledger::Height peers_height() const { return target_.height; }
+  // For a relay that is behind.
   std::string reason() const;
 
  private:
@@ -104,7 +105,7 @@ class Lag {
   std::deque<Debt> debts_;  // rising in work and in time
   std::map<ledger::Work, Instant> sightings_;
   uint64_t lapsed_mask_ = 0;
-  bool behind_ = false;
+  std::optional<ledger::Work> overdue_;  // the most that it has lacked for kGrace
 };
 
 }  // namespace tessera::slowpath
