@@ -1,2 +1,2 @@
-tessera_library(monitor tessera_wire Boost::headers PkgConfig::prometheus Threads::Threads
+tessera_library(monitor tessera_net Boost::headers PkgConfig::prometheus Threads::Threads
   spdlog::spdlog)

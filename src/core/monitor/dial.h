@@ -10,11 +10,12 @@
 
 namespace tessera::monitor {
 
-// For each address. It allows for one lost packet. The kernel alone would try for two minutes, ever
-// more rarely, and so notice late that the host is back.
+// For the last address. It allows for one lost packet. The kernel alone would try for two minutes,
+// ever more rarely, and so notice late that the host is back.
 inline constexpr Duration kConnectTime = 2s;
 
-// Looks the name up (names.h), and tries its addresses in turn. Throws boost::system::system_error.
+// Looks the name up (names.h), and races its addresses (net/tcp.h). Throws
+// boost::system::system_error.
 boost::asio::awaitable<boost::asio::ip::tcp::socket> dial(HostPort where,
                                                           Instant deadline = kNever);
 

@@ -1,7 +1,9 @@
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/use_future.hpp>
@@ -11,6 +13,7 @@
 #include "monitor/dial.h"
 #include "monitor/names.h"
 #include "monitor/socket_address.h"
+#include "net/tcp.h"
 
 // The analyser knows no coroutines, and takes their frames inside Asio for uninitialised.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage,clang-analyzer-core.NullDereference)
@@ -92,27 +95,37 @@ asio::awaitable<void> close_last(boost::beast::tcp_stream& stream) {
     std::ignore = stream.socket().set_option(tcp::socket::linger(false, 0), error);
 }
 
+// For Asio, which closes what it is given.
+int copy_of(int descriptor) {
+  const int copy = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+  if (copy < 0) throw std::system_error(errno, std::generic_category());
+  return copy;
+}
+
 }  // namespace
 
 asio::awaitable<tcp::socket> dial(HostPort where, Instant deadline) {
   const std::vector<tcp::endpoint> addresses = co_await look_up(where, deadline);
-  boost::system::error_code error = asio::error::host_not_found;
-  for (const tcp::endpoint& address : addresses) {
-    boost::beast::tcp_stream stream(co_await asio::this_coro::executor);
-    stream.expires_after(std::min(kConnectTime, deadline - monotonic_now()));
-    co_await stream.async_connect(address, asio::redirect_error(use_awaitable, error));
-    if (error) continue;
-    // With nobody listening, the kernel may have given it the very port that it dials. A reset
-    // leaves that free at once.
-    if (stream.socket().local_endpoint() == address) {
-      stream.socket().set_option(tcp::socket::linger(true, 0));
-      error = asio::error::connection_refused;
-      continue;
+  if (addresses.empty()) throw boost::system::system_error(asio::error::host_not_found);
+  std::vector<net::ConnectRace::Ends> all(addresses.size());
+  for (size_t i = 0; i < all.size(); ++i)
+    std::memcpy(&all[i].remote, addresses[i].data(), addresses[i].size());
+  const auto executor = co_await asio::this_coro::executor;
+  try {
+    net::ConnectRace race(std::move(all), kConnectTime, deadline);
+    std::optional<net::ConnectRace::Winner> winner;
+    while (!(winner = race.advance())) {
+      asio::posix::stream_descriptor news(executor, copy_of(race.descriptor()));
+      co_await news.async_wait(asio::posix::stream_descriptor::wait_read, use_awaitable);
     }
-    stream.socket().set_option(tcp::no_delay(true));
-    co_return stream.release_socket();
+    const tcp::endpoint& address = addresses[winner->index];
+    note_reached(where, address);
+    tcp::socket socket(executor, address.protocol(), copy_of(winner->socket.get()));
+    socket.set_option(tcp::no_delay(true));
+    co_return socket;
+  } catch (const std::system_error& failure) {
+    throw boost::system::system_error(failure.code().value(), boost::system::system_category());
   }
-  throw boost::system::system_error(error);
 }
 
 std::optional<tcp::socket> HostClient::take_idle() {

@@ -40,7 +40,15 @@ class Name : public std::enable_shared_from_this<Name> {
   std::optional<Addresses> addresses(Instant deadline) {
     const std::scoped_lock lock(mutex_);
     if (!found_.empty()) deadline = std::min(deadline, asked_ + kPatience);
-    return under_way_ && monotonic_now() < deadline ? std::nullopt : std::optional(found_);
+    if (under_way_ && monotonic_now() < deadline) return std::nullopt;
+    Addresses addresses = found_;
+    std::ranges::stable_partition(addresses, [&](const auto& each) { return each == reached_; });
+    return addresses;
+  }
+
+  void note_reached(const tcp::endpoint& address) {
+    const std::scoped_lock lock(mutex_);
+    reached_ = address;
   }
 
  private:
@@ -57,6 +65,7 @@ class Name : public std::enable_shared_from_this<Name> {
   const HostPort where_;
   std::mutex mutex_;
   Addresses found_;
+  tcp::endpoint reached_;
   Instant asked_;
   bool under_way_ = false;
 };
@@ -84,6 +93,10 @@ asio::awaitable<Addresses> look_up(HostPort where, Instant deadline) {
     pause.expires_after(step);
     co_await pause.async_wait(asio::use_awaitable);
   }
+}
+
+void note_reached(const HostPort& where, const tcp::endpoint& address) {
+  name_of(where)->note_reached(address);
 }
 
 }  // namespace tessera::monitor

@@ -15,5 +15,7 @@ namespace tessera::monitor {
 // Empty if no look-up has succeeded by the deadline.
 boost::asio::awaitable<std::vector<boost::asio::ip::tcp::endpoint>> look_up(HostPort where,
                                                                             Instant deadline);
+// Later look-ups give this address first, so that a dead one costs only the first connection time.
+void note_reached(const HostPort& where, const boost::asio::ip::tcp::endpoint& address);
 
 }  // namespace tessera::monitor

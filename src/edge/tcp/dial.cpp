@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "net/udp.h"
+#include "net/tcp.h"
 #include "tcp/socks5.h"
 
 namespace tessera::tcp {
@@ -19,8 +19,6 @@ namespace {
 
 // For the last pair of addresses. The kernel sends its third SYN after 3 s.
 constexpr Duration kConnectTime = 4s;
-// Between two of them, as in RFC 8305.
-constexpr Duration kHeadStart = 250ms;
 // Tor may need this long to reach an onion service.
 constexpr timeval kProxyTime{.tv_sec = 30};
 
@@ -32,10 +30,7 @@ std::string cause_of(int error) {
 using Wanted = std::weak_ptr<const void>;
 constexpr Duration kLongestWait = 50ms;
 
-struct Ends {
-  wire::Endpoint local;
-  wire::Endpoint remote;
-};
+using Ends = net::ConnectRace::Ends;
 
 std::vector<Ends> ends_for(const wire::HostPort& where, std::span<const wire::Endpoint> from) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
@@ -50,7 +45,7 @@ std::vector<Ends> ends_for(const wire::HostPort& where, std::span<const wire::En
     std::memcpy(&remote, found->ai_addr, found->ai_addrlen);
     for (wire::Endpoint local : from) {
       local.port = 0;
-      if (is_ipv4(local) == is_ipv4(remote.endpoint())) all.push_back({local, remote.endpoint()});
+      if (is_ipv4(local) == is_ipv4(remote.endpoint())) all.push_back({remote, local});
     }
   }
   if (all.empty())
@@ -60,42 +55,15 @@ std::vector<Ends> ends_for(const wire::HostPort& where, std::span<const wire::En
 
 Descriptor connect_to(const wire::HostPort& where, std::span<const wire::Endpoint> from,
                       size_t turn, const Wanted& wanted) {
-  const std::vector<Ends> all = ends_for(where, from);
-  std::vector<Descriptor> sockets;
-  Polled polled;  // by socket. One that has failed is not watched.
-  int error = 0;
-  for (Instant until = kLongAgo;;) {
-    if (wanted.expired()) throw std::runtime_error(cause_of(ECANCELED));
-    const Instant now = monotonic_now();
-    const bool waits = std::ranges::any_of(polled, [](const pollfd& each) { return each.fd >= 0; });
-    if (!waits || now >= until) {
-      if (sockets.size() == all.size())
-        throw std::runtime_error(cause_of(waits ? ETIMEDOUT : error));
-      const Ends& ends = all[(turn + sockets.size()) % all.size()];
-      const auto local = net::SocketAddress::of(ends.local);
-      const auto remote = net::SocketAddress::of(ends.remote);
-      const int fd = sockets
-                         .emplace_back(socket(remote.any.sa_family,
-                                              SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0))
-                         .get();
-      const bool begun = fd >= 0 && bind(fd, &local.any, local.size()) == 0 &&
-                         (connect(fd, &remote.any, remote.size()) == 0 || errno == EINPROGRESS);
-      if (!begun) error = errno;
-      polled.push_back({begun ? fd : -1, POLLOUT});
-      until = now + (sockets.size() < all.size() ? kHeadStart : kConnectTime);
-      continue;
-    }
-    if (poll(polled.data(), polled.size(),
-             static_cast<int>(std::min(until - now, kLongestWait) / 1ms) + 1) <= 0)
-      continue;
-    for (size_t index = 0; index < polled.size(); ++index) {
-      if (polled[index].revents == 0) continue;
-      socklen_t size = sizeof error;
-      if (getsockopt(polled[index].fd, SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
-      if (error == 0) return std::move(sockets[index]);
-      polled[index].fd = -1;
-    }
+  std::vector<Ends> all = ends_for(where, from);
+  std::ranges::rotate(all, std::next(all.begin(), static_cast<ptrdiff_t>(turn % all.size())));
+  net::ConnectRace race(std::move(all), kConnectTime);
+  while (!wanted.expired()) {
+    if (auto winner = race.advance()) return std::move(winner->socket);
+    pollfd news{race.descriptor(), POLLIN};
+    poll(&news, 1, kLongestWait / 1ms);
   }
+  throw std::runtime_error(cause_of(ECANCELED));
 }
 
 Descriptor connect_by(const Proxy& proxy, const wire::HostPort& server, const Wanted& wanted) {

@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "base/error.h"
-#include "net/udp.h"
+#include "net/tcp.h"
 
 namespace tessera::tcp {
 namespace {
@@ -26,6 +26,7 @@ Descriptor listen_on(const wire::Endpoint& address) {
            set(IPPROTO_TCP, TCP_KEEPINTVL, 1) && set(IPPROTO_TCP, TCP_KEEPCNT, 10);
   };
   if (socket.get() < 0 || !set(SOL_SOCKET, SO_REUSEADDR, 1) || !keep_alive() ||
+      !net::limit_segments(socket.get()) ||
       (!is_ipv4(address) && !set(IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       bind(socket.get(), &where.any, where.size()) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
     const std::string cause = std::generic_category().message(errno);

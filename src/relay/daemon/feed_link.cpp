@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "base/error.h"
-#include "net/udp.h"
+#include "net/tcp.h"
 
 namespace tessera::daemon {
 namespace {
@@ -57,6 +57,7 @@ Descriptor FeedLink::listen(const wire::Endpoint& address) {
   const net::SocketAddress local = net::SocketAddress::of(address);
   Descriptor listener(socket(local.any.sa_family, kStream, 0));
   set_option(listener, SOL_SOCKET, SO_REUSEADDR, 1);
+  net::limit_segments(listener.get());
   if (bind(listener.get(), &local.any, local.size()) != 0 ||
       ::listen(listener.get(), SOMAXCONN) != 0) {
     throw InputError("cannot use {} for feed_listen: {}", to_string(address), std::strerror(errno));
@@ -69,6 +70,7 @@ std::unique_ptr<FeedLink> FeedLink::dial(const wire::Endpoint& address, const wi
   const net::SocketAddress to = net::SocketAddress::of(address);
   auto link = std::make_unique<FeedLink>(Descriptor(socket(to.any.sa_family, kStream, 0)),
                                          Cipher(Cipher::End::front, {secret}), now);
+  net::limit_segments(link->socket_.get());
   if (connect(link->socket_.get(), &to.any, to.size()) != 0) link->on_failure();
   return link;
 }
