@@ -334,7 +334,9 @@ class Runner::Impl : public Reporter {
       if (view.blocks_sent > 0) found.push_back(exposure_of(view.address));
       // One that works through neighbours is doing what it is there for.
       if (!hidden.hops(now)) std::ranges::copy(view.relays, std::back_inserter(paths));
+      sockets_.show_ports(view.relays);
     }
+    sockets_.show_ports(snapshot_.relays);
     snapshot_.hidden = hidden_views_;
     snapshot_.route = client_.route();
     snapshot_.roster_serial = roster_serial_;

@@ -1,6 +1,9 @@
 #include "runner/sockets.h"
 
+#include <netinet/in.h>
 #include <sys/eventfd.h>
+// After the C library's, so that it leaves out what that has.
+#include <linux/in6.h>
 
 #include "base/error.h"
 #include "base/log.h"
@@ -10,17 +13,29 @@ namespace tessera::runner {
 namespace {
 
 constexpr net::SocketOptions kSocketOptions{.gro = true, .timestamps = true};
+// A socket that is bound ahead of its address works from the moment when the host has that, as does
+// one whose address goes and comes back.
+constexpr net::SocketOptions kAheadOptions{.gro = true, .timestamps = true, .free_bind = true};
 constexpr size_t kMaxMessagesPerDrain = 16'384;
 
 // Of IP and UDP.
 size_t header_bytes(const wire::Path& path) { return is_ipv4(path.remote) ? 28 : 48; }
 
-std::vector<Descriptor> bind_wildcards() {
-  std::vector<Descriptor> sockets;
+struct Bound {
+  wire::Endpoint wanted;
+  Descriptor socket;
+};
+
+Bound bind_to(const wire::Endpoint& address, const net::SocketOptions& options = kSocketOptions) {
+  return {address, net::bind_udp(address, options)};
+}
+
+std::vector<Bound> bind_wildcards() {
+  std::vector<Bound> sockets;
   std::exception_ptr failure;
   for (const std::string_view text : {"0.0.0.0:0", "[::]:0"}) {
     try {
-      sockets.push_back(net::bind_udp(*wire::parse_endpoint(text), kSocketOptions));
+      sockets.push_back(bind_to(*wire::parse_endpoint(text)));
     } catch (const InputError&) {
       failure = std::current_exception();
     }
@@ -29,20 +44,16 @@ std::vector<Descriptor> bind_wildcards() {
   return sockets;
 }
 
-// A socket that is bound ahead of its address works from the moment when the host has that, as does
-// one whose address goes and comes back.
-std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
+std::vector<Bound> bind_all(const std::vector<wire::Endpoint>& addresses) {
   std::vector<wire::Endpoint> absent;
-  net::SocketOptions ahead = kSocketOptions;
-  ahead.free_bind = true;
-  std::vector<Descriptor> sockets;
+  std::vector<Bound> sockets;
   for (const wire::Endpoint& address : addresses) {
     try {
-      sockets.push_back(net::bind_udp(address, kSocketOptions));
+      sockets.push_back(bind_to(address));
     } catch (const InputError&) {
       absent.push_back(address);
       if (absent.size() == addresses.size()) throw;
-      sockets.push_back(net::bind_udp(address, ahead));  // Any other cause throws again.
+      sockets.push_back(bind_to(address, kAheadOptions));  // Any other cause throws again.
     }
   }
   for (const wire::Endpoint& address : absent) {
@@ -51,70 +62,119 @@ std::vector<Descriptor> bind_all(const std::vector<wire::Endpoint>& addresses) {
   return sockets;
 }
 
-std::vector<Descriptor> with_serving(std::vector<Descriptor> sockets,
-                                     const std::optional<wire::Endpoint>& serving) {
+std::vector<Bound> with_serving(std::vector<Bound> sockets,
+                                const std::optional<wire::Endpoint>& serving) {
   if (!serving) return sockets;
-  Descriptor port = net::bind_udp(*serving, kSocketOptions);
+  Bound port = bind_to(*serving);
   // Relays list a port only at the request of its own address.
-  const auto on_its_address = [&](const Descriptor& socket) {
-    return host_of(net::local_address(socket.get())) == host_of(*serving);
+  const auto on_its_address = [&](const Bound& each) {
+    return host_of(each.wanted) == host_of(*serving);
   };
   if (!is_wildcard(*serving) && std::ranges::none_of(sockets, on_its_address)) {
     wire::Endpoint any_port = *serving;
     any_port.port = 0;
-    sockets.push_back(net::bind_udp(any_port, kSocketOptions));
+    sockets.push_back(bind_to(any_port));
   }
   sockets.push_back(std::move(port));
   return sockets;
 }
 
-std::vector<Descriptor> open_udp(const Options& options) {
-  if (options.tcp.proxy) return {};
-  const std::vector<wire::Endpoint> addresses = addresses_to_bind(options);
-  return with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), options.serve);
-}
-
-std::vector<int> numbers_of(const std::vector<Descriptor>& sockets) {
-  std::vector<int> numbers(sockets.size());
-  std::ranges::transform(sockets, numbers.begin(), &Descriptor::get);
-  return numbers;
-}
-
 }  // namespace
 
+std::vector<Sockets::Local> Sockets::open_udp(const Options& options) {
+  if (options.tcp.proxy) return {};
+  const std::vector<wire::Endpoint> addresses = addresses_to_bind(options);
+  std::vector<Local> locals;
+  for (auto& [wanted, socket] :
+       with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), options.serve)) {
+    locals.push_back({wanted, std::move(socket)});
+  }
+  if (options.serve) locals.back().wanted = locals.back().first;  // Others know that port.
+  return locals;
+}
+
 Sockets::Sockets(const Options& options)
-    : sockets_(open_udp(options)),
+    : locals_(open_udp(options)),
       serves_(options.serve.has_value()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
-      outbox_(numbers_of(sockets_)),
+      outbox_(make_outbox()),
       tcp_(options, locals()) {
-  for (const Descriptor& socket : sockets_) polled_.push_back({socket.get(), POLLIN});
-  polled_.push_back({waker_.get(), POLLIN});
+  for (const Local& local : locals_) prefer_lasting_address(local.socket);
+}
+
+net::UdpOutbox Sockets::make_outbox() const {
+  std::vector<int> numbers;
+  numbers.reserve(locals_.size());
+  for (const Local& local : locals_) numbers.push_back(local.socket.get());
+  return net::UdpOutbox(std::move(numbers));
+}
+
+// A server is listed at the address from which it asks. The kernel would choose a temporary one,
+// which no firewall has been opened for, and which is gone in a day. An IPv4 socket refuses this.
+void Sockets::prefer_lasting_address(const Descriptor& socket) const {
+  const int lasting = IPV6_PREFER_SRC_PUBLIC;
+  if (serves_)
+    setsockopt(socket.get(), IPPROTO_IPV6, IPV6_ADDR_PREFERENCES, &lasting, sizeof lasting);
 }
 
 std::vector<wire::Endpoint> Sockets::locals() const {
-  std::vector<wire::Endpoint> locals(sockets_.size());
-  std::ranges::transform(numbers_of(sockets_), locals.begin(), net::local_address);
+  std::vector<wire::Endpoint> locals(locals_.size());
+  std::ranges::transform(locals_, locals.begin(), &Local::first);
   return locals;
+}
+
+void Sockets::show_ports(std::span<client::RelayView> relays) const {
+  for (client::RelayView& relay : relays) {
+    for (client::PathView& path : relay.paths) {
+      const auto local = std::ranges::find(locals_, path.local, &Local::first);
+      if (local != locals_.end()) path.local = local->present;
+    }
+  }
 }
 
 void Sockets::send_train(const wire::Path& path, ByteView train, size_t stride) {
   traffic_.sent_bytes += train.size() + (train.size() + stride - 1) / stride * header_bytes(path);
-  if (!tcp_.send_train(path, train, stride)) outbox_.send_train(path, train, stride);
+  if (tcp_.send_train(path, train, stride)) return;
+  outbox_.send_train(path, train, stride);
+  if (Local& local = locals_[path.local]; local.wanted.port == 0)
+    try_other_port(local, path.remote, train.first(std::min(train.size(), stride)));
+}
+
+void Sockets::try_other_port(Local& local, const wire::Endpoint& to, ByteView datagram) {
+  const PortTrial::Copy copy = local.trial.on_send(to, datagram, monotonic_now());
+  if (copy == PortTrial::Copy::from_new_trial_port) {
+    try {
+      local.other = net::bind_udp(local.wanted, kAheadOptions);
+      local.on_trial = true;
+      prefer_lasting_address(local.other);
+    } catch (const InputError&) {
+      return;  // The host has no descriptor or port to spare until the next trial.
+    }
+  }
+  if (copy == PortTrial::Copy::none || !local.on_trial) return;
+  outbox_.flush();  // If both get through, the original is answered first.
+  const auto remote = net::SocketAddress::of(to);
+  sendto(local.other.get(), datagram.data(), datagram.size(), MSG_DONTWAIT, &remote.any,
+         remote.size());
+  traffic_.sent_bytes += datagram.size() + header_bytes({to});
 }
 
 void Sockets::wait(Instant deadline) {
   const Instant now = monotonic_now();
   const Duration left = std::max(deadline, now) - now;
   const timespec timeout{left / 1s, (left % 1s).count()};
-  polled_.resize(sockets_.size() + 1);
+  polled_.assign(1, {waker_.get(), POLLIN});
+  for (const Local& local : locals_) {
+    polled_.push_back({local.socket.get(), POLLIN});
+    polled_.push_back({local.other.get(), POLLIN});
+  }
   tcp_.watch(polled_);
   if (ppoll(polled_.data(), polled_.size(), &timeout, nullptr) < 0 && errno != EINTR &&
       errno != ENOMEM) {
     throw_errno("cannot wait for datagrams");
   }
   eventfd_t wakes = 0;
-  if (polled_[sockets_.size()].revents != 0) eventfd_read(waker_.get(), &wakes);
+  if (polled_.front().revents != 0) eventfd_read(waker_.get(), &wakes);
 }
 
 void Sockets::wake() const noexcept { eventfd_write(waker_.get(), 1); }
@@ -125,20 +185,38 @@ void Sockets::drain_into(client::JoinedClient& client) {
     client.receive(path, datagram, arrived);
   };
   tcp_.receive(polled_, pass_on, client);
-  for (size_t local = 0; local < sockets_.size(); ++local) {
-    const int socket = sockets_[local].get();
-    if (serves_ && local + 1 == sockets_.size()) {
+  for (size_t index = 0; index < locals_.size(); ++index) {
+    Local& local = locals_[index];
+    if (serves_ && index + 1 == locals_.size()) {
       // One batch, so that a flood there delays the client's own datagrams by a moment at most.
-      receiver_.receive(socket, static_cast<uint16_t>(local), pass_on);
+      receiver_.receive(local.socket.get(), static_cast<uint16_t>(index), pass_on);
       return;
     }
     const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
-      pass_on({from, static_cast<uint16_t>(local)}, datagram, arrived);
+      local.trial.on_heard(from, arrived);
+      pass_on({from, static_cast<uint16_t>(index)}, datagram, arrived);
     };
     for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
-      if (receiver_.receive(socket, take) < receiver_.batch()) break;
+      if (receiver_.receive(local.socket.get(), take) < receiver_.batch()) break;
     }
+    if (local.other.get() >= 0) drain_other(index, pass_on);
   }
+}
+
+// An answer to a trial holds a pass for its port, so the client gets it only if the socket moves.
+void Sockets::drain_other(size_t index, const tcp::Take& take) {
+  Local& local = locals_[index];
+  const auto on_datagram = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
+    if (local.on_trial && local.trial.wins_by(from)) {
+      outbox_.flush();
+      std::swap(local.socket, local.other);
+      local.on_trial = false;
+      local.present = net::local_address(local.socket.get());
+      outbox_ = make_outbox();
+    }
+    if (!local.on_trial) take({from, static_cast<uint16_t>(index)}, datagram, arrived);
+  };
+  receiver_.receive(local.other.get(), on_datagram);
 }
 
 }  // namespace tessera::runner

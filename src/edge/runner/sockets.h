@@ -5,6 +5,7 @@
 
 #include "client/hidden/joined_client.h"
 #include "net/udp.h"
+#include "runner/port_trial.h"
 #include "runner/tcp_side.h"
 
 namespace tessera::runner {
@@ -16,7 +17,10 @@ class Sockets final : public wire::Outbox {
   // or the hidden addresses come last. Behind a proxy there are none.
   explicit Sockets(const Options& options);
 
+  // As they were at the start. One whose port the user has left open may move: see PortTrial.
   std::vector<wire::Endpoint> locals() const;
+  // Gives these views the ports that are in use now.
+  void show_ports(std::span<client::RelayView> relays) const;
   const Traffic& traffic() const { return traffic_; }
   TcpSide& tcp() { return tcp_; }
 
@@ -32,7 +36,24 @@ class Sockets final : public wire::Outbox {
   void drain_into(client::JoinedClient& client);
 
  private:
-  std::vector<Descriptor> sockets_;
+  struct Local {
+    wire::Endpoint wanted;  // as the user gave it
+    Descriptor socket;
+    wire::Endpoint first = net::local_address(socket.get());
+    wire::Endpoint present = first;
+    PortTrial trial;
+    // The trial's socket, or else the former one, to which peers push until they learn of the move.
+    Descriptor other;
+    bool on_trial = false;
+  };
+
+  static std::vector<Local> open_udp(const Options& options);
+  net::UdpOutbox make_outbox() const;
+  void prefer_lasting_address(const Descriptor& socket) const;
+  void try_other_port(Local& local, const wire::Endpoint& to, ByteView datagram);
+  void drain_other(size_t index, const tcp::Take& take);
+
+  std::vector<Local> locals_;
   bool serves_;
   Descriptor waker_;
   std::vector<pollfd> polled_;
