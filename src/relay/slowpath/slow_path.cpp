@@ -421,7 +421,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) {
-            mesh_.on_heartbeat(peer, heartbeat, sealed->envelope, now);
+            mesh_.on_heartbeat(peer, heartbeat, sealed->envelope, *path, now);
             audit_.on_holdings(peer, now);
             intake_.on_holdings(peer);
           },

@@ -25,6 +25,17 @@ void follow_path(Peer& peer, uint8_t tag) {
 
 bool Peer::falters(Instant now) const { return now > echoed + kHeardFor / 2; }
 
+void Peer::try_port_of(const wire::Path& from) {
+  const auto listed = std::ranges::find_if(paths, [&](const wire::Path& path) {
+    return path.local == from.local && host_of(path.remote) == host_of(from.remote);
+  });
+  if (listed == paths.end() || std::ranges::count(paths, from.remote, &wire::Path::remote) > 0)
+    return;
+  const wire::Path path{from.remote, listed->local, listed->source};
+  if (std::exchange(translated, path)) paths.pop_back();
+  paths.push_back(path);
+}
+
 Mesh::Mesh(Context& context, const Inventory& inventory, transfer::Tracker& tracker)
     : context_(context), inventory_(inventory), tracker_(tracker), stamps_(context.random()) {
   reload();
@@ -47,6 +58,7 @@ void Mesh::reload() {
     peer.id = relay.id;
     peer.about_due = kLongAgo;
     peer.paths = wire::mesh_paths(locals, relay.mesh_addresses);
+    if (const auto translated = std::exchange(peer.translated, {})) peer.try_port_of(*translated);
     peer.race = {};
     if (!peer.source) {
       peer.source = std::make_shared<transfer::Source>(transfer::Source{
@@ -160,7 +172,7 @@ void Mesh::answer_in(Peer& peer, uint64_t session) const {
 }
 
 void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
-                        const wire::Envelope& envelope, Instant arrived) {
+                        const wire::Envelope& envelope, const wire::Path& from, Instant arrived) {
   const std::optional<Instant> echoed = stamps_.made_within(heartbeat.echo, kHeardFor, arrived);
   // When a delay ends, the heartbeats that it held come among the new ones for as long again.
   const bool overtaken = wire::Stamps::precedes(heartbeat.stamp, peer.stamp);
@@ -173,6 +185,7 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
     peer.stamp_arrived = arrived;
     peer.has_pass = envelope.pass != 0;
     answer_in(peer, envelope.id);
+    if (peer.falters(arrived)) peer.try_port_of(from);
   }
   if (!echoed) {
     peer.about_due = kLongAgo;

@@ -1,7 +1,7 @@
 // A relay's links to the other relays: who is heard, what they hold, and what they last announced.
 //
 // A peer is heard while it echoes a recent stamp, which takes both directions and which no replay
-// can fake. Replies go only to addresses that the roster lists, or did in a signed edition.
+// can fake. Replies go only to hosts that the roster lists, or did in a signed edition.
 #pragma once
 
 #include "slowpath/context.h"
@@ -18,6 +18,8 @@ namespace tessera::slowpath {
 struct Peer {
   wire::RelayId id = 0;
   std::vector<wire::Path> paths;
+  // The last of those, if the peer's heartbeats came from a port that the roster does not list.
+  std::optional<wire::Path> translated;
   transfer::SourcePtr source;  // on the path that last worked; usable while it is heard
   PathRace race;
   Instant path_won = kLongAgo;
@@ -50,6 +52,9 @@ struct Peer {
   bool heard() const { return source->usable; }
   // Whether its echoes have stopped, though it may still count as heard.
   bool falters(Instant now) const;
+  // A NAT that still has an entry from before the peer's restart gives it another port, and this
+  // relay's own heartbeats keep that entry alive. So that port is tried too, if its host is listed.
+  void try_port_of(const wire::Path& from);
   wire::Channel& channel() const { return source->channel; }
   // Calls `send` with the channel on the path in use or, if that falters, on each in turn.
   void on_likely_paths(Instant now, const auto& send) const {
@@ -82,7 +87,7 @@ class Mesh {
   // Of the peers that are heard, those whose heartbeat is missing. One alone does not count.
   double overdue_share(Instant now) const;
   void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, const wire::Envelope& envelope,
-                    Instant arrived);
+                    const wire::Path& from, Instant arrived);
   static void on_path_probe(Peer& peer, const wire::PathProbe& probe, const wire::Path& from);
   void on_tally_answer(Peer& peer, const wire::TallyAnswer& answer, Instant arrived);
   void on_path_echo(Peer& peer, const wire::PathEcho& echo, Instant arrived) const {
