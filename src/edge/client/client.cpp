@@ -560,6 +560,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   update_budget(now);
   const bool last_chance =
       !carriers_.empty() && !neighbours_.one_way() && now < freshness_.direct_until() + kLastChance;
+  complete_work_ = progress_.complete_work();
   // A submitter needs a valid pass at every relay, also just after its port has changed. And a
   // relay covers no other while its own tip is in doubt.
   const Contact::Company company{
@@ -575,7 +576,8 @@ Instant Client::Impl::advance_contacts(Instant now) {
       .near = subscriptions_.nearest(),
       .needs_all = options_.pool_key || !submitter_.idle() ||
                    freshness_.doubts_a_tip(progress_.tip().work) ||
-                   freshness_.disowned_until() != kNever};
+                   freshness_.disowned_until() != kNever,
+      .complete_work = complete_work_};
   // The near relay's news decides how the others are polled, so it goes first. They take turns.
   boost::container::small_vector<Contact*, 16> rota;
   for (Contact& contact : contacts_) rota.push_back(&contact);
@@ -588,7 +590,6 @@ Instant Client::Impl::advance_contacts(Instant now) {
   if (options_.follow && subscriptions_.adrift(now)) subscriptions_.renew(contacts_, now);
   for (size_t i = 0; const Contact& contact : contacts_)
     freshness_.on_polled(i++, contact.proof(), contact.hears_half(), contact.answer_due());
-  complete_work_ = progress_.complete_work();
   freshness_.set_unsurpassed(client::unsurpassed_as_of(complete_work_, contacts_, tree_, tracker_));
   contacts_due_ = std::min(contacts_due_, freshness_.update(complete_work_, now));
   if (freshness_.status() == Status::fresh) progress_.keep_start();

@@ -118,6 +118,7 @@ class Contact {
     bool one_way = false;           // Some relay answers through a carrier, and none without.
     const Contact* near = nullptr;  // the relay that the client relies on, if any
     bool needs_all = false;         // That covers no other.
+    ledger::Work complete_work{};   // The client lacks no block up to this.
   };
   // Any relay but the near one is polled again only as the budget allows, or at its regular time:
   // the near one may lie, and a relay that has lost its disk needs this client's witness.
@@ -208,6 +209,7 @@ class Contact {
   Instant hurry_carriers(size_t path, Instant now);
   void poll(size_t path, Instant now);
   void poll_by(Instant latest);
+  bool proves(const wire::PollReply& reply, Instant arrived);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
   bool take_announcement(ByteView bytes, std::optional<Instant> current_at, Instant arrived);
 
@@ -246,7 +248,9 @@ class Contact {
   ledger::Work heard_work_{};
   Proof proof_;
   bool proved_half_ = false;
-  uint32_t proofless_replies_ = 0;  // in a row
+  ledger::Work complete_work_{};
+  bool proves_while_behind_ = false;  // by its last answer
+  uint32_t proofless_replies_ = 0;    // in a row
   Instant silent_since_ = kNever;
   ledger::Hash held_tip_;
   ledger::Work floor_{};  // as of its last silence
