@@ -18,6 +18,8 @@ DURATIONS = Path(__file__).resolve().parent.parent / "tests/durations.txt"
 LONG_SECONDS = 5
 # What a skipped case prints, and what GoogleTest prints for GTEST_SKIP() << reason.
 REASON = re.compile(r"^(?:skipped: |.*: Skipped\n)(.+)", re.MULTILINE)
+# Where a failed case has left its programs' logs.
+LOGS = re.compile(r"^logs: .+", re.MULTILINE)
 NO_PRIVILEGE = "it needs privileges"
 # The folders whose tests are of whole programs, in real time.
 SLOW_LABELS = "^(adversary|bcoin|cases|client_cli|e2e|gate|lab|library)$"
@@ -48,7 +50,8 @@ def sum_up(tests: list[ElementTree.Element], all_privileges: bool) -> bool:
             continue
         reason = why_skipped(test)
         if reason is None:
-            failed.append(test.attrib["name"])
+            logs = LOGS.findall(test.findtext("system-out", ""))
+            failed.append(", ".join([test.attrib["name"], *logs]))
         elif all_privileges and reason.startswith(NO_PRIVILEGE):
             failed.append(f"{test.attrib['name']} was skipped: {reason}")
         else:

@@ -24,8 +24,9 @@ function(tessera_case script variant)
   list(FILTER words INCLUDE REGEX "^[A-Z_]+=")
   list(FILTER flags EXCLUDE REGEX "^[A-Z_]+=")
   string(JOIN "/" test Cases.${name} ${words} ${flags})
-  add_test(NAME ${test} COMMAND env ${words} ${script} ${flags})
-  set_tests_properties(${test} PROPERTIES LABELS cases TIMEOUT 600 SKIP_RETURN_CODE 77
+  # ctest's own limit kills at once, and would leave no logs.
+  add_test(NAME ${test} COMMAND timeout --foreground 600 env ${words} ${script} ${flags})
+  set_tests_properties(${test} PROPERTIES LABELS cases TIMEOUT 630 SKIP_RETURN_CODE 77
     FIXTURES_REQUIRED bcoin WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     ENVIRONMENT "TESSERA_BUILD=${CMAKE_BINARY_DIR};PYTHONDONTWRITEBYTECODE=1")
   if(name IN_LIST heavy_cases)
