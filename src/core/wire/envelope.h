@@ -29,6 +29,7 @@ enum class Type : uint8_t {
   request = 0x11,
   poll_reply = 0x12,
   welcome = 0x13,
+  draining = 0x14,
   // Sealed; on a relay's client port the slow path takes these.
   subscribe = 0x20,
   witness = 0x21,
@@ -78,7 +79,10 @@ enum class Type : uint8_t {
   lanes_held = 0x75,
   stripe_follows = 0x76,
   ask_stripe = 0x77,
+  ask_full = 0x7a,
+  full = 0x7b,
   ask_catalogue = 0x7c,
+  call = 0x7e,
   report = 0x7f,
   validated = 0x3f,
   // A sealed datagram on its way through neighbours. The second never reaches a relay.
@@ -103,6 +107,7 @@ enum class Type : uint8_t {
   ask_record = 0x4e,
   record_piece = 0x4f,
   fronts_news = 0x08,
+  calls_news = 0x09,
   passed_offer = 0x3f,
   // Sealed; between a client and a serving port only.
   watch = 0x50,

@@ -39,6 +39,16 @@ struct Report {
   TESSERA_FIELDS(tag, uptime_ds, route, blocks, site, height)
 };
 
+// "No relay answers me directly." It rides on an unanswered poll, and needs no pass. Where it
+// arrives, the way to the relay works, and so the way back does not.
+struct Call {
+  static constexpr Type kType = Type::call;
+  uint64_t tag = 0;     // as in a Report
+  uint64_t relays = 0;  // Bit I: it calls each address of relay I.
+
+  TESSERA_FIELDS(tag, relays)
+};
+
 // Hides a tag from all but the relay of that session, or reveals it again.
 inline uint64_t toggle_tag(uint64_t tag, const Session& session) {
   return tag ^ siphash(session.secret, bytes_of_text("tag"));  // No datagram is as short.

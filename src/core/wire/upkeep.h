@@ -4,16 +4,16 @@
 // 1. A rider is a type, a size and a message, which means what it would in a datagram of its own.
 // 2. Only the types below may ride, each once, so a poll is bounded work.
 // 3. A relay that takes riders says so in each reply, by its counter. One that does not would drop
-//    the poll, so a poll that repeats a lost one has none.
+//    the poll, so a poll that repeats a lost one has none, but for a rare Call.
 #pragma once
 
 #include "wire/channel.h"
 
 namespace tessera::wire {
 
-inline constexpr std::array kRiderTypes{Type::subscribe,       Type::forecast,
-                                        Type::ask_next_roster, Type::ask_neighbours,
-                                        Type::hold_lanes,      Type::report};
+inline constexpr std::array kRiderTypes{
+    Type::subscribe, Type::forecast, Type::ask_next_roster, Type::ask_neighbours, Type::hold_lanes,
+    Type::report,    Type::call};
 // Of all riders together. One of each type that a client sends takes 220 at most.
 inline constexpr size_t kMostRiderBytes = 256;
 
