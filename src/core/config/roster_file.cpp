@@ -29,6 +29,7 @@ void for_each_chain_number(Visit visit) {
   visit("pow_limit_bits", &ChainParams::pow_limit_bits, 0U, kAny);
   visit("block_interval_s", &ChainParams::block_interval_s, 1U, kDay);
   visit("retarget_interval", &ChainParams::retarget_interval, 0U, kAny);
+  visit("max_difficulty_step", &ChainParams::max_difficulty_step, 0U, kAny);
   visit("max_future_s", &ChainParams::max_future_s, 0U, kAny);
   visit("min_version", &ChainParams::min_version, 1, std::numeric_limits<int32_t>::max());
   visit("witness_time", &ChainParams::witness_time, 0U, kAny);
@@ -44,13 +45,19 @@ std::optional<ledger::Header> parse_header(std::string_view text) {
 }
 
 ChainParams read_chain(const Value& value) {
-  Keys keys{"preset", "genesis"};
+  Keys keys{"preset", "genesis", "difficulty"};
   for_each_chain_number([&](std::string_view key, auto...) { keys.push_back(key); });
   const Table table = value.table(keys);
   ChainParams chain = *ChainParams::preset(table.at("preset").one_of({"tessera", "regtest"}));
   for_each_chain_number([&](std::string_view key, auto member, auto least, auto most) {
     chain.*member = table.get(key, chain.*member, least, most);
   });
+  if (const std::optional<Value> rule = table.find("difficulty");
+      rule && rule->one_of({"bitcoin", "validator"}) == "validator") {
+    chain.difficulty = ledger::Difficulty::validator;
+  } else if (const std::optional<Value> step = table.find("max_difficulty_step")) {
+    step->fail(R"(counts only with difficulty = "validator")");
+  }
   if (!ledger::target_of(chain.pow_limit_bits)) {
     table.at("pow_limit_bits").fail("must be a target in compact form, such as 0x1d00ffff");
   }
@@ -121,6 +128,7 @@ std::string to_text(const ChainParams& chain) {
   const std::optional<ChainParams> preset = ChainParams::preset(chain.name);
   if (!preset) throw InputError("unknown chain \"{}\"; choose tessera or regtest", chain.name);
   std::string text = fmt::format("[chain]\npreset = {}\n", config::quoted(chain.name));
+  if (chain.difficulty == ledger::Difficulty::validator) text += "difficulty = \"validator\"\n";
   for_each_chain_number([&](std::string_view key, auto member, auto...) {
     if (chain.*member != *preset.*member) text += fmt::format("{} = {}\n", key, chain.*member);
   });

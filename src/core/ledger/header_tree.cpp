@@ -6,6 +6,8 @@ namespace {
 // One retargeting changes the target by at most this factor.
 constexpr int64_t kMaxRetargetFactor = 4;
 constexpr size_t kAnchorChecksumBytes = 4;
+// A target in compact form has at least 16 significant bits.
+constexpr double kRounding = 1 + 1.0 / (1 << 15);
 
 // Skew-binary jump pointers (Myers, 1983): two equal jumps in a row merge into one.
 const Entry* skip_for_child_of(const Entry* parent) {
@@ -53,8 +55,18 @@ std::string_view to_string(HeaderVerdict verdict) {
       return "the timestamp is not after the median of the last 11";
     case HeaderVerdict::bad_version:
       return "the block version is too low";
+    case HeaderVerdict::too_easy:
+      return "the header's target is easier than the roster's pow_limit_bits";
+    case HeaderVerdict::steep_step:
+      return "the difficulty changes by more than the roster's max_difficulty_step";
   }
   return "unknown verdict";
+}
+
+HeaderVerdict check_work(const Header& header, const Hash& hash, const ChainParams& params) {
+  if (has_claimed_work(header, hash, params)) return HeaderVerdict::ok;
+  const std::optional<Work> target = target_of(header.bits);
+  return target && meets_target(hash, *target) ? HeaderVerdict::too_easy : HeaderVerdict::no_work;
 }
 
 HeaderTree::HeaderTree(const ChainParams& params) : HeaderTree(params, Anchor::genesis(params)) {}
@@ -78,11 +90,14 @@ HeaderVerdict HeaderTree::check(const Header& header, WallTime now) const {
 
 HeaderVerdict HeaderTree::judge(const Header& header, const Hash& hash, WallTime now) const {
   if (find(hash)) return HeaderVerdict::known;
-  if (!has_claimed_work(header, hash, params())) return HeaderVerdict::no_work;
+  if (const auto work = check_work(header, hash, params()); work != HeaderVerdict::ok) return work;
   if (header.version < params().min_version) return HeaderVerdict::bad_version;
   const Entry* parent = find(header.parent);
   if (!parent) return HeaderVerdict::parent_unknown;
-  if (header.bits != next_bits(parent)) return HeaderVerdict::bad_bits;
+  if (!allows_bits(parent, header.bits)) {
+    return params().difficulty == Difficulty::bitcoin ? HeaderVerdict::bad_bits
+                                                      : HeaderVerdict::steep_step;
+  }
   if (header.time <= median_time(parent)) return HeaderVerdict::too_old;
   const std::chrono::seconds earliest(int64_t{header.time} - params().max_future_s);
   return now < WallTime(earliest) ? HeaderVerdict::too_early : HeaderVerdict::ok;
@@ -205,6 +220,15 @@ uint32_t HeaderTree::next_bits(const Entry* entry) const {
   const int64_t taken = std::clamp(int64_t{entry->header.time} - period_start_time(entry),
                                    planned / kMaxRetargetFactor, planned * kMaxRetargetFactor);
   return scale_target(entry->header.bits, taken, planned, params().pow_limit_bits);
+}
+
+bool HeaderTree::allows_bits(const Entry* entry, uint32_t bits) const {
+  if (params().difficulty == Difficulty::bitcoin) return bits == next_bits(entry);
+  const uint32_t step = params().max_difficulty_step;
+  if (step == 0 || bits == entry->header.bits) return true;
+  const double before = target_of(entry->header.bits).value_or(Work{}).approximate();
+  const double after = target_of(bits).value_or(Work{}).approximate();
+  return std::max(before, after) <= std::min(before, after) * step * kRounding;
 }
 
 Anchor HeaderTree::anchor_at(const Entry* entry) const {

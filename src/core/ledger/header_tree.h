@@ -53,8 +53,12 @@ enum class HeaderVerdict : uint8_t {
   bad_bits,
   too_old,
   bad_version,
+  too_easy,    // It meets its target, which is beyond the chain's limit.
+  steep_step,  // Only with Difficulty::validator, in place of bad_bits.
 };
 std::string_view to_string(HeaderVerdict verdict);
+// `ok`, `no_work` or `too_easy`: has_claimed_work() with its reason.
+HeaderVerdict check_work(const Header& header, const Hash& hash, const ChainParams& params);
 
 class HeaderTree {
  public:
@@ -93,9 +97,12 @@ class HeaderTree {
   // The highest entry that both are or descend from.
   static const Entry* fork_point(const Entry* a, const Entry* b);
 
-  // A child of `entry` must have a later time than this, and exactly these bits.
+  // A child of `entry` must have a later time than this.
   uint32_t median_time(const Entry* entry) const;
+  // A child's bits by Bitcoin's rule. With Difficulty::validator they are only a guess.
   uint32_t next_bits(const Entry* entry) const;
+  // Whether a child may have these, as far as headers can show.
+  bool allows_bits(const Entry* entry, uint32_t bits) const;
 
   Anchor anchor_at(const Entry* entry) const;
   const ChainParams& params() const { return origin_->params; }

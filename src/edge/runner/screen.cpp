@@ -14,9 +14,8 @@ std::optional<std::string> screen(const ledger::ParsedBlock& parsed,
     return fmt::format("the block is too large: {} bytes, and the chain's size limit is {}",
                        block.bytes().size(), chain.max_block_bytes);
   }
-  if (!ledger::has_claimed_work(block.header(), block.hash(), chain)) {
-    return std::string(to_string(ledger::HeaderVerdict::no_work));
-  }
+  const ledger::HeaderVerdict work = ledger::check_work(block.header(), block.hash(), chain);
+  if (work != ledger::HeaderVerdict::ok) return std::string(to_string(work));
   return std::nullopt;
 }
 

@@ -236,9 +236,11 @@ RelayConfig complete(RelayConfig config, Reading reading) {
     }
   }
   config.on_incident = top.get("on_incident", std::string());
-  if (const auto validator = top.table("validator", {"url", "credentials_file"})) {
+  if (const auto validator =
+          top.table("validator", {"url", "credentials_file", "trust_only_holder"})) {
     config.validator = {validator->get<std::string>("url"),
-                        validator->get("credentials_file", fs::path())};
+                        validator->get("credentials_file", fs::path()),
+                        validator->get("trust_only_holder", false)};
   }
   if (const auto lab = top.table("lab", {"trace", "clock_skew_s", "allow_no_gate"})) {
     config.lab = {lab->get("trace", fs::path()),
@@ -248,6 +250,11 @@ RelayConfig complete(RelayConfig config, Reading reading) {
 
   config.roster_file = top.get<fs::path>("roster");
   const wire::Roster own = parse_roster(source(config, config.roster_file), config.roster_file);
+  if (own.chain.difficulty == ledger::Difficulty::validator && !config.validator) {
+    top.at("roster").fail(
+        R"(has difficulty = "validator", so this file needs a [validator]; the built-in rules )"
+        "would accept any difficulty");
+  }
   config.keys = read_keys(config, top.at("keys"));
   read_floor_dir(top, own.chain, config);
   const bool from_copy = reading.starts && take_copy(config, own);

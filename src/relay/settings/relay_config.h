@@ -14,6 +14,10 @@ inline constexpr size_t kMostFronts = 32;
 struct ValidatorSettings {
   std::string url;
   std::filesystem::path credentials_file;  // Holds "USER:PASSWORD". Empty: no credentials.
+  // Whether one peer's word settles which witnesses a block has, if the node has pruned its copy
+  // and no other peer holds it. That lets such a relay catch up, and that peer pass off a wrong
+  // body. Turn it on while catching up from a peer that you trust. See journal/bugs/ledger-1303.
+  bool trust_only_holder = false;
 
   bool operator==(const ValidatorSettings&) const = default;
 };

@@ -132,8 +132,9 @@ struct Setup {
   transfer::Port& port;
   wire::Outbox& mesh;  // Path::local indexes its mesh addresses
   Host& host;
-  uint64_t seed = 0;           // new at every start
-  bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
+  uint64_t seed = 0;               // new at every start
+  bool has_validator = false;      // The built-in rules have BIP141 in force from the start.
+  bool trust_only_holder = false;  // See settings::ValidatorSettings.
   Witnessed witnessed;
   Bytes certificate;
   fastpath::Limits limits = fastpath::Limits::of({});
@@ -193,6 +194,7 @@ struct Report {
   size_t listed_servers = 0;
   size_t mempool_transactions = 0;
   size_t quarantined_blocks = 0;
+  size_t unjudged_blocks = 0;  // of those: side blocks that the external validator would not judge
   std::map<std::string_view, uint64_t> events;  // counts by name
   std::map<std::string_view, uint64_t> drops;   // datagrams, by reason
 };

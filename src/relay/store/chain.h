@@ -104,7 +104,8 @@ struct Outcome {
   std::vector<ledger::Header> regained;
   bool inconclusive = false;  // Unavailable because the external validator said this.
   bool body_unknown = false;  // Likewise.
-  bool interrupted = false;   // Unavailable because the caller asked for that.
+  bool misfit = false;  // Unavailable because it takes a block that the roster's chain does not.
+  bool interrupted = false;  // Unavailable because the caller asked for that.
 };
 
 enum class Precheck : uint8_t {

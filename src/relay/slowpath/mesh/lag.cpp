@@ -12,6 +12,9 @@ constexpr size_t kMostDebts = 32;
 constexpr size_t kMostCounted = 4096;
 // Honest peers show a new tip long before a branch that has lost gains so many blocks.
 constexpr int kSharedCreditBlocks = 5;
+// A validator's rule may ease the target at any block. With a shorter period, a liar could show
+// tips that cost nothing in the ordinary gaps between blocks.
+constexpr int64_t kUnknownPeriodBlocks = 10;
 
 WallTime time_of(const ledger::Header& header) { return WallTime(int64_t{header.time} * 1s); }
 
@@ -20,10 +23,12 @@ WallTime time_of(const ledger::Header& header) { return WallTime(int64_t{header.
 bool Lag::has_real_work(const ledger::Header& header, const ledger::Entry* parent) const {
   const ledger::Header& own = inventory_.tip().header;
   if (ledger::comparable_work(header, own)) return true;
-  if (parent != nullptr) return header.bits == inventory_.tree().next_bits(parent);
+  if (parent != nullptr) return inventory_.tree().allows_bits(parent, header.bits);
   // Once a whole period has passed, the target may have been eased more than once.
   const ledger::ChainParams& chain = context_.roster().chain;
-  const int64_t period_s = int64_t{chain.retarget_interval} * chain.block_interval_s;
+  const int64_t blocks = chain.difficulty == ledger::Difficulty::bitcoin ? chain.retarget_interval
+                                                                         : kUnknownPeriodBlocks;
+  const int64_t period_s = blocks * chain.block_interval_s;
   return period_s > 0 && context_.wall > WallTime(std::chrono::seconds(own.time + period_s));
 }
 
