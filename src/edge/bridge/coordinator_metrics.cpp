@@ -50,7 +50,8 @@ void Coordinator::write_metrics(monitor::Metrics& metrics) const {
   write_block_metrics(metrics);
   for (const auto& [state, name] : {std::pair{State::saved, "saved"},
                                     {State::rejected, "rejected"},
-                                    {State::timed_out, "timed_out"}}) {
+                                    {State::timed_out, "timed_out"},
+                                    {State::not_judged, "not_judged"}}) {
     metrics.counter("tessera_bridge_submitted_blocks_total", "Blocks given to the relays",
                     results_.contains(state) ? results_.at(state) : 0, {{"result", name}});
   }

@@ -33,6 +33,9 @@ struct SubmitResult {
     saved,      // two relays gave recent receipts
     rejected,   // `reason` says why
     timed_out,  // `reason` says how far it got
+    // Only with SubmitOptions::ends_branch. It has lost a race, and external validators judge it
+    // only if later blocks make its branch the best. It is neither saved nor known to be invalid.
+    not_judged,
   };
   ledger::Hash block;
   State state = State::timed_out;
@@ -202,6 +205,9 @@ struct SubmitOptions {
   Duration timeout = 60s;
   // Of the block and those that will follow it, for relays that defer it as a deep fork.
   BranchPtr branch;
+  // No later block is at hand to make its branch overtake, so if it is withheld, that is its
+  // result.
+  bool ends_branch = false;
   // The pool has not mined it, so it is worth no hidden address unless the pool builds on it.
   bool foreign = false;
   // Relays have rejected it or an ancestor, so it is foreign even if it was once claimed.

@@ -299,6 +299,7 @@ class Batch : public client::Listener {
       return start_more();
     }
     job.result = result;
+    window_.forget(job.hash);
     changed_.notify_all();
     for (const wire::RelayId relay : result.receipts)
       job.hold_below[relay] = job.hold_above[relay] = true;
@@ -335,6 +336,10 @@ class Batch : public client::Listener {
                      : result.reason);
         exit_code_ = kExitNotSaved;
         return delivered_.contains(job.hash);
+      case State::not_judged:
+        log_line("{}: not judged {}: {}", name, job.hash.hex(), result.reason);
+        exit_code_ = kExitNotSaved;
+        return true;
     }
     return false;
   }

@@ -217,7 +217,7 @@ void Observer::submitted(const ClientHost& client, const Block& block,
 
 void Observer::submission_ended(const ClientHost& client, const client::SubmitResult& result) {
   // In the order of SubmitResult::State.
-  constexpr std::array kKinds{Kind::saved, Kind::refused, Kind::withdrawn};
+  constexpr std::array kKinds{Kind::saved, Kind::refused, Kind::withdrawn, Kind::withdrawn};
   const Kind kind = kKinds.at(static_cast<size_t>(result.state));
   add({.kind = kind,
        .block = result.block,

@@ -472,13 +472,17 @@ std::set<wire::RelayId> Submission::rejecters() const {
 }
 
 // A relay that has no path at present may be about to answer, or be reached by a neighbour.
-Instant Submission::review_rejections(Instant now) {
-  if (rejected_because_.empty() || !receipts_.empty()) return kNever;
-  const auto askable = static_cast<size_t>(
+size_t Submission::askable_relays() const {
+  return static_cast<size_t>(
       std::ranges::count_if(context_.options.roster->relays, [&](const wire::RosterRelay& relay) {
         return !options_.only_first || options_.first.empty() ||
                std::ranges::count(options_.first, relay.id) > 0;
       }));
+}
+
+Instant Submission::review_rejections(Instant now) {
+  if (rejected_because_.empty() || !receipts_.empty()) return kNever;
+  const size_t askable = askable_relays();
   const std::set<wire::RelayId> relays = rejecters();
   if (relays.empty() || relays.size() < std::min<size_t>(askable, 2)) return rejected_at_ = kNever;
   if (rejected_at_ == kNever && !carried) context_.listener.on_contested(prepared_->hash());
@@ -487,6 +491,25 @@ Instant Submission::review_rejections(Instant now) {
       now >= std::min(rejected_at_ + kWaitForOthers, deadline_))
     end(SubmitResult::State::rejected, rejected_because_.at(*relays.begin()));
   return rejected_at_ + kWaitForOthers;
+}
+
+// The relay whose node had the block before its rival gives a receipt.
+Instant Submission::review_withholdings(Instant now) {
+  if (!options_.ends_branch || withholders_.empty()) return kNever;
+  std::set<wire::RelayId> relays = receipt_givers_;
+  relays.insert(withholders_.begin(), withholders_.end());
+  const size_t askable = askable_relays();
+  if (receipt_givers_.size() >= 2 || relays.size() < std::min<size_t>(askable, 2) ||
+      rejected_at_ != kNever)
+    return kNever;
+  withheld_at_ = std::min(withheld_at_, now);
+  if (relays.size() >= askable || now >= std::min(withheld_at_ + kWaitForOthers, deadline_)) {
+    end(SubmitResult::State::not_judged,
+        receipt_givers_.empty() ? std::string(wire::kSideBranchReason)
+                                : fmt::format("only relay {} holds it; at the others {}",
+                                              *receipt_givers_.begin(), wire::kSideBranchReason));
+  }
+  return withheld_at_ + kWaitForOthers;
 }
 
 void Submission::end(SubmitResult::State state, std::string reason) {
@@ -566,6 +589,7 @@ Instant Submission::advance(const Company& company, Instant now) {
   if (company.parent != nullptr && uploads_.holder(now)) deadline_ = now + options_.timeout;
   if (company.parent != nullptr) blind_at_ = std::max(blind_at_, company.parent->blind_at_);
   const Instant verdict_at = result_ ? kNever : review_rejections(now);
+  const Instant unjudged_at = result_ ? kNever : review_withholdings(now);
   if (!result_ && now >= deadline_) end(SubmitResult::State::timed_out, progress_so_far());
   if (result_) return kNever;
   const Instant next = advance_offers(company, now);
@@ -573,7 +597,8 @@ Instant Submission::advance(const Company& company, Instant now) {
                   (company.parent != nullptr
                        ? company.parent->stands_still_ && company.older < kDepositsAtOnce
                        : now >= std::max(began_, uploads_.moved(prepared_->hash())) + kStandstill);
-  return std::min({next, deadline_, verdict_at, blind_at(now) > now ? blind_at(now) : kNever});
+  return std::min(
+      {next, deadline_, verdict_at, unjudged_at, blind_at(now) > now ? blind_at(now) : kNever});
 }
 
 }  // namespace tessera::client

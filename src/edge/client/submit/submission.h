@@ -10,7 +10,8 @@
 // once that has answered the parent's offer, unless the relays in reach defer the parent.
 //
 // A block is rejected on two relays' word, or on that of the only one that may be asked. Unless all
-// agree, the others first have 2 s to save it, so that liars gain nothing by being near.
+// agree, the others first have 2 s to save it, so that liars gain nothing by being near. The end of
+// a branch that external validators withhold is "not judged" by the same rule.
 //
 // A pool's block also goes blindly (see BlindPusher): at once if no relay is in reach, and
 // otherwise when their answers are overdue. That ends when one answers, or when the block is seen
@@ -135,7 +136,9 @@ class Submission {
   void note_delivered(Instant now);
   void note_withheld(wire::RelayId relay);
   std::set<wire::RelayId> rejecters() const;
+  size_t askable_relays() const;
   Instant review_rejections(Instant now);
+  Instant review_withholdings(Instant now);
   void end(SubmitResult::State state, std::string reason);
   std::string progress_so_far() const;
 
@@ -167,6 +170,7 @@ class Submission {
   std::set<wire::RelayId> signed_rejecters_;
   std::map<wire::RelayId, std::string> rejected_because_;
   Instant rejected_at_ = kNever;  // by enough relays
+  Instant withheld_at_ = kNever;  // likewise
   std::optional<SubmitResult> result_;
 };
 
