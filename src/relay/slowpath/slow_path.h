@@ -132,12 +132,12 @@ struct Setup {
   transfer::Port& port;
   wire::Outbox& mesh;  // Path::local indexes its mesh addresses
   Host& host;
-  uint64_t seed = 0;               // new at every start
-  bool has_validator = false;      // The built-in rules have BIP141 in force from the start.
-  bool trust_only_holder = false;  // See settings::ValidatorSettings.
+  uint64_t seed = 0;           // new at every start
+  bool has_validator = false;  // The built-in rules have BIP141 in force from the start.
   Witnessed witnessed;
   Bytes certificate;
   fastpath::Limits limits = fastpath::Limits::of({});
+  bool trust_only_holder = false;  // See settings::ValidatorSettings.
 };
 
 struct Report {
