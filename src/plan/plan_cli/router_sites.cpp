@@ -7,6 +7,7 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/asio/ip/network_v4.hpp>
 #include <boost/asio/ip/network_v6.hpp>
+#include <charconv>
 
 #include "routing/sheet.h"
 
@@ -20,6 +21,9 @@ using routing::Sheet;
 // The longest prefixes that the Internet passes on.
 constexpr int kLongestV4 = 24;
 constexpr int kLongestV6 = 48;
+// A link of unknown size is taken to be no larger. The largest exchanges have a /20 and a /64.
+constexpr int kLargestLinkV4 = 16;
+constexpr int kLargestLinkV6 = 48;
 // 64 relays with 8 prefixes of each family take a fifth. Work grows with the square.
 constexpr size_t kMostEntries = 5000;
 
@@ -31,6 +35,8 @@ std::vector<std::string> words_of(const std::string& cell) {
   std::erase(words, "");
   return words;
 }
+
+int bits_of(const Address& address) { return address.is_v4() ? 32 : 128; }
 
 // Whether packets can be routed to it. BIRD reads the start of ::/8 as IPv4.
 bool is_unicast(const Address& address) {
@@ -104,6 +110,7 @@ class SiteReader {
     if (router) {
       claim(row, router->to_string(), site.asn);
       site.routers[*router].insert(peers.begin(), peers.end());
+      read_link_length(row, *router, site);
     } else if (!peers.empty()) {
       sheet_.fail(row, router_, "the address at which it meets those of peers_with");
     }
@@ -119,6 +126,7 @@ class SiteReader {
     if (site.routers.contains(*own))
       sheet_.fail(row, router_, "the front's address, not its router's");
     claim(row, own->to_string(), site.asn);
+    read_link_length(row, *own, site);
     std::vector<std::string> shared = words_of(row.cells[prefix_]);
     shared.resize(std::max<size_t>(shared.size(), 1));
     for (const std::string& text : shared) {
@@ -149,7 +157,7 @@ class SiteReader {
     const std::string& text = row.cells[router_];
     if (text.empty()) return std::nullopt;
     boost::system::error_code error;
-    Address router = ip::make_address(text, error);
+    Address router = ip::make_address(text.substr(0, text.find('/')), error);
     if (!error && router.is_v6() && router.to_v6().is_link_local()) {
       sheet_.fail(row, router_, "a global or unique local address, not a link-local one");
     }
@@ -157,6 +165,21 @@ class SiteReader {
       sheet_.fail(row, router_, "an IP address at which a neighbour can reach the router");
     }
     return router;
+  }
+
+  void read_link_length(const Sheet::Row& row, const Address& address, RouterSite& site) const {
+    const std::string& text = row.cells[router_];
+    const size_t slash = text.find('/');
+    if (slash == std::string::npos) return;
+    int length = 0;
+    const char* end = text.data() + text.size();
+    const int bits = bits_of(address);
+    if (std::from_chars(text.data() + slash + 1, end, length).ptr != end || length < bits / 4 ||
+        length >= bits || site.link_lengths.try_emplace(address, length).first->second != length) {
+      sheet_.fail(row, router_,
+                  fmt::format("an address with its link's one prefix length, from /{} to /{}",
+                              bits / 4, bits - 1));
+    }
   }
 
   template <class Network>
@@ -247,6 +270,23 @@ const Address& nearest(const std::vector<Address>& addresses, const Address& to)
 
 std::vector<RouterSite> read_router_sites(const std::filesystem::path& path) {
   return SiteReader(path).read();
+}
+
+std::set<std::string> routes_into_link(const Address& ours, const Address& theirs,
+                                       std::optional<int> length) {
+  const int bits = bits_of(ours);
+  const int shortest = length.value_or(ours.is_v4() ? kLargestLinkV4 : kLargestLinkV6);
+  const int shared = shared_bits(ours, theirs) - (128 - bits);
+  // Ends that are far apart are those of a point-to-point link.
+  const auto known = static_cast<uint16_t>(length.value_or(shared >= shortest ? shared : bits));
+  std::set<std::string> members;
+  for (const Address& end : {ours, theirs}) {
+    const std::string prefix = end.is_v4()
+                                   ? ip::network_v4(end.to_v4(), known).canonical().to_string()
+                                   : ip::network_v6(end.to_v6(), known).canonical().to_string();
+    members.insert(fmt::format("{}{{{},{}}}", prefix, shortest, bits));
+  }
+  return members;
 }
 
 std::vector<std::pair<Address, Address>> sessions_between(const RouterSite& ours,

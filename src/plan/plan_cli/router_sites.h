@@ -4,6 +4,7 @@
 #include <boost/asio/ip/address.hpp>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct RouterSite {
   std::map<Address, std::set<routing::Asn>> routers;
   // The machines of a relay, by their own addresses, with the shared ones that each announces.
   std::map<Address, std::set<std::string>> fronts;
+  // The prefix length of the link at a router's or a front's address, where the sheet gives it.
+  std::map<Address, int> link_lengths;
 };
 
 // Reads the columns role, asn, prefix, router and, if it is there, peers_with. Every address and
@@ -34,5 +37,11 @@ std::vector<RouterSite> read_router_sites(const std::filesystem::path& path);
 // choice, those addresses meet that share the longest prefix, since they are on one link.
 std::vector<std::pair<Address, Address>> sessions_between(const RouterSite& ours,
                                                           const RouterSite& theirs);
+
+// The members of a BIRD prefix set with every route that could draw packets off the link between
+// these two addresses, which may be the same. Those are the link's prefix and its parts. If its
+// `length` is not known, they are those of each link that could hold both.
+std::set<std::string> routes_into_link(const Address& ours, const Address& theirs,
+                                       std::optional<int> length);
 
 }  // namespace tessera::plan

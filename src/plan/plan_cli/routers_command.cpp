@@ -3,8 +3,9 @@
 // Each pinned neighbour gets a BGP session of its own that carries only the two ends' prefixes, at
 // a preference above any ordinary session's. No route for the same prefix can then displace it,
 // however short. More-specifics are other prefixes, so the ordinary sessions must call the emitted
-// filter. If a pinned session is down, traffic falls back to the ordinary routes. The files hold
-// only numbers and addresses from the sheet.
+// filter. That also guards the links that the sessions run on, since a route into one would end
+// them. If a pinned session is down, traffic falls back to the ordinary routes. The files hold only
+// numbers and addresses from the sheet.
 #include <fmt/ranges.h>
 
 #include "base/save_file.h"
@@ -22,9 +23,11 @@ constexpr std::string_view kPreamble =
 # 1. Include this file in bird.conf, above your own filters.
 # 2. Start the import filter of every other BGP session with
 #      if tessera_more_specific() then reject;
-#    Without it, a part of a pinned prefix can still be hijacked.
+#    Without it, a hijacker can take a part of a pinned prefix, or the link of a session.
 # 3. Each session below needs an address pair that no other session uses.
 # 4. Originate your prefixes as before. These sessions only pass them on.
+# 5. What they learn has a local preference of 1000. Check that your export filters give it to
+#    your customers, and to peers and providers only if that neighbour is a customer.
 
 function tessera_more_specific()
 {{
@@ -33,11 +36,22 @@ function tessera_more_specific()
 )";
 
 // BIRD compares `preference` before any BGP attribute; BGP's default is 100. The local preference
-// carries the choice to the AS's other routers, and the community keeps the route inside the AS.
+// carries the choice to the AS's other routers. The pinned route hides all others, so NO_EXPORT
+// would leave the AS's customers with none.
+//
+// A switch can stop forwarding with its ports up. The hold time finds that with nothing more in
+// bird.conf, where BFD needs one instance and no second. A busy router may miss five keepalives.
+// The session is then soon tried again, since the mesh is open to a hijack while it is down.
 constexpr std::string_view kSession = R"(
 protocol bgp tessera_as{their_asn}_{family}{suffix} {{
   local {our_router} as {our_asn};
   neighbor {their_router} as {their_asn};
+  hold time 6;
+  keepalive time 1;
+  graceful restart off;
+  connect delay time 1;
+  connect retry time 5;
+  error wait time 1, 5;
   {family} {{
     preference 150;
     next hop self;
@@ -45,7 +59,6 @@ protocol bgp tessera_as{their_asn}_{family}{suffix} {{
       if net !~ [ {their_prefixes} ] then reject;
       if bgp_path.first != {their_asn} || bgp_path.last != {their_asn} then reject;
       bgp_local_pref = 1000;
-      bgp_community.add((65535, 65281));  # NO_EXPORT
       accept;
     }};
     export filter {{
@@ -58,7 +71,7 @@ protocol bgp tessera_as{their_asn}_{family}{suffix} {{
 )";
 
 constexpr std::string_view kTest = R"(  if net.type = NET_IP{version} then {{
-    if net ~ [ {with_parts} ] &&
+    if net ~ [ {with_parts}{links} ] &&
        net !~ [ {whole} ] then return true;
   }}
 )";
@@ -68,15 +81,26 @@ std::string with_parts(const std::set<std::string>& prefixes) {
   return fmt::format("{}+", fmt::join(prefixes, "+, "));
 }
 
+std::optional<int> link_length_at(const RouterSite& site, const Address& address) {
+  const auto found = site.link_lengths.find(address);
+  return found != site.link_lengths.end() ? std::optional(found->second) : std::nullopt;
+}
+
 // What goes into the bird.conf of one AS.
 struct Fragment {
   void add(const RouterSite& ours, std::span<const RouterSite> sites) {
     std::set<std::string> guarded = ours.prefixes;
+    std::set<std::string> links;
+    for (const auto& [front, shared] : ours.fronts)
+      links.merge(routes_into_link(front, front, link_length_at(ours, front)));
     for (const RouterSite& theirs : sites) {
       size_t number = 0;
       for (const auto& [our_router, their_router] : sessions_between(ours, theirs)) {
         pinned.insert(theirs.asn);
         guarded.insert(theirs.prefixes.begin(), theirs.prefixes.end());
+        const std::optional<int> length = link_length_at(ours, our_router);
+        links.merge(routes_into_link(our_router, their_router,
+                                     length ? length : link_length_at(theirs, their_router)));
         const std::string suffix = ++number > 1 ? fmt::format("_{}", number) : "";
         sessions += fmt::format(
             kSession, fmt::arg("family", ours.ipv4 ? "ipv4" : "ipv6"), fmt::arg("suffix", suffix),
@@ -87,8 +111,10 @@ struct Fragment {
       }
     }
     sessions += sessions_with_fronts(ours);
+    std::string link_lines;
+    for (const std::string& link : links) link_lines += ",\n               " + link;
     tests += fmt::format(kTest, fmt::arg("version", ours.ipv4 ? 4 : 6),
-                         fmt::arg("with_parts", with_parts(guarded)),
+                         fmt::arg("with_parts", with_parts(guarded)), fmt::arg("links", link_lines),
                          fmt::arg("whole", fmt::to_string(fmt::join(guarded, ", "))));
   }
 

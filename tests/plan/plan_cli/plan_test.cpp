@@ -336,10 +336,12 @@ TEST_F(Plan, RoutersPinsOnlyTheNamedPeeringsAndWritesNothingOnBadInput) {
 }
 
 TEST_F(Plan, RoutersRefusesAddressesThatCannotCarryASession) {
-  for (const char* row : {"2001:db8::/48,fe80::1", "2001:db8::/48,fe80::1%lo",
-                          "2001:db8::/48,::", "2001:db8::/48,ff02::1",
-                          "2001:db8::/48,::ffff:10.0.0.1", "::/48,fd00::1", "192.0.2.0/24,0.0.0.0",
-                          "192.0.2.0/24,224.0.0.5", "192.0.2.0/24,", ",10.0.0.1"}) {
+  for (const char* row :
+       {"2001:db8::/48,fe80::1", "2001:db8::/48,fe80::1%lo",
+        "2001:db8::/48,::", "2001:db8::/48,ff02::1", "2001:db8::/48,::ffff:10.0.0.1",
+        "::/48,fd00::1", "192.0.2.0/24,0.0.0.0", "192.0.2.0/24,224.0.0.5", "192.0.2.0/24,",
+        ",10.0.0.1", "192.0.2.0/24,10.0.0.1/", "192.0.2.0/24,10.0.0.1/0",
+        "192.0.2.0/24,10.0.0.1/32", "192.0.2.0/24,10.0.0.1/24x", "2001:db8::/48,fd00::1/24"}) {
     folder_.write("sites.csv", fmt::format("role,asn,prefix,router\nrelay,10,{}\n", row));
     expect_refusal("routers --sites sites.csv --out pinned", "sites.csv: line 2");
   }
@@ -368,6 +370,9 @@ TEST_F(Plan, RoutersMeetsEachNeighbourOnItsLinkInFilesThatBirdLoads) {
   const Finished ends =
       run_in(folder_, "awk '/^  (local|neighbor) / { printf $2 \" \" }' pinned/AS10.conf");
   EXPECT_EQ(ends.out, "172.16.0.1 10.9.1.9 10.9.1.1 10.9.1.2 10.9.2.1 10.9.2.2 10.9.2.1 10.9.2.3 ");
+  // Ends that share no link must not make it reject all that lies between them.
+  EXPECT_EQ(run_in(folder_, "grep -o '[0-9./]*{16,32}' pinned/AS10.conf | xargs").out,
+            "10.9.1.0/30{16,32} 10.9.1.9/32{16,32} 10.9.2.0/30{16,32} 172.16.0.1/32{16,32}\n");
 }
 
 TEST_F(Plan, RefusesBadArguments) {
