@@ -94,7 +94,7 @@ class Miner::Impl {
     Wallet wallet(parent.coins(), level_, mix(options_.seed, spec.variant, parent_hash),
                   options_.bytes_per_unit_of_fee);
     const size_t reserved = kEmptyBlockBytes + (spec.flaw == Flaw::none ? 0 : kFlawBytes);
-    const size_t room = spec.bytes - std::min(spec.bytes, reserved);
+    const size_t room = spec.padded ? 0 : spec.bytes - std::min(spec.bytes, reserved);
     const size_t own = std::min(room, spec.own_bytes);
     std::vector<Draft> drafts = wallet.plan(room - own, spec.huge_transactions);
     if (own > 0)

@@ -86,6 +86,8 @@ struct BlockSpec {
   size_t own_bytes = 0;
   // It holds these besides, whatever its size.
   std::vector<Priced> given;
+  // Its size is all padding, which takes no time to sign or to check.
+  bool padded = false;
 };
 
 struct Mined {

@@ -1,5 +1,5 @@
 // tessera-sim: runs simulator seeds and prints those in which a promise broke, or the figures of
-// crowds.
+// crowds and of lines.
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -13,6 +13,7 @@
 #include "base/command_line.h"
 #include "base/error.h"
 #include "sim/crowd.h"
+#include "sim/lines.h"
 
 namespace {
 
@@ -29,6 +30,7 @@ struct Settings {
   bool packets = false;
   bool tally = false;
   bool sends = false;
+  bool lines = false;
   std::optional<sim::CrowdOptions> crowd;
 };
 
@@ -53,7 +55,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->expected(0, 1)
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
-          ->excludes("--neighbours", "--pools", "--rogues", "--impostors");
+          ->excludes("--neighbours", "--pools", "--rogues", "--impostors", "--lines");
   const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
@@ -94,11 +96,16 @@ void print_depths(std::string_view title, const sim::NeededDepths& depths) {
 struct Report {
   sim::Outcome outcome;
   std::string figures;
+  std::optional<sim::LineResult> line;
 };
 
 Report run_one(const Settings& settings, uint64_t seed) {
   const sim::TraceOptions trace{settings.trace || settings.packets ? &std::cout : nullptr,
                                 settings.packets};
+  if (settings.lines) {
+    const sim::LineResult result = sim::run_line(sim::LineCase::draw(seed), trace);
+    return {{}, fmt::format("seed {}: {}\n", seed, summary(result)), result};
+  }
   if (!settings.crowd) {
     return {sim::run_seed(seed, trace, settings.family)};
   }
@@ -126,6 +133,7 @@ int run(const Settings& settings) {
   sim::Tally tally;
   sim::NeededDepths depths;
   sim::NeededDepths loose_depths;
+  std::vector<sim::LineResult> lines;
   uint64_t finished = 0;
   std::array<uint64_t, sim::kSeverityNames.size()> seeds_with{};
   const auto work = [&] {
@@ -133,10 +141,11 @@ int run(const Settings& settings) {
          at = next++) {
       const uint64_t seed = settings.first + at;
       last_words = fmt::format("seed {}: crash\n", seed);
-      const auto [outcome, figures] = run_one(settings, seed);
+      const auto [outcome, figures, line] = run_one(settings, seed);
       const std::lock_guard lock(mutex);
       ++finished;
       std::cout << figures << std::flush;
+      if (line) lines.push_back(*line);
       (outcome.loose ? loose_depths : depths).merge(outcome.depths);
       for (const auto& [what, count] : outcome.tally) tally[what] += count;
       std::vector<sim::Violation> violations = outcome.violations;
@@ -159,6 +168,10 @@ int run(const Settings& settings) {
   {
     std::vector<std::jthread> threads(settings.threads);
     for (std::jthread& thread : threads) thread = std::jthread(work);
+  }
+  if (settings.lines) {
+    std::cout << summary(lines);
+    return 0;
   }
   if (settings.tally) {
     for (const auto& [what, count] : tally) fmt::print("{:>10} {}\n", count, what);
@@ -194,6 +207,8 @@ int main(int argc, char** argv) {
     app.add_flag_callback(
         "--impostors", [&] { settings.family = sim::Family::impostors; },
         "As --neighbours, on a long chain, with a relay that makes up headers and checkpoints");
+    app.add_flag("--lines", settings.lines,
+                 "Time whole blocks over one drawn line for each seed, against that line's floor");
     app.add_flag("--trace", settings.trace, "Print every event");
     app.add_flag("--packets", settings.packets, "Print every event and every datagram");
     app.add_flag("--tally", settings.tally, "Print what was drawn and what was checked");
