@@ -73,8 +73,8 @@ std::string summary(const LineResult& result) {
   add(line.throttled != Throttled::nothing,
       fmt::format("{} throttled to {:.1f}", line.throttled == Throttled::all_relays ? "all" : "one",
                   line.throttled_mbit));
-  std::vector<int64_t> took_ms;
-  for (const Duration each : result.took) took_ms.push_back(each / 1ms);
+  std::vector<int64_t> took_ms(result.took.size());
+  std::ranges::transform(result.took, took_ms.begin(), [](Duration each) { return each / 1ms; });
   return fmt::format("{}: floor {} ms, took {}, worst {:.2f} floors, copies {:.2f}", text,
                      line.floor() / 1ms, fmt::join(took_ms, " "),
                      to_seconds(result.worst()) / to_seconds(line.floor()), result.copies);
