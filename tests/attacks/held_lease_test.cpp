@@ -1,5 +1,6 @@
 // An attacker on the path to a submitter's nearest relay tries to keep the lease there, so that the
 // other relays are refused the block.
+#include "sim/only_late.h"
 #include "story.h"
 #include "support/known_bug.h"
 
@@ -145,15 +146,18 @@ INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, OverratedUplink,
 class LateThrottle : public ThrottledPath {
  protected:
   void TearDown() override {
-    known_bug("deadline-14", [this] { ThrottledPath::TearDown(); });
+    known_bug(
+        "deadline-14", [this] { ThrottledPath::TearDown(); },
+        [this] { expect_only_late(world.observer.violations(), 2); });
   }
 };
 
 TEST_P(LateThrottle, ThatBeginsASecondIntoTheUploadIsLeft) {
   world.run_for(3s);
   const auto shaper = throttle(world.now() + 1s);
-  known_bug("deadline-14", [this] { EXPECT_TRUE(a_block_gets_out()); });
-  world.run_for(5s);
+  known_bug(
+      "deadline-14", [this] { EXPECT_TRUE(a_block_gets_out()); },
+      [this] { EXPECT_TRUE(arrives(world.blocks.best(), 5s)); });
 }
 INSTANTIATE_TEST_SUITE_P(OfAPool, LateThrottle, testing::Values(std::tuple(true, 3.0)));
 

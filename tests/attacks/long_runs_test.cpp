@@ -1,5 +1,6 @@
 // Long runs of blocks, and side blocks, for clients whose paths to the relays are of no use.
 #include "attacks/chain_story.h"
+#include "sim/only_late.h"
 #include "support/known_bug.h"
 #include "wire/carried.h"
 
@@ -141,9 +142,9 @@ TEST_F(LongRuns, APollThatHasComeRoundALoopGoesNoFurther) {
 class LongRunsOnAThinLine : public LongRunsForMany {
  protected:
   void TearDown() override {
-    for (const Violation& violation : world.observer.violations())
-      EXPECT_EQ(violation.severity, Severity::late) << violation;
-    known_bug("deadline-9", [this] { Story::TearDown(); });
+    known_bug(
+        "deadline-9", [this] { Story::TearDown(); },
+        [this] { expect_only_late(world.observer.violations(), 200); });
   }
 };
 

@@ -1,6 +1,7 @@
 // Clients whose datagrams reach only a neighbour, and which hear only the relays. The checker owes
 // them blocks, freshness and the saving of their own.
 #include "attacks/chain_story.h"
+#include "sim/only_late.h"
 #include "support/known_bug.h"
 #include "wire/carried.h"
 #include "wire/dispatch.h"
@@ -380,8 +381,9 @@ TEST_F(UnheardCarriers, TheOneThatLeadsOnIsFoundInTime) {
   const auto attack = apply({cut(victim, ~first), cut(~relays(), victim), cut(first, relays()),
                              cut(~victim, first), cut(dead_ends, ~dead_ends)});
   world.run_for(6s);
-  known_bug("deadline-53", [&] { EXPECT_EQ(node.status(), Status::fresh); });
-  ASSERT_TRUE(becomes(node, Status::fresh, 5min));
+  known_bug(
+      "deadline-53", [&] { EXPECT_EQ(node.status(), Status::fresh); },
+      [&] { EXPECT_TRUE(becomes(node, Status::fresh, 5min)); });
   const Block& block = mine();
   pool.submit(block);
   EXPECT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
@@ -430,7 +432,13 @@ class OneWayInMany : public Story, public testing::WithParamInterface<size_t> {
   void TearDown() override {
     for (const Violation& violation : world.observer.violations())
       EXPECT_EQ(violation.promise, "P8") << violation;
-    open_bug.empty() ? Story::TearDown() : known_bug(open_bug, [this] { Story::TearDown(); });
+    if (open_bug.empty()) return Story::TearDown();
+    known_bug(
+        open_bug, [this] { Story::TearDown(); },
+        [this] {
+          EXPECT_EQ(node.status(), Status::fresh);
+          expect_only_late(world.observer.violations(), 4);
+        });
   }
   ClientHost& gateway() const { return *servers[GetParam()]; }
   testing::AssertionResult a_block_is_in_time() {

@@ -33,7 +33,7 @@ TEST_F(PoolPush, APoolNeedNotAskForABlockThatWasMostlyUnseen) {
   const auto unanswered = apply({{only(pool.host()), relays(), Harm::impairs, is_no_request}});
   node.submit(block);
   EXPECT_TRUE(arrives(block, 500ms));
-  known_bug("test-200", [&] { EXPECT_EQ(requests, 0U); });
+  known_bug("test-200", [&] { EXPECT_EQ(requests, 0U); }, [&] { EXPECT_LE(requests, 2U); });
 }
 
 TEST_F(PoolPush, NorNeedOneWithNoMempool) {

@@ -211,8 +211,13 @@ TEST(DeafPools, SendASmallBlockAheadOfTheRepeatsOfLargeOnes) {
     if (!world.run_until([&] { return world.relay(0).holds(block); }, 2s)) late.push_back(bytes);
   }
   EXPECT_THAT(world.observer.violations(), testing::IsEmpty());
-  EXPECT_THAT(late, testing::Not(testing::Contains(kLarge)));
-  known_bug("deadline-414", [&] { EXPECT_THAT(late, testing::IsEmpty()); });
+  known_bug(
+      "deadline-414", [&] { EXPECT_THAT(late, testing::IsEmpty()); },
+      [&] {
+        EXPECT_THAT(late, testing::Not(testing::Contains(kLarge)));
+        EXPECT_TRUE(
+            world.run_until([&] { return world.relay(0).holds(world.blocks.best()); }, 10s));
+      });
 }
 
 TEST(DeafPools, MakeAStormByWhatTheyPushToAllAddressesTogether) {

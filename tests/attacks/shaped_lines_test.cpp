@@ -58,8 +58,7 @@ class BehindABucket : public Story {
 
 TEST_F(BehindABucket, AShaperDrawsFewCopies) {
   const double drawn = copies_down({});
-  EXPECT_LT(drawn, 3);
-  known_bug("deadline-222", [&] { EXPECT_LT(drawn, 2); });
+  known_bug("deadline-222", [&] { EXPECT_LT(drawn, 2); }, [&] { EXPECT_LT(drawn, 3); });
 }
 TEST_F(BehindABucket, SoDoesAPolicerThatPassesThreeDatagrams) {
   EXPECT_LT(copies_down({20, 3000, 0s}), 2.5);

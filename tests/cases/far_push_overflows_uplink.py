@@ -36,4 +36,4 @@ for block in padded_chain(5, 1_500_000):
     given = [e["wall_us"] / 1e6 for e in map(json.loads, lines) if e["block"] == block.hash]
     took.append(round(min(given, default=float("inf")) - began, 1))
     time.sleep(1)
-verdict(max(took) <= 2.7, f"at a relay after {took} s, where P1 allows 2.7")
+verdict(max(took) <= 2.7, f"at a relay after {took} s, where P1 allows 2.7", bounded=max(took) <= 6)

@@ -38,8 +38,12 @@ for _ in range(2):
         )
         for there in hosts
     ]
-    until(lambda: all(tips(run) for _, run in runs), 15)
+    until(lambda: all(tips(run) for _, run in runs), 25)
     took += [round(min(tips(run), default=float("inf")) - began, 1) for began, run in runs]
     for _, run in runs:
         run.end()
-verdict(max(took) <= 5, f"{sum(t > 5 for t in took)} of {len(took)} late: {sorted(took)}")
+verdict(
+    max(took) <= 5,
+    f"{sum(t > 5 for t in took)} of {len(took)} late: {sorted(took)}",
+    bounded=max(took) <= 25,
+)

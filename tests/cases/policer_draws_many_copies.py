@@ -41,4 +41,5 @@ copies = int(next(r for r in open("/proc/net/dev") if " v0:" in r).split(":")[1]
 verdict(
     max(took) < 5 and copies < 3,
     f"seconds: {took}; the relays sent {copies:.1f} copies of each block",
+    bounded=max(took) < 12 and copies < 6,
 )

@@ -32,6 +32,6 @@ while len(took) < 4 and max(took, default=0) < 5:
     time.sleep(3)
     save([tip := padded(tip, 990_000)], "--relays-only")
     began = time.monotonic()
-    until(lambda: all(run.at(tip) for run in runs), 10)
+    until(lambda: all(run.at(tip) for run in runs), 15)
     took.append(round(time.monotonic() - began, 1))
-verdict(max(took) < 5, f"seconds to the last client: {took}")
+verdict(max(took) < 5, f"seconds to the last client: {took}", bounded=max(took) < 15)

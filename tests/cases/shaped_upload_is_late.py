@@ -24,8 +24,12 @@ sh(f"{' '.join(there)} tc qdisc add dev eth0 root tbf rate 3mbit burst {burst}kb
 for block in padded_chain(8, 990_000):
     (DIR / "block").write_bytes(block.raw)
     began = time.monotonic()
-    flags = "--roster", ROSTER, "--timeout", 10, DIR / "block"
-    start("submit", "tessera-client", "submit", *flags, before=there).wait()
-    if (took := time.monotonic() - began) > 5:
+    flags = "--roster", ROSTER, "--timeout", 15, DIR / "block"
+    code = start("submit", "tessera-client", "submit", *flags, before=there).wait()
+    if (took := time.monotonic() - began) > 5 or code != 0:
         break
-verdict(took <= 5, f"block {block.height} took {took:.1f} s")
+verdict(
+    took <= 5 and code == 0,
+    f"block {block.height} took {took:.1f} s, with exit code {code}",
+    bounded=code == 0,
+)

@@ -41,4 +41,5 @@ if not until(lambda: connections() == 1, 20):
     verdict(False, f"it keeps {connections()} connections")
 known_bug("deadline-383")
 times = [comes(block, 5) for block in later]
-verdict(all(times), f"in time: {times}")
+came = until(lambda: tip_of("client") == later[-1].hash, 30)
+verdict(all(times), f"in time: {times}", bounded=came)

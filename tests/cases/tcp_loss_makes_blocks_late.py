@@ -27,5 +27,6 @@ for host, device in (there, "eth0"), ((), "v0"):
 for block in padded_chain(5, 990_000, chain.GENESIS):
     assert save([block]).returncode == 0
     if not until(lambda: tip_of("client") == block.hash, 5):
-        verdict(False, f"the client lacks {block} 5 s after it was saved")
+        came = until(lambda: tip_of("client") == block.hash, 25)
+        verdict(False, f"the client lacks {block} 5 s after it was saved", bounded=came)
 verdict(True, "five blocks came in time")

@@ -20,7 +20,7 @@ class FullSize : public lab::ResultsTest {
       GTEST_SKIP() << "TESSERA_FULL_SIZE is not set";
   }
 
-  // The bug makes clients late. Every other promise must hold.
+  // The bug makes clients late, by 5 s at most. Every other promise must hold.
   void expect_late_clients(std::string_view bug, const std::string& scenario,
                            const Command& flags) {
     Command command{"tessera-lab", "run", TESSERA_SOURCE_DIR "/scenarios/" + scenario, "--out",
@@ -31,9 +31,13 @@ class FullSize : public lab::ResultsTest {
     const Json result = summary();
     fmt::print("longest wait: {} ms\n", result["client_wait_ms"].dump());
     ASSERT_THAT(result["void"], testing::IsEmpty());
-    for (const Json& violation : result["violations"])
-      EXPECT_TRUE(violation["promise"] == "P2" || violation["promise"] == "P7") << violation;
-    known_bug(bug, [&] { EXPECT_EQ(result["violations"], Json::array()); });
+    known_bug_in_real_time(
+        bug, [&] { EXPECT_EQ(result["violations"], Json::array()); },
+        [&] {
+          for (const Json& violation : result["violations"])
+            EXPECT_TRUE(violation["promise"] == "P2" || violation["promise"] == "P7") << violation;
+          EXPECT_LE(result["client_wait_ms"], 10'000);
+        });
   }
 };
 

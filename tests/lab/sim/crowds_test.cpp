@@ -64,11 +64,12 @@ double overload(uint64_t seed, PortKind port, double load) {
   return result.reach;
 }
 
-// The ports lose so much to repeats that goodput is too low, or the youngest clients never recover.
+// The ports lose so much to repeats that goodput is too low.
 void wasteful_overload(uint64_t seed, PortKind port, double load) {
   const CrowdResult result = run_overload(seed, port, load);
-  expect_relays_and_statuses_unharmed(result);
-  known_bug("deadline-7", [&] { expect_goodput_and_recovery(result, least_goodput(port, load)); });
+  known_bug(
+      "deadline-7", [&] { EXPECT_GE(result.goodput, least_goodput(port, load)); },
+      [&] { expect_no_collapse(result, 0.45); });
 }
 
 CrowdOptions shaped(Shape shape, uint64_t seed, PortKind port) {
@@ -97,11 +98,16 @@ TEST_F(Crowds, PacketsAt300Percent) { wasteful_overload(5, packets, 3); }
 TEST_F(Crowds, SmoothedAt70Percent) { overload(6, smoothed, 0.7); }
 TEST_F(Crowds, SmoothedAt90PercentReachEveryone) {
   const CrowdResult result = run_overload(9401, smoothed, 0.9);
-  known_bug("deadline-7", [&] { EXPECT_EQ(result.reach, 1); });
+  known_bug(
+      "deadline-7", [&] { EXPECT_EQ(result.reach, 1); },
+      [&] {
+        expect_no_collapse(result, least_goodput(smoothed, 0.9));
+        EXPECT_GE(result.reach, 0.4);
+      });
 }
 TEST_F(Crowds, SmoothedAt110Percent) { overload(7, smoothed, 1.1); }
-TEST_F(Crowds, SmoothedAt150Percent) { wasteful_overload(8, smoothed, 1.5); }
-TEST_F(Crowds, SmoothedAt300Percent) { wasteful_overload(9, smoothed, 3); }
+TEST_F(Crowds, SmoothedAt150Percent) { overload(8, smoothed, 1.5); }
+TEST_F(Crowds, SmoothedAt300Percent) { overload(9, smoothed, 3); }
 
 TEST_F(Crowds, SlowAt40PercentReachEveryone) { EXPECT_EQ(overload(10, slow, 0.4), 1); }
 TEST_F(Crowds, SlowAt70PercentReachNearlyAll) { EXPECT_GE(overload(11, slow, 0.7), 0.95); }
@@ -182,10 +188,16 @@ TEST_F(Crowds, ABacklogThatThePortsCanCarryArrivesInTime) {
   const CrowdResult result = run_safely(options);
   options.seed = 19;
   const CrowdResult another = run_safely(options);
-  known_bug("deadline-5", [&] {
-    EXPECT_EQ(result.reach, 1);
-    EXPECT_EQ(another.reach, 1);
-  });
+  known_bug(
+      "deadline-5",
+      [&] {
+        EXPECT_EQ(result.reach, 1);
+        EXPECT_EQ(another.reach, 1);
+      },
+      [&] {
+        EXPECT_LE(std::max(result.time_to_all, another.time_to_all), 6500ms);
+        EXPECT_EQ(result.never + another.never, 0U);
+      });
 }
 
 TEST_F(Crowds, AnEntryThatDropsPacketsBreaksNoPromise) {

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "sim/draw.h"
+#include "sim/only_late.h"
 #include "support/known_bug.h"
 #include "support/paths.h"
 
@@ -131,16 +132,32 @@ TEST(Seed, ThatOnceFailedKeepsEveryPromiseWithHiddenAddresses) {
   }
 }
 
-// Any change of timing makes these other runs, so one that passes proves no fix.
+void expect_bursts_within(const NeededDepths& depths, const SendBounds& bounds, double times) {
+  for (size_t sender = 0; sender < bounds.size(); ++sender) {
+    const SendBound bound = bounds.at(sender);
+    const auto rate = std::ranges::find(kProbedRates, bound.per_s) - kProbedRates.begin();
+    EXPECT_LE(depths.by_sender.at(sender).at(rate), times * bound.depth) << kSenderNames.at(sender);
+  }
+}
+
+// Any change of timing makes these other runs. Once they pass, they join those that once failed.
 void expect_known_bug(std::string_view bug, Family family, std::initializer_list<uint64_t> seeds) {
   std::vector<Violation> violations;
+  NeededDepths depths;
   for (const uint64_t seed : seeds) {
-    for (const Violation& violation : run_seed(seed, {}, family).violations) {
-      EXPECT_NE(violation.severity, Severity::wrong_answer) << "seed " << seed << ": " << violation;
-      violations.push_back(violation);
-    }
+    const Outcome outcome = run_seed(seed, {}, family);
+    std::ranges::copy(outcome.violations, std::back_inserter(violations));
+    depths.merge(outcome.depths);
   }
-  known_bug(bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); });
+  known_bug(
+      bug, [&] { EXPECT_THAT(violations, testing::IsEmpty()); },
+      [&] {
+        std::erase_if(violations, [](const Violation& each) {
+          return each.severity == Severity::too_many_sends;
+        });
+        expect_only_late(violations, 24);  // A silent relay counts four times a second.
+        expect_bursts_within(depths, kLooseSendBounds, 2);
+      });
 }
 
 TEST(Seed, AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip) {
@@ -213,13 +230,9 @@ TEST(Seed, AlongChainsKeepsTheTightBoundsOnSends) {
   NeededDepths depths;
   for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed)
     depths.merge(run_seed(seed, {}, Family::neighbours).depths);
-  known_bug("deadline-9", [&] {
-    for (size_t sender = 0; sender < kSendBounds.size(); ++sender) {
-      const SendBound bound = kSendBounds.at(sender);
-      const auto rate = std::ranges::find(kProbedRates, bound.per_s) - kProbedRates.begin();
-      EXPECT_LE(depths.by_sender.at(sender).at(rate), bound.depth) << kSenderNames.at(sender);
-    }
-  });
+  known_bug(
+      "deadline-9", [&] { expect_bursts_within(depths, kSendBounds, 1); },
+      [&] { expect_bursts_within(depths, kLooseSendBounds, 1); });
 }
 
 TEST(Seed, GivesNoWrongAnswerBesideARelayThatMakesUpAChainAndItsCheckpoints) {
