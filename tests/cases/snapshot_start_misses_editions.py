@@ -4,9 +4,11 @@ itself.
 
 It has been moved earlier by a signed edition, reloaded at another relay as the manual allows, so
 its own roster file has its former address. The file names a snapshot. --control leaves the
-snapshot out.
+snapshot out. Its peers have forgotten it, so it starts from the snapshot, unless --remembered.
 """
+# Variant: --remembered
 import shutil
+import sys
 
 from kit import chain
 from kit.harness import CONTROL, ROSTER, ready, relay, verdict
@@ -49,7 +51,7 @@ assert soon(lambda: is_ready(2) and height(2) == 130, 10)
 
 stop(relays[2])
 lose_editions(2)
-make_new(2)
+make_new(2, remembered="--remembered" in sys.argv)
 add_setting(2, "retain_blocks = 100")
 relay(2)
 back = soon(lambda: is_ready(2) and height(2) == 130, 40)

@@ -129,6 +129,8 @@ class OrderModel {
     } else if (node.ever[0] < kShare) {
       require(for_block == due(index), "a smaller debt costs a first copy none");
     }
+    require(for_block >= due(index) && for_block <= places()[index],
+            "a first copy passes no elder, and pays no more than a second");
     require(
         with_more >= for_block && with_more < Order::kPlaces && with_more != Order::kUnconfirmed,
         "asking for more gains no place");
