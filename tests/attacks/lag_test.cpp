@@ -1,7 +1,6 @@
 // A relay that cannot keep up with its peers must not pass for current, and no peer can make it
 // seem so by a claim.
 #include "attacks/story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -256,11 +255,15 @@ TEST_F(Lagging, OnlyForAMomentByOnePeerThatWithholdsARealBlockAfterACut) {
   expect_never_behind();
 }
 
-TEST_F(Lagging, StrayHeartbeatsMakeUpNoHalfWhileAPeerMayHideABlock) {
+TEST_F(Lagging, StrayHeartbeatsVouchForNoTipThatThePeersHavePassed) {
   const Interference hiding = overflow(only(2), 30);
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
   const Interference other = overflow(only(1), 5);
-  known_bug("relay-413", [&] { EXPECT_TRUE(becomes(node, Status::isolated, 6s)); });
+  const Interference away = separate(only(pool.host()), only(0));
+  world.run_for(10s);
+  save_elsewhere();
+  world.run_for(6s);
+  EXPECT_FALSE(becomes(node, Status::fresh, 50s));
 }
 
 TEST_F(Lagging, OneBarelyHeardPeerDoesNotSpoilALossyPathToAnother) {

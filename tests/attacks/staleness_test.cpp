@@ -1,7 +1,6 @@
 // A client knows when it is cut off, whatever it is shown, and recovers by itself.
-#include "attacks/story.h"
+#include "attacks/chain_story.h"
 #include "client/freshness.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -76,7 +75,61 @@ TEST_F(OverflowingPort, ANodeThatHasTheBlockOfABarelyHeardRelayStaysFresh) {
   ASSERT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
   const auto away = separate(only(2), victim());
   world.run_for(6s);
-  known_bug("relay-760", [&] { EXPECT_TRUE(becomes(node, Status::fresh, 6s)); });
+  EXPECT_TRUE(becomes(node, Status::fresh, 6s));
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  EXPECT_TRUE(becomes(node, Status::stale, 6s));
+  EXPECT_FALSE(becomes(node, Status::fresh, 20s));
+}
+
+class BehindAServer : public ChainStory {
+ protected:
+  BehindAServer() : ChainStory(1) {}
+};
+
+// Relays 0 and 1 cannot store the block, and say so in their attestations.
+TEST_F(BehindAServer, RelaysThatAreBehindVouchOnlyForANodeThatHasWhatTheyLack) {
+  for (const size_t relay : {0, 1}) world.relay(relay).fill_disk(0);
+  const Block& block = mine();
+  pool.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return node.holds(block); }, 5s));
+  const auto hijacked = separate(only(node.host()), relays() | only(pool.host()));
+  const auto away = separate(only(servers[0]->host()), only(2));
+  world.run_for(6s);
+  EXPECT_TRUE(becomes(node, Status::fresh, 6s));
+  EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
+  pool.submit(mine());
+  EXPECT_TRUE(becomes(node, Status::stale, 6s));
+  EXPECT_FALSE(becomes(node, Status::fresh, 20s));
+}
+
+// Relay 0 announces less than it did. Its old word, that it hears its peers, comes just before the
+// answer `unchanged`, which is about the new one.
+TEST_F(Staleness, AnAnswerConfirmsNoOlderAnnouncementThatCameAfterItsPoll) {
+  std::optional<Packet> old;
+  const auto copy_down = [&](Packet& packet) {
+    const auto reply = sealed_message<wire::PollReply>(packet);
+    if (reply && reply->state == wire::PollReply::State::changed) old = packet;
+    return true;
+  };
+  auto copying = apply({{only(0), victim(), Harm::none, copy_down}});
+  const auto no_notices = apply({{only(0), victim(), Harm::impairs, [](Packet& packet) {
+                                    return wire::type_of(packet.bytes) != wire::Type::notice;
+                                  }}});
+  const auto lies = apply({lying_relay(world, 0, Lie::old_tip)});
+  publish(mine());
+  world.run_for(6s);
+  copying.lift();
+  ASSERT_TRUE(old);
+  const auto comes_first = [&](Packet& packet) {
+    if (wire::type_of(packet.bytes) == wire::Type::poll) world.network.inject(*old, 1us);
+    return true;
+  };
+  const auto alone = separate(only(0) | victim(), only(1) | only(2));
+  ASSERT_TRUE(becomes(node, Status::isolated, 8s));
+  world.run_for(5s);
+  const auto delayed = apply({{victim(), only(0), Harm::impairs, comes_first}});
+  EXPECT_FALSE(becomes(node, Status::fresh, 10s));
 }
 
 TEST_F(Staleness, ARelayThatIsLongDeadMakesNoBlockOld) {
@@ -126,6 +179,9 @@ class LoneBlock : public Staleness {
     pool.stop(false);
     return block;
   }
+  bool blames_one_relay() const {
+    return node.client().diagnosis()->reason == client::Reason::claimed_by_one_relay;
+  }
   Interference keep_bodies_at_relay_2() {
     return apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
   }
@@ -170,6 +226,33 @@ TEST_F(LoneBlock, CountsWhileItsRelayHasItAndNoLonger) {
   narrow.lift();
   world.relay(2).start();
   expect_all_become(Status::fresh, 6s);
+}
+
+TEST_F(LoneBlock, ThatNeverComesIsCalledOneRelaysClaimAtOnce) {
+  const auto narrow = keep_bodies_at_relay_2();
+  give_to_relay_2_alone();
+  ASSERT_TRUE(becomes(node, Status::stale, 6s));
+  EXPECT_FALSE(world.run_until([&] { return !blames_one_relay(); }, 30s));
+}
+
+TEST_F(LoneBlock, ThatIsLostWhileARelayIsDeadIsCalledOneRelaysClaim) {
+  world.relay(1).kill();
+  const auto narrow = keep_bodies_at_relay_2();
+  give_to_relay_2_alone();
+  ASSERT_TRUE(becomes(node, Status::stale, 6s));
+  world.relay(2).harm_disk(DiskFault::old);
+  world.relay(2).start();
+  EXPECT_FALSE(world.run_until([&] { return !blames_one_relay(); }, 30s));
+}
+
+TEST_F(LoneBlock, IsNoLongerOneRelaysClaimOnceAnotherAnnouncesIt) {
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto narrow = keep_bodies_at_relay_2();
+  give_to_relay_2_alone();
+  ASSERT_TRUE(world.run_until([&] { return blames_one_relay(); }, 6s));
+  narrow.lift();
+  EXPECT_TRUE(world.run_until([&] { return !blames_one_relay(); }, 5s));
+  EXPECT_EQ(node.status(), Status::stale);
 }
 
 TEST_F(LoneBlock, ThatItsRelayHasLostKeepsNobodyStaleWhoMissesAnother) {
@@ -233,7 +316,7 @@ TEST_P(SeldomPolled, ARelaysBlockIsNotTakenForNewWhenItIsHeardLate) {
                               }}});
   pool.submit(mine(), {.first = {2}, .only_first = true});
   EXPECT_TRUE(becomes(node, Status::stale, 6s));
-  EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::block_overdue);
+  EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::claimed_by_one_relay);
 }
 
 // All word of the block is lost for 4 s. The other relays then get it too, but the node never does.

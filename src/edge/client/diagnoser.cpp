@@ -47,15 +47,15 @@ void Diagnoser::advance(Instant now, WallTime wall) {
 
 Diagnosis Diagnoser::diagnose(Status status, Instant now, WallTime wall) const {
   if (status == Status::fresh && !context_.options.pool_key) return {status};
-  const auto tip = status == Status::fresh ? std::nullopt : freshness_.overdue_tip(now);
-  if (status == Status::isolated && !tip) {
+  const auto overdue = status == Status::fresh ? std::nullopt : freshness_.overdue_tip(now);
+  if (status == Status::isolated && !overdue) {
     Diagnosis found = of_relays(status, now);
     found.reason = Reason::relay_isolated;
     return found;
   }
-  if (!tip) return of_relays(status, now);
-  const Reason reason = why_overdue(*tip, now, wall);
-  return {status, reason, fmt::format("block {}: {}", tip->hash().hex(), explain(reason))};
+  if (!overdue) return of_relays(status, now);
+  const Reason reason = why_overdue(*overdue, now, wall);
+  return {status, reason, fmt::format("block {}: {}", overdue->tip.hash().hex(), explain(reason))};
 }
 
 Diagnosis Diagnoser::of_relays(Status status, Instant now) const {
@@ -77,7 +77,8 @@ Diagnosis Diagnoser::of_relays(Status status, Instant now) const {
   return {status, relays.begin()->first, fmt::to_string(fmt::join(findings, "; "))};
 }
 
-Reason Diagnoser::why_overdue(const ledger::Header& tip, Instant now, WallTime wall) const {
+Reason Diagnoser::why_overdue(const Freshness::Overdue& overdue, Instant now, WallTime wall) const {
+  const ledger::Header& tip = overdue.tip;
   using enum ledger::HeaderVerdict;
   const ledger::HeaderVerdict verdict = tree_.check(tip, wall);
   // An early tip's parent is often unknown because it was early too.
@@ -85,6 +86,7 @@ Reason Diagnoser::why_overdue(const ledger::Header& tip, Instant now, WallTime w
   const bool early = dated > wall + std::chrono::seconds(tree_.params().max_future_s);
   if (verdict == too_early || (verdict == parent_unknown && early)) return Reason::clock_behind;
   if (verdict != ok && verdict != known && verdict != parent_unknown) return Reason::other_chain;
+  if (overdue.lone) return Reason::claimed_by_one_relay;
   const bool asking = verdict == parent_unknown || now < timed_out_ + kStillAsking;
   return asking && now > supplied_ + kDrought ? Reason::small_datagrams_only
                                               : Reason::block_overdue;

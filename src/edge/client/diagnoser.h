@@ -33,7 +33,7 @@ class Diagnoser {
  private:
   Diagnosis diagnose(Status status, Instant now, WallTime wall) const;
   Diagnosis of_relays(Status status, Instant now) const;
-  Reason why_overdue(const ledger::Header& tip, Instant now, WallTime wall) const;
+  Reason why_overdue(const Freshness::Overdue& overdue, Instant now, WallTime wall) const;
 
   const Context& context_;
   const std::deque<Contact>& contacts_;

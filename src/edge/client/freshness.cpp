@@ -127,6 +127,7 @@ void Freshness::on_attested(size_t relay, const wire::Attestation& attestation, 
                             Instant now) {
   if (twin_) twin_->on_attested(relay, attestation, asked, now);
   on_announced(relay, attestation.tip, attestation.work, now);
+  if (attestation.peers_work > held_) return;
   const Until until = Until::of(asked + kWordLife, attestation.hears_half());
   relays_[relay].attested.extend(until);
   relays_[relay].prove(attestation.work, until);
@@ -154,7 +155,17 @@ bool Freshness::doubts_a_tip(const ledger::Work& work) const {
   });
 }
 
-std::optional<ledger::Header> Freshness::overdue_tip(Instant now) const {
+bool Freshness::is_lone(const Relay& claimant, const Tip& tip) const {
+  bool passed_over = false;
+  for (const Relay& other : relays_) {
+    if (&other == &claimant || other.tips.empty()) continue;
+    if (other.tips.back().work >= tip.work) return false;
+    passed_over |= other.last_word() > tip.heard;
+  }
+  return passed_over;
+}
+
+std::optional<Freshness::Overdue> Freshness::overdue_tip(Instant now) const {
   const auto is_heard = [&](const Relay& relay) {
     return now < std::max(relay.answered.any, relay.attested.any);
   };
@@ -163,7 +174,7 @@ std::optional<ledger::Header> Freshness::overdue_tip(Instant now) const {
     const auto lacking = std::ranges::upper_bound(relay.tips, held_, {}, &Tip::work);
     if (lacking == relay.tips.end()) continue;
     if (counts_against_all || (is_heard(relay) && now >= relay.current(held_).any))
-      return lacking->header;
+      return Overdue{lacking->header, is_lone(relay, *lacking)};
   }
   return std::nullopt;
 }

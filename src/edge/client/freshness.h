@@ -21,6 +21,7 @@
 //   5. A polled relay must also go on answering: see Proof.
 //   6. A header is a bare claim again while every relay has said, since it was heard and within
 //      kWordLife, that it holds no more than the client: see chain/unsurpassed.h.
+//   7. The word of a relay that is behind its peers counts only if the client has their work.
 //
 // Limits: the block came at some time after the last proof that counts, so the client may give up
 // freshness earlier than it must, by 0.4 s, or by the time between two attestations. It keeps 16
@@ -78,7 +79,11 @@ class Freshness {
   // As of the last update(), it is stale for want of a block whose header proves its work.
   bool behind() const { return behind_; }
   // A tip whose lateness is what keeps a relay that answers from making the client fresh.
-  std::optional<ledger::Header> overdue_tip(Instant now) const;
+  struct Overdue {
+    ledger::Header tip;
+    bool lone = false;  // No other relay has as much work, and one has answered since it was heard.
+  };
+  std::optional<Overdue> overdue_tip(Instant now) const;
   // As of the last update(): until then a relay that hears half of the roster is in reach, and
   // answers soon and often enough to keep the client fresh.
   Instant direct_until() const { return direct_until_; }
@@ -122,6 +127,7 @@ class Freshness {
     Until current(const ledger::Work& held) const;
   };
 
+  bool is_lone(const Relay& claimant, const Tip& tip) const;
   std::optional<Tip> first_proven_lacking() const;
   Instant earliest_birth() const;
   Instant silence_counts_at(const Tip& lacking, Instant now) const;

@@ -52,7 +52,8 @@ void Chain::on_ask(wire::Channel asker, const wire::AskAttestation& ask, double 
 Chain::Merit Chain::merit_of(const wire::Attestation& attestation,
                              const wire::Branch& branch) const {
   const int excess = std::max(static_cast<int>(branch.size()) - kSoundBranch, 0);
-  return {transfer::proven_work(setup_.tree, attestation.tip) == attestation.work,
+  return {attestation.peers_work <= setup_.host.tip().work,
+          transfer::proven_work(setup_.tree, attestation.tip) == attestation.work,
           attestation.hears_half(), -((excess + kBranchStep - 1) / kBranchStep)};
 }
 
@@ -72,6 +73,14 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
   const auto attestation =
       setup_.assembler.verify_attestation(attested.attestation, *setup_.roster);
   if (!attestation) return std::nullopt;
+  // Each hop adds a hash, which bounds what a neighbour can claim.
+  const auto hops = static_cast<uint8_t>(
+      from != nullptr ? std::min<size_t>(attested.hops, attested.branch.size()) + 1 : 0);
+  if (best) {
+    request->best = merit;
+    request->batch.answer(attested.attestation, attested.branch, hops);
+  }
+  if (!merit.vouches) return std::nullopt;
   setup_.host.on_attested(*attestation, request->sent, arrived);
   if (attestation->work < request->work) lagged_[attestation->relay] = arrived;
   if (!attestation->hears_all()) split_ = std::max(split_, request->sent);
@@ -81,11 +90,6 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
   }
   if (!best) return attestation;
 
-  request->best = merit;
-  // Each hop adds a hash, which bounds what a neighbour can claim.
-  const auto hops = static_cast<uint8_t>(
-      from != nullptr ? std::min<size_t>(attested.hops, attested.branch.size()) + 1 : 0);
-  request->batch.answer(attested.attestation, attested.branch, hops);
   if (merit.hears_half) attested_ = std::max(attested_, request->sent);
   if (request->sent < settled_) return attestation;
   choose_guide(from, merit, hops, request->sent, arrived);

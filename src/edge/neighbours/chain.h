@@ -11,8 +11,9 @@
 // Down. An answer counts for nothing until its branch and signature are checked. Even then it ends
 // the wait only if it is *sound*: its tip proves its work, its relay hears half of the roster, and
 // its branch leaves room for the hops below. Any other is passed on if it is the best so far, and
-// the search goes on. So no neighbour's answer can displace a better one. Askers whose request
-// is skipped go into every later one until that is answered, so none can be left out either.
+// the search goes on. That of a relay which is behind is of use only to one who has the work that
+// it lacks. So no neighbour's answer can displace a better one. Askers whose request is skipped go
+// into every later one until that is answered, so none can be left out either.
 //
 // Limits. One timer sends: a round a second, or one every 450 ms in a search, and for a server's
 // askers every 100 ms at most. A round asks one relay and the guide. All others together are asked
@@ -58,11 +59,12 @@ class Chain {
  private:
   // What an answer is worth, the weightiest first.
   struct Merit {
+    bool vouches = false;  // Its relay is not behind, or this client has the work that it lacks.
     bool proves_work = false;
     bool hears_half = false;
     int room = 0;  // 0, or less by the steps by which its branch is too long
 
-    bool sound() const { return proves_work && hears_half && room == 0; }
+    bool sound() const { return vouches && proves_work && hears_half && room == 0; }
     auto operator<=>(const Merit&) const = default;
   };
   struct Request {

@@ -190,7 +190,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   TransactionIntake transactions_{context_, mesh_, mempool_, recent_transactions_, forecast_};
 
   Listing listing_{context_};
-  Attester attester_{context_};
+  Attester attester_{context_, lag_};
   ExtentDesk extents_{context_, inventory_, mesh_};
   PoolWatch pools_;
   EarlyWord early_word_{context_};
@@ -506,7 +506,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   next = std::min({next, announcer_.advance(now), floor_.advance(now)});
   receipts_.advance(now);
   listing_.advance(now);
-  next = std::min(next, attester_.advance(announcer_.current(), announcer_.awaited(), now));
+  next = std::min(next, attester_.advance(now));
   next = std::min(next, extents_.advance(now));
   const feed::Vitals fronts = context_.fronts.total(now);
   if (!fronts.strained && !fronts.pushing && !quarantine_.validating())

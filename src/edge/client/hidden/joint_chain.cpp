@@ -100,7 +100,9 @@ void JointChain::on_tip(const Client& from, const Entry& entry) {
 transfer::RangeSet JointChain::gaps_still_lacked(const Client& client, Instant now) const {
   transfer::RangeSet lacked;
   const std::optional<Diagnosis> diagnosis = client.diagnosis();
-  if (diagnosis && diagnosis->reason == Reason::small_datagrams_only) return lacked;
+  if (diagnosis && (diagnosis->reason == Reason::small_datagrams_only ||
+                    diagnosis->reason == Reason::claimed_by_one_relay))
+    return lacked;
   for (const wire::Range& run : progress_.record().values().gaps.ranges()) {
     const Entry* last =
         HeaderTree::ancestor(&progress_.tip(), std::max(run.end - 1, tree_.root()->height));

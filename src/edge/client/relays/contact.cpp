@@ -364,7 +364,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   if (announcement_ &&
       (changed || reply.state == State::unchanged || announcement_arrived_ >= *sent)) {
     proofless_replies_ = reply.overdue ? proofless_replies_ + 1 : 0;
-    if (!reply.overdue) {
+    if (proves(reply, arrived)) {
       // A stamp rounds its time down a little.
       if (proof_.on_answer(*sent, arrived, heard_work_) && !covered_)
         poll_by(arrived + wire::kRefreshDue + 1ms);
@@ -378,6 +378,16 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
     ++proofless_replies_;  // What it announces is older than what it did, or is not validly signed.
   }
   return changed;
+}
+
+// A relay that is behind still knows what its peers hold, so it vouches for a client that has that.
+bool Contact::proves(const wire::PollReply& reply, Instant arrived) {
+  const bool changed = reply.state == wire::PollReply::State::changed;
+  // A new announcement leaves no room for that work.
+  if (changed && reply.overdue && proves_while_behind_) poll_by(arrived);
+  const auto behind = changed ? std::nullopt : wire::parse<wire::Behind>(reply.rest);
+  proves_while_behind_ = behind && behind->peers_work <= complete_work_;
+  return !reply.overdue || proves_while_behind_;
 }
 
 void Contact::on_silence(const wire::Silence& silence, size_t path, Instant now) {
@@ -434,6 +444,10 @@ bool Contact::take_announcement(ByteView bytes, std::optional<Instant> current_a
   highest_.assign(bytes.begin(), bytes.end());
   // A client may have a new roster before the relay, which until then vouches under the old key.
   if (!announcement_) doubt_vouchers();
+  // It was held up, and the relay has since announced less. Answers that are under way are of that.
+  if (announcement_ && verified->seq < announcement_->seq && !current_at) {
+    for (Polling& polling : polling_) polling.replied = arrived;
+  }
   announcement_ = verified;
   for (const transfer::SourcePtr& source : sources_)
     source->path.on_rate(transfer::mbit_to_bytes_per_s(std::max(verified->port_mbit, 1U)));
@@ -596,6 +610,7 @@ Instant Contact::advance(const Company& company, Instant now) {
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
   if (std::exchange(alone_, company.alone) != alone_) due_ = kLongAgo;
   routeless_ = company.routeless;
+  complete_work_ = company.complete_work;
   another_serves_ = company.sound > (is_sound() ? 1 : 0);
   lacks_a_block_ = company.lacks_a_block;
   asks_age_ = company.lacks_a_block && undated_;

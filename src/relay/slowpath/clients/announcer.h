@@ -33,7 +33,6 @@ class Announcer {
   bool advertising() const { return current_.has_value(); }
   // Whether the relay may prove, in any way, that its announcement is the news.
   bool current() const { return advertising() && !lag_.behind(); }
-  ledger::Work awaited() const { return lag_.awaited(); }
   // Empty unless it is behind its peers.
   std::string behind_because() const { return lag_.behind() ? lag_.reason() : ""; }
 

@@ -22,21 +22,24 @@ void Attester::sign(const wire::Announcement& current) {
   if (current.hears_half())
     attestation.mark = attestation.sides_mark(current.holdings.sides_digest());
   if (current.hears_all()) attestation.mark |= wire::Attestation::kHearsAll;
+  if (lag_.behind()) attestation.peers_work = lag_.awaited();
   held_->answer(wire::sign(attestation, context_.roster().chain, context_.signing_key()), {}, 0);
   context_.count("attestations");
 }
 
-// It attests just what a poll would be told, and only if that would prove freshness.
-Instant Attester::advance(bool current, const ledger::Work& awaited, Instant now) {
+// It attests just what a poll would be told.
+Instant Attester::advance(Instant now) {
+  const ledger::Work awaited = lag_.awaited();
   if (!held_ && open_ && now >= sign_at_) {
     held_ = std::exchange(open_, std::nullopt);
     held_for_ = awaited;
   }
   if (held_) {
     const fastpath::Bulletin& bulletin = context_.fronts.bulletin();
-    if (current && bulletin.advertising(now)) {
+    if (bulletin.advertising(now)) {
       const auto announcement = *wire::peek<wire::Announcement>(bulletin.announcement());
-      if (announcement.holdings.work < std::min(held_for_, awaited)) return kNever;
+      if (!lag_.behind() && announcement.holdings.work < std::min(held_for_, awaited))
+        return kNever;
       sign(announcement);
     }
     held_.reset();
