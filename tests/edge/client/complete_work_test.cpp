@@ -49,6 +49,23 @@ TEST_F(CompleteWork, WaitsForEachBlockAboveTheFirstTipWhileTheHistoryIsOpen) {
   EXPECT_EQ(progress.complete_work(), tip.work);
 }
 
+TEST_F(CompleteWork, WaitsForTheAnnouncedBranchThoughARivalComesFirst) {
+  const Entry& start = mine_on(*base);
+  const Entry& winner = mine_on(mine_on(start));
+  const Entry& loser = mine_on(mine_on(start));
+  Progress progress(tree, {}, listener);
+  progress.on_tip_heard(start);
+  progress.on_held(start, now);
+  progress.on_tip_heard(winner);
+  for (const Entry* entry : {loser.parent, &loser}) progress.on_held(*entry, now);
+  progress.advance(now + 5s);
+  EXPECT_EQ(&progress.tip(), &start);
+  EXPECT_EQ(progress.complete_work(), start.work);
+  progress.on_tip_heard(loser);  // The first relay may have lied.
+  EXPECT_EQ(&progress.tip(), &loser);
+  EXPECT_EQ(progress.complete_work(), loser.work);
+}
+
 TEST_F(CompleteWork, WantsAllBetweenALaggingFirstTipAndTheNamedStart) {
   const Entry& lagging = mine_on(*base);
   const Entry& between = mine_on(lagging);
@@ -69,7 +86,7 @@ TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   const Entry& rival = mine_on(mine_on(*base));
   const Entry& next = mine_on(first);
   Progress progress(tree, {}, listener);
-  progress.on_tip_heard(first);
+  for (const Entry* tip : {&first, &rival}) progress.on_tip_heard(*tip);
   for (const Entry* entry : {rival.parent, &rival, &first, &next}) progress.on_held(*entry, now);
   progress.advance(now + 5s);
   // The user has had another block of that height.

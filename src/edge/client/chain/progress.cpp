@@ -97,7 +97,24 @@ void Progress::begin(const Entry& heard) {
   listener_.on_first_debt();
 }
 
+// A smaller block comes sooner, and a client that catches up fetches both sides of each race.
+bool Progress::is_loser(const Entry& entry) const {
+  return aim_ != nullptr && entry.work <= aim_->work && !leads_to(entry, aim_) &&
+         !leads_to(entry, best_) && std::ranges::none_of(heard_, [&](const ledger::Hash& tip) {
+           return leads_to(entry, tree_.find(tip));
+         });
+}
+
+void Progress::note_heard(const Entry& tip) {
+  std::erase_if(heard_, [&](const ledger::Hash& hash) {
+    const Entry* former = tree_.find(hash);
+    return former == nullptr || former->work <= tip_->work || leads_to(*former, &tip);
+  });
+  heard_.push_back(tip.hash);
+}
+
 void Progress::on_tip_heard(const Entry& entry) {
+  note_heard(entry);
   if (may_leap_ && is_new_ && entry.height > heard_height_ + wire::kForkWindow &&
       entry.work > best_->work) {
     record_ = Deliveries({.floor = record_.values().floor});
@@ -135,7 +152,7 @@ void Progress::aim_at(const Entry& tip) {
 
 void Progress::take_held(const Entry& entry, Instant jump_at) {
   const Deliveries::Values& record = record_.values();
-  if (entry.work <= best_->work || entry.work < record.floor) return;
+  if (entry.work <= best_->work || entry.work < record.floor || is_loser(entry)) return;
   if (entry.height < record.start && !early_tips_.contains(entry.hash)) return;
   wants_more_ |= !leads_to(*best_, &entry);
   best_ = &entry;
@@ -153,7 +170,7 @@ void Progress::follow_whole_branches(const Entry& held) {
   for (std::deque<const Entry*> whole{&held}; !whole.empty(); whole.pop_front()) {
     const Entry& entry = *whole.front();
     if (entry.height < record_.values().start || entry.work > best_->work) continue;
-    move_tip(entry);
+    if (!is_loser(entry)) move_tip(entry);
     complete_work_ = std::max(complete_work_, entry.work);
     for (size_t i = 0; const Entry* next = tree_.at_height(entry.height + 1, i); ++i) {
       if (next->parent == &entry && record_.was_delivered(tree_, *next)) whole.push_back(next);
@@ -186,7 +203,8 @@ void Progress::on_held(const Entry& entry, Instant now) {
       !is_new_ || &entry != first_ || std::min(history_, entry.height) <= kShortHistory;
   take_held(entry, waits ? now + kWaitForAncestors : now);
   follow_whole_branches(entry);
-  if (entry.parent == tip_ && entry.height >= record_.values().start) move_tip(entry);
+  if (entry.parent == tip_ && entry.height >= record_.values().start && !is_loser(entry))
+    move_tip(entry);
   settle();
 }
 

@@ -3,7 +3,9 @@
 //
 // Rules:
 //   1. The tip moves only to a held block with strictly more work, so among equals the first stays.
-//      It follows the blocks in chain order, unless ancestors keep it waiting.
+//      It follows the blocks in chain order, unless ancestors keep it waiting. It is never the
+//      loser of a race: a block that leads to no tip heard of waits until it has more work than
+//      those.
 //   2. The first tip that a new client hears of decides its start. A block from before that becomes
 //      its tip only if some relay has announced it as one, and the start then falls. An announced
 //      tip above the client's own is delivered even below the floor, where it cannot become the
@@ -61,6 +63,8 @@ class Progress {
   const ledger::Entry* find(const std::optional<ledger::Hash>& hash) const;
   void read_tree();
   void begin(const ledger::Entry& heard);
+  bool is_loser(const ledger::Entry& entry) const;
+  void note_heard(const ledger::Entry& tip);
   void aim_at(const ledger::Entry& tip);
   void take_held(const ledger::Entry& entry, Instant jump_at);
   void follow_whole_branches(const ledger::Entry& held);
@@ -78,6 +82,7 @@ class Progress {
   Verdicts verdicts_;                  // on the chain of `aim_`
   std::set<ledger::Hash> lost_sides_;  // the verdicts on other blocks
   std::set<ledger::Hash> early_tips_;  // announced, and from before the start
+  std::vector<ledger::Hash> heard_;    // the ends of the tips heard of, with more work than `tip_`
   std::optional<ledger::Hash> tip_hash_;
   std::optional<ledger::Hash> aim_hash_;
   std::optional<ledger::Hash> first_hash_;
