@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <ranges>
 
 #include "runner/stored.h"
 
@@ -13,22 +14,16 @@ namespace {
 constexpr size_t kCallBytes = 256;
 // A file costs two flushes, and the file system merges those that wait at the same time.
 constexpr size_t kFileWriters = 16;
+// A tip may wait twice as long, behind the files of the batch before and then behind its own.
+constexpr Duration kFilePatience = 1s;
+// So many blocks below the newest tip go ahead with it.
+constexpr ledger::Height kNewsDepth = kFileWriters;
 
-void write_blocks(const std::filesystem::path& directory,
-                  std::span<const ledger::BlockPtr> blocks) {
-  if (blocks.empty()) return;
-  Folder folder(directory);
-  const auto write_share = [&](size_t first) {
-    for (size_t i = first; i < blocks.size(); i += kFileWriters) {
-      folder.replace(block_file({}, blocks[i]->hash()), blocks[i]->bytes());
-    }
-  };
-  std::vector<std::future<void>> helpers;  // One that gets no thread runs in get().
-  for (size_t first = 1; first < std::min(blocks.size(), kFileWriters); ++first) {
-    helpers.push_back(std::async(std::launch::async | std::launch::deferred, write_share, first));
-  }
-  write_share(0);
-  for (auto& helper : helpers) helper.get();
+template <class Item>
+void move_if(std::vector<Item>& from, std::vector<Item>& to, const auto& goes) {
+  const auto going = std::ranges::stable_partition(from, std::not_fn(goes));
+  std::ranges::move(going, std::back_inserter(to));
+  from.erase(going.begin(), going.end());
 }
 
 }  // namespace
@@ -39,13 +34,22 @@ std::filesystem::path block_file(const std::filesystem::path& directory,
 }
 
 void Reporter::Batch::append(Batch more) {
-  std::ranges::move(more.blocks, std::back_inserter(blocks));
+  std::ranges::move(more.files, std::back_inserter(files));
+  if (more.tip != nullptr) tip = more.tip;
   std::ranges::move(more.records, std::back_inserter(records));
   std::ranges::move(more.calls, std::back_inserter(calls));
   std::ranges::move(more.keeps, std::back_inserter(keeps));
   flushes |= more.flushes;
   if (more.memory) memory = std::move(more.memory);
   bytes += more.bytes;
+}
+
+Reporter::Batch Reporter::Batch::take_news(const ledger::Work& above) {
+  Batch news{.records = std::exchange(records, {}), .flushes = flushes};
+  move_if(files, news.files, [&](const File& file) { return file.work > above; });
+  move_if(calls, news.calls, [&](const Call& call) { return call.work > above; });
+  tip = nullptr;
+  return news;
 }
 
 Reporter::Reporter(State* state, const Options& options, client::Listener& listener,
@@ -57,7 +61,8 @@ Reporter::Reporter(State* state, const Options& options, client::Listener& liste
       listener_(listener),
       keeper_(options.keeper),
       delivery_(delivery),
-      on_failure_(std::move(on_failure)) {
+      on_failure_(std::move(on_failure)),
+      is_new_(!options.from && (state == nullptr || !state->memory().record.has_begun())) {
   if (blocks_.empty()) return;
   make_directory(blocks_);
   checked(access(blocks_.c_str(), W_OK), "cannot write blocks to " + blocks_.string());
@@ -66,11 +71,13 @@ Reporter::Reporter(State* state, const Options& options, client::Listener& liste
 Reporter::~Reporter() { close(); }
 
 void Reporter::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
-  if (!blocks_.empty()) batch_.blocks.push_back(block);
+  if (!blocks_.empty()) batch_.files.push_back({block, entry.work});
   if (!blocks_.empty() || !at_once()) batch_.bytes += block->bytes().size();
   if (keeper_ != nullptr)
     batch_.keeps.emplace_back([this, &entry] { keeper_->on_block(nullptr, entry); });
-  later([this, block, &entry] { listener_.on_block(block, entry); });
+  const bool is_history = first_tip_ && entry.work < first_tip_->work;
+  batch_.calls.push_back({[this, block, &entry] { listener_.on_block(block, entry); },
+                          is_history ? Call::Of::history : Call::Of::block, entry.work});
 }
 
 void Reporter::on_validated(const ledger::Header& header) {
@@ -78,6 +85,7 @@ void Reporter::on_validated(const ledger::Header& header) {
 }
 
 void Reporter::on_tip_announced(const ledger::Entry& entry) {
+  if (std::exchange(is_new_, false)) first_tip_ = entry;
   // The rest of this step may rebuild the whole block, and miners wait.
   if (at_once()) return listener_.on_tip_announced(entry);
   soon([this, &entry] { listener_.on_tip_announced(entry); });
@@ -99,9 +107,17 @@ void Reporter::on_tip(const ledger::Entry& entry) {
     const bool told_anyway = at_once() || on_state_error_;
     told_anyway ? state_->set_tip(entry) : log.set_tip(entry.header);
   });
-  later([this, &entry] { tell_tip(entry); });
+  if (first_tip_ && entry.work >= first_tip_->work) {
+    const ledger::Entry* same = ledger::HeaderTree::ancestor(&entry, first_tip_->height);
+    if (same == nullptr || same->hash != first_tip_->hash) first_tip_.reset();
+  }
+  batch_.tip = &entry;
+  with_tip(entry, [this, &entry] { tell_tip(entry); });
+  if (counts_tips_)
+    batch_.calls.push_back({[this, &entry] { count_chain(entry.work); }, Call::Of::chain});
   if (!awaits_tip_) return;
-  for (Worker::Task& call : std::exchange(prompt_.calls, {})) later(std::move(call));
+  for (Call& call : std::exchange(prompt_.calls, {}))
+    batch_.calls.push_back({std::move(call.run), Call::Of::other, entry.work});
 }
 
 void Reporter::on_resumed(const ledger::Work& work) {
@@ -111,7 +127,10 @@ void Reporter::on_resumed(const ledger::Work& work) {
 
 void Reporter::repeat_tip(const ledger::Entry& entry, Instant now) {
   status_.on_tip(entry.work, true, now);
-  soon([this, &entry] { tell_tip(entry); });
+  soon([this, &entry] {
+    tell_tip(entry);
+    if (counts_tips_) count_chain(entry.work);
+  });
 }
 
 void Reporter::await_tip(const ledger::Entry& entry, Instant now) {
@@ -140,9 +159,10 @@ void Reporter::on_route(client::Route route) {
 }
 
 void Reporter::on_announcement(const wire::Announcement& announcement) {
-  soon([this, copy = std::make_shared<wire::Announcement>(announcement)] {
-    listener_.on_announcement(*copy);
-  });
+  const auto copy = std::make_shared<wire::Announcement>(announcement);
+  if (keeper_ != nullptr)
+    batch_.keeps.emplace_back([this, copy] { keeper_->on_announcement(*copy); });
+  soon([this, copy] { listener_.on_announcement(*copy); });
 }
 
 void Reporter::on_submitted(const client::SubmitResult& result) {
@@ -175,6 +195,7 @@ void Reporter::on_withheld(const ledger::Hash& block, wire::RelayId relay) {
 
 void Reporter::on_header(const ledger::Entry& entry) {
   record([&entry](HeaderLog& log) { log.add(entry.header); });
+  if (keeper_ != nullptr) batch_.keeps.emplace_back([this, &entry] { keeper_->on_header(entry); });
   later([this, &entry] { listener_.on_header(entry); });
 }
 
@@ -229,7 +250,7 @@ void Reporter::record(std::function<void(HeaderLog&)> write) {
 }
 
 void Reporter::soon(Worker::Task call) {
-  (at_once() ? batch_ : prompt_).calls.push_back(std::move(call));
+  (at_once() ? batch_ : prompt_).calls.push_back({std::move(call)});
 }
 
 void Reporter::flush(Instant now) {
@@ -252,16 +273,20 @@ void Reporter::review_status(bool deaf, Instant now) {
   const auto call = [this, change = std::move(*change)] {
     tell_status(status_.on_arrival(change));
   };
-  fresh ? later(call) : soon(call);
+  fresh ? batch_.calls.push_back({call, Call::Of::chain}) : soon(call);
 }
 
 void Reporter::tell_tip(const ledger::Entry& entry) {
   listener_.on_tip(entry);
-  if (counts_tips_) count_tip(entry.work);
+  if (counts_tips_) tell_status(status_.on_tip_told(entry.work));
 }
 
 void Reporter::count_tip(const ledger::Work& work) {
   tell_status(status_.on_tip_told(work));
+  count_chain(work);
+}
+
+void Reporter::count_chain(const ledger::Work& work) {
   if (keeper_ == nullptr) tell_status(status_.on_chain_told(work));
 }
 
@@ -276,7 +301,7 @@ void Reporter::hand_over() {
   if (at_once()) {
     // It counts these blocks as delivered, which they are not if a call throws.
     std::optional<Remembered> memory = std::exchange(batch_.memory, std::nullopt);
-    for (const auto& call : std::exchange(batch_.calls, {})) call();
+    for (const auto& call : std::exchange(batch_.calls, {})) call.run();
     if (memory && is_listener_done()) batch_.memory = std::move(memory);
   }
   Batch prompt = awaits_tip_ ? Batch{} : std::exchange(prompt_, {});
@@ -302,23 +327,70 @@ void Reporter::write() {
   std::unique_lock lock(mutex_);
   Batch batch = std::exchange(unwritten_, {});
   lock.unlock();
-  write_blocks(blocks_, std::exchange(batch.blocks, {}));
-  write_state([&] {
-    for (const auto& write : std::exchange(batch.records, {})) write(state_->log());
-    if (batch.flushes) state_->flush();
-  });
+  while (!write_files(batch.files, monotonic_now() + kFilePatience)) let_news_overtake(batch);
+  write_records(batch);
   if (keeper_ != nullptr) {
     for (const auto& keep : std::exchange(batch.keeps, {})) keep();
-    batch.calls.emplace_back([this, kept = keeper_->commit()] {
+    batch.calls.push_back({[this, kept = keeper_->commit()] {
       kept.tell();
       tell_status(status_.on_chain_told(kept.work));
-    });
+    }});
   }
   teller_.post([this, batch = std::move(batch)] { tell(batch); });
 }
 
+// Takes out those that it has written. Returns whether that is all.
+bool Reporter::write_files(std::vector<File>& files, Instant until) const {
+  if (files.empty()) return true;
+  Folder folder(blocks_);
+  std::atomic<size_t> begun = 0;
+  const auto write_some = [&] {
+    for (size_t i = 0; monotonic_now() < until && (i = begun++) < files.size();)
+      folder.replace(block_file({}, files[i].block->hash()), files[i].block->bytes());
+  };
+  std::vector<std::future<void>> helpers;  // One that gets no thread runs in get().
+  while (helpers.size() + 1 < std::min(files.size(), kFileWriters))
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, write_some));
+  write_some();
+  for (auto& helper : helpers) helper.get();
+  files.erase(files.begin(), files.begin() + std::ssize(std::views::take(files, begun.load())));
+  return files.empty();
+}
+
+void Reporter::write_records(Batch& batch) {
+  write_state([&] {
+    for (const auto& write : std::exchange(batch.records, {})) write(state_->log());
+    if (batch.flushes) state_->flush();
+  });
+}
+
+void Reporter::let_news_overtake(Batch& batch) {
+  std::unique_lock lock(mutex_);
+  if (const ledger::Entry* tip = unwritten_.tip != nullptr ? unwritten_.tip : batch.tip) {
+    const ledger::Entry* below = tip;
+    while (below->parent != nullptr && below->height + kNewsDepth > tip->height)
+      below = below->parent;
+    news_above_ = std::max(news_above_, below->work);
+  } else if (news_above_ == ledger::Work{}) {
+    return;
+  }
+  Batch news = batch.take_news(news_above_);
+  news.append(unwritten_.take_news(news_above_));
+  if (!batch.holds(Call::Of::block) && !unwritten_.holds(Call::Of::block)) {
+    for (Batch* rest : {&batch, &unwritten_})
+      move_if(rest->calls, news.calls, [](const Call& call) { return call.of == Call::Of::chain; });
+  }
+  lock.unlock();
+  write_files(news.files, kNever);
+  write_records(news);
+  teller_.post([this, news = std::move(news)] { tell(news); });
+}
+
 void Reporter::tell(const Batch& batch) {
-  for (const auto& call : batch.calls) call();
+  for (const Call& call : batch.calls) {
+    if (call.of == Call::Of::tip) tip_told_ = std::max(tip_told_, call.work);
+    if (call.of != Call::Of::tip || call.work == tip_told_) call.run();
+  }
   const bool saves = batch.memory && (at_once() || is_listener_done());
   const std::scoped_lock lock(mutex_);
   if (saves && !std::exchange(unsaved_, batch.memory)) writer_.post([this] { save_memory(); });

@@ -6,6 +6,10 @@
 // so it is saved only when the listener has had those. Whenever the client takes on a debt, a
 // record that nothing of it was delivered goes to the disk ahead of the next tip, and no earlier
 // memory follows that.
+//
+// Once files have kept the disk busy for a second, the newest tips and blocks go ahead of the rest.
+// The tips that they overtake are not told. `fresh` goes with them only past a new client's
+// history.
 #pragma once
 
 #include <atomic>
@@ -64,7 +68,11 @@ class Reporter : public client::Listener {
 
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
-  void later(Worker::Task call) { batch_.calls.push_back(std::move(call)); }
+  void later(Worker::Task call) { batch_.calls.push_back({std::move(call)}); }
+  // As later(), but it goes ahead with this tip, and is dropped if a better one overtakes it.
+  void with_tip(const ledger::Entry& tip, Worker::Task call) {
+    batch_.calls.push_back({std::move(call), Call::Of::tip, tip.work});
+  }
   void soon(Worker::Task call);
   void remember(client::Memory memory) { batch_.memory = {std::move(memory), debts_}; }
 
@@ -81,19 +89,34 @@ class Reporter : public client::Listener {
     client::Memory memory;
     uint64_t debts = 0;  // that had begun by then
   };
+  struct Call {
+    // What it tells of: a block, one of a new client's history, a tip, or that nothing is lacking.
+    enum class Of : uint8_t { other, block, history, tip, chain };
+    Worker::Task run;
+    Of of = Of::other;
+    ledger::Work work{};
+  };
+  struct File {
+    ledger::BlockPtr block;
+    ledger::Work work;
+  };
   struct Batch {
-    std::vector<ledger::BlockPtr> blocks;  // to be written
+    std::vector<File> files;             // to be written
+    const ledger::Entry* tip = nullptr;  // its last
     std::vector<std::function<void(HeaderLog&)>> records;
     std::vector<Worker::Task> keeps;  // calls of the keeper
     bool flushes = false;             // Its calls wait until its records are on disk.
-    std::vector<Worker::Task> calls;
+    std::vector<Call> calls;
     std::optional<Remembered> memory;
     size_t bytes = 0;
 
     bool empty() const {
-      return blocks.empty() && records.empty() && keeps.empty() && calls.empty() && !memory;
+      return files.empty() && records.empty() && keeps.empty() && calls.empty() && !memory;
     }
     void append(Batch more);
+    // Takes out the records, and the files and calls of the blocks with more than this work.
+    Batch take_news(const ledger::Work& above);
+    bool holds(Call::Of kind) const { return std::ranges::count(calls, kind, &Call::of) > 0; }
   };
 
   void record(std::function<void(HeaderLog&)> write);
@@ -107,11 +130,15 @@ class Reporter : public client::Listener {
   bool wait_for_room(Duration patience);
   // On the writing thread.
   void write();
+  bool write_files(std::vector<File>& files, Instant until) const;
+  void write_records(Batch& batch);
+  void let_news_overtake(Batch& batch);
   void save_memory();
   void write_state(const Worker::Task& task);
   // On the listener's thread.
   void tell(const Batch& batch);
   void tell_tip(const ledger::Entry& entry);
+  void count_chain(const ledger::Work& work);
   void tell_status(const std::optional<client::Diagnosis>& diagnosis);
 
   State* const state_;
@@ -127,6 +154,8 @@ class Reporter : public client::Listener {
   Batch prompt_;
   bool awaits_tip_ = false;
   bool counts_tips_ = true;
+  bool is_new_;
+  std::optional<ledger::Entry> first_tip_;  // of a new client, while the best chain has it
   // What the state lacks of the tree: all that is not above `base`, or descends from a stump.
   struct {
     const ledger::HeaderTree* tree = nullptr;  // null: nothing
@@ -136,8 +165,10 @@ class Reporter : public client::Listener {
   std::optional<ledger::Work> new_tip_;  // since the last flush
   UserStatus status_;
   std::optional<client::Diagnosis> told_diagnosis_;
+  ledger::Work tip_told_;
   std::atomic<uint64_t> debts_ = 0;
   bool state_fails_ = false;
+  ledger::Work news_above_;  // Blocks with more have gone ahead, or would have.
 
   std::mutex mutex_;
   std::condition_variable room_;

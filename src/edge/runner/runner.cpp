@@ -308,7 +308,7 @@ class Runner::Impl : public Reporter {
   }
 
   void tell_stored(const ledger::Entry& tip) {
-    if (options_.on_tip_stored) later([this, tip] { options_.on_tip_stored(tip); });
+    if (options_.on_tip_stored) with_tip(tip, [this, tip] { options_.on_tip_stored(tip); });
   }
 
   void show_tip(const ledger::Entry& tip) {
@@ -378,7 +378,7 @@ class Runner::Impl : public Reporter {
     last_tip_ = nullptr;
     tip_work_ = entry.work;
     has_news_ = true;
-    guard_ ? guard_->note(entry) : later([this, &entry] { show_tip(entry); });
+    guard_ ? guard_->note(entry) : with_tip(entry, [this, &entry] { show_tip(entry); });
     Reporter::on_tip(entry);
     if (!guard_) tell_stored(entry);
   }
