@@ -29,7 +29,8 @@ def read(some_runs, first):
     stack, seen = [], {}
     for run in some_runs:
         lines = [line for line in list(run.lines) if "seq" in line]
-        assert sum(line["seq"] in seen for line in lines) <= 1, "a kill repeats one line at most"
+        seqs = [line["seq"] for line in lines]
+        assert all(a + 1 == b for a, b in zip(seqs, seqs[1:])), "only a restart repeats lines"
         for line in lines:
             if line["seq"] in seen:
                 assert seen[line["seq"]] == line

@@ -148,6 +148,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
         OrderedStream::Options{.state = options.state,
                                .blocks = options.blocks,
                                .place = follow.place,
+                               .prints_to_a_file = is_file(STDOUT_FILENO),
                                .print = std::bind_front(&Printer::print_text, &printer),
                                .fetch = [&](const ledger::Hash& block) { running->fetch(block); },
                                .reach_back = [&] { running->reach_back(); }});
@@ -179,7 +180,10 @@ void follow(runner::Options options, const FollowOptions& follow) {
   const Signals signals(runner);
   const auto print_the_rest = [&] {
     output.is_written(1s);
-    if (ordered && output.has_lost_reader()) ordered->on_reader_gone();
+    if (!ordered) return;
+    const bool is_taken = output.is_taken(kReaderPatience);
+    if (output.has_lost_reader()) return ordered->on_reader_gone();
+    if (is_taken) ordered->on_all_taken();
   };
   try {
     runner.run();

@@ -1,6 +1,8 @@
 #include "client_cli/output.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 #include <csignal>
@@ -31,6 +33,11 @@ int write_line(int descriptor, std::string_view line) {
 }
 
 }  // namespace
+
+bool is_file(int descriptor) {
+  struct stat facts{};
+  return fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode);
+}
 
 struct Output::Shared {
   std::function<void()> on_failure;
@@ -116,6 +123,22 @@ bool Output::is_written(Duration patience) const {
 bool Output::has_lost_reader() const {
   pollfd end{descriptor_, 0};
   return poll(&end, 1, 0) > 0;
+}
+
+// Nothing signals that a pipe has become empty.
+bool Output::is_taken(Duration patience) const {
+  constexpr Duration kLookPeriod = 5ms;
+  const auto has_unread = [&] {
+    int bytes = 0;
+    // The first is for a socket or a terminal, the second for a pipe.
+    if (ioctl(descriptor_, TIOCOUTQ, &bytes) != 0 && !is_file(descriptor_))
+      ioctl(descriptor_, FIONREAD, &bytes);
+    return bytes > 0;
+  };
+  const Instant end = monotonic_now() + patience;
+  while (has_unread() && !has_lost_reader() && monotonic_now() < end)
+    std::this_thread::sleep_for(kLookPeriod);
+  return !has_unread();
 }
 
 void Output::throw_if_failed() const {

@@ -12,6 +12,9 @@
 
 namespace tessera::client_cli {
 
+// What is written there needs no running reader.
+bool is_file(int descriptor);
+
 class Output {
  public:
   // Four months of `tip` lines.
@@ -31,6 +34,8 @@ class Output {
   bool is_written(Duration patience) const;
   // The other end is closed, so what was written may never have been read.
   bool has_lost_reader() const;
+  // Whether the other end has taken all that was written. Waits for that, up to `patience`.
+  bool is_taken(Duration patience) const;
   void throw_if_failed() const;
 
  private:

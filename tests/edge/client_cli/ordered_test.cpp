@@ -33,6 +33,7 @@ class Ordered : public testing::Test {
         .state = scratch / "",
         .blocks = blocks,
         .place = {from, after},
+        .prints_to_a_file = prints_to_a_file,
         .print = [&](const std::string& line) { lines.push_back(line); },
         .fetch = [&](const ledger::Hash& block) { fetched.push_back(block); },
         .reach_back = [&] { ++reaches; }});
@@ -71,6 +72,7 @@ class Ordered : public testing::Test {
   std::deque<Entry> entries;
   transfer::RangeSet gaps;
   std::filesystem::path blocks;
+  bool prints_to_a_file = true;
   std::optional<ledger::Height> earlier_tip;
   const ledger::HeaderTree* stored = nullptr;
   std::optional<ledger::Height> needed;
@@ -286,6 +288,63 @@ TEST_F(Ordered, ABlockThatTheStateDoesNotKnowNeedsItsHeightAndMustBeOnTheBestCha
   EXPECT_EQ(settle(*top.parent), ledger::Work{}) << "it is not fresh below an unchecked block";
   settle(grow(top, 2));
   EXPECT_EQ(written(), "+4+5");
+}
+
+TEST_F(Ordered, ATieIsNoVerdictOnTheReadersTop) {
+  const Entry& fork = grow(genesis, 2);
+  const Entry& named = grow(fork, 1);
+  const Entry& rival = grow(fork, 1);
+  for (const bool wins : {true, false}) {
+    remove(scratch / "ordered");
+    start(4, named.hash);
+    stream.value().on_header(named);
+    stream.value().on_diagnosis({client::Status::fresh});
+    EXPECT_EQ(settle(rival), rival.work) << "the reader has as much";
+    if (!wins) {
+      EXPECT_THROW(settle(grow(rival, 1)), InputError);
+      continue;
+    }
+    settle(grow(named, 1));
+    EXPECT_EQ(written(), "+4");
+  }
+}
+
+TEST_F(Ordered, InADeeperTieItStaysOnTheReadersBranch) {
+  const Entry& fork = grow(genesis, 2);
+  const Entry& own = grow(fork, 2);
+  start(4, own.parent->hash);
+  stream.value().on_header(own);
+  stream.value().on_diagnosis({client::Status::fresh});
+  EXPECT_LT(settle(grow(fork, 2)), own.work);
+  stream.value().on_block(nullptr, own);
+  EXPECT_EQ(commit(), own.work);
+  EXPECT_EQ(written(), "+4");
+}
+
+TEST_F(Ordered, ASideBlockWithoutAHeaderDelaysTheVerdictUntilTheChainGrows) {
+  const Entry& fork = grow(genesis, 2);
+  const Entry& rival = grow(fork, 2);
+  start(4, grow(fork, 1).hash);
+  stream.value().on_announcement({.holdings = {.sides = {grow(fork, 2).hash}}});
+  stream.value().on_diagnosis({client::Status::fresh});
+  EXPECT_LT(settle(rival), rival.work);
+  EXPECT_THROW(settle(grow(rival, 1)), InputError);
+}
+
+TEST_F(Ordered, WhatWentIntoAPipeIsRepeatedUnlessItsReaderTookItAll) {
+  prints_to_a_file = false;
+  const Entry& top = grow(genesis, 3);
+  start(1);
+  settle(*top.parent);
+  EXPECT_EQ(written(), "+1+2");
+  start(1);
+  EXPECT_EQ(written(), "+1+2");
+  stream.value().on_all_taken();
+  start(1);
+  settle(top);
+  EXPECT_EQ(written(), "+3");
+  start(1);
+  EXPECT_EQ(written(), "+3");
 }
 
 TEST_F(Ordered, AStartWithAnUnknownBlockLeavesTheStoredStreamAlone) {

@@ -69,6 +69,7 @@ std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> 
     begin_at(resumption_at(place, stored));
   }
   if (!chain_ && first) chain_ = ConnectedChain{.from = *first};
+  if (const auto* named = named_top()) named_branch_.emplace(named->hash, named->height, stored);
   return chain_ ? std::optional(chain_->next()) : std::nullopt;
 }
 
@@ -165,6 +166,11 @@ void OrderedStream::resume() {
     options_.print(line);
 }
 
+void OrderedStream::on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) {
+  written_.emplace(entry.height, entry.hash);
+  if (named_branch_) named_branch_->on_block(entry);
+}
+
 void OrderedStream::on_settled(const ledger::Entry& top, ledger::Height start,
                                const transfer::RangeSet& gaps) {
   if (!chain_ && top.height >= start) chain_ = ConnectedChain{.from = start};
@@ -176,6 +182,7 @@ void OrderedStream::on_settled(const ledger::Entry& top, ledger::Height start,
 void OrderedStream::on_root(const ledger::Entry& /*root*/, const ledger::Entry& /*tip*/) {
   follow();
   top_ = nullptr;
+  if (named_branch_) named_branch_->on_root();
   fetched_.clear();
   reaches_back_ = false;
 }
@@ -200,32 +207,52 @@ bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
   return fetched_.empty();
 }
 
-// The stored chain, or that of a relay which lags, can only speak for it.
-bool OrderedStream::can_judge_readers_top() {
-  if (!chain_ || chain_->links.empty() || chain_->links.front().height >= chain_->from) return true;
-  const ConnectedChain::Link& named = chain_->links.front();
-  const ledger::Entry* found = ledger::HeaderTree::ancestor(top_, named.height);
-  if (found == nullptr || found->hash != named.hash)
-    return top_is_best_ && (!chain_->is_unchecked() || top_->height >= named.height);
-  if (chain_->is_unchecked()) {
-    chain_->work = found->work;
-    found_readers_top_ = true;
+// Null if the stream has told all blocks that it remembers.
+const ConnectedChain::Link* OrderedStream::named_top() const {
+  const bool has_one = chain_ && !chain_->links.empty() && chain_->links[0].height < chain_->from;
+  return has_one ? &chain_->links.front() : nullptr;
+}
+
+void OrderedStream::accept_named_top(const ledger::Work& work) {
+  if (!chain_->is_unchecked()) return;
+  chain_->work = work;
+  found_readers_top_ = true;
+}
+
+// The stored chain, or that of a relay which lags, can only speak for the reader's top. In a tie
+// the stream stays on the reader's branch, as it would have done had it run on.
+const ledger::Entry* OrderedStream::top_to_follow() {
+  const ConnectedChain::Link* named = named_top();
+  if (named == nullptr) named_branch_.reset();
+  if (!named_branch_) return top_;
+  const ledger::Entry* own = named_branch_->leads_to(*top_) ? top_ : named_branch_->delivered();
+  if (own != nullptr && own->work >= top_->work) {
+    accept_named_top(ledger::HeaderTree::ancestor(own, named->height)->work);
+    return own;
   }
-  return true;
+  if (!top_is_best_) return nullptr;
+  if (named_branch_->work() == top_->work) accept_named_top(top_->work);
+  if (chain_->work == top_->work) {
+    reached_ = top_->work;
+    return nullptr;
+  }
+  const bool is_high_enough = !chain_->is_unchecked() || top_->height >= named->height;
+  return is_high_enough && named_branch_->has_lost_to(*top_) ? top_ : nullptr;
 }
 
 void OrderedStream::follow() {
-  if (top_ == nullptr || !can_judge_readers_top() || !chain_) return;
+  const ledger::Entry* top = top_ != nullptr && chain_ ? top_to_follow() : nullptr;
+  if (top == nullptr) return;
   ConnectedChain& chain = *chain_;
-  const std::optional<size_t> shared = chain.shared_with(*top_, gaps_);
+  const std::optional<size_t> shared = chain.shared_with(*top, gaps_);
   if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
-  if (!shared || !has_files(*top_, chain.next_after(*shared))) return;
-  for (const Step& step : chain.follow(*shared, *top_, gaps_)) {
+  if (!shared || !has_files(*top, chain.next_after(*shared))) return;
+  for (const Step& step : chain.follow(*shared, *top, gaps_)) {
     past_.note(step);
     ++seq_;
     unsaved_.push_back(line_of(step, seq_, seq_ == first_seq_, wall_now()));
   }
-  written_.erase(written_.begin(), written_.lower_bound({top_->height + 1, {}}));
+  written_.erase(written_.begin(), written_.lower_bound({top->height + 1, {}}));
   reached_ = std::exchange(top_, nullptr)->work;
   unavailable_.clear();
 }
@@ -247,14 +274,25 @@ runner::Keeper::Kept OrderedStream::commit() {
 void OrderedStream::on_written(std::string_view line) {
   std::unique_lock lock(mutex_);
   if (told_ - dropped_ == lines_.size() || line != lines_[told_ - dropped_]) return;
-  const uint64_t told = ++told_;
+  ++told_;
   lock.unlock();
+  if (options_.prints_to_a_file) note_told();
+}
+
+void OrderedStream::note_told() {
   if (options_.state.empty()) return;
+  std::unique_lock lock(mutex_);
+  const uint64_t told = told_;
+  lock.unlock();
   const auto write = [this, note = std::array{told, runner::checksum(bytes_of(told))}] {
     // If it fails, the next run repeats the line.
     [[maybe_unused]] const ssize_t written = pwrite(note_.get(), note.data(), sizeof note, 0);
   };
   noter_.post_and_wait(write, kNotePatience);
+}
+
+void OrderedStream::on_all_taken() {
+  if (!options_.prints_to_a_file) note_told();
 }
 
 void OrderedStream::on_reader_gone() const {

@@ -2,14 +2,15 @@
 //
 // 1. A line is on disk, with the chain that it leads to, before it is printed. So the next run
 //    knows every block that the reader may have connected, and can disconnect it.
-// 2. The next run first prints the lines that are not known to have been written. That is noted
-//    after each line, with no sync: a kill repeats one line at most, unless the disk has stalled.
+// 2. The next run first prints the lines that are not known to be safe. A file keeps each line that
+//    was written, which is noted with no sync: a kill repeats one line at most, unless the disk has
+//    stalled. The reader of a pipe may be killed too, so only an end in good order notes its lines.
 // 3. Only the reader knows what it has taken. So the last lines that were written are kept too, to
 //    be repeated if it has died, and to find the place that it names: see readers_place.h.
 // 4. A block is connected only if its file is there, or has just been written. Any other is fetched
 //    again.
 // 5. A reader's top that the stream does not know replaces nothing until it is found on the best
-//    chain. Only a client that is fresh can show that it is not there.
+//    chain. Only a client that is fresh can show that it is not there: see named_branch.h.
 // 6. A reader that names a block, or a height above the stream, may have had lines of a state that
 //    has since been lost or restored. So the numbers then go on from the time in microseconds.
 //
@@ -20,6 +21,7 @@
 #include <mutex>
 
 #include "base/files.h"
+#include "client_cli/ordered/named_branch.h"
 #include "client_cli/ordered/readers_place.h"
 #include "client_cli/ordered/told_blocks.h"
 #include "runner/runner.h"
@@ -37,6 +39,7 @@ class OrderedStream final : public runner::Keeper {
     std::filesystem::path blocks;  // likewise
     // The stored stream goes on if this names nothing, or only the height that it named last.
     ReadersPlace place;
+    bool prints_to_a_file = true;
     std::function<void(const std::string& line)> print;
     // As runner::Runner's.
     std::function<void(const ledger::Hash& block)> fetch;
@@ -51,8 +54,12 @@ class OrderedStream final : public runner::Keeper {
   // Call it next, before all below.
   void resume();
 
-  void on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) override {
-    written_.emplace(entry.height, entry.hash);
+  void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_header(const ledger::Entry& entry) override {
+    if (named_branch_) named_branch_->on_header(entry);
+  }
+  void on_announcement(const wire::Announcement& announcement) override {
+    if (named_branch_) named_branch_->on_announcement(announcement);
   }
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
     top_is_best_ = diagnosis.status == client::Status::fresh;
@@ -65,6 +72,8 @@ class OrderedStream final : public runner::Keeper {
 
   // For any line, from any one thread.
   void on_written(std::string_view line);
+  // At the end: the reader has taken all that was written, or will never.
+  void on_all_taken();
   void on_reader_gone() const;
 
  private:
@@ -73,12 +82,16 @@ class OrderedStream final : public runner::Keeper {
   Resumption resumption_at(const ReadersPlace& place, const ledger::HeaderTree* stored) const;
   void begin_at(Resumption resumption);
   bool has_files(const ledger::Entry& top, ledger::Height from);
-  bool can_judge_readers_top();
+  const ConnectedChain::Link* named_top() const;
+  void accept_named_top(const ledger::Work& work);
+  const ledger::Entry* top_to_follow();
   void follow();
+  void note_told();
 
   const Options options_;
   std::optional<ConnectedChain> chain_;
   ToldBlocks past_;
+  std::optional<NamedBranch> named_branch_;
   ledger::Height named_ = 0;            // by the last --from
   const ledger::Entry* top_ = nullptr;  // if it is still to be told
   transfer::RangeSet gaps_;
