@@ -175,7 +175,7 @@ TEST_F(GapsBehindAServer, AreToldBesideADeadRelay) {
   const auto hijacked = separate(only(node.host()), relays());
   world.relay(0).kill();
   node.start();
-  EXPECT_TRUE(tells_a_gap(150s));
+  EXPECT_TRUE(tells_a_gap(40s));
   EXPECT_TRUE(has_all_that_relay_2_keeps());
 }
 
@@ -280,7 +280,7 @@ TEST_F(Gaps, TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns) {
   const auto hijacked = separate(only(node.host()), relays());
   world.relay(1).kill();
   node.start();
-  ASSERT_TRUE(tells_a_gap(90s));
+  ASSERT_TRUE(tells_a_gap(40s));
   world.run_for(60s);
   world.relay(1).start();
   EXPECT_TRUE(comes_true([&] { return !has_gap(node) && node.status() == Status::fresh; }, 90s));

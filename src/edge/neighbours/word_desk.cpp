@@ -37,7 +37,27 @@ void WordDesk::need(const ledger::Hash& block, uint8_t hops) {
 
 void WordDesk::on_block(const ledger::Entry& entry) {
   const bool stays = entry.height + Stock::kMostBlocks > setup_.tracker.best_tip().height;
-  if (stays && !bodies_.word_on(entry.hash, std::nullopt, true)) need(entry.hash, 0);
+  has_new_tip_ |= &entry == &setup_.tracker.best_tip() && !wordless_.empty();
+  if (!stays || bodies_.word_on(entry.hash, std::nullopt, true)) return;
+  std::erase_if(wordless_, [&](const ledger::Hash& block) { return !stock_.holds(block); });
+  wordless_.insert(entry.hash);
+  need(entry.hash, 0);
+}
+
+void WordDesk::need_missing_words() {
+  std::erase_if(wordless_, [&](const ledger::Hash& block) {
+    return !stock_.holds(block) || bodies_.word_on(block, std::nullopt, true);
+  });
+  for (const ledger::Hash& block : wordless_) need(block, 0);
+}
+
+std::optional<wire::BlockInfo> WordDesk::describe(const ledger::Hash& block) const {
+  const std::optional<wire::BlockInfo> info = stock_.describe(block);
+  const bool is_of_no_use =
+      info &&
+      setup_.tree.find(block)->height + wire::kForkWindow <= setup_.tracker.best_tip().height &&
+      !bodies_.is_signed(*info) && bodies_.has_two_forms(*stock_.block(block));
+  return is_of_no_use ? std::nullopt : info;
 }
 
 std::optional<wire::Word> WordDesk::give(const ledger::Hash& block, uint8_t hops,
@@ -66,7 +86,7 @@ void WordDesk::on_describe(wire::Channel& asker, const wire::Describe& question)
   wire::Descriptions answers;
   for (const ledger::Hash& block : question.blocks) {
     const std::optional<wire::Word> word = give(block, 0, given);
-    const std::optional<wire::BlockInfo> info = stock_.describe(block);
+    const std::optional<wire::BlockInfo> info = describe(block);
     const auto with_it = [&](wire::Descriptions some) {
       if (word) some.word = *word;
       if (info) some.held.push_back({block, true, setup_.tree.find(block)->height, *info});
@@ -146,6 +166,7 @@ Instant WordDesk::advance(Instant now) {
 }
 
 Instant WordDesk::ask_upward(Instant now) {
+  if (needed_.empty() && std::exchange(has_new_tip_, false)) need_missing_words();
   const auto asker = std::ranges::find(size_askers_, false, &SizeAsker::passed_up);
   if (needed_.empty() && asker == size_askers_.end()) return kNever;
   const bool answered = asked_about_ && bodies_.word_on(*asked_about_, std::nullopt, true);

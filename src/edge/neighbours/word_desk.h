@@ -1,13 +1,18 @@
 // Describes a serving port's blocks, with the relays' words on them (see Bodies).
 //
 // 1. Most blocks come with a word. For one that has none when it comes, or when it is asked about,
-//    the desk asks upward. It keeps no timer for that: the asker repeats its question.
+//    the desk asks upward. It keeps no timer for that: the asker repeats its question, and each
+//    new tip that of the desk. Only new tips make relays prune, after which none can sign.
 // 2. It asks about the blocks in stock first. Answers clock its questions; without any it asks ten
 //    times a second at most.
 // 3. A client that knows no words asks for a block's signed size. Those questions go up in turn,
 //    and each relay's answer comes down once.
 // 4. Either kind of question is passed up by eight servers at most.
+// 5. It denies a block that may have been pruned if only a word could prove it and it has none. The
+//    asker would fetch it in vain again and again, and not learn of its gap.
 #pragma once
+
+#include <set>
 
 #include "neighbours/places.h"
 #include "neighbours/serving_port.h"
@@ -50,6 +55,8 @@ class WordDesk {
   // The word on this block, unless it is among those `given`, to which it is added.
   std::optional<wire::Word> give(const ledger::Hash& block, uint8_t hops,
                                  std::vector<Bodies::WordPtr>& given);
+  std::optional<wire::BlockInfo> describe(const ledger::Hash& block) const;
+  void need_missing_words();
   void need(const ledger::Hash& block, uint8_t hops);
   wire::AskCatalogue take_question();
   Instant ask_upward(Instant now);
@@ -60,6 +67,8 @@ class WordDesk {
   const Bodies& bodies_;
   WaysUp ways_up_;
   boost::circular_buffer_space_optimized<Need> needed_{Bodies::kMostWords};
+  std::set<ledger::Hash> wordless_;  // in stock, as of the last tip
+  bool has_new_tip_ = false;
   Places<SizeAsker> size_askers_{32};
   Instant asked_at_ = kLongAgo;
   std::optional<ledger::Hash> asked_about_;  // the first block of that question

@@ -43,6 +43,15 @@ Pruning Extents::pruning_of(const ledger::Entry& entry) const {
   return pruning.by.any() ? pruning : Pruning{};
 }
 
+RelaySet Extents::running() const {
+  RelaySet heard;
+  for (const auto& [relay, word] : words_) {
+    const RelaySet its(word.extent.heard);
+    if (2 * its.count() >= roster_->relays.size()) heard |= its;
+  }
+  return have_spoken() && heard.any() ? heard : ~RelaySet();
+}
+
 bool Extents::lack_header(ledger::Height height) const {
   return have_spoken() && std::ranges::all_of(words_, [&](const auto& each) {
            return each.second.extent.root_height >= height;

@@ -4,6 +4,8 @@
 // 1. The relays have *spoken* if half of the roster have lately signed, and so has each that any of
 //    those hears. So a neighbour cannot leave out a relay that an honest signer hears.
 // 2. A block is *pruned* if they have spoken, it lies below some relay's extent, and within none.
+// 3. A relay is *down* if they have spoken, and none of those that hear half of the roster hears
+// it.
 #pragma once
 
 #include "transfer/tracking/holder.h"
@@ -26,9 +28,11 @@ class Extents {
   void clear() { *this = {}; }
   void advance(Instant now);
 
-  // These three are as of the last advance().
+  // These four are as of the last advance().
   bool have_spoken() const { return have_spoken_; }
   Pruning pruning_of(const ledger::Entry& entry) const;
+  // All but those that are down.
+  RelaySet running() const;
   // No relay has the header of this height.
   bool lack_header(ledger::Height height) const;
 

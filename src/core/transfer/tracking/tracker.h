@@ -172,7 +172,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   bool is_rival(const ledger::Entry& entry) const override;
   Standing standing_of(HolderId id, Instant now) const override;
   bool has_passed(HolderId relay, const ledger::Entry& entry) const override;
-  RelaySet running_relays() const override { return owner_.running_relays(); }
+  RelaySet running_relays() const override { return owner_.running_relays() & extents_.running(); }
   Motion motion_of(const ledger::Entry& entry) const override;
   Pruning pruning_of(const ledger::Entry& entry) const override {
     return extents_.pruning_of(entry);
