@@ -5,10 +5,12 @@ Two relays keep every block, until their disks are full at some 1,000 blocks. Th
 retain_blocks = 100 and restarts them, one at a time. New blocks must be saved again.
 
 --early acts with room for 50 more blocks. --control acts with room for 300 more. With --brim
-another file takes the last free byte of each disk before the restart.
+another file takes the last free byte of each disk before the restart. With --small the disks are
+full at 400 blocks, which is less than one long log.
 """
 # Variant: --brim
 # Variant: --early
+# Variant: --small --brim
 import atexit
 import subprocess
 import sys
@@ -20,7 +22,7 @@ from kit.operators import add_setting, command, headline, height, home, network,
 
 ROOM = 300 if CONTROL else 50 if "--early" in sys.argv else 0
 BRIM = "--brim" in sys.argv and not CONTROL
-SIZE, HAD = 400_000, 1000
+SIZE, HAD = 400_000, 400 if "--small" in sys.argv else 1000
 network(2)
 for i in range(2):
     (home(i) / "data").mkdir(exist_ok=True)
@@ -53,7 +55,7 @@ for i in range(2):
     command(i, "status", "--wait", 10)
 time.sleep(5)
 result = give(waiting) if waiting else None
-while (not result or result.returncode == 0) and height(0) < 1400:
+while (not result or result.returncode == 0) and height(0) < HAD + 400:
     result = give([next(source) for _ in range(10)])
 now = status(0)
 verdict(

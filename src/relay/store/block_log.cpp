@@ -10,6 +10,10 @@ namespace {
 
 // Opening reads the newest segment record by record, so small blocks must end it too.
 constexpr uint64_t kMaxEntriesPerSegment = 4096;
+// Pruning frees whole segments. So one that is longer than this ends at a share of those before it,
+// or a small disk could fill with a single one. The limit of the options then holds from 1 GiB on.
+constexpr uint64_t kSmallSegmentBytes = 4 << 20;
+constexpr uint64_t kOlderBytesPerByte = 4;
 constexpr uint32_t kSegmentsAtOnce = 32;
 constexpr std::string_view kPrefix = "blocks-";
 
@@ -212,10 +216,18 @@ void BlockLog::prepare_to_append() {
   needs_new_segment_ ? start_segment() : drop_tail();
 }
 
+bool BlockLog::is_due_to_end() const {
+  if (end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment) return true;
+  if (end_ < kSmallSegmentBytes) return false;
+  uint64_t older = 0;
+  for (uint32_t segment = active_; segment > first_ && older <= kOlderBytesPerByte * end_;)
+    older += records_.disk().size(log_name(--segment));
+  return older <= kOlderBytesPerByte * end_;
+}
+
 void BlockLog::prepare_to_write() {
   prepare_to_append();
-  if (entries_ > 1 && (end_ >= segment_bytes_ || entries_ >= kMaxEntriesPerSegment))
-    start_segment();
+  if (entries_ > 1 && is_due_to_end()) start_segment();
   while (unindexed_.size() > 1) {
     const auto& [segment, commits] = *unindexed_.begin();
     write_index(segment, commits);

@@ -98,6 +98,7 @@ class BlockLog {
   void set_end(uint64_t end);
   void read_status(ByteView payload);
   void prepare_to_append();
+  bool is_due_to_end() const;
   void start_segment();
   void change(const std::function<void()>& action);
   void drop_tail();

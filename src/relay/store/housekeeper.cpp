@@ -74,10 +74,20 @@ void Housekeeper::settle() {
   database_lane_.run([this] { coins_.mending(held_.best(), [&] { coins_.settle(); }); });
 }
 
+// Only logs that the database has passed can be pruned, and on a full disk it cannot move.
+bool Housekeeper::database_trails_a_log() const {
+  const Entry* best = held_.best();
+  const Entry* stored = options_.validator ? nullptr : coins_.stored_at();
+  if (!stored || stored->height >= best->height) return false;
+  const auto next = held_.location_of(ledger::HeaderTree::ancestor(best, stored->height + 1));
+  const auto last = held_.location_of(best);
+  return next && last && last->segment > next->segment + 1;
+}
+
 void Housekeeper::after_block() {
   steps_on_full_disk_ = 0;
   was_full_ = false;
-  if (database_lane_.idle() && coins_.has_batch()) settle();
+  if (database_lane_.idle() && (coins_.has_batch() || database_trails_a_log())) settle();
   prune();
 }
 

@@ -53,6 +53,7 @@ class Housekeeper {
   };
 
   ledger::Height highest_base() const;
+  bool database_trails_a_log() const;
   void settle();
   void read_images();
   void write_image(const std::string& name, const ledger::Entry* at);

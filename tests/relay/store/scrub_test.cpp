@@ -190,6 +190,22 @@ TEST(Retention, NeedsNoFreeByteAndSurvivesAPowerCutAtEachStep) {
   }
 }
 
+TEST(Retention, FreesADiskThatIsSmallerThanALongLog) {
+  Rig rig({.checkpoint_blocks = 1000});
+  const miner::BlockSpec large{.bytes = 500'000, .huge_transactions = true};
+  for (int i = 0; i < 24; ++i) {
+    const BlockPtr block = rig.miner.mine(large).block;
+    ASSERT_THAT(rig.chain->accept(block, Bytes(40)), IsAccepted());  // with a relay's note
+  }
+  rig.options.retain_blocks = 5;
+  rig.reopen();
+  rig.disk.set_capacity(rig.disk.used());
+  const BlockPtr next = rig.miner.mine(large).block;
+  for (int turn = 0; turn < 12 && !rig.chain->holds(next->hash()); ++turn) rig.chain->accept(next);
+  EXPECT_TRUE(rig.chain->holds(next->hash())) << rig.chain->accept(next).reason;
+  EXPECT_GE(rig.chain->held().size(), 5);
+}
+
 TEST(Retention, ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne) {
   for (const bool full : {false, true}) {
     Rig rig(small_files());
