@@ -2,19 +2,22 @@
 """An emptied relay's status names the block for its snapshot, and its advice mends it.
 
 Two relays keep 150 blocks. Relay 0 is emptied and mended by a snapshot. Later relay 1 is emptied.
---control: relay 0 is never emptied.
+--control: relay 0 is never emptied. --fewer: relay 0 keeps 100 blocks and relay 1 retains 300, so
+that only a snapshot below relay 0's oldest block will do.
 """
+# Variant: --fewer
 import re
 import shutil
+import sys
 
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, verdict
+from kit.harness import CONTROL, init, ready, relay, verdict
 from kit.operators import add_setting, command, headline, is_ready, lowest_block, reload, save, soon
 from kit.stores import data, stop
 
 init()
-for i in 0, 1:
-    add_setting(i, "retain_blocks = 150")
+for i, retained in enumerate((100, 300) if "--fewer" in sys.argv else (150, 150)):
+    add_setting(i, f"retain_blocks = {retained}")
 relays = [relay(0), relay(1)]
 assert ready()
 blocks = chain.empty_chain(1000)
@@ -40,5 +43,4 @@ if CONTROL:
 else:
     assert empty_and_follow_advice(0, blocks[:500])
 mended = empty_and_follow_advice(1, blocks[500:])
-known_bug("operator-700")
 verdict(mended, headline(1))

@@ -210,13 +210,13 @@ void Snapshots::observe(const slowpath::Report& report, Instant now) {
   if (is_owed_blocks() && leader != nullptr) due_work_ = std::max(due_work_, leader->work);
   const bool has_compared = report.advertising && report.incomplete_because.empty();
   set_owed(has_compared ? lacks_due_work() : is_owed_blocks(), now);
-  const ledger::Height peers_tip = leader != nullptr ? leader->height : 0;
+  peers_tip_ = leader != nullptr ? leader->height : 0;
   peers_ahead_ = situation.peers_ahead;
   const bool holds_nothing_to_retain =
-      !keeps_every_block() && peers_tip >= uint64_t{report.height} + setup_.config.retain_blocks;
+      !keeps_every_block() && peers_tip_ >= uint64_t{report.height} + setup_.config.retain_blocks;
   if (holds_nothing_to_retain && !is_owed_blocks()) awaited_peers_.clear();
-  const bool prunes = !keeps_every_block() && peers_tip > setup_.config.retain_blocks;
-  first_retained_ = prunes ? peers_tip - setup_.config.retain_blocks + 1 : 1;
+  const bool prunes = !keeps_every_block() && peers_tip_ > setup_.config.retain_blocks;
+  first_retained_ = prunes ? peers_tip_ - setup_.config.retain_blocks + 1 : 1;
   holders_ = peers_ahead_;
   for (const slowpath::Report::Peer& peer : report.peers) {
     if (peer.height < first_retained_) std::erase(holders_, peer.id);
@@ -316,12 +316,16 @@ std::string Snapshots::remedy(const snapshot::Offers::Deepest& deepest) const {
   const wire::RosterSnapshot* named = usable_snapshot();
   const bool helps = named != nullptr && offers_.continue_from(named->digest);
   if (!helps || (awaited_peers_.empty() && !snapshot_will_do())) {
-    std::string how = "on a peer";
-    if (const auto block = setup_.logic.value().header_at(highest_without_loss(deepest))) {
-      how =
-          fmt::format("--block {} on relay {}; a higher one would skip blocks that it is to retain",
-                      block->hex(), deepest.maker);
-    }
+    const ledger::Height height = highest_without_loss(deepest);
+    const auto block = setup_.logic.value().header_at(height);
+    const std::string how =
+        deepest.lowest_block == UINT32_MAX
+            ? "on a peer"
+            : fmt::format(
+                  "{} on relay {}; a higher one would skip blocks that it is to retain",
+                  block ? "--block " + block->hex()
+                        : fmt::format("--depth {}", peers_tip_ - std::min(peers_tip_, height)),
+                  deepest.maker);
     return fmt::format(
         "name a recent snapshot in the roster (tessera-relay snapshot --update-roster {}) and "
         "reload",
@@ -340,7 +344,7 @@ store::Snapshot write_snapshot(store::Chain& chain, const std::optional<ledger::
                                uint32_t depth) {
   if (block) return chain.write_snapshot(*block);
   const ledger::Anchor anchor = chain.below_best(depth);
-  if (anchor == chain.base()) {
+  if (anchor.height == 0 || uint64_t{anchor.height} + depth != chain.below_best(0).height) {
     throw InputError("no block is held {} below the tip; choose a smaller --depth", depth);
   }
   return chain.write_snapshot(anchor.header.hash());

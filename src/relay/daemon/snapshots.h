@@ -101,7 +101,8 @@ class Snapshots {
   std::vector<wire::RelayId> holders_;  // Those of them that have reached first_retained_.
   ledger::Work due_work_;               // Its id's most, or its peers' while it is owed blocks.
   slowpath::KeptPeers owed_{setup_.host, slowpath::Host::Memo::owed};  // Itself, or nobody.
-  ledger::Height first_retained_ = 1;                                  // by the peers' tips
+  ledger::Height peers_tip_ = 0;
+  ledger::Height first_retained_ = 1;  // by the peers' tips
   bool starting_;
   bool replaced_chain_ = false;
   std::optional<SnapshotFetch> fetch_;

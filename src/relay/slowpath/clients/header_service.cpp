@@ -44,9 +44,7 @@ void HeaderService::account(const wire::Channel& channel, uint32_t datagrams, In
 
 void HeaderService::answer(wire::Channel& channel, const wire::GetHeaders& request, Instant now) {
   if (!admits(channel, request.from.height, now)) return;
-  // A peer reads headers for their blocks, and none below the root is held.
-  const ledger::HeaderTree* older =
-      channel.to_client ? older_.tree_for(request.from.height) : nullptr;
+  const ledger::HeaderTree* older = older_.tree_for(request.from.height);
   const auto validated = [&](const ledger::Entry& entry) {
     if (older == nullptr) return inventory_.validated(entry);
     return entry.height <= inventory_.tree().root()->height ||
