@@ -68,6 +68,8 @@ struct GreedyOrder {
   // In place of requests, each holds a lane at every relay as a server, and asks for stripes. A
   // modest one asks each relay just once for a tip, so that none of them sees it in debt.
   bool lanes = false;
+  // The relays among which a modest one divides a tip, if other hosts attack some of them.
+  uint32_t all_targets = 0;
 };
 std::unique_ptr<Attack> greedy(const Scope& scope, const GreedyOrder& order);
 

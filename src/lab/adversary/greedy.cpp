@@ -88,7 +88,7 @@ class Greed final : public Tactic {
     Appetite& appetite = appetites_[contact.index];
     const ledger::Hash tip = contact.tip->header.hash();
     if (std::exchange(appetite.tip, tip) != tip)
-      appetite.lacks = contact.tip->body_bytes / targets_;
+      appetite.lacks = contact.tip->body_bytes / std::max(targets_, order_.all_targets);
     if (order_.modest && appetite.lacks == 0) return;
     const uint64_t token = ++requests_ * kOpenRequests + slot;
     if (slot + 1 == kOpenRequests && !old_blocks_.empty()) {

@@ -268,7 +268,8 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
       duties(plan, facts),
       findings(judge(duties, history)),
       timings(time_blocks(duties)),
-      cut_off(cut_off_steps(duties)) {
+      cut_off(cut_off_steps(duties)),
+      void_because(measured.void_because) {
   judge_rosters(duties, history, findings);
   findings.sort();
   if (facts.blocks.size() != plan.blocks.size()) {
@@ -284,8 +285,7 @@ Verdict::Verdict(const scenario::Plan& plan, const History& history, const Measu
   for (const auto& [part, lag] : facts.lags) lags_ms[part] = static_cast<double>(lag / 1us) / 1000;
   std::map<std::string, double> limits_ms;
   for (const auto& [part, lag_ms] : lags_ms) {
-    const double limit_ms = limits_ms[part] =
-        to_ms(part == kSwarmPart ? kSwarmLagLimit : kLagLimit);
+    const double limit_ms = limits_ms[part] = to_ms(lag_limit(part));
     if (lag_ms <= limit_ms) continue;
     void_because.push_back(fmt::format(
         "the lab's {} lagged by {:.0f} ms, over the limit of {:.0f} ms", part, lag_ms, limit_ms));

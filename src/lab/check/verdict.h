@@ -15,12 +15,17 @@ inline constexpr Duration kLagLimit = 1s;  // For faults and the mesh.
 inline constexpr std::string_view kSwarmPart = "swarm";
 inline constexpr double kLeastFloodShare = 0.95;
 
+inline Duration lag_limit(std::string_view part) {
+  return part == kSwarmPart ? kSwarmLagLimit : kLagLimit;
+}
+
 // What only the host of a run can measure.
 struct Measurements {
   double flood_packets_per_s = 0;
   double flood_share = 1;         // Of the rate that was ordered.
   Json details = Json::object();  // Copied into the summary.
   ExchangesOf exchanges;          // May be empty.
+  std::vector<std::string> void_because;
 };
 
 struct Verdict {

@@ -23,14 +23,14 @@ constexpr Duration kListingCheck = 4s;
 
 std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario& scenario,
                                                        wire::RosterPtr roster,
+                                                       scenario::RelaySet here,
                                                        swarm::Venue& venue) {
   const uint32_t count = scenario.silent_servers;
-  if (count == 0) return nullptr;
-  auto servers = adversary::silent_servers(
-      {std::move(roster), scenario::members(scenario::all_of(scenario.relays)),
-       silent_server_address(0), count, scenario.seed, &venue},
-      count);
-  const uint64_t wanted = uint64_t{count} * scenario.relays;
+  if (count == 0 || here == 0) return nullptr;
+  auto servers = adversary::silent_servers({std::move(roster), scenario::members(here),
+                                            silent_server_address(0), count, scenario.seed, &venue},
+                                           count);
+  const uint64_t wanted = uint64_t{count} * std::popcount(here);
   for (uint64_t before = UINT64_MAX; servers->tally().listed < wanted;
        venue.sleep_for(kListingCheck)) {
     const adversary::Tally tally = servers->tally();
@@ -43,16 +43,16 @@ std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario&
 }
 
 Attacks::Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
-                 wire::RosterPtr roster)
-    : plan_(plan), blocks_(blocks), clock_(clock), roster_(std::move(roster)) {
+                 wire::RosterPtr roster, scenario::RelaySet here)
+    : plan_(plan), blocks_(blocks), clock_(clock), roster_(std::move(roster)), here_(here) {
   for (const scenario::Event& event : plan.scenario.events) {
-    if (event.as<Poison>()) {
-      attacks_.push_back({&event, adversary::poisoner(scope(&event))});
-    } else if (event.as<scenario::Flood>() || event.as<scenario::Greedy>()) {
-      attacks_.push_back({&event});
-    }
+    if (!event.as<Poison>() && !event.as<scenario::Flood>() && !event.as<scenario::Greedy>())
+      continue;
+    Running& attack = attacks_.emplace_back(Running{&event});
+    if (event.as<Poison>() && (event.relays & here) != 0)
+      attack.poisoner = adversary::poisoner(scope(&event));
   }
-  for (size_t index = 0; index < plan.blocks.size() && !forger_; ++index) {
+  for (size_t index = 0; index < plan.blocks.size() && !forger_ && here != 0; ++index) {
     if (!blocks.planned(index).block) forger_ = adversary::poisoner(scope(nullptr));
   }
 }
@@ -60,13 +60,12 @@ Attacks::Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
 adversary::Scope Attacks::scope(const scenario::Event* event) const {
   const scenario::Scenario& scenario = plan_.scenario;
   const size_t number = event ? 1 + event - scenario.events.data() : 0;
-  adversary::Scope scope{
-      roster_,
-      scenario::members(event ? event->relays : scenario::all_of(scenario.relays)),
-      attack_address(number),
-      kAddressesPerAttack,
-      scenario.seed + number,
-      &clock_.venue()};
+  adversary::Scope scope{roster_,
+                         scenario::members(event ? event->relays & here_ : here_),
+                         attack_address(number),
+                         kAddressesPerAttack,
+                         scenario.seed + number,
+                         &clock_.venue()};
   if (!event || !event->as<scenario::Flood>()) return scope;
   for (const uint32_t relay : std::exchange(scope.relays, {})) {
     for (const uint32_t front : scenario::members(event->fronts)) {
@@ -79,6 +78,7 @@ adversary::Scope Attacks::scope(const scenario::Event* event) const {
 
 void Attacks::schedule(Timeline& timeline, Clients& clients) {
   for (Running& attack : attacks_) {
+    if ((attack.event->relays & here_) == 0) continue;
     const auto* poison = attack.event->as<Poison>();
     if (poison && poison->kind != Poison::Kind::flawed) {
       race_blocks(attack, timeline);
@@ -89,7 +89,7 @@ void Attacks::schedule(Timeline& timeline, Clients& clients) {
   }
   for (size_t index = 0; const scenario::PlannedBlock& planned : plan_.blocks) {
     const miner::Mined& mined = blocks_.planned(index++);
-    if (!mined.block) timeline.add(planned.at, [&] { forger_->offer(mined.bytes); });
+    if (!mined.block && forger_) timeline.add(planned.at, [&] { forger_->offer(mined.bytes); });
   }
 }
 
@@ -128,14 +128,16 @@ Instant Attacks::start_or_end_load(Running& attack, const std::vector<wire::Endp
   constexpr std::array kKinds{hello, request, garbage, mixed, replay};
   const auto* flood = event.as<scenario::Flood>();
   const auto* greedy = event.as<scenario::Greedy>();
+  const auto targets = static_cast<uint32_t>(std::popcount(event.relays));
+  const double share = static_cast<double>(std::popcount(event.relays & here_)) / targets;
   attack.load =
-      flood ? adversary::flood(scope(&event),
-                               {kKinds[static_cast<size_t>(flood->kind)], flood->packets_per_s,
-                                spoof, clock_.instant(event.when.begin), flood->train})
+      flood ? adversary::flood(scope(&event), {kKinds[static_cast<size_t>(flood->kind)],
+                                               flood->packets_per_s * share, spoof,
+                                               clock_.instant(event.when.begin), flood->train})
             : adversary::greedy(scope(&event),
                                 {greedy->clients, blocks_.prefix(),
                                  clock_.instant(event.when.begin + greedy->quiet), greedy->join_gap,
-                                 greedy->renew, greedy->modest, greedy->lanes});
+                                 greedy->renew, greedy->modest, greedy->lanes, targets});
   return clock_.instant(std::min(event.when.end, plan_.run.end));
 }
 

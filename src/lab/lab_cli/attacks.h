@@ -1,4 +1,5 @@
-// The `flood`, `greedy` and `poison` events. They can be aimed only at the sandbox's own relays.
+// The `flood`, `greedy` and `poison` events. They can be aimed only at the sandbox's own relays,
+// so each host of a run plays the part of an attack that strikes the relays `here`.
 #pragma once
 
 #include <list>
@@ -11,13 +12,15 @@ namespace tessera::lab {
 // Returns once the scenario's silent servers are listed by every relay; null if it has none. Throws
 // InputError if they are not, since the run would then not show what it claims to.
 std::unique_ptr<adversary::Attack> list_silent_servers(const scenario::Scenario& scenario,
-                                                       wire::RosterPtr roster, swarm::Venue& venue);
+                                                       wire::RosterPtr roster,
+                                                       scenario::RelaySet here,
+                                                       swarm::Venue& venue);
 
 class Attacks {
  public:
   // Poisoners seek admission at once. The references must outlive it.
-  Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
-          wire::RosterPtr roster);
+  Attacks(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock, wire::RosterPtr roster,
+          scenario::RelaySet here);
 
   // Call it before the blocks are scheduled, so that a mutant starts ahead of the true block.
   void schedule(Timeline& timeline, Clients& clients);
@@ -45,6 +48,7 @@ class Attacks {
   Blocks& blocks_;
   const RunClock& clock_;
   wire::RosterPtr roster_;
+  scenario::RelaySet here_;
   std::unique_ptr<adversary::Poisoner> forger_;  // For [[block]]s whose bodies do not match.
   std::list<Running> attacks_;
 };

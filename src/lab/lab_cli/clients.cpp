@@ -1,5 +1,7 @@
 #include "lab_cli/clients.h"
 
+#include <numeric>
+
 #include "lab_cli/relay_records.h"
 #include "model/type_names.h"
 
@@ -35,18 +37,25 @@ check::Json counted(const swarm::Counters& all) {
           {"cpu_ms", all.cpu / 1ms}};
 }
 
+std::vector<swarm::ClientId> members_of(const scenario::ClientClass& group) {
+  std::vector<swarm::ClientId> members(group.count);
+  std::iota(members.begin(), members.end(), group.first);
+  return members;
+}
+
 }  // namespace
 
-Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
+Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock, Part& part,
                  const ClientOptions& options)
     : plan_(plan),
       blocks_(blocks),
       clock_(clock),
-      clients_(options.clients),
+      part_(part),
       chain_(options.roster->chain),
       rogues_(plan, blocks, clock, *options.roster),
-      swarm_(swarm_setup(plan, blocks, rogues_, options, clock.venue())),
-      transactions_(plan, blocks, clients_, swarm_) {
+      swarm_(
+          part.connect(plan.scenario, swarm_setup(plan, blocks, rogues_, options, clock.venue()))),
+      transactions_(plan, blocks, swarm_) {
   for (size_t index = 0; index < plan.blocks.size(); ++index)
     index_[blocks.planned(index).hash] = index;
   swarm_.start();
@@ -54,15 +63,22 @@ Clients::Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clo
 
 scenario::Chains Clients::chains(const scenario::Reach& reach) {
   std::ranges::move(swarm_.take_records(), std::back_inserter(early_));
+  // By client and address: 0 for its public ones, and then the hidden ones.
+  std::map<std::pair<uint32_t, uint32_t>, std::vector<uint32_t>> latest;
+  for (const swarm::Record& seen : early_) {
+    if (seen.kind == swarm::Record::Kind::neighbours) latest[{seen.client, 0}] = seen.servers;
+    if (seen.kind == swarm::Record::Kind::hidden_neighbours)
+      latest[{seen.client, seen.seq + 1}] = seen.servers;
+  }
+  for (const check::Json& theirs : part_.share(latest))
+    latest.merge(theirs.get<decltype(latest)>());
   std::vector<scenario::KnownServers> known(plan_.clients.size());
   scenario::HiddenOutcomes hidden;
-  for (const swarm::Record& seen : early_) {
-    const bool is_hidden = seen.kind == swarm::Record::Kind::hidden_neighbours;
-    if (seen.kind != swarm::Record::Kind::neighbours && !is_hidden) continue;
-    const uint32_t client = clients_[seen.client];
-    scenario::KnownServers& servers = is_hidden ? hidden[{client, seen.seq}].known : known[client];
-    servers.clear();
-    for (const swarm::ClientId server : seen.servers) servers[clients_[server]] = scenario::kAlways;
+  for (const auto& [whose, servers] : latest) {
+    const auto [client, address] = whose;
+    scenario::KnownServers& own =
+        address > 0 ? hidden[{client, address - 1}].known : known.at(client);
+    for (const uint32_t server : servers) own[server] = scenario::kAlways;
   }
   return {plan_, reach, known, hidden};
 }
@@ -70,30 +86,17 @@ scenario::Chains Clients::chains(const scenario::Reach& reach) {
 size_t Clients::settle(Instant limit, const std::function<void()>& meanwhile) {
   size_t waiting = 0;
   do {
-    waiting = swarm_.wait_for_admission(kCollectPeriod);
+    waiting = part_.sum(swarm_.wait_for_admission(kCollectPeriod));
     meanwhile();
-  } while (waiting > 0 && clock_.venue().now() < limit);
+  } while (waiting > 0 && part_.sum(clock_.venue().now() < limit ? 0 : 1) == 0);
   if (blocks_.other_transactions().empty()) return waiting;
   swarm_.send_others_ahead();
   const Instant patience = std::min(limit, clock_.venue().now() + kMempoolPatience);
   do {
     clock_.venue().sleep_for(50ms);
   } while (swarm_.unsent_transactions() > 0 && clock_.venue().now() < patience);
+  part_.wait_for_all();
   return waiting;
-}
-
-std::optional<swarm::ClientId> Clients::local_id(uint32_t client) const {
-  const auto found = std::ranges::lower_bound(clients_, client);
-  if (found == clients_.end() || *found != client) return std::nullopt;
-  return found - clients_.begin();
-}
-
-std::vector<swarm::ClientId> Clients::members_of(const scenario::ClientClass& group) const {
-  std::vector<swarm::ClientId> members;
-  for (uint32_t client = group.first; client < group.first + group.count; ++client) {
-    if (const auto id = local_id(client)) members.push_back(*id);
-  }
-  return members;
 }
 
 void Clients::schedule_faults(Timeline& timeline) {
@@ -105,11 +108,8 @@ void Clients::schedule_faults(Timeline& timeline) {
     } else if (const auto* cut = event.as<scenario::Cut>()) {
       timeline.add(event.when, [this, cut](Duration at) { apply_cut(cut->client_class, at); });
     } else if (event.as<scenario::Rebind>()) {
-      std::vector<swarm::ClientId> moved;
-      for (const uint32_t client : plan_.rebound(index)) {
-        if (const auto id = local_id(client)) moved.push_back(*id);
-      }
-      timeline.add(event.when.begin, [this, moved] { swarm_.rebind(moved); });
+      timeline.add(event.when.begin,
+                   [this, moved = plan_.rebound(index)] { swarm_.rebind(moved); });
     }
   }
   for (const scenario::ClientClass& group : plan_.scenario.classes) {
@@ -125,24 +125,23 @@ void Clients::apply_hijacks(Duration at) {
     if (event.when.contains(at)) active.emplace_back(&hijack, event.as<scenario::Hijack>()->mode);
   }
   if (active.empty()) return swarm_.set_fates({});
-  swarm_.set_fates(
-      [this, active](swarm::ClientId id, uint32_t address, swarm::Peer peer, swarm::Direction way) {
-        const uint32_t client = clients_[id];
-        const auto takes = [&](const routing::Hijack& hijack) {
-          if (peer.kind == swarm::Peer::Kind::outsider) return false;
-          if (peer.kind == swarm::Peer::Kind::client)
-            return hijack.takes_between(clients_[peer.index], client, peer.address, address);
-          // On separate hosts, a relay may have more addresses than the scenario has prefixes.
-          const uint32_t prefix = peer.address % plan_.scenario.prefixes_per_relay;
-          return way == swarm::Direction::from_client
-                     ? hijack.takes_to_relay(client, address, peer.index, prefix)
-                     : hijack.takes_to_client(client, address, peer.index, prefix);
-        };
-        for (const auto& [hijack, fate] : active) {
-          if (takes(*hijack)) return fate;
-        }
-        return swarm::Fate::pass;
-      });
+  swarm_.set_fates([this, active](swarm::ClientId client, uint32_t address, swarm::Peer peer,
+                                  swarm::Direction way) {
+    const auto takes = [&](const routing::Hijack& hijack) {
+      if (peer.kind == swarm::Peer::Kind::outsider) return false;
+      if (peer.kind == swarm::Peer::Kind::client)
+        return hijack.takes_between(peer.index, client, peer.address, address);
+      // Each front has an address in each prefix.
+      const uint32_t prefix = peer.address % plan_.scenario.prefixes_per_relay;
+      return way == swarm::Direction::from_client
+                 ? hijack.takes_to_relay(client, address, peer.index, prefix)
+                 : hijack.takes_to_client(client, address, peer.index, prefix);
+    };
+    for (const auto& [hijack, fate] : active) {
+      if (takes(*hijack)) return fate;
+    }
+    return swarm::Fate::pass;
+  });
 }
 
 void Clients::apply_cut(uint32_t client_class, Duration at) {
@@ -159,10 +158,13 @@ void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
                               const scenario::Chains& chains) {
   transactions_.schedule(timeline, reach, chains);
   std::vector<scenario::Spans> ways = chains.ways();
+  size_t here = 0;
   for (uint32_t client = 0; client < ways.size(); ++client) {
-    ways[client] = local_id(client) ? ways[client] & ~chains.rogue(client) : scenario::Spans{};
+    ways[client] = part_.runs(client) ? ways[client] & ~chains.rogue(client) : scenario::Spans{};
+    here += part_.runs(client) ? 1 : 0;
   }
-  progress_.emplace(plan_, std::move(ways), clients_.size());
+  if (here == 0) return;
+  progress_.emplace(plan_, std::move(ways), here);
   // A little early, because reading the counters takes a few milliseconds.
   timeline.add(-kCollectPeriod, [this] {
     at_first_block_ = swarm_.counters();
@@ -170,9 +172,8 @@ void Clients::schedule_blocks(Timeline& timeline, const scenario::Reach& reach,
   });
   for (size_t index = 0; index < plan_.blocks.size(); ++index) {
     const scenario::PlannedBlock& planned = plan_.blocks[index];
-    if (const auto pool = local_id(plan_.scenario.client_of_pool(planned.pool))) {
-      timeline.add(planned.at, [this, index, pool] { submit(index, *pool); });
-    }
+    const uint32_t pool = plan_.scenario.client_of_pool(planned.pool);
+    if (part_.runs(pool)) timeline.add(planned.at, [this, index, pool] { submit(index, pool); });
   }
   timeline.repeat({kCollectPeriod / 2, plan_.run.end}, kCollectPeriod, [this] {
     collect();
@@ -218,16 +219,16 @@ void Clients::record(const swarm::Record& seen) {
                               Kind::exposed};
   check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
                        .state = seen.status,
-                       .who = clients_[seen.client],
+                       .who = seen.client,
                        .at = clock_.at(seen.at),
                        .block = seen.block,
                        .work = seen.work,
                        .time_ms = seen.time_ms,
                        .seq = seen.seq,
                        .arrival = seen.arrival,
+                       .servers = seen.servers,
                        .reason = seen.reason};
   for (const wire::RelayId relay : seen.receipts) record.relays |= scenario::only(relay);
-  for (const swarm::ClientId server : seen.servers) record.servers.push_back(clients_[server]);
   for (const wire::Endpoint& port : seen.ports) record.ports.push_back(to_string(port));
   if (record.kind == Kind::announce) record.who = seen.relay;
   const auto planned = index_.find(seen.block);
@@ -245,15 +246,9 @@ void Clients::record(const swarm::Record& seen) {
   history_.push_back(std::move(record));
 }
 
-void Clients::stop(check::History& history, check::Measurements& measured) {
-  const swarm::Lag lag = swarm_.take_lag();
-  const swarm::Counters totals = swarm_.counters();
-  swarm_.stop();
-  collect();
-
+void Clients::record_setting(check::History& history) const {
   const WallTime start = clock_.venue().wall() - clock_.now() / 1ms * 1ms;
   history.push_back({.kind = Kind::start, .time_ms = start.time_since_epoch().count()});
-  history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst_own));
   // A relay announces the genesis block until it is given another.
   const ledger::Anchor genesis = ledger::Anchor::genesis(chain_);
   ledger::Work work = genesis.work;
@@ -269,13 +264,22 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
                        .work = work,
                        .amount = block->bytes().size()});
   }
-  for (swarm::ClientId id = 0; id < clients_.size(); ++id) {
-    if (swarm_.is_process(id)) history.push_back({.kind = Kind::process, .who = clients_[id]});
+  for (swarm::ClientId id = 0; id < plan_.clients.size(); ++id) {
+    if (swarm_.is_process(id)) history.push_back({.kind = Kind::process, .who = id});
   }
   for (const scenario::PlannedRogue& rogue : plan_.rogues) {
-    if (local_id(rogue.client))
-      history.push_back({.kind = Kind::rogue, .who = rogue.client, .at = rogue.when.begin});
+    history.push_back({.kind = Kind::rogue, .who = rogue.client, .at = rogue.when.begin});
   }
+}
+
+void Clients::stop(check::History& history, check::Measurements& measured) {
+  const swarm::Lag lag = swarm_.take_lag();
+  const swarm::Counters totals = swarm_.counters();
+  swarm_.stop();
+  collect();
+
+  if (part_.leads()) record_setting(history);
+  history.push_back(lag_record(plan_.run.end, check::kSwarmPart, lag.worst_own));
   std::ranges::move(std::exchange(history_, {}), std::back_inserter(history));
 
   check::Json counts = counted(totals);
@@ -301,7 +305,7 @@ void Clients::stop(check::History& history, check::Measurements& measured) {
   counts["lag_worst_us"] = lag.worst / 1us;
   measured.details["swarm"] = std::move(counts);
   measured.exchanges = [this](uint32_t client) {
-    return swarm_.exchanges(local_id(client).value(), clock_.instant({}));
+    return swarm_.exchanges(client, clock_.instant({}));
   };
 }
 

@@ -1,9 +1,10 @@
-// The honest clients of a plan, or some of them, and all that they do and suffer in a run.
+// The honest clients of a plan that this host runs, and all that they do and suffer in a run.
 #pragma once
 
 #include "check/verdict.h"
 #include "lab_cli/blocks.h"
 #include "lab_cli/output/progress.h"
+#include "lab_cli/part.h"
 #include "lab_cli/swarm_setup.h"
 #include "lab_cli/transaction_feed.h"
 
@@ -11,8 +12,9 @@ namespace tessera::lab {
 
 class Clients {
  public:
-  // Starts the clients. The three references must outlive it.
-  Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock,
+  // Starts the clients. The four references must outlive it. This, settle() and chains() are
+  // steps that all parts take together.
+  Clients(const scenario::Plan& plan, Blocks& blocks, const RunClock& clock, Part& part,
           const ClientOptions& options);
 
   // Waits until the clients are admitted and the pools have sent their mempools ahead, calling
@@ -31,18 +33,18 @@ class Clients {
   void stop(check::History& history, check::Measurements& measured);
 
  private:
-  std::optional<swarm::ClientId> local_id(uint32_t client) const;
-  std::vector<swarm::ClientId> members_of(const scenario::ClientClass& group) const;
   void apply_hijacks(Duration at);
   void apply_cut(uint32_t client_class, Duration at);
   void submit(size_t index, swarm::ClientId pool);
   void collect();
   void record(const swarm::Record& seen);
+  // What is the same on every host.
+  void record_setting(check::History& history) const;
 
   const scenario::Plan& plan_;
   const Blocks& blocks_;
   const RunClock& clock_;
-  std::vector<uint32_t> clients_;
+  Part& part_;
   ledger::ChainParams chain_;
   Rogues rogues_;
   swarm::Swarm swarm_;

@@ -6,8 +6,8 @@
 #include "base/save_file.h"
 #include "config/toml.h"
 #include "lab_cli/compare.h"
-#include "lab_cli/hosts.h"
 #include "lab_cli/local.h"
+#include "lab_cli/output/results.h"
 #include "lab_cli/process.h"
 #include "scenario/mixture.h"
 
@@ -21,7 +21,8 @@ class CommandLine {
     app_.require_subcommand(1);
     add_local_commands();
     add_run_commands();
-    add_host_commands();
+    add_host_options(*app_.get_subcommand("run"));
+    add_check_command();
   }
 
   int run(int argc, char** argv) {
@@ -40,6 +41,7 @@ class CommandLine {
                               const std::function<int(const scenario::Scenario&)>& action) {
     CLI::App* command = add(name, help, [this, action] {
       scenario::Scenario scenario = scenario::read_scenario(scenario_file_);
+      run_.part.scenario_file = scenario_file_;
       scenario.seed = seed_.value_or(scenario.seed);
       return action(scenario);
     });
@@ -62,7 +64,7 @@ class CommandLine {
           ->check(CLI::Range(size_t{1}, wire::kMaxRelays));
       command->add_option("--pools", local_.pools, "How many pool keys")
           ->check(CLI::Range(1, 10'000));
-      command->add_flag("--trace", local_.trace, "Have the relays record what `collect` needs");
+      command->add_flag("--trace", local_.trace, "Have each relay record what it holds and signs");
       command->add_option("--chain", local_.chain, "Default: tessera")
           ->check(CLI::IsMember({"tessera", "regtest"}));
     }
@@ -109,37 +111,38 @@ class CommandLine {
     return 0;
   }
 
-  void add_host_commands() {
-    CLI::App* swarm =
-        add_with_scenario("swarm", "Run a scenario's nodes against relays elsewhere",
-                          [this](const auto& scenario) { return run_nodes(scenario, host_); });
-    swarm->add_option("--part", host_.part, "This host's number among the swarms, from 0");
-    swarm->add_option("--of", host_.parts, "How many swarms share the nodes");
-    CLI::App* mine =
-        add_with_scenario("mine", "Run its pools likewise, and submit its blocks",
-                          [this](const auto& scenario) { return run_pools(scenario, host_); });
-    mine->add_option("--keys", host_.keys, "The folder of pool.key, pool-1.key, ...")->required();
-    CLI::App* collect = add("collect", "Write the history of a relay that has stopped",
-                            [this] { return collect_relay(host_); });
-    collect->add_option("--config", host_.relay_config, "Its relay.toml")->required();
-    for (CLI::App* command : {swarm, mine}) {
-      command->add_option("--roster", host_.roster, "The roster file")->required();
-      command->add_option("--bind", host_.bind, "This host's address")->required();
-    }
-    for (CLI::App* command : {swarm, mine, collect}) {
-      command
-          ->add_option("--start", host_.start_s,
-                       "When the first block is mined, in seconds since 1970")
-          ->required()
-          ->check(CLI::Range(0.0, 9e9));
-      command->add_option("--out", host_.out, "The history file to write")->required();
-    }
-    CLI::App* check = add_with_scenario(
-        "check", "Merge histories, and judge them",
-        [this](const auto& scenario) { return check_histories(scenario, host_); });
-    check->add_option("histories", host_.histories, "History files")->required();
-    check->add_option("--faults", host_.faults, "A file of [[event]] tables: what else happened");
-    check->add_option("--out", host_.out, "The folder for the results")->required();
+  void add_host_options(CLI::App& run) {
+    CLI::Option* hosts =
+        run.add_option("--hosts", run_.part.hosts_file, "A file of the hosts that share the run")
+            ->check(CLI::ExistingPath)
+            ->excludes("--virtual");
+    hosts->needs(
+        run.add_option("--part", run_.part.number, "This host's place in that file, from 0")
+            ->needs(hosts));
+    run.add_option("--wait", run_.part.wait_s, "Seconds for the other hosts to come")
+        ->check(CLI::Range(1, 86'400))
+        ->capture_default_str()
+        ->needs(hosts);
+  }
+
+  void add_check_command() {
+    CLI::App* check = add_with_scenario("check", "Judge a run's history again",
+                                        [this](const auto& scenario) { return judge(scenario); });
+    check->add_option("histories", histories_, "History files")->required();
+    check->add_option("--faults", faults_, "A file of [[event]] tables: what else happened");
+    check->add_option("--out", run_.out, "The folder for the results")->required();
+  }
+
+  int judge(scenario::Scenario scenario) const {
+    // The run did not know of the faults, so it did not last any longer for them.
+    const scenario::Span recorded = scenario::draw_plan(scenario).run;
+    if (!faults_.empty()) scenario::add_events(scenario, faults_);
+    scenario::Plan plan = scenario::draw_plan(std::move(scenario));
+    plan.run = recorded;
+    check::History history;
+    for (const std::filesystem::path& file : histories_) check::read_history(file, history);
+    std::filesystem::create_directories(run_.out);
+    return publish_results(run_.out, plan, std::move(history)).exit_code;
   }
 
   CLI::App app_{"Runs Tessera's relays and clients, and checks the promises.", "tessera-lab"};
@@ -148,7 +151,8 @@ class CommandLine {
   std::optional<uint64_t> seed_;
   LocalOptions local_;
   RunOptions run_;
-  HostOptions host_;
+  std::vector<std::filesystem::path> histories_;
+  std::filesystem::path faults_;
   uint32_t mixed_events_ = 8;
   bool mix_floods_ = false;
 };

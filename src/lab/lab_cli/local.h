@@ -10,7 +10,7 @@ struct LocalOptions {
   unsigned relays = 0;
   std::string chain;  // A preset's name. Empty: "tessera", or what the folder has.
   size_t pools = 1;
-  bool trace = false;  // For `tessera-lab collect`.
+  bool trace = false;
 };
 
 void init_relays(const LocalOptions& options);

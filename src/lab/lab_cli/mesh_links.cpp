@@ -17,27 +17,38 @@ constexpr Duration kStopCheck = 50ms;
 // A real link does not slow down when the relays are busy.
 constexpr int kNiceness = -15;
 
-// Carries all that is sent to one relay.
+// Carries all that is sent to one relay: to it if it is on this host, and otherwise to its host.
 class Inlet {
  public:
-  Inlet(const scenario::Plan& plan, const RunClock& clock, uint32_t to, std::vector<int> sockets)
+  Inlet(const scenario::Plan& plan, const RunClock& clock, Part& part, uint32_t to,
+        std::vector<int> sockets)
       : clock_(clock),
         to_(to),
+        host_(part.hosts().part_of_relay(to)),
+        is_here_(host_ == part.number()),
+        terminal_(part.make_terminal()),
         socket_(sockets[to]),
         outbox_(std::move(sockets)),
         links_(plan, to) {
     for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
       relays_.push_back(mesh_listen_address(relay));
+    if (terminal_ && is_here_) terminal_->open_door(trunk::mesh_door(to));
   }
 
   Duration run(const std::atomic<bool>& stopping) {
     setpriority(PRIO_PROCESS, 0, kNiceness);  // Without the privilege, the lag tells.
     while (!stopping) {
       receiver_.receive(socket_, [&](const wire::Endpoint& from, ByteView datagram, Instant at) {
-        const auto sender = std::ranges::find(relays_, from);
-        if (sender != relays_.end()) take(sender - relays_.begin(), datagram, at);
+        if (is_here_) return take(from, datagram, at);
+        terminal_->send(host_, trunk::mesh_door(to_), {at, from, {}, datagram, datagram.size()});
       });
-      const Duration wait = std::min(deliver(), kStopCheck);
+      if (terminal_) {
+        terminal_->flush();
+        terminal_->receive(SIZE_MAX, [this](const trunk::Train& train) {
+          take(train.from, train.bytes, train.at);
+        });
+      }
+      const Duration wait = std::min(deliver(), terminal_ && is_here_ ? swarm::kTick : kStopCheck);
       const timespec timeout{0, wait.count()};
       pollfd readable{socket_, POLLIN, 0};
       ppoll(&readable, 1, &timeout, nullptr);
@@ -57,7 +68,9 @@ class Inlet {
     }
   };
 
-  void take(uint32_t from, ByteView datagram, Instant arrived) {
+  void take(const wire::Endpoint& sender, ByteView datagram, Instant arrived) {
+    const size_t from = std::ranges::find(relays_, sender) - relays_.begin();
+    if (from == relays_.size()) return;
     if (const auto crossed = links_.cross(from, datagram, clock_.at(arrived)))
       queue(from, crossed->datagram, arrived + crossed->delay);
   }
@@ -87,6 +100,9 @@ class Inlet {
 
   const RunClock& clock_;
   uint32_t to_;
+  uint32_t host_;  // the part of that relay
+  bool is_here_;
+  std::unique_ptr<trunk::Terminal> terminal_;
   int socket_;
   net::Receiver receiver_{net::Receiver::Unit::trains, 8};
   net::UdpOutbox outbox_;
@@ -98,7 +114,8 @@ class Inlet {
 
 }  // namespace
 
-MeshLinks::MeshLinks(const scenario::Plan& plan, const RunClock& clock) {
+MeshLinks::MeshLinks(const scenario::Plan& plan, const RunClock& clock, Part& part) {
+  if (part.relays() == 0) return;
   std::vector<int> sockets;
   for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
     sockets_.push_back(
@@ -108,7 +125,7 @@ MeshLinks::MeshLinks(const scenario::Plan& plan, const RunClock& clock) {
   }
   for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
     threads_.push_back(std::async(std::launch::async, [&, relay, sockets] {
-      return Inlet(plan, clock, relay, sockets).run(stopping_);
+      return Inlet(plan, clock, part, relay, sockets).run(stopping_);
     }));
   }
 }

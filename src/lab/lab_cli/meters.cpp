@@ -31,10 +31,10 @@ double ordered(const scenario::Plan& plan, uint32_t relay, const Spans& when) {
 
 }  // namespace
 
-void measure_flood(const scenario::Plan& plan, uint64_t sent, double most_share,
-                   check::Measurements& measured) {
+void measure_flood(const scenario::Plan& plan, scenario::RelaySet relays, uint64_t sent,
+                   double most_share, check::Measurements& measured) {
   double all_ordered = 0;
-  for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay)
+  for (const uint32_t relay : scenario::members(relays))
     all_ordered += ordered(plan, relay, plan.run);
   if (all_ordered == 0) return;
   measured.flood_share = std::min(static_cast<double>(sent) / all_ordered, most_share);
@@ -59,19 +59,22 @@ void Meters::watch() {
 }
 
 void Meters::sample_processes(bool first) {
+  double used_s = 0;
   for (const ProcessInfo& process : list_processes()) {
     Usage& usage = processes_[process.pid];
     if (first)
       usage = {.cpu_before_s = process.cpu_s, .first_resident_bytes = process.resident_bytes};
     usage.name = process.name;
-    usage.cpu_s = process.cpu_s;
+    used_s += process.cpu_s - std::exchange(usage.cpu_s, process.cpu_s);
     usage.most_resident_bytes = std::max(usage.most_resident_bytes, process.resident_bytes);
   }
+  const Instant before = std::exchange(sampled_, monotonic_now());
+  if (!first) peak_cores_ = std::max(peak_cores_, used_s / to_seconds(sampled_ - before));
 }
 
 // With no socket to take it, the kernel counts a whole train as one, so such time is left out.
 void Meters::sample_flood() {
-  for (uint32_t relay = 0; relay < plan_.scenario.relays; ++relay) {
+  for (const uint32_t relay : scenario::members(network_.relays())) {
     const Spans flooded = plan_.scenario.during<scenario::Flood>(scenario::only(relay));
     if (flooded.empty()) continue;
     uint64_t count = 0;
@@ -104,7 +107,8 @@ void Meters::stop(uint64_t flood_sent, check::Measurements& measured) {
   measured.details["fast_path_growth_bytes"] = fast_growth;
   measured.details["resident_bytes"] = resident;
   measured.details["cpu_s"] = cpu_s;
-  measure_flood(plan_, flood_sent,
+  measured.details["peak_cores"] = check::rounded(peak_cores_);
+  measure_flood(plan_, network_.relays(), flood_sent,
                 flood_expected_ > 0 ? flood_arrived_ / flood_expected_ : INFINITY, measured);
 }
 

@@ -9,10 +9,10 @@
 
 namespace tessera::lab {
 
-// Sets the flood's share and rate from the generators' count. No more than `most_share` of what was
-// ordered is known to have arrived.
-void measure_flood(const scenario::Plan& plan, uint64_t sent, double most_share,
-                   check::Measurements& measured);
+// Sets the share and rate of the flood at these relays from the generators' count. No more than
+// `most_share` of what was ordered is known to have arrived.
+void measure_flood(const scenario::Plan& plan, scenario::RelaySet relays, uint64_t sent,
+                   double most_share, check::Measurements& measured);
 
 class Meters {
  public:
@@ -43,6 +43,8 @@ class Meters {
   scenario::Reach reach_;
   std::map<pid_t, Usage> processes_;
   std::vector<std::pair<Duration, uint64_t>> last_arrivals_;  // By relay.
+  Instant sampled_;
+  double peak_cores_ = 0;
   double flood_arrived_ = 0;
   double flood_expected_ = 0;
   std::atomic<bool> stopping_{false};

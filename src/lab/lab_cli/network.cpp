@@ -156,8 +156,8 @@ wire::Endpoint attack_address(size_t attack) {
   return address(kAttackRange + attack * kAddressesPerAttack % kRangeSize);
 }
 
-Network::Network(const scenario::Scenario& scenario) {
-  std::vector<std::future<swarm::NetworkNamespace>> spaces;
+Network::Network(const scenario::Scenario& scenario, scenario::RelaySet here) : here_(here) {
+  std::map<uint32_t, std::future<swarm::NetworkNamespace>> spaces;
   std::string commands =
       "ip link set lo up\n"
       "ip route add local 10.63.0.0/16 dev lo\n"
@@ -165,7 +165,11 @@ Network::Network(const scenario::Scenario& scenario) {
       "ip route add local 10.128.0.0/9 dev lo\n";
   if (scenario.fronts_per_relay > 1) commands += "echo 1 >/proc/sys/net/ipv4/ip_forward\n";
   for (uint32_t machine = 0; machine < scenario.machines(); ++machine) {
-    spaces.push_back(std::async(std::launch::async, make_machine, std::cref(scenario), machine));
+    if (!scenario::has(here, scenario.relay_of(machine))) {
+      commands += fmt::format("ip address add {}/32 dev lo\n", host_of(scenario, machine, 0, true));
+      continue;
+    }
+    spaces[machine] = std::async(std::launch::async, make_machine, std::cref(scenario), machine);
     const double limit = scenario.relay_port_packets_per_s[scenario.relay_of(machine)];
     if (limit > 0) commands += police(machine, limit);
     const auto join = [&](std::string_view link, uint32_t prefix) {
@@ -179,12 +183,12 @@ Network::Network(const scenario::Scenario& scenario) {
                               host_of(scenario, machine));
     }
   }
-  for (auto& space : spaces) machines_.push_back(space.get());
+  for (auto& [machine, space] : spaces) machines_.emplace(machine, space.get());
   swarm::shell(commands);
 }
 
 void Network::at_machine(uint32_t machine, const std::function<void()>& work) const {
-  machines_[machine].visit(work);
+  machines_.at(machine).visit(work);
 }
 
 void Network::cut_feed(uint32_t machine, bool cut) {

@@ -18,6 +18,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "scenario/scenario.h"
 #include "swarm/network_namespace.h"
@@ -50,8 +51,10 @@ wire::Endpoint silent_server_address(uint32_t number);
 
 class Network {
  public:
-  explicit Network(const scenario::Scenario& scenario);
+  // Only the relays `here` get namespaces. Of the others there is just the forwarder's address.
+  Network(const scenario::Scenario& scenario, scenario::RelaySet here);
 
+  scenario::RelaySet relays() const { return here_; }
   // Runs `work` with the calling thread in the machine's namespace.
   void at_machine(uint32_t machine, const std::function<void()>& work) const;
   // UDP datagrams that have arrived there by the kernel's count, whatever became of them.
@@ -59,7 +62,8 @@ class Network {
   static void cut_feed(uint32_t machine, bool cut);
 
  private:
-  std::vector<swarm::NetworkNamespace> machines_;
+  scenario::RelaySet here_;
+  std::map<uint32_t, swarm::NetworkNamespace> machines_;
 };
 
 }  // namespace tessera::lab

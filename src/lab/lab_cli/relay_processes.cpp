@@ -28,8 +28,9 @@ constexpr size_t kQuotedLogBytes = 1000;
 // Clients cost as much as the relays that serve them, and validation comes before either. Relays
 // that validate at once on more than their share starve the serving threads. One that replays after
 // a restart does so alone, and may use every core, as it would on a machine of its own.
-RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario) {
-  const unsigned share = usable_cores() / scenario.relays;
+RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario,
+                   scenario::RelaySet here) {
+  const unsigned share = usable_cores() / std::max(1, std::popcount(here));
   const bool restarts = !scenario.during<scenario::Kill>().empty();
   if (threads.serving == 0)
     threads.serving = std::clamp(share / 2 / scenario.fronts_per_relay, 1U, 4U);
@@ -38,28 +39,35 @@ RelayOptions sized(RelayOptions threads, const scenario::Scenario& scenario) {
   return threads;
 }
 
+std::string machine_name(const scenario::Scenario& scenario, uint32_t machine) {
+  const uint32_t front = scenario.front_of(machine);
+  return std::to_string(scenario.relay_of(machine)) +
+         (front > 0 ? fmt::format("-front-{}", front) : "");
+}
+
 }  // namespace
+
+std::string log_name(const scenario::Scenario& scenario, uint32_t machine) {
+  return fmt::format("relay-{}.log", machine_name(scenario, machine));
+}
 
 RelayProcesses::RelayProcesses(const scenario::Plan& plan, const Network& network,
                                const RunClock& clock, const fs::path& scratch, fs::path logs,
-                               RelayOptions threads, std::string_view prefix_to_as)
-    : Relays(plan, clock, scratch, sized(threads, plan.scenario), prefix_to_as),
+                               RelayOptions threads, std::string_view prefix_to_as,
+                               const RelayShare& share)
+    : Relays(plan, clock, scratch, sized(threads, plan.scenario, share.here), prefix_to_as, share),
       network_(network),
       logs_(std::move(logs)),
       relays_(plan.scenario.machines()) {
   fs::create_directories(logs_);
-  for (uint32_t id = 0; id < relays_.size(); ++id) fs::remove(log_file(id));
+  for (uint32_t id = 0; id < relays_.size(); ++id) {
+    if (is_here(id)) fs::remove(log_file(id));
+  }
 }
 
-std::string RelayProcesses::name(uint32_t id) const {
-  const uint32_t front = scenario().front_of(id);
-  return std::to_string(scenario().relay_of(id)) +
-         (front > 0 ? fmt::format("-front-{}", front) : "");
-}
+std::string RelayProcesses::name(uint32_t id) const { return machine_name(scenario(), id); }
 
-fs::path RelayProcesses::log_file(uint32_t id) const {
-  return logs_ / fmt::format("relay-{}.log", name(id));
-}
+fs::path RelayProcesses::log_file(uint32_t id) const { return logs_ / log_name(scenario(), id); }
 
 // Or a relay's first sync would wait for all that was copied.
 void RelayProcesses::prepare_start() {
@@ -68,7 +76,7 @@ void RelayProcesses::prepare_start() {
 
 std::optional<std::string> RelayProcesses::take_exit(uint32_t id) {
   int status = 0;
-  if (condition(id).dead || waitpid(relays_[id].supervisor, &status, WNOHANG) <= 0)
+  if (!is_here(id) || condition(id).dead || waitpid(relays_[id].supervisor, &status, WNOHANG) <= 0)
     return std::nullopt;
   const std::string log = read_text(log_file(id));
   return fmt::format("exited with code {}. Its log, {}, ends:\n{}", exit_code_of(status),
@@ -85,6 +93,7 @@ void RelayProcesses::check_running() {
 void RelayProcesses::notice_crashes(Duration now) {
   const std::vector<ProcessInfo> running = list_processes();
   for (uint32_t id = 0; id < relays_.size(); ++id) {
+    if (!is_here(id)) continue;
     Relay& relay = relays_[id];
     if (auto exit = take_exit(id)) record_crash(id, now, "tessera-relay " + *exit);
     for (size_t part = 0; part < kPartNames.size(); ++part) {
@@ -115,7 +124,7 @@ double RelayProcesses::slow_path_load() const {
   for (const ProcessInfo& process : list_processes()) {
     if (process.name == kPartNames[kSlow]) cpu_s += process.cpu_s;
   }
-  return cpu_s / std::min<unsigned>(scenario().relays, usable_cores());
+  return cpu_s / std::clamp(count_here(), 1U, usable_cores());
 }
 
 // A supervisor that was launched a moment ago would die of the signal.
@@ -232,8 +241,8 @@ check::History RelayProcesses::end(uint32_t id) {
   reap(id);
   check::History history = std::move(relays_[id].crashes);
   if (scenario().front_of(id) > 0) return history;
-  read_trace(settings::load_relay_config(deployment().relay_file(id)),
-             {.at = clock().instant(0s).time_since_epoch()}, history);
+  read_trace(settings::load_relay_config(deployment().relay_file(id)), clock().instant(0s),
+             history);
   return history;
 }
 

@@ -9,13 +9,16 @@
 
 namespace tessera::lab {
 
+// Of a machine's file among the logs.
+std::string log_name(const scenario::Scenario& scenario, uint32_t machine);
+
 class RelayProcesses final : public Relays {
  public:
   // The network must outlive it too. Whatever is still running when it is destroyed ends with the
   // sandbox.
   RelayProcesses(const scenario::Plan& plan, const Network& network, const RunClock& clock,
                  const std::filesystem::path& scratch, std::filesystem::path logs,
-                 RelayOptions threads, std::string_view prefix_to_as);
+                 RelayOptions threads, std::string_view prefix_to_as, const RelayShare& share);
 
   void check_running() override;
   void notice_crashes(Duration now) override;

@@ -10,13 +10,12 @@ namespace tessera::lab {
 
 using Kind = check::Record::Kind;
 
-void read_trace(const settings::RelayConfig& relay, TraceOrigin origin, check::History& history) {
+void read_trace(const settings::RelayConfig& relay, Instant first_block, check::History& history) {
   static const std::map<std::string, Kind> kinds{
       {"given", Kind::given}, {"held", Kind::held}, {"signed", Kind::sign}};
   std::ifstream trace(relay.lab.trace);
   if (!trace)
     throw InputError("{}: cannot read the file that [lab] trace names", relay.file.string());
-  const char* clock = origin.clock == TraceOrigin::Clock::wall ? "wall_us" : "t_us";
   for (std::string line; std::getline(trace, line);) {
     // A power cut may tear a line.
     const auto object = nlohmann::json::parse(line, nullptr, false);
@@ -26,7 +25,7 @@ void read_trace(const settings::RelayConfig& relay, TraceOrigin origin, check::H
     history.push_back(
         {.kind = kind->second,
          .who = relay.id,
-         .at = object.at(clock).get<int64_t>() * 1us - origin.at,
+         .at = Instant(object.at("t_us").get<int64_t>() * 1us) - first_block,
          .block = ledger::Hash::from_hex(object.at("block").get<std::string>()).value(),
          .work = ledger::Work::from_hex(object.value("work", "0")).value(),
          .seq = object.value("seq", uint64_t{0})});

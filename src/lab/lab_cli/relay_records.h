@@ -10,15 +10,8 @@ namespace tessera::lab {
 // relay is to replay them.
 inline constexpr size_t kRecordedBlocks = 30'000;
 
-// The time of the first block, on one of the two clocks that a trace has.
-struct TraceOrigin {
-  enum class Clock : uint8_t { monotonic, wall };
-  Clock clock = Clock::monotonic;
-  Duration at{};
-};
-
 // Both add to that relay's own history, in this order. The relay must have stopped.
-void read_trace(const settings::RelayConfig& relay, TraceOrigin origin, check::History& history);
+void read_trace(const settings::RelayConfig& relay, Instant first_block, check::History& history);
 // The records get the time `end`.
 void inspect_disk(const settings::RelayConfig& relay, Duration end, check::History& history);
 

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "config/addresses.h"
+#include "config/roster_file.h"
 #include "lab_cli/front_files.h"
 #include "lab_cli/network.h"
 #include "lab_cli/relay_records.h"
@@ -14,6 +15,7 @@
 #include "overview/block_log.h"
 #include "slowpath/intake/inventory.h"
 #include "transfer/coding/prepared_block.h"
+#include "wire/entropy.h"
 
 namespace tessera::lab {
 namespace {
@@ -48,13 +50,17 @@ std::string pool_percent_setting(const scenario::Plan& plan) {
 }
 
 deployment::DeploymentSpec specify(const scenario::Plan& plan, RelayOptions threads, bool has_map,
-                                   const swarm::Venue& venue) {
+                                   const swarm::Venue& venue, const RelayShare& share) {
   const scenario::Scenario& scenario = plan.scenario;
   deployment::DeploymentSpec spec{.pools = scenario.pools,
                                   .signed_roster = !scenario.during<scenario::Revoke>().empty()};
   spec.new_secret = [&venue, dice = std::make_shared<model::SmallDice>(scenario.seed, UINT64_MAX)] {
     return venue.secret(*dice);
   };
+  if (share.secret)
+    spec.new_secret = [keys = std::make_shared<wire::Entropy>(*share.secret)] {
+      return keys->key();
+    };
   if (scenario.old_blocks + scenario.old_coins > 0) spec.chain = miner::long_chain_params();
   for (uint32_t id = 0; id < scenario.relays; ++id) {
     spec.relays.push_back(
@@ -94,12 +100,13 @@ void replace_folder(const fs::path& folder, const fs::path& with) {
 }  // namespace
 
 Relays::Relays(const scenario::Plan& plan, const RunClock& clock, const fs::path& scratch,
-               RelayOptions threads, std::string_view prefix_to_as)
+               RelayOptions threads, std::string_view prefix_to_as, const RelayShare& share)
     : plan_(plan),
       clock_(clock),
+      here_(share.here & scenario::all_of(plan.scenario.relays)),
       threads_(threads),
       deployment_(deployment::create_deployment(
-          scratch, specify(plan, threads_, !prefix_to_as.empty(), clock.venue()))),
+          scratch, specify(plan, threads_, !prefix_to_as.empty(), clock.venue(), share))),
       relays_(plan.scenario.relays),
       conditions_(plan.scenario.machines()) {
   if (!prefix_to_as.empty()) write_file(scratch / "pfx2as.txt", bytes_of_text(prefix_to_as));
@@ -110,10 +117,19 @@ Relays::Relays(const scenario::Plan& plan, const RunClock& clock, const fs::path
 
 fs::path Relays::old_disk(uint32_t id) const { return deployment_.relay_dir(id) / "old-data"; }
 
+void Relays::adopt_roster(std::string_view text) {
+  write_file(deployment_.roster_file(), bytes_of_text(text));
+  deployment_.roster = config::load_roster(deployment_.roster_file());
+}
+
 void Relays::start(const std::vector<ledger::BlockPtr>& prefix) {
-  store_prefix(prefix, deployment_.data_dir(0), deployment_.roster->chain);
-  for (uint32_t id = 1; id < relays_.size(); ++id) {
-    replace_folder(deployment_.data_dir(id), deployment_.data_dir(0));
+  const std::vector<uint32_t> own = scenario::members(here_);
+  for (const uint32_t id : own) {
+    if (id == own[0]) {
+      store_prefix(prefix, deployment_.data_dir(id), deployment_.roster->chain);
+    } else {
+      replace_folder(deployment_.data_dir(id), deployment_.data_dir(own[0]));
+    }
   }
   prepare_start();
   for (uint32_t id = 0; id < conditions_.size(); ++id) bring_to(id, {.dead = false});
@@ -125,7 +141,8 @@ void Relays::wait_until_advertising() {
   };
   swarm::Venue& venue = clock_.venue();
   const Instant limit = venue.now() + kStartPatience * relays_.size();
-  while (venue.now() < limit && !std::ranges::all_of(metrics(), advertises)) {
+  while (venue.now() < limit &&
+         std::ranges::count_if(metrics(), advertises) < std::popcount(here_)) {
     check_running();
     venue.sleep_for(kCalmPeriod);
   }
@@ -133,7 +150,7 @@ void Relays::wait_until_advertising() {
 
 std::vector<std::optional<overview::Record>> Relays::findings() const {
   std::vector<std::optional<overview::Record>> records(relays_.size());
-  for (uint32_t id = 0; id < relays_.size(); ++id)
+  for (const uint32_t id : scenario::members(here_))
     records[id] = overview::parse_record(findings_page(id));
   return records;
 }
@@ -181,13 +198,13 @@ void Relays::revoke(scenario::RelaySet stolen) {
     const bool runs = condition == Condition{.dead = false, .skew_s = condition.skew_s};
     if (scenario::has(stolen, id) ? condition.dead : !runs || std::exchange(other_knows, true))
       continue;
-    reload(id, condition);
+    if (is_here(id)) reload(id, condition);
   }
 }
 
 void Relays::bring_to(uint32_t id, const Condition& wanted) {
   const Condition before = std::exchange(conditions_[id], wanted);
-  if (before == wanted) return;
+  if (before == wanted || !is_here(id)) return;
   if (before.skew_s != wanted.skew_s) {
     write_file(
         deployment_.relay_file(id),
@@ -215,7 +232,7 @@ void Relays::swap_disk(uint32_t id) {
 
 std::vector<std::map<std::string, double>> Relays::metrics() const {
   std::vector<std::map<std::string, double>> all(relays_.size());
-  for (uint32_t id = 0; id < relays_.size(); ++id) {
+  for (const uint32_t id : scenario::members(here_)) {
     const Condition& now = conditions_[id];
     if (now.dead || now.frozen || now.killed[kSlowPart] || now.paused[kSlowPart]) continue;
     std::istringstream text(metrics_page(id));
@@ -233,6 +250,7 @@ check::History Relays::stop() {
   std::vector<std::future<check::History>> parts(conditions_.size());
   for (uint32_t id = 0; id < parts.size(); ++id) {
     parts[id] = std::async(std::launch::async, [&, id] {
+      if (!is_here(id)) return check::History();
       check::History history = end(id);
       if (id >= relays_.size()) return history;
       swap_disk(id);

@@ -18,6 +18,12 @@ struct RelayOptions {
   double fast_cores = 0;  // In virtual time, a fast path's threads share so many. 0: one each.
 };
 
+// Where a run has several hosts, each has the files of all relays and follows all their faults.
+struct RelayShare {
+  scenario::RelaySet here = ~scenario::RelaySet{0};  // It runs only these.
+  std::optional<wire::Seed> secret;                  // All keys follow from it.
+};
+
 class Relays {
  public:
   virtual ~Relays() = default;
@@ -25,6 +31,8 @@ class Relays {
   const deployment::Deployment& deployment() const { return deployment_; }
   const RelayOptions& threads() const { return threads_; }
 
+  // Replaces the roster's file, before they start.
+  void adopt_roster(std::string_view text);
   // Starts them all, with these blocks on their disks.
   void start(const std::vector<ledger::BlockPtr>& prefix);
   // Throws InputError, with its last words, if a relay has ended by itself.
@@ -50,11 +58,11 @@ class Relays {
   // Writes their files into `scratch`, with `prefix_to_as` unless it is empty. The plan and the
   // clock must outlive it.
   Relays(const scenario::Plan& plan, const RunClock& clock, const std::filesystem::path& scratch,
-         RelayOptions threads, std::string_view prefix_to_as);
+         RelayOptions threads, std::string_view prefix_to_as, const RelayShare& share = {});
 
   // The disks have been filled.
   virtual void prepare_start() {}
-  // Here and in end(), `id` is of any machine, as the scenario numbers them.
+  // Here and in end(), `id` is of any machine, as the scenario numbers them, on this host.
   // Starts, kills, pauses and resumes its processes. Before a slow path starts, call swap_disk().
   virtual void change(uint32_t id, Condition before, const Condition& wanted) = 0;
   // Has a relay that is not dead read its files again.
@@ -70,6 +78,8 @@ class Relays {
   const RunClock& clock() const { return clock_; }
   const Condition& condition(uint32_t id) const { return conditions_[id]; }
   const scenario::Scenario& scenario() const { return plan_.scenario; }
+  bool is_here(uint32_t id) const { return scenario::has(here_, scenario().relay_of(id)); }
+  unsigned count_here() const { return std::popcount(here_); }
   // Whether a `kill` has ordered another disk for it.
   bool awaits_disk(uint32_t id) const;
   // Puts that in, if any. Its slow path must have ended.
@@ -87,6 +97,7 @@ class Relays {
 
   const scenario::Plan& plan_;
   const RunClock& clock_;
+  scenario::RelaySet here_;
   RelayOptions threads_;
   deployment::Deployment deployment_;
   std::vector<Relay> relays_;

@@ -1,12 +1,13 @@
 #include "lab_cli/run.h"
 
-#include <numeric>
+#include <unistd.h>
 
 #include "base/error.h"
+#include "base/log.h"
 #include "lab_cli/attacks.h"
 #include "lab_cli/client_addresses.h"
+#include "lab_cli/gathering.h"
 #include "lab_cli/output/console.h"
-#include "lab_cli/output/results.h"
 #include "lab_cli/process.h"
 #include "lab_cli/sandbox.h"
 #include "lab_cli/stage.h"
@@ -49,11 +50,12 @@ void admit(const scenario::Scenario& scenario, Clients& clients, Relays& relays,
       patience / 1s, grouped(waiting)));
 }
 
-int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
+int rehearse(const scenario::Scenario& scenario, const RunOptions& options, Part& part,
              const fs::path& scratch) {
   const Instant began = monotonic_now();
   check::Measurements measured;
   measured.details["clock"] = options.virtual_time ? "virtual" : "real";
+  measured.details["links"] = "emulated";
   const auto step = [&](const char* done) {
     measured.details["setup_ms"][done] = (monotonic_now() - began) / 1ms;
   };
@@ -65,7 +67,7 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   step("planned");
   const ClientAddresses addresses(plan);
   const std::unique_ptr<Stage> stage = (options.virtual_time ? virtual_stage : real_stage)(
-      {plan, options, scratch, addresses.prefix_to_as});
+      {plan, options, part, scratch, addresses.prefix_to_as});
   RunClock& clock = stage->clock();
   swarm::Venue& venue = clock.venue();
   Relays& relays = stage->relays();
@@ -76,15 +78,13 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   stage->learn_of(blocks);
   relays.start(blocks.prefix());
   if (scenario.silent_servers > 0) relays.wait_until_advertising();
-  const auto silent_servers = list_silent_servers(scenario, deployment.roster, venue);
+  const auto silent_servers =
+      list_silent_servers(scenario, deployment.roster, part.relays(), venue);
 
   say("The blocks are mined and the relays are starting. Admitting the clients.");
-  std::vector<uint32_t> everyone(scenario.clients());
-  std::iota(everyone.begin(), everyone.end(), 0);
-  Clients clients(
-      plan, blocks, clock,
-      {everyone, deployment.roster, deployment.pool_keys, addresses.by_client, std::nullopt,
-       scratch / "clients", options.virtual_time ? 0 : options.swarm_threads});
+  Clients clients(plan, blocks, clock, part,
+                  {deployment.roster, deployment.pool_keys, addresses.by_client,
+                   scratch / "clients", options.virtual_time ? 0 : options.swarm_threads});
   step("started");
   admit(scenario, clients, relays, venue);
   step("admitted");
@@ -93,6 +93,7 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
                              venue.is_virtual() ? kVirtualBacklogWait : 0s);
   if (plan.anyone_serves()) say("The clients are finding their neighbours.");
   relays.wait_until_calm();
+  part.wait_for_all();
   step("calm");
   venue.sleep_until(earliest_start - kSeniority);
   const scenario::Reach reach(plan);
@@ -100,7 +101,7 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   scenario::choose_stranded_miners(plan, reach, chains);
 
   Timeline timeline;
-  Attacks attacks(plan, blocks, clock, deployment.roster);
+  Attacks attacks(plan, blocks, clock, deployment.roster, part.relays());
   relays.schedule(timeline);
   clients.schedule_faults(timeline);
   attacks.schedule(timeline, clients);
@@ -109,30 +110,71 @@ int rehearse(const scenario::Scenario& scenario, const RunOptions& options,
   relays.notice_crashes(plan.run.begin);
   timeline.repeat({plan.run.begin + kWatchPeriod / 2, plan.run.end}, kWatchPeriod,
                   [&] { relays.notice_crashes(clock.now()); });
-  clock.set_origin(venue.now() + std::max(kSeniority - plan.run.begin, -timeline.first()));
+  timeline.add(plan.run.begin, [&] { part.take_usage(); });
+  clock.set_origin(part.latest(venue.now()) +
+                   std::max(kSeniority - plan.run.begin, -timeline.first()));
   stage->start_meters(timeline);
   check::History history{timeline.run(clock, plan.run.end)};
 
   relays.notice_crashes(plan.run.end);
   step("played");
+  const Part::Usage usage = part.take_usage();
   stage->stop_meters(attacks.stop(measured), history, measured);
-  const OperatorsView operators{relays.findings(), clock.instant(0s), addresses.by_client};
+  OperatorsView operators{relays.findings(), clock.instant(0s), addresses.by_client};
   clients.stop(history, measured);
   measured.details["host"] = {{"cores", usable_cores()},
                               {"serving_threads", relays.threads().serving},
                               {"validation_threads", relays.threads().validation}};
   measured.details["relay_metrics"] = relays.metrics();
   std::ranges::move(relays.stop(), std::back_inserter(history));
-  return publish_results(options.out, plan, std::move(history), measured, &operators);
+  if (part.is_alone())
+    return publish_results(options.out, plan, std::move(history), measured, &operators).exit_code;
+  return publish_together(part, plan, options.out, scratch,
+                          {std::move(history), std::move(measured), std::move(operators), usage});
+}
+
+int give_up(const scenario::Scenario& scenario, const RunOptions& options,
+            const std::string& reason) {
+  log_line("tessera-lab: The run is void: {}.", reason);
+  if (options.part.number == 0) publish_failure(options.out, scenario, reason);
+  return kExitBadInput;
+}
+
+// The hosts meet before the sandbox is made, so their connections are its only way out.
+int play_part(const scenario::Scenario& scenario, const RunOptions& options) {
+  const trunk::Hosts hosts = read_hosts(options.part);
+  fs::create_directories(options.out);
+  if (options.part.number == 0) prepare_results(options.out);
+  std::vector<Descriptor> sockets;
+  try {
+    sockets = meet_hosts(hosts, options.part, scenario);
+  } catch (const std::exception& error) {
+    return give_up(scenario, options, error.what());
+  }
+  return run_in_sandbox(options.out, options.keep, Namespaces::own, [&](const fs::path& scratch) {
+    // This is the sandbox's first process, so all the others end with it.
+    const auto end = [&](const std::string& reason) {
+      _exit(run_program("tessera-lab", [&] { return give_up(scenario, options, reason); }));
+    };
+    Part part(scenario, hosts, options.part.number, std::move(sockets), end);
+    try {
+      return rehearse(scenario, options, part, scratch);
+    } catch (const std::exception& error) {
+      part.trunk().abandon(fmt::format("{} failed: {}", hosts.name(part.number()), error.what()));
+      return kExitBadInput;
+    }
+  });
 }
 
 }  // namespace
 
 int run_scenario(const scenario::Scenario& scenario, const RunOptions& options) {
+  if (!options.part.hosts_file.empty()) return play_part(scenario, options);
   prepare_results(options.out);
   const Namespaces namespaces = options.virtual_time ? Namespaces::none : Namespaces::own;
   return run_in_sandbox(options.out, options.keep, namespaces, [&](const fs::path& scratch) {
-    return rehearse(scenario, options, scratch);
+    Part whole(scenario);
+    return rehearse(scenario, options, whole, scratch);
   });
 }
 

@@ -14,6 +14,7 @@ class Stage {
   struct Setup {
     const scenario::Plan& plan;
     const RunOptions& options;
+    Part& part;
     const std::filesystem::path& scratch;
     std::string_view prefix_to_as;
   };

@@ -23,40 +23,37 @@ swarm::Setup swarm_setup(const scenario::Plan& plan, const Blocks& blocks, const
                          const ClientOptions& options, swarm::Venue& venue) {
   const scenario::Scenario& scenario = plan.scenario;
   swarm::Setup setup{
-      .seed = scenario.seed + options.clients.front(),
+      .seed = scenario.seed,
       .roster = options.roster,
-      .rtt_between = [&plan, ids = options.clients](
-                         swarm::ClientId a,
-                         swarm::ClientId b) { return plan.rtt_between(ids[a], ids[b]); },
+      .rtt_between = [&plan](swarm::ClientId a,
+                             swarm::ClientId b) { return plan.rtt_between(a, b); },
       .other_transactions = blocks.other_transactions(),
       .remember_traffic = std::ranges::any_of(scenario.events, replays),
       .ports_mbit = scenario.fronts_per_relay *
                     std::reduce(scenario.relay_port_mbit.begin(), scenario.relay_port_mbit.end()),
       .threads = options.threads,
       .processes = venue.is_virtual() ? 0 : kSeparateProcesses,
-      .process_namespaces =
-          !options.host && (plan.anyone_serves() || !options.roster->signers.keys.empty()),
+      .process_namespaces = plan.anyone_serves() || !options.roster->signers.keys.empty(),
       .client_program = program("tessera-client"),
       .directory = options.scratch,
       .venue = &venue};
   for (const ledger::BlockPtr& block : blocks.prefix()) setup.prefix.push_back(block->header());
   uint32_t further_addresses = 0;
   size_t next_hidden = plan.clients.size();
-  for (const uint32_t id : options.clients) {
+  for (uint32_t id = 0; id < plan.clients.size(); ++id) {
     const scenario::PlannedClient& client = plan.clients[id];
     const scenario::ClientClass& group = scenario.classes[client.client_class];
-    swarm::ClientSpec spec{.addresses = {options.host ? *options.host : options.addresses[id]},
+    swarm::ClientSpec spec{.addresses = {options.addresses[id]},
                            .link = {client.rtt, client.loss_percent / 100, client.downlink_mbit,
                                     client.uplink_mbit, group.mtu, group.relays},
                            .known_tx = client.known_tx_percent / 100,
                            .joins_later = group.join_at.has_value(),
                            .knows_prefix = group.knows_chain};
     while (spec.addresses.size() < client.addresses) {
-      spec.addresses.push_back(options.host.value_or(further_address(further_addresses++)));
+      spec.addresses.push_back(further_address(further_addresses++));
     }
     while (spec.hidden_addresses.size() < client.hidden.size())
-      spec.hidden_addresses.push_back(options.host ? *options.host
-                                                   : options.addresses[next_hidden++]);
+      spec.hidden_addresses.push_back(options.addresses[next_hidden++]);
     if (client.serves)
       spec.serves_mbit = client.uplink_mbit > 0 ? client.uplink_mbit : kDefaultServeMbit;
     spec.middleman = rogues.middleman(id, spec.addresses.size());

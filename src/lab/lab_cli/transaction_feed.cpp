@@ -19,8 +19,8 @@ std::vector<scenario::Spans> any_paths(const scenario::Plan& plan, const scenari
 }  // namespace
 
 TransactionFeed::TransactionFeed(const scenario::Plan& plan, const Blocks& blocks,
-                                 const std::vector<uint32_t>& clients, swarm::Swarm& swarm)
-    : plan_(plan), blocks_(blocks), clients_(clients), swarm_(swarm) {
+                                 swarm::Swarm& swarm)
+    : plan_(plan), blocks_(blocks), swarm_(swarm) {
   for (size_t index = 0; index < plan.blocks.size(); ++index) {
     const miner::Mined& mined = blocks.planned(index);
     if (!mined.valid) continue;
@@ -56,10 +56,9 @@ void TransactionFeed::withhold_transactions(const std::vector<scenario::Spans>& 
     const scenario::PlannedBlock& block = plan_.blocks[index];
     if (!block.valid) continue;
     std::vector<bool> missed;
-    missed.reserve(clients_.size());
-    for (const uint32_t client : clients_) {
-      missed.push_back(
-          (online[client] & scenario::Span{block.arrivals.begin, block.at + 1ns}).empty());
+    missed.reserve(online.size());
+    for (const scenario::Spans& spans : online) {
+      missed.push_back((spans & scenario::Span{block.arrivals.begin, block.at + 1ns}).empty());
     }
     swarm_.withhold(blocks_.planned(index).hash, std::move(missed));
   }
@@ -77,7 +76,7 @@ void TransactionFeed::schedule_block(size_t index, Timeline& timeline) {
        at < std::min(last + kBatchPeriod, plan_.blocks[index].at); at += kBatchPeriod) {
     const swarm::PartOfBlock part = [this, arrivals, at](swarm::ClientId pool) {
       const auto fraction_by = [&](Duration moment) {
-        const Duration since = moment - plan_.clients[clients_[pool]].tx_lag - arrivals.begin;
+        const Duration since = moment - plan_.clients[pool].tx_lag - arrivals.begin;
         return std::clamp(to_seconds(since) / to_seconds(arrivals.length()), 0.0, 1.0);
       };
       return std::pair(fraction_by(at - kBatchPeriod), fraction_by(at));

@@ -10,10 +10,9 @@ namespace tessera::lab {
 
 class TransactionFeed {
  public:
-  // Makes the valid blocks known to the swarm, which must not have started. `clients` are the
-  // plan's numbers of its clients. All four must outlive it.
-  TransactionFeed(const scenario::Plan& plan, const Blocks& blocks,
-                  const std::vector<uint32_t>& clients, swarm::Swarm& swarm);
+  // Makes the valid blocks known to the swarm, which must not have started. All three must
+  // outlive it.
+  TransactionFeed(const scenario::Plan& plan, const Blocks& blocks, swarm::Swarm& swarm);
 
   void schedule(Timeline& timeline, const scenario::Reach& reach, const scenario::Chains& chains);
 
@@ -23,7 +22,6 @@ class TransactionFeed {
 
   const scenario::Plan& plan_;
   const Blocks& blocks_;
-  const std::vector<uint32_t>& clients_;
   swarm::Swarm& swarm_;
 };
 

@@ -171,7 +171,7 @@ class VirtualStage final : public Stage {
   // Every datagram of a flood is played, and none is lost on its way.
   void stop_meters(uint64_t flood_sent, check::History& /*history*/,
                    check::Measurements& measured) override {
-    measure_flood(plan_, flood_sent, 1, measured);
+    measure_flood(plan_, scenario::all_of(plan_.scenario.relays), flood_sent, 1, measured);
     check::Json& details = measured.details["virtual"];
     details["least_delay_us"] = simulation_.least_delay() / 1us;
     for (size_t id = 0; const RelayMachine* machine : relays_.machines()) {

@@ -16,7 +16,7 @@ using ByEndpoint = boost::unordered_flat_map<wire::Endpoint, Value, EndpointHash
 
 // Where a datagram for one of the swarm's ports must go.
 struct Resident {
-  Ports* ports = nullptr;  // of its shard
+  Ports* ports = nullptr;  // of its shard; null if that is on another host
   ClientId client = 0;
   uint32_t station = 0;  // its index in that shard
   uint16_t local = 0;

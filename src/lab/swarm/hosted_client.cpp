@@ -208,7 +208,12 @@ SharedState::SharedState(Setup from)
     : setup(std::move(from)),
       headers(prefix_tree(setup)),
       blocks(setup.seed, setup.other_transactions),
-      log(*setup.venue) {}
+      log(*setup.venue) {
+  for (ClientId id = 0; id < setup.clients.size(); ++id) {
+    if (!setup.clients[id].elsewhere) continue;
+    for (const wire::Endpoint& port : setup.clients[id].fixed_ports) book.add(port, {.client = id});
+  }
+}
 
 MempoolShare SharedState::share_of(ClientId client) const {
   return {setup.clients[client].known_tx, SmallDice(~setup.seed, client), client};

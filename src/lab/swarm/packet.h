@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <utility>
 
 #include "base/time.h"
 #include "model/on_path.h"
@@ -21,7 +22,7 @@ struct Peer {
   enum class Kind : uint8_t {
     relay,
     client,
-    outsider,  // a neighbour on another host
+    outsider,  // no client of the run, such as a silent server
   };
   uint32_t index = 0;  // of the relay or the client
   Kind kind = Kind::relay;
@@ -81,6 +82,13 @@ class alignas(64) PacketStack {
   Packet* take_all() {
     if (empty()) return nullptr;
     return top_.exchange(nullptr, std::memory_order_acquire);
+  }
+  // The same with the oldest first.
+  Packet* take_in_order() {
+    Packet* oldest = nullptr;
+    for (Packet* packet = take_all(); packet != nullptr;)
+      oldest = std::exchange(packet, std::exchange(packet->next, oldest));
+    return oldest;
   }
 
  private:

@@ -30,9 +30,9 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
   checked(setsockopt(socket.get(), level, name, &value, sizeof value), "setting up a UDP socket");
 }
 
-int bind_to(const Descriptor& socket, const wire::Endpoint& address) {
+int bind_to(const Descriptor& socket, const wire::Endpoint& address, uint16_t port = 0) {
   sockaddr_in6 name = socket_address(address);
-  name.sin6_port = 0;
+  name.sin6_port = htons(port);
   return bind(socket.get(), reinterpret_cast<sockaddr*>(&name), sizeof name);
 }
 
@@ -108,7 +108,7 @@ SocketPorts::SocketPorts(PacketPool& pool, std::optional<wire::Endpoint> only)
   for (Packet*& slot : slots_) slot = pool_.take(PacketPool::kLargest);
 }
 
-SocketPorts::Socket SocketPorts::make_socket(uint32_t index) const {
+SocketPorts::Socket SocketPorts::make_socket(uint32_t index, uint16_t port) const {
   Descriptor made = udp_socket();
   set_option(made, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   // Datagrams that may not be fragmented need no IP id from the table that all cores share.
@@ -116,7 +116,7 @@ SocketPorts::Socket SocketPorts::make_socket(uint32_t index) const {
   set_option(made, SOL_UDP, UDP_GRO, 1);
   set_option(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_buffers(made);
-  checked(bind_to(made, only_.value_or(wire::Endpoint{})), "binding a client's port");
+  checked(bind_to(made, only_.value_or(wire::Endpoint{}), port), "binding a client's port");
   // Lets a rehearsed flood send in the clients' name. Before bind(), it could give two of these
   // sockets one port.
   set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -138,6 +138,13 @@ Port SocketPorts::open(const wire::Endpoint& address, uint32_t owner, uint16_t l
   Port port{address, index};
   port.endpoint.port = sockets_.at(index).port;
   return port;
+}
+
+Port SocketPorts::open_fixed(const wire::Endpoint& endpoint, uint32_t owner) {
+  const uint32_t index = fixed_sockets_.try_emplace(endpoint.port, sockets_.size()).first->second;
+  if (!sockets_.contains(index)) sockets_.emplace(index, make_socket(index, endpoint.port));
+  holders_.emplace(Key(endpoint.address, index), Holder{owner});
+  return {endpoint, index};
 }
 
 void SocketPorts::close(const Port& port) {
@@ -278,13 +285,6 @@ void SocketPorts::send_all(uint32_t socket, std::span<mmsghdr> messages) {
     if (sent < 0 && (errno == EAGAIN || errno == ENOBUFS)) ++unsent_;
     messages = messages.subspan(std::max(sent, 1));
   }
-}
-
-Packet* SocketPorts::take_handed() {
-  Packet* oldest = nullptr;
-  for (Packet* packet = handed_.take_all(); packet != nullptr;)
-    oldest = std::exchange(packet, std::exchange(packet->next, oldest));
-  return oldest;
 }
 
 uint64_t SocketPorts::drops() const {

@@ -25,6 +25,8 @@ class SocketPorts final : public Ports {
   SocketPorts(PacketPool& pool, std::optional<wire::Endpoint> only);
 
   Port open(const wire::Endpoint& address, uint32_t owner, uint16_t local) override;
+  // The same with the endpoint's own port number. Use only one of the two.
+  Port open_fixed(const wire::Endpoint& endpoint, uint32_t owner);
   void close(const Port& port) override;
   void skim() override { read_bytes_ = wire::kMaxDatagram; }
   // Reads a few batches from each socket.
@@ -36,7 +38,7 @@ class SocketPorts final : public Ports {
   void hand_over(Ports& to, Packet* packet) override {
     static_cast<SocketPorts&>(to).handed_.push(packet);
   }
-  Packet* take_handed() override;
+  Packet* take_handed() override { return handed_.take_in_order(); }
   uint64_t drops() const override;
 
  private:
@@ -77,7 +79,7 @@ class SocketPorts final : public Ports {
     size_t stride = 0;
   };
 
-  Socket make_socket(uint32_t index) const;
+  Socket make_socket(uint32_t index, uint16_t port = 0) const;
   bool read_batch(uint32_t socket, const std::function<void(Packet*)>& take);
   Packet* unpack(uint32_t socket, size_t slot, mmsghdr& message, Duration wall_to_monotonic);
   void stage(const Port& from, const wire::Endpoint& to, ByteView datagram);
@@ -92,6 +94,7 @@ class SocketPorts final : public Ports {
   Descriptor epoll_;
   std::map<uint32_t, Socket> sockets_;
   boost::unordered_flat_map<Key, uint32_t> next_socket_;  // by address
+  std::map<uint16_t, uint32_t> fixed_sockets_;            // by port
   boost::unordered_flat_map<Key, Holder> holders_;
   std::array<Packet*, kReceiveBatch> slots_{};
   std::vector<Outgoing> outgoing_;

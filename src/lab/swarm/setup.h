@@ -36,6 +36,19 @@ struct ClientSpec {
   bool knows_prefix = true;           // else it starts with no headers and no memory
   // Of a pool. They follow `addresses`, and share their link.
   std::vector<wire::Endpoint> hidden_addresses;
+  // Another host runs it. It is here only as a neighbour, and needs fixed ports.
+  bool elsewhere = false;
+  // If any, all the ports that it opens, in turn: for locals(), then for `addresses` at each
+  // rebind.
+  std::vector<wire::Endpoint> fixed_ports;
+
+  // Its addresses, then the hidden ones, or that of its serving port.
+  std::vector<wire::Endpoint> locals() const {
+    std::vector<wire::Endpoint> all = addresses;
+    all.insert(all.end(), hidden_addresses.begin(), hidden_addresses.end());
+    if (serves_mbit) all.push_back(addresses[0]);
+    return all;
+  }
 };
 
 struct Setup {
@@ -63,6 +76,8 @@ struct Setup {
   std::filesystem::path directory;  // for their rosters, state and logs
 
   Venue* venue = &this_host();  // A virtual one can have no processes.
+  // Gives a thread its ports, in place of the venue's. They must outlast the swarm.
+  std::function<Ports&(PacketPool&)> make_ports;
 };
 
 enum class Direction : uint8_t { from_client, to_client };

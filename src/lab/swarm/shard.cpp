@@ -108,7 +108,7 @@ Shard::Shard(SharedState& shared, Worker& worker, std::optional<wire::Endpoint> 
       least_delay_(venue_.least_delay()),
       peers_(*shared.setup.roster, shared.book),
       pool_(worker.pool()),
-      ports_(worker.make_ports(only)),
+      ports_(shared.setup.make_ports ? shared.setup.make_ports(pool_) : worker.make_ports(only)),
       announcements_(
           [&shared](const wire::Announcement& announcement) {
             shared.log.add(announcement_record(announcement));
@@ -123,8 +123,10 @@ uint32_t Shard::address_number(const Station& station, uint16_t local) {
   return local + (exposed ? spec.hidden_addresses.size() : 0);
 }
 
-Port Shard::open_port(const Station& station, const wire::Endpoint& address, uint16_t local) {
-  const Port port = ports_.open(address, station.index, local);
+Port Shard::open_port(Station& station, const wire::Endpoint& address, uint16_t local) {
+  const std::vector<wire::Endpoint>& fixed = station.spec.fixed_ports;
+  const Port port =
+      ports_.open(fixed.empty() ? address : fixed.at(station.opened++), station.index, local);
   shared_.book.add(port.endpoint, {&ports_, station.id, station.index, local});
   return port;
 }
@@ -132,10 +134,7 @@ Port Shard::open_port(const Station& station, const wire::Endpoint& address, uin
 void Shard::add(ClientId id, bool is_process) {
   Station& station = stations_.emplace_back(*this, id, shared_.setup.clients[id], is_process);
   alarms_.push_back({.urgent_until = station.spec.serves_mbit ? kNever : kLongAgo});
-  std::vector<wire::Endpoint> addresses = station.spec.addresses;
-  std::ranges::copy(station.spec.hidden_addresses, std::back_inserter(addresses));
-  if (station.spec.serves_mbit) addresses.push_back(station.spec.addresses[0]);
-  for (const wire::Endpoint& address : addresses) {
+  for (const wire::Endpoint& address : station.spec.locals()) {
     station.ports.push_back(open_port(station, address, station.ports.size()));
   }
   if (station.spec.serves_mbit) {
@@ -309,7 +308,8 @@ void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView trai
     train = train.subspan(stride);
   }
   const Resident* to = peers_.resident_at(path.remote);
-  Packet* packet = to != nullptr ? fold(train, stride) : nullptr;
+  const bool is_here = to != nullptr && to->ports != nullptr;
+  Packet* packet = is_here ? fold(train, stride) : nullptr;
   if (packet == nullptr) packet = pool_.copy_of(train);
   address(*packet, station.index, path, exit);
   packet->stride = stride;
@@ -321,12 +321,12 @@ void Shard::leave_uplink(Station& station, const wire::Path& path, ByteView trai
     replace(packet, {});
     return;
   }
-  if (to == nullptr) return depart(packet);
+  packet->peer = {station.id, Peer::Kind::client,
+                  static_cast<uint8_t>(address_number(station, path.local))};
+  if (!is_here) return depart(packet);
   packet->path = {station.ports[path.local].endpoint, to->local};
   packet->port = path.remote.port;
   packet->owner = to->station;
-  packet->peer = {station.id, Peer::Kind::client,
-                  static_cast<uint8_t>(address_number(station, path.local))};
   ports_.hand_over(*to->ports, packet);
 }
 

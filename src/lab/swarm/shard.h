@@ -5,7 +5,7 @@
 // client's downlink. From a client, a datagram queues for the uplink, meets its fate, and flies.
 // Between two clients, a train queues for the sender's uplink, and the receiver's shard does the
 // rest. It gets there through that shard's ports, at once and stamped with the time at which it
-// will leave the uplink. Only a neighbour outside the swarm is reached through the sockets.
+// will leave the uplink. So it does to a client on another host, by Ports::send_later().
 //
 // In virtual time each client has a processor of its own. What it sends and records is later by
 // what it has been charged, and it reads nothing more until then.
@@ -70,6 +70,7 @@ class Shard {
     uint64_t reachable;
     ClientId id;
     uint32_t index;
+    uint32_t opened = 0;  // ports, so far
     Cut cut = Cut::none;
     bool capped;
     bool is_process;
@@ -92,7 +93,7 @@ class Shard {
   };
 
   static uint32_t address_number(const Station& station, uint16_t local);
-  Port open_port(const Station& station, const wire::Endpoint& address, uint16_t local);
+  Port open_port(Station& station, const wire::Endpoint& address, uint16_t local);
   bool move_packets();
   template <class Call>
   void in_client(Station& station, Call call);

@@ -29,6 +29,7 @@ unsigned most_threads(const Setup& setup) {
 std::vector<std::vector<ClientId>> divide(const Setup& setup, const std::vector<bool>& is_process) {
   std::array<std::vector<ClientId>, 2> groups;
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
+    if (setup.clients[id].elsewhere) continue;
     groups[setup.clients[id].pool_key || is_process[id] ? 1 : 0].push_back(id);
   }
   // A server costs several times what another node does, so each thread gets as many.
@@ -76,9 +77,7 @@ std::optional<wire::Endpoint> only_address(const Setup& setup) {
       throw InputError("a client's link has {} round-trip times for {} relays",
                        client.link.rtt.size(), setup.roster->relays.size());
     }
-    std::vector<wire::Endpoint> addresses = client.addresses;
-    std::ranges::copy(client.hidden_addresses, std::back_inserter(addresses));
-    for (const wire::Endpoint& address : addresses) {
+    for (const wire::Endpoint& address : client.locals()) {
       if (last == address) continue;
       if (!setup.venue->is_virtual() && !is_local(address)) {
         throw InputError("the client address {} is not one of this host's", to_string(address));
@@ -114,8 +113,8 @@ class Swarm::Impl {
   };
 
   struct Position {
-    ShardThread* thread = nullptr;
-    uint32_t index = 0;  // in its shard
+    ShardThread* thread = nullptr;  // null if it is elsewhere
+    uint32_t index = 0;             // in its shard
   };
 
   template <class Order>
@@ -127,6 +126,7 @@ class Swarm::Impl {
   void post_for_each(std::span<const ClientId> clients, const Order& order) {
     for (const ClientId client : clients) {
       const Position position = positions.at(client);
+      if (position.thread == nullptr) continue;
       position.thread->worker->post(
           [order, position] { order(position.thread->shard, position.index); });
     }
@@ -273,6 +273,9 @@ std::vector<wire::Endpoint> Swarm::endpoints() {
   std::vector<wire::Endpoint> all;
   impl_->ask_all(
       [&](const Shard& shard) { std::ranges::copy(shard.endpoints(), std::back_inserter(all)); });
+  for (const ClientSpec& client : impl_->shared.setup.clients) {
+    if (client.elsewhere && !client.joins_later) all.push_back(client.fixed_ports[0]);
+  }
   return all;
 }
 

@@ -10,6 +10,7 @@
 // start(). Without CAP_NET_ADMIN on the host, net.core.rmem_max limits the sockets' buffers.
 //
 // One thread at a time may call it. Orders return at once, and take effect within a millisecond.
+// Those for a client that is elsewhere do nothing, and records and counters are of this host's.
 #pragma once
 
 #include "swarm/setup.h"

@@ -234,35 +234,12 @@ TEST_F(Lab, UpServesUntilInterruptedAndKeepsItsFolder) {
               Exits(2, "exists"));
 }
 
-TEST_F(Lab, SeparateCommandsMakeOneHistory) {
-  const std::string scenario = folder_.write("test.toml", kSmall);
-  const std::string roster = folder_ / "d/roster.toml";
-  ASSERT_THAT(run({"tessera-lab", "init", "--dir", folder_ / "d", "--relays", "2", "--trace"}),
-              Succeeds());
-  Process relays({"tessera-lab", "up", "--dir", folder_ / "d", "--relays", "2"});
-  // On real hosts the relays are up long before the pools, and announce the genesis block.
-  ASSERT_TRUE(eventually([&] {
-    return run({"tessera-relay", "status", "--config", folder_ / "d/relay-0/relay.toml"}).code == 0;
-  }));
-  const std::string start = std::to_string(time(nullptr) + 12);
-  Command check{"tessera-lab", "check", scenario, "--out", folder_ / "out"};
-  const auto on_host = [&](Command words) {
-    check.push_back(folder_ / fmt::format("{}.jsonl", check.size()));
-    words.insert(words.begin(), "tessera-lab");
-    words.insert(words.end(), {"--start", start, "--out", check.back()});
-    return words;
-  };
-  Process pools(on_host(
-      {"mine", scenario, "--roster", roster, "--bind", "127.0.0.1", "--keys", folder_ / "d"}));
-  Process even(
-      on_host({"swarm", scenario, "--roster", roster, "--bind", "127.0.0.1", "--of", "2"}));
-  Process odd(on_host(
-      {"swarm", scenario, "--roster", roster, "--bind", "127.0.0.1", "--of", "2", "--part", "1"}));
-  for (Process* host : {&pools, &even, &odd}) ASSERT_THAT(host->wait(), Succeeds());
-  relays.stop();
-  for (const char* config : {"d/relay-0/relay.toml", "d/relay-1/relay.toml"}) {
-    ASSERT_THAT(run(on_host({"collect", "--config", folder_ / config})), Succeeds());
-  }
+TEST_F(Lab, AHistoryCanBeJudgedAgain) {
+  ASSERT_THAT(run(command(kSmall)), Succeeds());
+  std::filesystem::rename(folder_ / "out", folder_ / "first");
+  Command check{
+      "tessera-lab", "check",        folder_ / "test.toml", folder_ / "first/history.jsonl",
+      "--out",       folder_ / "out"};
   EXPECT_THAT(run(check), Exits(0, "Every promise held"));
   EXPECT_EQ(records({{"event", "have"}}).size(), 4U);
 

@@ -55,6 +55,23 @@ void print_time_went(const check::Json& summary) {
     say("\nSends by each client for each block: " + sends);
 }
 
+void print_hosts(const check::Json& hosts) {
+  constexpr std::string_view kRow = "    {:>4}{:>8}{:>9}{:>7}{:>7}{:>12}{:>9}{:>13}{:>8}  {}";
+  say("");
+  say(fmt::format(kRow, "Part", "Relays", "Clients", "Cores", "CPU s", "Peak cores", "Sent MB",
+                  "Peak Mbit/s", "Lag ms", "Host"));
+  for (size_t part = 0; const check::Json& host : hosts) {
+    const auto tenths = [](const check::Json& value, double unit = 1) {
+      return fmt::format("{:.1f}", value.get<double>() / unit);
+    };
+    say(fmt::format(kRow, part++, host["relays"].size(), grouped(host["clients"]),
+                    grouped(host["cores"]), tenths(host["cpu_s"]), tenths(host["peak_cores"]),
+                    tenths(host["trunk"]["sent_bytes"], 1e6), tenths(host["trunk"]["peak_mbit"]),
+                    tenths(*std::max_element(host["lag_ms"].begin(), host["lag_ms"].end())),
+                    host["address"].get<std::string>()));
+  }
+}
+
 }  // namespace
 
 std::string grouped(uint64_t number) { return fmt::format("{}", fmt::group_digits(number)); }
@@ -143,6 +160,9 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
     rows.emplace_back("Incidents that the relays raised",
                       grouped(summary["overview"]["incidents"]));
   rows.emplace_back("Clock", summary.value("clock", "real"));
+  rows.emplace_back("Links", summary.contains("hosts")
+                                 ? fmt::format("emulated, on {} hosts", summary["hosts"].size())
+                                 : "emulated");
   return rows;
 }
 
@@ -169,6 +189,7 @@ std::string outcome(const check::Verdict& verdict) {
 
 void print_verdict(const check::Verdict& verdict) {
   print_time_went(verdict.summary);
+  if (verdict.summary.contains("hosts")) print_hosts(verdict.summary["hosts"]);
   say(fmt::format("\n    {:<38}{}", "Promised", "Measured"));
   for (const PromiseRow& row : promise_rows(verdict)) {
     say(fmt::format("{}  {:<38}{:<32}{}", row.name, row.promised, row.measured, row.standing));
