@@ -43,7 +43,7 @@ among the [known issues](../../docs/known-issues.md).
 | [store-281](store-281-late-floor-dir-loses-editions.md) | A late mount of `floor_dir` lost the roster's editions |  |
 | [store-322](store-322-pruning-outruns-snapshot-fetch.md) | Relays pruned past the snapshot that a new peer was fetching |  |
 | [store-323](store-323-read-only-keys-cost-floor.md) | A relay with read-only keys kept no copy of its floor |  |
-| [store-640](store-640-full-disk-with-one-log.md) | A full disk that holds only one log is not pruned | yes |
+| [store-640](store-640-full-disk-with-one-log.md) | A full disk that holds only one log was not pruned |  |
 | [relay-1](relay-1-pruned-relay-jams.md) | A relay with `retain_blocks` took no block after a restart |  |
 | [relay-2](relay-2-intake-first-come.md) | One sender kept all others' blocks out |  |
 | [relay-3](relay-3-copy-shuts-out-original.md) | A reader of a client's datagrams cut it off |  |
@@ -92,6 +92,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-624](relay-624-lost-monitor-address.md) | A relay ended for want of its monitor's address |  |
 | [relay-693](relay-693-huge-branch-stalls.md) | A branch of over 256 MiB sometimes stalls | yes |
 | [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` | yes |
+| [relay-1601](relay-1601-nat-entry-keeps-relay-silent.md) | A relay that restarted behind a NAT stayed silent |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -160,6 +161,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-603](bridge-603-notice-precedes-subscribers.md) | The notice of a block that came during a restart reached no subscriber |  |
 | [bridge-604](bridge-604-wallet-call-at-lagging-spare.md) | A call that is not safe to repeat went to a lagging spare while the first node was busy |  |
 | [bridge-605](bridge-605-report-credits-bridge-for-spare.md) | The report called the bridge first although one node had the block before | yes |
+| [bridge-1603](bridge-1603-dead-first-address.md) | A node's dead first address added 2 s to every block |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -264,6 +266,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-692](client-692-tips-wait-for-old-files.md) | On a slow disk, new tips wait for the history's files | yes |
 | [client-720](client-720-after-forgets-chain-below.md) | After one `--after`, a shallow reorganisation ends the ordered stream |  |
 | [client-780](client-780-tcp-kept-after-udp-returns.md) | A client kept its TCP servers after UDP had returned |  |
+| [client-1600](client-1600-stale-nat-entry.md) | A stale NAT entry cut a client off until it restarted |  |
+| [client-1602](client-1602-tcp-in-narrow-tunnel.md) | TCP carried no block through a narrow tunnel |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -337,6 +341,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-343](neighbour-343-new-block-by-height.md) | A carrier judged by height whether a block is new |  |
 | [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path | yes |
 | [neighbour-690](neighbour-690-lost-datagrams-slow-a-stream.md) | Lost datagrams slowed the same client's stream |  |
+| [neighbour-1604](neighbour-1604-listed-at-temporary-address.md) | A volunteer asked to be listed at its temporary IPv6 address |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
@@ -408,7 +413,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address | yes |
 | [operator-625](operator-625-replaced-signer-raises-quorum.md) | The steps for a stolen signer turned 2 of 3 into 3 of 3 |  |
 | [operator-626](operator-626-stdout-file-replaced.md) | `report --html /dev/stdout >> FILE` replaced the file |  |
-| [operator-700](operator-700-refill-advice-refused.md) | An emptied relay names no block, and refuses the snapshot that it advises | yes |
+| [operator-700](operator-700-refill-advice-refused.md) | An emptied relay named no block, and refused the snapshot that it advised |  |
 | [operator-721](operator-721-slow-restart-ends-drain.md) | `drain` says "Drained" when the slow path restarts |  |
 | [operator-722](operator-722-front-faults-raise-no-alert.md) | A flood or a dying fast path at a further front raises no alert |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
