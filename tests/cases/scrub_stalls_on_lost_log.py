@@ -3,10 +3,10 @@
 has mended other damage.
 
 Two relays hold 110 empty blocks and 160 of 1 MB, each of which spends one old coin. Relay 0's
-log is cut to a tenth while it runs, and the blocks are fetched again. Then one bit flips in a
-block before the cut. A pass takes 8 s and the rest 24 s, so it must be found in 100 s.
+logs are cut to a tenth in all while it runs, and the blocks are fetched again. Then one bit flips
+in a block before the cut. A pass takes 8 s and the rest 24 s, so it must be found in 100 s.
 
---control: the log is not cut.
+--control: the logs are not cut.
 """
 import os
 import re
@@ -36,7 +36,10 @@ submit_all(main)
 assert until(lambda: height(0) == height(1) == len(main), 10)
 victim = main[115]
 if not CONTROL:
-    os.truncate(logs(0)[0], logs(0)[0].stat().st_size // 10)
+    left = sum(file.stat().st_size for file in logs(0)) // 10
+    for file in logs(0):
+        os.truncate(file, kept := min(left, file.stat().st_size))
+        left -= kept
     assert until(
         lambda: status(0)["events"]["slow"]["accepted"] > len(main) + 140
         and status(0)["store"]["damaged_blocks"] == 0,
