@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "store/lost_base.h"
+#include "store/misfit.h"
 #include "store/scrubber.h"
 #include "store/signature_checker.h"
 
@@ -111,7 +112,8 @@ class Chain::Impl {
     }
     const Entry* parent = held.find_or_base(block->header().parent);
     if (!parent) return refuse_orphan(*block);
-    if (auto refusal = check_header_and_size(*block)) return *refusal;
+    if (auto refusal = check_header_and_size(*block))
+      return options.validator ? refuse_misfit(*block, *refusal) : *refusal;
     if (!options.validator)
       return validate_and_store(block, parent, note, state, interrupt, on_valid);
 
@@ -289,6 +291,20 @@ class Chain::Impl {
       if (has_witnesses_of_spends(*before) && !block.lacks_witnesses()) return std::nullopt;
     }
     return refusal;
+  }
+
+  Outcome refuse_misfit(const ledger::Block& block, const Outcome& by_roster) const {
+    const ledger::HeaderVerdict header = held.check(block.header());
+    if (header == ledger::HeaderVerdict::no_work) return by_roster;
+    const bool by_size =
+        header == ledger::HeaderVerdict::ok || header == ledger::HeaderVerdict::known;
+    const std::string rule = by_size ? "it exceeds the roster's max_block_bytes or max_block_weight"
+                                     : misfit_because(header);
+    std::optional<Outcome> refusal = refusal_of(options.validator->verdict(block));
+    if (!refusal || refusal->body_unknown)
+      return {.reason = "the validating node accepts it, but " + rule, .misfit = true};
+    if (refusal->kind == Outcome::Kind::unavailable) refusal->reason = rule;
+    return *refusal;
   }
 
   // A full node validates a side branch only once it has the descendants that make it the best.

@@ -17,6 +17,8 @@ auto parsing(const wire::Roster& roster) {
 TEST(Roster, EverythingSurvivesSaving) {
   wire::Roster roster = sample();
   roster.chain.maturity = 3;
+  roster.chain.difficulty = ledger::Difficulty::validator;
+  roster.chain.max_difficulty_step = 0;
   roster.chain.genesis.nonce = 9;
   roster.relays[1].keys.next = key(50);
   roster.snapshot = {ledger::Anchor::genesis(roster.chain), {{7}}};
@@ -29,6 +31,12 @@ TEST(Roster, EverythingSurvivesSaving) {
   EXPECT_EQ(read.pools[0].name, "north");
   EXPECT_EQ(read.snapshot->anchor, roster.snapshot->anchor);
   EXPECT_EQ(read.snapshot->digest, roster.snapshot->digest);
+}
+
+TEST(Roster, ABoundOnStepsNeedsTheValidatorsDifficulty) {
+  wire::Roster roster = sample();
+  roster.chain.max_difficulty_step = 4;
+  EXPECT_THAT(parsing(roster), Refuses(R"(counts only with difficulty = "validator")"));
 }
 
 TEST(Roster, NothingMayAppearTwice) {

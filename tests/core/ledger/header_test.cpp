@@ -28,6 +28,30 @@ ChainParams retargeting_every(Height blocks) {
   return params;
 }
 
+TEST(HeaderTree, AValidatorsDifficultyIsBoundedOnlyInItsSteps) {
+  ChainParams params = ChainParams::regtest();
+  params.genesis.bits = 0x2000ffff;
+  params.pow_limit_bits = 0x203fffff;
+  const auto verdict_on = [&](uint32_t bits) {
+    Header header{4, params.genesis.hash(), {}, params.genesis.time + 1, bits};
+    miner::solve(header);
+    return HeaderTree(params).check(header, kAnyTime);
+  };
+  EXPECT_EQ(verdict_on(0x2001ffff), HeaderVerdict::bad_bits);
+  params.difficulty = Difficulty::validator;
+  // The last two are 16 times the genesis's, but for rounding.
+  for (const uint32_t bits : {0x2000ffffU, 0x2001ffffU, 0x200fffffU, 0x1f0fffe0U})
+    EXPECT_EQ(verdict_on(bits), HeaderVerdict::ok) << std::hex << bits;
+  for (const uint32_t bits : {0x20101000U, 0x1f0ff000U})
+    EXPECT_EQ(verdict_on(bits), HeaderVerdict::steep_step) << std::hex << bits;
+  params.max_difficulty_step = 0;
+  EXPECT_EQ(verdict_on(0x203fffff), HeaderVerdict::ok);
+  EXPECT_EQ(verdict_on(0x207fffff), HeaderVerdict::too_easy);
+
+  Header unworked{4, params.genesis.hash(), {}, params.genesis.time + 1, 0x1d00ffff};
+  EXPECT_EQ(HeaderTree(params).check(unworked, kAnyTime), HeaderVerdict::no_work);
+}
+
 TEST(Hash, MatchesKnownValues) {
   EXPECT_EQ(to_hex(sha256({bytes_of_text("a"), {}, bytes_of_text("bc")}).bytes),
             "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");

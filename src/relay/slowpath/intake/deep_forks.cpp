@@ -56,7 +56,10 @@ bool DeepForks::defers(const Header& header, const ledger::Hash& hash, const Par
   if (entry == nullptr) {
     const std::optional<Anchor> place = extend(header, now);
     if (!place) return false;
-    if (!in_window && place->work <= tip.work) {
+    const bool is_cheap = inventory_.tree().params().difficulty == ledger::Difficulty::validator &&
+                          !ledger::comparable_work(header, tip.header);
+    if (is_cheap ? place->work <= inventory_.tree().best()->work
+                 : !in_window && place->work <= tip.work) {
       // One IPv6 allocation has enough networks to leave each only three headers.
       loose_.add(hash, *place,
                  (party.network & wire::kIpv4Network) != 0 ? party.network : party.allocation);

@@ -4,6 +4,9 @@
 // work than the tip. They wait outside the header tree, which never forgets, in a table of which
 // each network, pool and peer has its share. So no number of cheap headers fills the memory or
 // shuts another's branch out, and a branch of kLooseHeaders blocks can be shown.
+//
+// Where the validator judges difficulty, a branch at any depth can step down until its headers cost
+// nothing. Those wait in the same way, until they have more work than any other header.
 #pragma once
 
 #include "slowpath/intake/inventory.h"

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "store/misfit.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -72,9 +74,12 @@ bool Intake::is_deferred_fork(const ledger::Header& header, const Hash& hash, co
 std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const Hash& hash,
                                             const Party& party, std::string_view sender) {
   const ledger::ChainParams& chain = context_.roster().chain;
-  if (!ledger::has_claimed_work(info.header, hash, chain)) {
+  const State if_misfit = context_.has_validator ? State::deferred : State::rejected;
+  if (const HeaderVerdict work = ledger::check_work(info.header, hash, chain);
+      work != HeaderVerdict::ok) {
     context_.count("offers_without_work");
-    return Answer{State::rejected, std::string(to_string(HeaderVerdict::no_work))};
+    return Answer{work == HeaderVerdict::no_work ? State::rejected : if_misfit,
+                  std::string(to_string(work))};
   }
   const Entry* validated = inventory_.find_validated(hash);
   if (validated != nullptr && !inventory_.damaged(*validated)) return Answer{State::received};
@@ -97,9 +102,10 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
     return Answer{State::deferred, std::string(wire::kSideBranchReason)};
   }
   if (!transfer::plausible(info, chain)) {
-    return Answer{State::rejected,
-                  fmt::format("a block of {} bytes is outside the chain's limit of {}",
-                              info.body_bytes, chain.max_block_bytes)};
+    return Answer{
+        info.body_bytes > chain.max_block_bytes ? if_misfit : State::rejected,
+        fmt::format("a block of {} bytes is outside the chain's limit of {} (max_block_bytes)",
+                    info.body_bytes, chain.max_block_bytes)};
   }
   if (validated == nullptr && is_deferred_fork(info.header, hash, party)) {
     return Answer{State::deferred, std::string(wire::kDeepForkReason)};
@@ -119,10 +125,11 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
       return std::nullopt;
     return Answer{State::deferred, std::string(to_string(verdict))};
   }
-  if (verdict != HeaderVerdict::ok && verdict != HeaderVerdict::known) {
-    return Answer{State::rejected, std::string(to_string(verdict))};
-  }
-  return std::nullopt;
+  if (verdict == HeaderVerdict::ok || verdict == HeaderVerdict::known) return std::nullopt;
+  if (!context_.has_validator) return Answer{State::rejected, std::string(to_string(verdict))};
+  if (inventory_.find_validated(info.header.parent) != nullptr && quarantine_.has_room_for_misfit())
+    return std::nullopt;
+  return Answer{State::deferred, store::misfit_because(verdict)};
 }
 
 std::string Intake::name_of(const fastpath::Sender& sender, const wire::Channel& channel) const {
@@ -197,7 +204,9 @@ bool Intake::under_way(const transfer::SourcePtr& offerer, const wire::BlockInfo
 }
 
 bool Intake::is_stray(const wire::BlockInfo& info) const {
-  return inventory_.tree().find(info.header.parent) == nullptr;
+  const ledger::HeaderTree& tree = inventory_.tree();
+  const Entry* parent = tree.find(info.header.parent);
+  return parent == nullptr || !tree.allows_bits(parent, info.header.bits);
 }
 
 // Strangers have any number of headers of other chains.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "store/misfit.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -30,6 +32,8 @@ constexpr Duration kRetry = 200ms;
 constexpr Duration kLongestWait = 3h;
 // A deep fork has this long to overtake in an external validator, unless it has the best header.
 constexpr Duration kDeepForkWait = 2min;
+constexpr size_t kMostMisfits = 4;
+constexpr Duration kRestAfterMisfit = 1s;
 
 size_t size_of(const Quarantine::Item& item) { return item.arrival.prepared->info().body_bytes; }
 const Hash& hash_of(const Quarantine::Item& item) { return item.arrival.prepared->hash(); }
@@ -88,6 +92,8 @@ bool Quarantine::has_room_for(const Entry& entry) const {
   return true;
 }
 
+bool Quarantine::has_room_for_misfit() const { return misfits_.size() < kMostMisfits; }
+
 void Quarantine::set_inconclusive(Item& item, bool inconclusive) {
   if (std::exchange(item.inconclusive, inconclusive)) {
     --inconclusive_items_;
@@ -102,6 +108,7 @@ void Quarantine::set_inconclusive(Item& item, bool inconclusive) {
 void Quarantine::erase(Item& item) {
   const Hash hash = hash_of(item);
   set_inconclusive(item, false);
+  misfits_.erase(hash);
   if (hash == held_back_) held_back_because_.clear();
   if (item.entry != nullptr) {
     line_.erase(&item);
@@ -223,7 +230,11 @@ bool Quarantine::is_ready(Item& item, Instant now) {
       return false;
     }
     if (verdict != HeaderVerdict::ok) {
-      condemn(hash, std::string(to_string(verdict)), item.from.name);
+      if (context_.has_validator) {
+        ask_about_misfit(item, verdict, now);
+      } else {
+        condemn(hash, std::string(to_string(verdict)), item.from.name);
+      }
       return false;
     }
     item.entry = tree.find(hash);
@@ -242,6 +253,42 @@ bool Quarantine::is_ready(Item& item, Instant now) {
     item.waits_because = parent != nullptr ? parent->waits_because : "its parent block is missing";
   }
   return parent_done && now >= item.retry_at;
+}
+
+void Quarantine::ask_about_misfit(Item& item, HeaderVerdict verdict, Instant now) {
+  if (item.answered) return;
+  item.waits_because = store::misfit_because(verdict);
+  if (inventory_.find_validated(parent_of(item)) == nullptr) return;
+  misfits_.insert(hash_of(item));
+  if (now < next_misfit_at_) return;
+  next_misfit_at_ = kNever;
+  const auto outcome = std::make_shared<store::Outcome>();
+  context_.host.run(
+      Host::Worker::validation,
+      [&chain = context_.chain, block = item.arrival.prepared->block(), outcome] {
+        *outcome = chain.accept(block);
+      },
+      [this, hash = hash_of(item), outcome](Instant done) {
+        next_misfit_at_ = done + kRestAfterMisfit;
+        on_misfit(hash, *outcome);
+      });
+}
+
+void Quarantine::on_misfit(const Hash& hash, const store::Outcome& outcome) {
+  const auto found = items_.find(hash);
+  if (found == items_.end()) return;
+  Item& item = found->second;
+  if (outcome.kind == store::Outcome::Kind::invalid)
+    return condemn(hash, outcome.reason, item.from.name);
+  if (outcome.kind == store::Outcome::Kind::wrong_body) {
+    wrong_bodies_.push_back({item.arrival.prepared->info(), outcome.reason});
+    return erase(item);
+  }
+  item.answered = outcome.misfit || outcome.inconclusive;
+  if (item.answered) misfits_.erase(hash);
+  if (!outcome.misfit) return;
+  held_back_ = hash;
+  held_back_because_ = item.waits_because = outcome.reason;
 }
 
 bool Quarantine::is_outdated(const Item& item, Instant now) const {

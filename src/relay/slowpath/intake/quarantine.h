@@ -12,7 +12,8 @@
 //
 // An external validator is shown each block of a side branch once, and judges them when the branch
 // overtakes. If it has pruned a block whose hash has two bodies, the block waits for the peers'
-// votes (body_votes.h).
+// votes (body_votes.h). It is also asked about misfits (store/misfit.h), but only once a second,
+// since those can be cheap to make.
 //
 // A block is looked at when it or its parent changes, and all are five times a second, for the
 // clock and for headers that came by other ways. Memory is bounded. Blocks that the validator has
@@ -70,6 +71,7 @@ class Quarantine {
     bool inconclusive = false;             // An external validator would not judge it.
     bool body_unknown = false;             // It cannot tell whether these are the valid bytes.
     bool vouched = false;                  // The peers have settled for these bytes.
+    bool answered = false;                 // The validator has spoken of this misfit.
     const ledger::Entry* entry = nullptr;  // once its header is in the tree
     // It and its waiting ancestors lead down to a validated block, and none is early.
     bool rooted = false;
@@ -103,6 +105,7 @@ class Quarantine {
   const std::string* verdict_on_body(const wire::BlockInfo& info) const;
   void condemn(const ledger::Hash& hash, const std::string& reason, std::string_view sender);
   bool has_room_for(const ledger::Entry& entry) const;
+  bool has_room_for_misfit() const;
   // The validator has seen it, and its bytes have given way.
   bool is_shelved(const ledger::Entry& entry) const { return shelved_.contains(&entry); }
   // Whether it has every block of a branch with more work than the tip.
@@ -110,6 +113,7 @@ class Quarantine {
   Instant advance(Instant now);
 
   size_t size() const { return items_.size(); }
+  size_t unjudged() const { return inconclusive_items_; }
   bool validating() const { return !validating_.empty(); }
   const std::string& held_back_because() const {
     return held_back_because_.empty() ? floor_.trouble() : held_back_because_;
@@ -127,6 +131,8 @@ class Quarantine {
   void make_room(const Item* added);
   bool extends_tip(const ledger::Entry& entry) const { return entry.parent == &inventory_.tip(); }
   bool is_ready(Item& item, Instant now);
+  void ask_about_misfit(Item& item, ledger::HeaderVerdict verdict, Instant now);
+  void on_misfit(const ledger::Hash& hash, const store::Outcome& outcome);
   bool is_outdated(const Item& item, Instant now) const;
   Rank rank_of_retry(const Item& item) const;
   void review(Item& item, Instant now);
@@ -167,6 +173,8 @@ class Quarantine {
   std::map<ledger::Hash, std::string> verdicts_;
   std::deque<ledger::Hash> verdict_order_;
   boost::circular_buffer<std::pair<wire::BlockInfo, std::string>> wrong_bodies_{64};
+  std::set<ledger::Hash> misfits_;  // not yet answered
+  Instant next_misfit_at_ = kLongAgo;
   std::string held_back_because_;
   ledger::Hash held_back_;  // The block of which that was last said.
 };
