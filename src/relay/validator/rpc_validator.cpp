@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "wire/branch.h"
 
@@ -13,11 +14,11 @@ using nlohmann::json;
 using store::Verdict;
 using Kind = Verdict::Kind;
 
-constexpr int64_t kMiscellaneous = -1;  // bcoin uses it for "not found"
+constexpr int64_t kMiscellaneous = -1;  // for a node's own failures, and for "not found"
 constexpr int64_t kNotFound = -5;
 constexpr int64_t kOutOfRange = -8;
 constexpr int64_t kUndecodable = -22;
-constexpr int64_t kInternal = -32603;  // btcd's for the header of a side block
+constexpr int64_t kInternal = -32603;  // likewise, and btcd's for the header of a side block
 
 constexpr size_t kMaxRemembered = 4096;
 constexpr size_t kMaxReasonBytes = 200;
@@ -31,11 +32,21 @@ std::string printable(std::string_view text) {
   return result;
 }
 
+bool says_any(const rpc::Answer& answer, int64_t code,
+              std::initializer_list<std::string_view> phrases) {
+  return answer.error && answer.error->code == code &&
+         std::ranges::any_of(phrases, [&](std::string_view phrase) {
+           return boost::algorithm::icontains(answer.error->message, phrase);
+         });
+}
+
 // Nothing for the errors that mean "there is no such thing".
 std::optional<json> result_of(rpc::Answer answer, std::string_view method) {
   if (!answer.error) return std::move(answer.result);
   const int64_t code = answer.error->code;
-  if (code == kNotFound || code == kOutOfRange || code == kMiscellaneous) return std::nullopt;
+  if (code == kNotFound || code == kOutOfRange ||
+      says_any(answer, kMiscellaneous, {"not found", "not available", "pruned", "out of range"}))
+    return std::nullopt;
   throw rpc::NoAnswer(
       fmt::format("the validating node fails {}: {}", method, printable(answer.error->message)));
 }
@@ -44,15 +55,22 @@ std::optional<json> look_up(const rpc::JsonRpc& node, std::string_view method, j
   return result_of(node.call(method, std::move(params)), method);
 }
 
-// Empty if no branch ends there, or the node cannot say: the list grows with every race, and
-// nothing that is needed to follow the best chain may hang on it.
-std::string status_as_tip(const rpc::JsonRpc& node, const std::string& hash) try {
+struct Tips {
+  std::string status;  // of one block; empty if no branch ends there
+  size_t invalid = 0;
+};
+
+// Empty if the node cannot say: the list grows with every race, and nothing that is needed to
+// follow the best chain may hang on it.
+Tips read_tips(const rpc::JsonRpc& node, const std::string& hash) try {
+  Tips tips;
   for (const json& tip : look_up(node, "getchaintips", json::array()).value_or(json::array())) {
-    if (tip.at("hash") == hash) return tip.at("status");
+    if (tip.at("hash") == hash) tips.status = tip.at("status");
+    if (tip.at("status") == "invalid") ++tips.invalid;
   }
-  return "";
+  return tips;
 } catch (const rpc::NoAnswer&) {
-  return "";
+  return {};
 }
 
 }  // namespace
@@ -65,21 +83,23 @@ RpcValidator::RpcValidator(const settings::ValidatorSettings& settings, uint32_t
 
 Verdict RpcValidator::verdict(const ledger::Block& block) try {
   const auto side = on_side_branches_.find(block.hash());
-  ledger::Height active_at = 0;
-  Place place =
-      side != on_side_branches_.end() ? place_of(block.hash(), &active_at) : Place::unknown;
-  if (place == Place::side_branch && side->second.validated) place = Place::validated;
+  Standing standing;
+  if (side != on_side_branches_.end()) {
+    standing = standing_of(block.hash());
+    if (standing.place == Place::side_branch && side->second.validated)
+      standing.place = Place::validated;
+  }
   std::string words = "duplicate";
-  if (place == Place::unknown) {
+  if (standing.place == Place::unknown || standing.place == Place::above_gap ||
+      (standing.place == Place::side_branch &&
+       standing.invalid_branches > side->second.invalid_branches)) {
     words = submit(block);
-    place = place_of(block.hash(), &active_at);
-    if (place == Place::side_branch) place = try_as_tip(block);
+    standing = standing_of(block.hash());
+    if (standing.place == Place::side_branch || standing.place == Place::above_gap)
+      standing.place = try_as_tip(block, standing.place);
   }
-  for (auto below = on_side_branches_.find(block.header().parent);
-       place == Place::validated && below != on_side_branches_.end() && !below->second.validated;
-       below = on_side_branches_.find(below->second.parent)) {
-    below->second.validated = true;
-  }
+  const auto [place, active_at, invalid_branches] = standing;
+  note_place(block, place);
   Verdict verdict = judge(block, words, place);
   if (verdict.kind == Kind::valid && active_at > 0) validated_.add(block, active_at);
   if (verdict.kind == Kind::inconclusive && place == Place::side_branch && validated_.has(block))
@@ -87,7 +107,7 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
   on_side_branches_.erase(block.hash());
   if (verdict.kind == Kind::inconclusive && place == Place::side_branch) {
     if (on_side_branches_.size() == kMaxRemembered) on_side_branches_.clear();
-    on_side_branches_[block.hash()] = {block.header().parent};
+    on_side_branches_[block.hash()] = {block.header().parent, invalid_branches};
   }
   return verdict;
 } catch (const rpc::NoAnswer& error) {
@@ -97,6 +117,21 @@ Verdict RpcValidator::verdict(const ledger::Block& block) try {
           "the validating node's answer has an unexpected form: " + printable(error.what())};
 }
 
+void RpcValidator::note_place(const ledger::Block& block, Place place) {
+  auto below = on_side_branches_.find(block.header().parent);
+  while (below != on_side_branches_.end() && !below->second.validated) {
+    const ledger::Hash parent = below->second.parent;
+    if (place == Place::validated) {
+      below->second.validated = true;
+    } else if (place == Place::above_gap) {
+      on_side_branches_.erase(below);  // The node may have lost its body.
+    } else {
+      return;
+    }
+    below = on_side_branches_.find(parent);
+  }
+}
+
 std::string RpcValidator::submit(const ledger::Block& block) const {
   const rpc::Answer answer = node_.submit(block.bytes());
   if (!answer.error) return answer.result.is_null() ? "" : answer.result.get<std::string>();
@@ -104,50 +139,51 @@ std::string RpcValidator::submit(const ledger::Block& block) const {
   throw rpc::NoAnswer("the validating node fails submitblock: " + printable(answer.error->message));
 }
 
-RpcValidator::Place RpcValidator::place_of(const ledger::Hash& block,
-                                           ledger::Height* active_at) const {
+RpcValidator::Standing RpcValidator::standing_of(const ledger::Hash& block) const {
   const std::string hash = block.hex();
   rpc::Answer answer = node_.call("getblockheader", json::array({hash}));
   bool reports_validation = false;
-  if (!answer.error || answer.error->code != kInternal) {
+  if (!says_any(answer, kInternal, {"not in the main chain"})) {
     const std::optional<json> header = result_of(std::move(answer), "getblockheader");
-    if (!header) return Place::unknown;
+    if (!header) return {};
     // Not by "confirmations": bcoin counts them for side blocks too.
     const auto height = header->at("height").get<ledger::Height>();
-    if (look_up(node_, "getblockhash", json::array({height})) == json(hash)) {
-      if (active_at != nullptr) *active_at = height;
-      return Place::validated;
-    }
+    if (look_up(node_, "getblockhash", json::array({height})) == json(hash))
+      return {Place::validated, height};
     // Only Core answers so. btcd calls any side block that it has stored a "valid-fork".
     reports_validation = header->value("confirmations", 0) == -1;
   }
-  const std::string status = status_as_tip(node_, hash);
-  if (status == "invalid") return Place::invalid;
-  return status == "valid-fork" && reports_validation ? Place::validated : Place::side_branch;
+  const auto [status, invalid] = read_tips(node_, hash);
+  const Place place = status == "invalid"                              ? Place::invalid
+                      : status == "valid-fork" && reports_validation   ? Place::validated
+                      : status == "headers-only" && reports_validation ? Place::above_gap
+                                                                       : Place::side_branch;
+  return {.place = place, .invalid_branches = invalid};
 }
 
-// Any failure leaves it on its side branch, where it holds nothing up.
-RpcValidator::Place RpcValidator::try_as_tip(const ledger::Block& block) try {
+// Any failure leaves it in its `place`.
+RpcValidator::Place RpcValidator::try_as_tip(const ledger::Block& block, Place place) try {
   const auto header_of = [&](const json& hash) {
     return look_up(node_, "getblockheader", json::array({hash})).value_or(json::object());
   };
   const json header = header_of(block.hash().hex());
-  if (header.value("confirmations", 0) != -1 || !header.contains("chainwork"))
-    return Place::side_branch;
+  if (header.value("confirmations", 0) != -1 || !header.contains("chainwork")) return place;
   const json tip = look_up(node_, "getbestblockhash", json::array()).value_or(json());
-  if (header_of(tip).value("chainwork", json()) != header.at("chainwork"))
-    return Place::side_branch;
+  const auto own = ledger::Work::from_hex(header.value("chainwork", ""));
+  const auto best = ledger::Work::from_hex(header_of(tip).value("chainwork", ""));
+  if (!own || !best) return place;
+  if (*own != *best) return *own > *best ? Place::above_gap : Place::side_branch;
 
   look_up(node_, "preciousblock", json::array({block.hash().hex()}));
   look_up(node_, "preciousblock", json::array({tip}));
-  const Place place = place_of(block.hash());
-  return place == Place::unknown ? Place::side_branch : place;
+  const Place tried = place_of(block.hash());
+  return tried == Place::unknown ? place : tried;
 } catch (const rpc::NoAnswer&) {
-  return Place::side_branch;
+  return place;
 }
 
 std::optional<bool> RpcValidator::is_tip(const ledger::Hash& block) const {
-  if (status_as_tip(node_, block.hex()) == "active") return true;
+  if (read_tips(node_, block.hex()).status == "active") return true;
   return place_of(block) == Place::validated ? std::optional(false) : std::nullopt;
 }
 
@@ -176,6 +212,10 @@ Verdict RpcValidator::judge(const ledger::Block& block, std::string_view words, 
     case Meaning::taken:
       if (place == Place::side_branch)
         return {Kind::inconclusive, std::string(wire::kSideBranchReason)};
+      if (place == Place::above_gap)
+        return {Kind::unavailable,
+                "the validating node is behind: it lacks blocks below this one, or has yet to "
+                "validate them"};
       if (prefixed && words == "duplicate" && was_discarded(block)) {
         return rejected(block, "it has judged it before, and discarded it");
       }
@@ -206,7 +246,7 @@ Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
   if (!copy && !needs) {
     return {Kind::body_unknown,
             "the validating node cannot show its copy of the block, and too few peers agree on its "
-            "witnesses; start or remove any that is down"};
+            "witnesses; start any that is down, or if only one has it, see trust_only_holder"};
   }
   if (copy ? copy->get<std::string>() == to_hex(block.bytes()) : needs != block.lacks_witnesses())
     return {Kind::valid};

@@ -10,7 +10,11 @@
 // then told to prefer its tip again. Other nodes have no such call, and none judges a branch with
 // less work than its own.
 //
+// Behind: Bitcoin Core has headers before bodies, and answers for a block above a gap as for a
+// race's loser. But that block has more work than its tip, or its branch is "headers-only".
+//
 // Invalid: the node names a fault in known words (node_words.h), or marks the block's branch so.
+// It lists only the ends of branches, so when it has a new invalid one, side blocks are sent again.
 //
 // A node speaks of hashes. Where a hash leaves the witnesses in doubt, these bytes count as valid
 // only if the node has just accepted them, or its copy is read back and is the same. A fault that
@@ -46,17 +50,25 @@ class RpcValidator : public store::Validator {
 
  private:
   // Where a block stands in the node.
-  enum class Place : uint8_t { unknown, validated, side_branch, invalid };
+  enum class Place : uint8_t { unknown, validated, side_branch, above_gap, invalid };
+  struct Standing {
+    Place place = Place::unknown;
+    ledger::Height active_at = 0;  // if it is on the active chain
+    size_t invalid_branches = 0;   // of the node's, if it is not
+  };
   struct SideBlock {
     ledger::Hash parent;
-    bool validated = false;  // with a descendant, so that no list of tips shows it
+    size_t invalid_branches = 0;  // when it was sent
+    bool validated = false;       // with a descendant, so that no list of tips shows it
   };
 
   // Returns the node's words, which are empty for null.
   std::string submit(const ledger::Block& block) const;
-  // Sets `active_at` to its height, if it is on the active chain.
-  Place place_of(const ledger::Hash& block, ledger::Height* active_at = nullptr) const;
-  Place try_as_tip(const ledger::Block& block);
+  Standing standing_of(const ledger::Hash& block) const;
+  Place place_of(const ledger::Hash& block) const { return standing_of(block).place; }
+  Place try_as_tip(const ledger::Block& block, Place place);
+  // Brings its remembered ancestors up to date.
+  void note_place(const ledger::Block& block, Place place);
   // Nothing unless the block is on the node's active chain.
   std::optional<bool> is_tip(const ledger::Hash& block) const;
   store::Verdict judge(const ledger::Block& block, std::string_view words, Place place) const;

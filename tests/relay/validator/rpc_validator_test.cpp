@@ -87,7 +87,7 @@ TEST_F(RpcValidatorTest, OnlyTheBlocksPlaceInTheNodeMakesItValid) {
     for (const auto& [status, kind] : {std::pair{"active", Kind::valid},
                                        {"valid-fork", Kind::valid},
                                        {"valid-headers", Kind::inconclusive},
-                                       {"headers-only", Kind::inconclusive},
+                                       {"headers-only", Kind::unavailable},
                                        {"invalid", Kind::invalid}}) {
       place(status);
       EXPECT_EQ(verdict_after(result(said)).kind, kind) << said << status;
@@ -104,6 +104,27 @@ TEST_F(RpcValidatorTest, ARejectionIsFinalOnlyIfTimeCannotMendIt) {
   EXPECT_EQ(verdict_after(error(-22, "Block decode failed")).kind, Kind::invalid);
   for (const char* said : {"time-too-new", "prev-blk-not-found", "rejected: bad-prevblk"}) {
     EXPECT_EQ(verdict_after(result(said)).kind, Kind::unavailable) << said;
+  }
+}
+
+TEST_F(RpcValidatorTest, TheNodesOwnFailureIsNoVerdict) {
+  for (const int code : {-25, -1, -7, -20, -28, -32603}) {
+    for (const char* message : {"Disk space is too low!", "bad-txns-inputs-missingorspent"}) {
+      const store::Verdict verdict = verdict_after(error(code, message));
+      EXPECT_EQ(verdict.kind, Kind::unavailable) << code;
+      EXPECT_THAT(verdict.reason, HasSubstr(message));
+    }
+  }
+}
+
+// Nodes give the same codes for a block that they lack, or have on a side branch.
+TEST_F(RpcValidatorTest, ANodeThatCannotReadAHeaderHasNotPlacedTheBlock) {
+  for (const int code : {-1, -32603}) {
+    node.answer_by("getblockheader", [&](const json& params) {
+      return params[0] == hash ? error(code, "IO error: No space left on device")
+                               : result({{"height", 0}});
+    });
+    EXPECT_EQ(verdict_after(result("rejected: duplicate")).kind, Kind::unavailable) << code;
   }
 }
 
