@@ -3,7 +3,8 @@
 
 Each relay has a real bcoin, which runs throughout. A block is saved as the tip, with no race, and a
 longer branch later replaces it. Each relay is then emptied, and has 15 s after it is ready.
---control uses the built-in rules. --whole-disk: `floor_dir` is lost too.
+--control uses the built-in rules. --whole-disk: `floor_dir` is lost too. Nothing then shows
+that the block was validated, so it is gone, and `status` and `submit` must say so at each step.
 """
 # Variant: --whole-disk
 import shutil
@@ -11,12 +12,11 @@ import sys
 
 from kit import chain
 from kit.bridges import node, validate_by
-from kit.harness import CONTROL, init, known_bug, ready, relay, until, verdict
-from kit.operators import home, save, stop
+from kit.harness import CONTROL, init, ready, relay, until, verdict
+from kit.operators import headline, home, said, save, send, stop
 from kit.stores import data, logs
 
-if WHOLE_DISK := "--whole-disk" in sys.argv:
-    known_bug("bridge-12")
+WHOLE_DISK = "--whole-disk" in sys.argv
 init()
 for i in range(0 if CONTROL else 2):
     node(9000 + i)
@@ -32,7 +32,7 @@ def holders():
     return [i for i in (0, 1) if any(replaced.raw in log.read_bytes() for log in logs(i))]
 
 
-seen = [holders()]
+seen, told = [holders()], []
 for i in 0, 1:
     stop(relays[i])
     shutil.rmtree(data(i))
@@ -40,6 +40,18 @@ for i in 0, 1:
         copy.unlink()
     relay(i)
     assert ready(20)
-    until(lambda: i in holders(), 15)
+    if WHOLE_DISK:
+        if holders():
+            assert until(lambda: "1 side block(s) not judged" in headline(i), 15), headline(i)
+        told.append(said(send([replaced], timeout=60)))
+    else:
+        until(lambda: i in holders(), 15)
     seen.append(holders())
+if WHOLE_DISK:
+    verdict(
+        seen == [[0, 1], [1], []]
+        and all(each.startswith("exit 3") and "not judged" in each for each in told)
+        and ["only relay 1 holds it" in each for each in told] == [True, False],
+        f"{seen=}; {told=}",
+    )
 verdict(seen[-1] == [0, 1], f"relays that hold the saved block, at first and after each: {seen}")

@@ -18,6 +18,7 @@ from kit.chain import COIN, Block, empty_chain, mine, spend
 from kit.harness import (
     CONTROL,
     DIR,
+    NEVER,
     ROSTER,
     init,
     ready,
@@ -28,6 +29,7 @@ from kit.harness import (
     until,
     verdict,
 )
+from kit.operators import add_setting
 
 bridges.NODE_JS = bridges.NODE_JS.replace(
     "const node =",
@@ -36,11 +38,12 @@ bridges.NODE_JS = bridges.NODE_JS.replace(
         " const node ="
     ),
 ).replace("memory: true,", "memory: true, prune: %s," % ("false" if CONTROL else "true"))
-init()
+init(witness_time=NEVER)
 relays = []
 for i in range(2):
     node(9000 + i)
     validate_by(i, 9000 + i)
+    add_setting(i, "trust_only_holder = true")
     relays.append(relay(i))
 assert ready()
 main = empty_chain(439)

@@ -9,7 +9,7 @@ all up. It must serve the second truly, and with --both also the first. With --c
 import sys
 
 from kit.chain import Block, empty_chain, mine
-from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, until, verdict
+from kit.harness import CONTROL, DIR, NEVER, ROSTER, init, ready, relay, start, until, verdict
 from kit.mock_node import PruningNode
 from kit.operators import headline, height, is_ready, save, send, stop
 
@@ -34,7 +34,7 @@ def plant(parent):
 
 
 BOTH = "--both" in sys.argv
-init(4)
+init(4, witness_time=NEVER)
 nodes = [PruningNode(i) for i in range(4)]
 running = [relay(i) for i in range(4)]
 assert ready(20, 4)

@@ -16,7 +16,7 @@ import sys
 import time
 
 from kit.chain import COIN, Block, Tx, empty_chain, mine, spend
-from kit.harness import CONTROL, DIR, ROSTER, init, ready, relay, start, until, verdict
+from kit.harness import CONTROL, DIR, NEVER, ROSTER, init, ready, relay, start, until, verdict
 from kit.mock_node import PruningNode
 from kit.operators import headline, height, save, send, status, stop
 
@@ -28,7 +28,7 @@ def bare(tx, witness_bytes):
 DOWN = "--down" in sys.argv
 NONCE = DOWN or "--nonce" in sys.argv
 RELAYS = 4 if NONCE else 3
-init(RELAYS)
+init(RELAYS, witness_time=NEVER)
 nodes = [PruningNode(i) for i in range(RELAYS)]
 running = [relay(i) for i in range(RELAYS)]
 assert ready(20, RELAYS)

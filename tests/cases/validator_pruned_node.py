@@ -15,6 +15,7 @@ from kit import chain
 from kit.harness import (
     CONTROL,
     DIR,
+    NEVER,
     ROSTER,
     bcoin,
     init,
@@ -27,6 +28,7 @@ from kit.harness import (
     until,
     verdict,
 )
+from kit.operators import add_setting
 
 bcoin(
     """Object.assign(bcoin.networks.regtest.block, {keepBlocks: 20, pruneAfterHeight: 100});
@@ -76,9 +78,9 @@ def status():
     return run("tessera-relay", "status", "--config", settings(0))
 
 
-init()
+init(witness_time=NEVER)
 for i in (0, 1):
-    settings(i).write_text(settings(i).read_text() + '[validator]\nurl = "http://127.0.0.1:9000"\n')
+    add_setting(i, '[validator]\nurl = "http://127.0.0.1:9000"\ntrust_only_holder = true')
 first = relay(0)
 relay(1)
 assert ready()

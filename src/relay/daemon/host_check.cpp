@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "daemon/forget_verdicts.h"
 #include "directory/as_map.h"
 #include "fastpath/keyring.h"
 #include "net/interfaces.h"
@@ -163,6 +164,17 @@ Judgement check_host(const settings::RelayConfig& config, const MayHold& may_hol
   HostCheck check(config, config.data_dir, may_hold);
   if (config.validator && !config.validator->credentials_file.empty()) {
     check.credentials(config.validator->credentials_file);
+  }
+  if (has_notes(config)) {
+    check.remarks.push_back(fmt::format(
+        "side blocks in {} count as valid on the node's earlier word, also after data_dir is "
+        "emptied. If the node has judged wrongly, run `tessera-relay forget-verdicts`",
+        notes_of(config).string()));
+  }
+  if (config.roster->signers.keys.empty()) {
+    check.remarks.emplace_back(
+        "the roster names no signers, so a client trusts a removed relay's key until it is given "
+        "the new file. See `tessera-relay roster add-signer`");
   }
   check.data_dir();
   check.floor_copies(config);

@@ -3,6 +3,7 @@
 
 #include "base/command_line.h"
 #include "base/hangup.h"
+#include "base/log.h"
 #include "config/key_file.h"
 #include "config/roster_diff.h"
 #include "config/roster_editor.h"
@@ -10,6 +11,7 @@
 #include "config/roster_servers.h"
 #include "config/roster_signing.h"
 #include "daemon/commands.h"
+#include "daemon/forget_verdicts.h"
 #include "daemon/overview_commands.h"
 #include "wire/statements.h"
 
@@ -40,6 +42,7 @@ struct Arguments {
   bool all = false;
   bool cancel = false;
   bool dry_run = false;
+  bool yes = false;
   std::string since = "30d";
   std::string page;
   uint32_t node_prefixes = 1000;
@@ -96,6 +99,10 @@ void add_relay_commands(CLI::App& app, Arguments& args) {
   status->add_option("--wait", args.wait_s, "First wait this many seconds for it to get ready");
   command("reload", "Make a running relay read its roster and keys again",
           [&] { return reload(args.config); });
+  command("forget-verdicts",
+          "Delete a stopped relay's blocks and notes, after its validating node has judged wrongly",
+          [&] { return forget_verdicts(args.config, args.yes); })
+      ->add_flag("--yes", args.yes, "Do delete them");
 
   CLI::App* snapshot =
       command("snapshot", "Make a running relay write a coin snapshot for new relays", [&] {
@@ -169,6 +176,13 @@ CLI::App* add_key_option(Arguments& args, CLI::App* command) {
   return command;
 }
 
+void warn_of_old_key(const RosterEditor& editor) {
+  if (editor.roster().signers.keys.empty())
+    log_line(
+        "The roster names no signers, so each client trusts the old key until you give it this "
+        "file.");
+}
+
 void add_member_commands(CLI::App& roster, Arguments& args) {
   const auto command = std::bind_front(add_roster_command, std::ref(roster), std::ref(args));
   const auto with_key = std::bind_front(add_key_option, std::ref(args));
@@ -214,14 +228,20 @@ void add_member_commands(CLI::App& roster, Arguments& args) {
   pool_option(with_key(command("add-pool", "Add a pool", [&] {
     RosterEditor(args.file).add(wire::RosterPool{args.pool, {args.public_key()}});
   })))->required();
-  with_member(command("remove", "Remove a relay or a pool",
-                      [&] { RosterEditor(args.file).remove(args.member()); }));
+  with_member(command("remove", "Remove a relay or a pool", [&] {
+    RosterEditor editor(args.file);
+    editor.remove(args.member());
+    if (args.pool.empty()) warn_of_old_key(editor);
+  }));
   with_member(
       with_key(command("next-key", "List the key that a relay or a pool will change to", [&] {
         RosterEditor(args.file).set_next_key(args.member(), args.public_key());
       })));
-  with_member(command("promote", "Make the next key the only one",
-                      [&] { RosterEditor(args.file).promote(args.member()); }));
+  with_member(command("promote", "Make the next key the only one", [&] {
+    RosterEditor editor(args.file);
+    editor.promote(args.member());
+    if (args.pool.empty()) warn_of_old_key(editor);
+  }));
 
   CLI::App* move = command("move", "Give a relay other addresses", [&] {
     RosterEditor(args.file).move(static_cast<wire::RelayId>(args.id),

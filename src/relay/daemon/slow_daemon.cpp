@@ -16,6 +16,7 @@
 #include "daemon/change_log.h"
 #include "daemon/edition_search.h"
 #include "daemon/feed_server.h"
+#include "daemon/forget_verdicts.h"
 #include "daemon/opening.h"
 #include "daemon/overview_desk.h"
 #include "daemon/pages.h"
@@ -63,8 +64,7 @@ store::Options chain_options(const settings::RelayConfig& config) {
   if (config.validator) {
     options.validator = std::make_shared<validator::RpcValidator>(
         *config.validator, config.roster->chain.witness_time,
-        validator::RpcValidator::kDefaultTimeout,
-        config.copy_of("validated", config.roster->chain));
+        validator::RpcValidator::kDefaultTimeout, notes_of(config));
   }
   return options;
 }
@@ -206,7 +206,8 @@ class SlowDaemon {
         slowpath::Setup{identity(), chain_, feeds_.fronts, resources_.keyring(), shared_.fast,
                         resources_.order(), shared_.port, mesh_, host_,
                         uint64_t{random()} << 32 | random(), config_.validator.has_value(),
-                        witnesses_.witnessed(), host_.stored_certificate(), shared_.limits},
+                        witnesses_.witnessed(), host_.stored_certificate(), shared_.limits,
+                        config_.validator && config_.validator->trust_only_holder},
         monotonic_now());
     logic_->overview().set_pool_percent(config_.pool_percent);
     load_as_map();

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "config/roster_file.h"
+#include "daemon/forget_verdicts.h"
 #include "daemon/metrics_page.h"
 #include "wire/roster_edition.h"
 
@@ -107,6 +108,8 @@ std::string describe_state(const Status& status) {
   if (const std::string why = status.value("incomplete_because", "");
       status["advertising"] && !why.empty())
     state += "; not ready: " + why;
+  if (const size_t unjudged = status.value("unjudged_blocks", size_t{0}); unjudged > 0)
+    state += fmt::format("; {} side block(s) not judged, so neither saved nor served", unjudged);
   if (status.value("draining", false)) state += status["drained"] ? "; drained" : "; draining";
   if (held_back.empty() || state.ends_with(held_back)) return state;
   return state + "; holding blocks back: " + held_back;
@@ -299,6 +302,8 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
           {"mempool_transactions", report.mempool_transactions},
           {"listed_servers", report.listed_servers},
           {"quarantined_blocks", report.quarantined_blocks},
+          {"unjudged_blocks", report.unjudged_blocks},
+          {"validated_notes", config.validator ? Status(notes_of(config).string()) : Status()},
           {"store", store_status(chain)},
           {"gate_loaded", shared.gate_loaded.load()},
           {"restarts",
@@ -381,6 +386,8 @@ std::string describe(const Status& status) {
                           status["disk"]["data_bytes"].get<double>() / 1e9,
                           status["store"]["lowest_block"].dump(),
                           status["disk"]["free_bytes"].get<double>() / 1e9));
+  if (const Status notes = status.value("validated_notes", Status()); notes.is_string())
+    row("notes", "the side blocks in " + notes.get<std::string>() + " count as validated");
   row("key", status["key"]);
   if (status["roster"]["serial"] != 0) row("roster", describe_roster(status["roster"]));
   for (const Status& peer : status["peers"]) {

@@ -573,6 +573,7 @@ Report SlowPath::Impl::report(Instant now) const {
                 .listed_servers = listing_.servers(),
                 .mempool_transactions = mempool_.size(),
                 .quarantined_blocks = quarantine_.size(),
+                .unjudged_blocks = quarantine_.unjudged(),
                 .events = context_.events,
                 .drops = drops_};
   if (!report.advertising && resync_.done()) {

@@ -51,6 +51,7 @@ bool BodyVotes::are_for(const Votes& votes, const Quarantine::Item& item) const 
   const ledger::Block& block = *item.arrival.prepared->block();
   const auto [same, other, awaited, absent] = count(votes, block.bytes().size());
   if (same == 0 || (same == 1 && awaited + absent > 0)) return false;
+  if (same + other == 1) return context_.trust_only_holder;
   return same > other + awaited ||
          (same == other + awaited && store::has_witnesses_of_spends(block));
 }

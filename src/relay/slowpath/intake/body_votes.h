@@ -2,8 +2,8 @@
 // its copy. Every peer is asked to describe the body that it has validated; the two differ in size.
 //
 // A body counts once it has more votes than the other can still get from the peers that are heard.
-// One vote may be a liar's, so the block then waits for as long as a peer on the roster has not
-// answered. If all others say that they lack it, no second vote can ever come, and that one counts.
+// One vote may be a liar's, so the block then waits. If all other peers on the roster say that they
+// lack it, no second vote can ever come, and the operator may let that one count.
 //
 // Anyone can strip a block, or add a nonce, but only its miner can make witnesses of spends that
 // fit the commitment. A body with such witnesses wins a tie.
