@@ -7,6 +7,11 @@ namespace {
 
 bool serves_all(uint64_t services) { return (services & Version::kServesBlocks) != 0; }
 
+// Such a node hangs up on those who ask for an older block (BIP 159).
+bool serves_only_recent(uint64_t services) {
+  return !serves_all(services) && (services & Version::kServesRecentBlocks) != 0;
+}
+
 template <class T>
 T or_hang_up(std::optional<T> parsed, std::string_view command) {
   if (!parsed) throw Hangup(fmt::format("its {} message is malformed", command));
@@ -71,21 +76,29 @@ void Peer::on_version(const Version& version) {
 void Peer::shake_hands(Instant now) {
   if (now - started_ > kHandshakeTime) throw Hangup("it did not finish the handshake");
   const std::optional<uint64_t> truth = relays_.services().truth();
-  if (!held_all_ && truth && (options_.dialled || version_)) {
-    const uint64_t services = options_.dialled ? *truth : relays_.services().for_node(*version_);
-    held_all_ = serves_all(*truth);
+  if (!held_ && truth && (options_.dialled || version_)) {
+    const uint64_t services = relays_.services().for_node(
+        version_.value_or(Version{.agent = "", .height = options_.last_height}));
+    held_ = truth;
     claimed_all_ = serves_all(services);
     const Version version{services, options_.nonce, std::string(kAgent),
                           relays_.chain().tip().height};
     node_.send("version",
                encode(version, started_wall_ + floor<std::chrono::seconds>(now - started_)));
   }
-  if (held_all_ && version_ && !std::exchange(sent_verack_, true)) node_.send("verack", {});
+  if (held_ && version_ && !std::exchange(sent_verack_, true)) node_.send("verack", {});
   if (sent_verack_ && heard_verack_) begin();
 }
 
 bool Peer::may_have_refused() const {
   return !options_.dialled && sent_verack_ && !claimed_all_ && !heard_verack_;
+}
+
+ledger::Height Peer::height() const {
+  const ledger::Entry* shown = &relays_.chain().tip();
+  while (shown != nullptr && shown->work > collector_.node_work()) shown = shown->parent;
+  const int32_t stated = version_ ? static_cast<int32_t>(version_->height) : 0;
+  return std::max<ledger::Height>(std::max(stated, 0), shown != nullptr ? shown->height : 0);
 }
 
 void Peer::begin() {
@@ -99,6 +112,7 @@ void Peer::begin() {
     collector_.do_without_witnesses();
     refill_.do_without_witnesses();
   }
+  if (serves_only_recent(version_->services)) refill_.do_with_recent_blocks();
   // A node that does not offer this hangs up on those who ask.
   if (options_.ask_mempool && (version_->services & Version::kAnswersMempool) != 0) {
     transactions_.ask_for_mempool();
@@ -164,7 +178,7 @@ void Peer::on_compact_block(ByteView payload) {
   on_headers({header});
 }
 
-void Peer::on_headers(const std::vector<ledger::Header>& headers) {
+void Peer::on_headers(std::vector<ledger::Header> headers) {
   for (const ledger::Header& header : headers) {
     if (!ledger::has_claimed_work(header, header.hash(), relays_.params())) {
       throw Hangup("its headers lack the work that the roster's chain demands");
@@ -176,6 +190,13 @@ void Peer::on_headers(const std::vector<ledger::Header>& headers) {
   if (!headers.empty()) {
     note_held(headers.back().hash(), !for_refill && !collector_.awaits_headers());
     if (for_refill && relays_.chain().find(headers.front().parent) == nullptr) return;
+  }
+  if (serves_only_recent(version_->services)) {
+    const auto first_new = std::ranges::find_if(headers, [&](const ledger::Header& header) {
+      return relays_.chain().find(header.hash()) == nullptr;
+    });
+    if (std::cmp_greater(headers.end() - first_new, Version::kRecentBlocks))
+      headers.erase(first_new, headers.end());
   }
   collector_.on_headers(headers);
 }
@@ -218,7 +239,7 @@ void Peer::on_side_block(const ledger::Entry& entry) {
 void Peer::advance(Instant now) {
   if (!ready_) shake_hands(now);
   if (!ready_) return;
-  if (held_all_ != serves_all(relays_.services().truth().value())) {
+  if (held_ != relays_.services().truth()) {
     throw Hangup(
         "the relays hold other blocks than it was told, and it learns that by connecting again");
   }
@@ -231,6 +252,11 @@ void Peer::advance(Instant now) {
   sender_.advance(now);
   if (lag_.advance(collector_.node_work(), is_node(), now)) collector_.compare_soon();
   if (lag_.lags()) sender_.repeat_tip(now);
+  if (!claimed_all_ && lags() && !is_fetching(now) && relays_.services().truth_strands(height())) {
+    throw Hangup(
+        "it fetches nothing from a peer that lacks old blocks, and is told of those that it needs "
+        "when it connects again");
+  }
   collector_.advance(now);
   refill_.advance(collector_.base_of_news(), now);
   transactions_.advance(now);

@@ -13,6 +13,7 @@ struct PeerOptions {
   bool dialled = false;  // The bridge connected to the node, and so speaks first.
   bool ask_mempool = false;
   uint64_t nonce = 0;  // The same for all of one bridge's peers, to notice a connection to itself.
+  ledger::Height last_height = 0;  // of a node that is dialled, on its last connection
 };
 
 // Every member may throw Hangup. Call advance() after each of the others, when the node has taken
@@ -62,6 +63,8 @@ class Peer {
   Instant last_heard() const { return heard_; }
   bool is_fetching(Instant now) const { return sender_.is_at_work(now); }
   bool lags() const { return is_node() && lag_.lags(); }
+  // The most that the node has shown of the relays' chain, or has stated. Zero before its version.
+  ledger::Height height() const;
   // The node's, once it has said.
   const std::optional<Version>& version() const { return version_; }
 
@@ -81,7 +84,7 @@ class Peer {
   void on_inventory(const std::vector<Item>& items);
   void on_missing(const std::vector<Item>& items, Instant now);
   void on_compact_block(ByteView payload);
-  void on_headers(const std::vector<ledger::Header>& headers);
+  void on_headers(std::vector<ledger::Header> headers);
   void on_body(Bytes bytes, Instant now);
   void note_held(const ledger::Hash& block, bool just_now);
 
@@ -99,8 +102,8 @@ class Peer {
   bool heard_verack_ = false;
   bool ready_ = false;
   bool keeps_chain_ = options_.dialled;
-  // Whether the relays held every block when the bridge sent its version, and whether it said so.
-  std::optional<bool> held_all_;
+  // What the relays held when the bridge sent its version, and whether it claimed every block.
+  std::optional<uint64_t> held_;
   bool claimed_all_ = false;
   std::optional<Stranded> stranded_;
   bool warned_of_chain_ = false;

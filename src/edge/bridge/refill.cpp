@@ -90,6 +90,8 @@ bool Refill::on_headers(const std::vector<ledger::Header>& headers) {
   // That is where a node begins that has no block of the locator.
   if (!is_shared && start != relays_.params().genesis.hash()) return false;
   round_->asked.reset();
+  // The list ends at the node's tip, unless it is full.
+  if (!has_old_blocks_ && headers.size() > Version::kRecentBlocks) return true;
   const bool knows_tip = chain.find(round_->tip) != nullptr;
   if (is_shared ? round_->base || knows_tip || start == round_->tip : is_past_root()) {
     list(headers);

@@ -35,6 +35,8 @@ class Refill {
         patience_(kLeastLag + salt % (kScatter / 1ms) * 1ms) {}
 
   void do_without_witnesses() { queue_.do_without_witnesses(); }
+  // A relay that needs an older block than BIP 159's is then left to other nodes.
+  void do_with_recent_blocks() { has_old_blocks_ = false; }
 
   // From the node. Returns whether the headers are the answer that it waited for.
   bool on_headers(const std::vector<ledger::Header>& headers);
@@ -83,6 +85,7 @@ class Refill {
   BlockQueue queue_;
   BranchScout scout_{node_};
   const Duration patience_;
+  bool has_old_blocks_ = true;
   std::map<Whom, Lag> lags_;
   std::optional<Round> round_;
 };

@@ -22,10 +22,15 @@ class Services {
   // has refused the truth is told next time that the bridge has every block, if it has every block
   // that this node can still need.
   void on_refused(const Version& node);
+  // Bitcoin Core keeps the connection, but fetches only the newest few blocks from such a peer. So
+  // the same is told to a node that is further behind. It is not told to all: one that began at a
+  // snapshot would ask for the blocks below that.
+  bool truth_strands(ledger::Height node) const;
   uint64_t for_node(const Version& node) const;
 
  private:
   ledger::Height lowest_ = 0;
+  ledger::Height tip_ = 0;
   std::optional<uint64_t> truth_;
   std::set<std::string> refusing_;
 };

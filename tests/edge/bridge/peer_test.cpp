@@ -632,7 +632,31 @@ TEST(Services, ANodeThatRefusedIsToldOfEveryBlockOnlyIfItNeedsNoOlderOne) {
   services.on_refused({.agent = "strict"});
   EXPECT_TRUE(claims_all("strict", 499));
   EXPECT_FALSE(claims_all("strict", 498));
-  EXPECT_FALSE(claims_all("other", 499));
+  EXPECT_TRUE(claims_all("strict", 1000));
+  EXPECT_FALSE(claims_all("other", 720));
+}
+
+TEST(Services, SoIsANodeThatIsTooFarBehindToFetchFromAPeerWithoutOldBlocks) {
+  for (const auto& [lowest, first, last] : {std::tuple{500U, 499U, 719U}, {900U, 899U, 983U}}) {
+    Services services;
+    services.set_held(lowest, 1000);
+    for (ledger::Height height = 0; height <= 1001; ++height) {
+      EXPECT_EQ((services.for_node({.height = height}) & Version::kServesBlocks) != 0,
+                height >= first && height <= last)
+          << height;
+    }
+  }
+}
+
+TEST(Peer, HangsUpWhenTheRelaysGainOrLoseTheRecentBlocks) {
+  for (const auto& [before, after] : {std::pair{713U, 714U}, {714U, 713U}}) {
+    Stage stage;
+    stage.held.set_held(before, 1000);
+    stage.shake_hands();
+    stage.wait(1s);
+    stage.held.set_held(after, 1000);
+    EXPECT_THROW(stage.wait(1s), Hangup);
+  }
 }
 
 TEST(Peer, ASilentNodeIsDropped) {
