@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <zmq_addon.hpp>
 
 #include "base/error.h"
 
@@ -29,6 +30,10 @@ namespace {
 
 // For each subscriber. One that takes every topic and reads none holds 43 blocks.
 constexpr int kMostWaitingMessages = 128;
+// The library learns only after each 64 that messages have left, so fewer than 65 may go at once.
+constexpr int kBurstMessages = 48;
+// The three of a burst's last block wait for 0.2 s at most.
+constexpr Duration kMessageGap = 66ms;
 constexpr long kMostSubscribers = 2048;
 // A subscriber sends nothing but the names of topics.
 constexpr int64_t kMostReceivedBytes = 1024;
@@ -76,21 +81,51 @@ void Publisher::serve() {
   std::array<zmq::pollitem_t, 2> items{
       {{from_caller_.handle(), 0, ZMQ_POLLIN, 0}, {socket_.handle(), 0, ZMQ_POLLIN, 0}}};
   while (true) {
-    const auto closed_for =
-        std::chrono::ceil<std::chrono::milliseconds>(opens_.load() - monotonic_now());
-    closed_for > 0ms ? zmq::poll(&items[1], 1, closed_for) : zmq::poll(items);
-    const bool is_open = opens_.load() <= monotonic_now();
-    zmq::message_t message;
-    while (is_open && from_caller_.recv(message, zmq::recv_flags::dontwait)) {
-      if (message.empty()) return;
-      socket_.send(message, message.more() ? zmq::send_flags::sndmore : zmq::send_flags::none);
+    const auto time_until = [](Instant end) {
+      return std::max(0ms, std::chrono::ceil<std::chrono::milliseconds>(end - monotonic_now()));
+    };
+    if (const auto closed_for = time_until(opens_); closed_for > 0ms) {
+      zmq::poll(&items[1], 1, closed_for);
+    } else {
+      zmq::poll(items, waiting_.empty() ? -1ms : time_until(next_turn()));
     }
+    if (opens_.load() <= monotonic_now() && !take_messages()) return;
+    zmq::message_t message;
     // Each poll takes in more from every subscriber, so what has come must be judged before the
     // next.
     for (long left = kMostSubscribers; left > 0 && socket_.recv(message, zmq::recv_flags::dontwait);
          --left) {
       on_subscription(message);
     }
+  }
+}
+
+// False at the end.
+bool Publisher::take_messages() {
+  send_due();
+  for (Message message; from_caller_.recv(message[0], zmq::recv_flags::dontwait); message = {}) {
+    if (message[0].empty()) {
+      paid_until_ = kLongAgo;
+      send_due();
+      return false;
+    }
+    for (zmq::message_t& part : std::span(message).subspan(1))
+      std::ignore = from_caller_.recv(part);
+    waiting_.remove_if([&](const Message& older) { return older[0] == message[0]; });
+    waiting_.push_back(std::move(message));
+    send_due();
+  }
+  return true;
+}
+
+Instant Publisher::next_turn() const { return paid_until_ - (kBurstMessages - 1) * kMessageGap; }
+
+void Publisher::send_due() {
+  const Instant now = monotonic_now();
+  paid_until_ = std::max(paid_until_, now);
+  for (; !waiting_.empty() && next_turn() <= now; waiting_.pop_front()) {
+    zmq::send_multipart(socket_, waiting_.front());
+    paid_until_ += kMessageGap;
   }
 }
 

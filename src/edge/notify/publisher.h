@@ -1,5 +1,7 @@
 // A ZeroMQ PUB socket whose messages have Bitcoin Core's three parts: the topic, the body, and a
 // 32-bit count for each topic. It never waits: a subscriber that falls behind misses messages.
+// The library drops the newest then, so a burst is thinned here: beyond its first 48 messages, 15
+// go each second, and a topic's newest takes the place of the one that waits. The count shows that.
 // Subscribers may take a quarter of the process's descriptors, and name 256 topics in all.
 //
 // The library deals with subscribers only inside calls on the socket, and queues what they say
@@ -7,6 +9,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <map>
 #include <set>
 #include <thread>
@@ -31,7 +34,12 @@ class Publisher {
                const std::shared_ptr<const void>& owner = nullptr);
 
  private:
+  using Message = std::array<zmq::message_t, 3>;
+
   void serve();
+  bool take_messages();
+  Instant next_turn() const;
+  void send_due();
   void on_subscription(zmq::message_t& message);
 
   zmq::context_t context_;
@@ -43,6 +51,8 @@ class Publisher {
   zmq::socket_t socket_{context_, zmq::socket_type::xpub};
   SubscriberLimit limit_;
   std::set<std::string> topics_;  // that any subscriber has named
+  std::list<Message> waiting_;
+  Instant paid_until_ = kLongAgo;  // Each message that is sent adds its gap.
   std::jthread thread_;
 };
 

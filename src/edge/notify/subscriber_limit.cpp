@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/files.h"
 #include "base/time.h"
@@ -14,16 +15,22 @@ namespace tessera::notify {
 namespace {
 
 constexpr const char* kEventsAddress = "inproc://subscribers";
-// A greeting with every topic takes 200 bytes, and a heartbeat 9. The library keeps 64 bytes for an
+// A greeting with every topic takes 200 bytes. The library keeps 64 bytes for an
 // empty part of 2, so this may hold 64 MiB.
 constexpr uint64_t kMostBytes = 2 << 20;
 constexpr auto kCountPeriod = 50ms;
 
-uint64_t bytes_received(int descriptor) {
+// A PONG repeats its PING's context of up to 16 bytes, but not its 2 of time to live. Whatever is
+// published is longer.
+constexpr uint64_t kLeastPongBytes = 7;
+constexpr uint64_t kMostPongBytes = 23;
+
+uint64_t count_bytes(int descriptor, KeptBytes& kept) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_bytes_received;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
+  return kept.count(info.tcpi_bytes_received,
+                    info.tcpi_bytes_sent - info.tcpi_bytes_retrans + info.tcpi_notsent_bytes);
 }
 
 // The port or the path, which a listening socket shares with its connections.
@@ -37,6 +44,15 @@ std::string local_name(int descriptor) {
 }
 
 }  // namespace
+
+uint64_t KeptBytes::count(uint64_t received, uint64_t written) {
+  // The descriptor may be a newer connection's by now.
+  if (received < received_) *this = {};
+  const uint64_t in = received - std::exchange(received_, received);
+  const uint64_t out = written - std::exchange(written_, written);
+  const bool is_heartbeat = in == out + 2 && out >= kLeastPongBytes && out <= kMostPongBytes;
+  return kept_ += is_heartbeat ? 0 : in;
+}
 
 SubscriberLimit::SubscriberLimit(zmq::context_t& context, zmq::socket_t& socket, size_t most)
     : socket_(socket), most_(most), events_(context, zmq::socket_type::pair) {
@@ -75,13 +91,13 @@ bool SubscriberLimit::on_event(ByteView part) {
     const std::scoped_lock lock(mutex_);
     listening_on_ = local_name(descriptor);
   } else if (event == ZMQ_EVENT_DISCONNECTED) {
-    std::erase(connections_, descriptor);
+    std::erase_if(connections_, [&](const auto& each) { return each.descriptor == descriptor; });
   } else if (event == ZMQ_EVENT_ACCEPTED) {
-    connections_.push_back(descriptor);
+    connections_.push_back({descriptor});
   }
   if (connections_.size() > most_) {
     const auto middle = connections_.begin() + static_cast<ptrdiff_t>(most_ / 2);
-    hang_up(*middle);
+    hang_up(middle->descriptor);
     connections_.erase(middle);
   }
   return event != ZMQ_EVENT_MONITOR_STOPPED;
@@ -90,8 +106,8 @@ bool SubscriberLimit::on_event(ByteView part) {
 void SubscriberLimit::limit_bytes() {
   std::vector<std::pair<uint64_t, int>> senders;
   senders.reserve(connections_.size());
-  for (const int descriptor : connections_)
-    senders.emplace_back(bytes_received(descriptor), descriptor);
+  for (auto& [descriptor, kept] : connections_)
+    senders.emplace_back(count_bytes(descriptor, kept), descriptor);
   std::ranges::sort(senders);
   uint64_t total = 0;
   for (const auto& [bytes, descriptor] : senders) {

@@ -5,7 +5,8 @@
 // its place, and a new one gets in, however many connections another program leaks.
 //
 // The library also keeps an unfinished message without limit, and shows nothing of it. So all that
-// the present TCP connections have ever sent is bounded, and whoever has sent most gives way.
+// the present TCP connections have ever sent is bounded, but for their heartbeats, and whoever has
+// sent most gives way.
 #pragma once
 
 #include <sys/socket.h>
@@ -19,6 +20,19 @@
 
 namespace tessera::notify {
 
+// What the library may have kept of all that a subscriber has sent.
+class KeptBytes {
+ public:
+  // Takes the connection's totals. A heartbeat is left out if it and its answer are all that has
+  // passed since the last call.
+  uint64_t count(uint64_t received, uint64_t written);
+
+ private:
+  uint64_t received_ = 0;
+  uint64_t written_ = 0;
+  uint64_t kept_ = 0;
+};
+
 class SubscriberLimit {
  public:
   // Make it before `socket` is bound, and destroy it before `socket`.
@@ -29,6 +43,11 @@ class SubscriberLimit {
   void hang_up(int descriptor) const;
 
  private:
+  struct Connection {
+    int descriptor = -1;
+    KeptBytes kept;
+  };
+
   void watch();
   bool on_event(ByteView part);
   void limit_bytes();
@@ -39,7 +58,7 @@ class SubscriberLimit {
   std::string listening_on_;
   // Used by the thread alone.
   zmq::socket_t events_;
-  std::vector<int> connections_;  // the oldest first
+  std::vector<Connection> connections_;  // the oldest first
   std::jthread thread_;
 };
 
