@@ -1,7 +1,8 @@
 // Small HTTP/1.1 servers for metrics, health and control, and the client that asks them.
 //
 // A server has a thread of its own, so a slow caller never holds up the program. Connections,
-// request sizes and waits are all bounded.
+// request sizes and waits are all bounded. A web page can make a browser send to any address, its
+// own host's too, so a request that names an Origin is answered with status 403.
 #pragma once
 
 #include <any>
@@ -42,8 +43,9 @@ struct ServerLimits {
   size_t body_bytes = 4096;
   // A request that gets no reply within this is answered with status 503.
   Duration reply_within = 2s;
-  // If set, a request with another Authorization header is answered with status 401.
-  std::string authorization;
+  // If set, a request whose Authorization header is not what this returns is answered with status
+  // 401. While it returns nothing, all are.
+  std::function<std::string()> authorization;
   // If set, it is shown what has come of a body whenever the server waits for more. `expected` is
   // the stated length, or 0.
   std::function<void(std::string_view body, size_t expected, std::any& notes)> preview;

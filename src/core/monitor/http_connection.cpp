@@ -18,6 +18,7 @@ constexpr size_t kMostReadBytes = 4 * kReadBytes;
 constexpr size_t kMostHeadBytes = 8192;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr unsigned kUnauthorized = 401;
+constexpr unsigned kForbidden = 403;
 constexpr unsigned kHttp10 = 10;
 
 // Removes a request's head from `text`, and returns it with each line ended as the standard says.
@@ -38,7 +39,7 @@ std::optional<std::string> take_head(std::string_view& text) {
 // The scheme may be in either case. The rest takes the same time wherever it differs.
 bool same_authorization(std::string_view given, std::string_view expected) {
   const size_t scheme = expected.find(' ');
-  return given.size() == expected.size() &&
+  return !expected.empty() && given.size() == expected.size() &&
          boost::beast::iequals(given.substr(0, scheme), expected.substr(0, scheme)) &&
          sodium_memcmp(&given[scheme], &expected[scheme], given.size() - scheme) == 0;
 }
@@ -115,15 +116,17 @@ bool Connection::parse_head() {
   Error error;
   parser_->put(asio::buffer(*head), error);
   const auto& request = parser_->get();
-  const std::string& expected = service_.limits.authorization;
-  authorized_ =
-      expected.empty() || same_authorization(request[http::field::authorization], expected);
+  const auto& expected = service_.limits.authorization;
+  const bool is_from_page = request.count(http::field::origin) > 0;
+  authorized_ = !is_from_page &&
+                (!expected || same_authorization(request[http::field::authorization], expected()));
   // HTTP 1.0 has no interim answers, so its callers would take this one for the last.
   const bool waits = request.version() > kHttp10 &&
                      boost::beast::iequals(request[http::field::expect], "100-continue");
   if (error || !authorized_) {
-    Response response =
-        error ? refusal(error) : Response{kUnauthorized, "The credentials are wrong.\n"};
+    Response response = error          ? refusal(error)
+                        : is_from_page ? Response{kForbidden, "A web page may not call here.\n"}
+                                       : Response{kUnauthorized, "The credentials are wrong.\n"};
     // Java 17 hangs on a body that comes in place of the interim answer.
     if (waits) response.body.clear();
     answer(turn_, std::move(response));

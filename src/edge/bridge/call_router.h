@@ -1,17 +1,19 @@
 // Finds the answer to each call of pool software that holds no block: from a node, from another if
 // that one fails or falls behind, or from the bridge itself while Handover lends a tip.
 //
-// A call for a template waits while the nodes have only outdated ones, and so does any call that
-// names a lent tip. A call that is not safe to repeat goes to one node only.
+// Calls agree with the notices. One that depends on the tip waits while the nodes lack the newest,
+// and so does any that names a lent tip. A call that is not safe to repeat goes to one node only.
 //
-// When the best work changes, every long poll ends, and Reminder sees to a notice. A node is relied
-// on for neither. A long poll waits only at the node that made its id, since another may not
-// understand that, or never wake it. Everything happens on the executor's thread.
+// When the best work changes, every long poll ends, and Herald tells of it. A node is relied on for
+// neither. A long poll is two things at once: the call itself, open only at the node that made its
+// id, since another may not understand that, and a watch that asks for a plain template whenever
+// there may be other work. Each change starts the watch anew, whatever it was waiting for.
+//
+// Everything happens on the executor's thread.
 #pragma once
 
+#include "bridge/herald.h"
 #include "bridge/pool_call.h"
-#include "bridge/reminder.h"
-#include "bridge/rpc_nodes.h"
 
 namespace tessera::bridge {
 
@@ -24,15 +26,18 @@ class CallRouter {
     std::function<bool()> is_fresh;
     std::function<void(const Handover::EndedLoan&)> on_loan_ended;
     std::function<void(const NodeTemplate&)> on_template;  // Once the pool has been answered.
-    std::function<void(const ledger::Hash& tip, Reminder::Due)> remind;
   };
   // Makes the call, with this text. Throws rpc::NoAnswer.
   using Ask =
       std::function<boost::asio::awaitable<monitor::Response>(NodeRpc&, const std::string&)>;
+  struct Caller {
+    Handover::Caller id;
+    Ask ask;
+  };
 
   // Without `has_pool`, no call will come.
   CallRouter(const boost::asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
-             bool has_pool, Handlers handlers);
+             Herald herald, bool has_pool, Handlers handlers);
 
   void on_restart();
   // `noticed`: a notice tells of it.
@@ -43,53 +48,54 @@ class CallRouter {
   void review();
 
   // There must be a node. Both arguments must outlast it.
-  boost::asio::awaitable<monitor::Response> answer(const PoolCall& call, const Ask& ask);
+  boost::asio::awaitable<monitor::Response> answer(const PoolCall& call, const Caller& caller);
 
  private:
   // Where a template with this long poll id came from.
   struct PollId {
     std::string id;
-    RpcNodes::Node* node = nullptr;
+    RpcNodes::Node* node = nullptr;  // Null if it is not known, or has failed the poll.
     ledger::Hash tip;
   };
   struct Attempt {
     monitor::Response response;
-    bool failed = false;    // in a way that another node may not
-    bool is_nodes = false;  // The response is the node's own.
+    bool failed = false;             // in a way that another node may not
+    RpcNodes::Node* node = nullptr;  // whose own response it is
     std::optional<ledger::Hash> tip;
   };
   struct Errand {
     const PoolCall& call;
-    const Ask& ask;
-    bool may_be_held = false;
+    const Caller& caller;
     Instant held_since = kNever;
     RpcNodes::Tried tried;
-    ledger::Hash best_tip;       // when it last looked
-    std::optional<PollId> poll;  // while it is a long poll that has yet to end
-
-    bool polls_at(const RpcNodes::Node& node) const {
-      return poll && (poll->node == nullptr || poll->node == &node);
-    }
+    ledger::Hash best_tip;  // when it last looked
+  };
+  struct Poll {
+    const PoolCall& call;
+    const Caller& caller;
+    PollId from;
+    bool may_open = false;  // No other work was to be had when it came.
   };
 
-  Errand errand_for(const PoolCall& call, const Ask& ask) const;
   void update(Errand& errand) const;
-  RpcNodes::Node* choose(Errand& errand);
-  std::optional<monitor::Response> lend(const PoolCall& call);
+  std::optional<monitor::Response> lend(const PoolCall& call, const Caller& caller);
   bool must_wait(Errand& errand) const;
   boost::asio::awaitable<void> await_news();
   boost::asio::awaitable<void> await_better(Errand& errand, const RpcNodes::Node& node);
-  static boost::asio::awaitable<Attempt> attempt(const Errand& errand, RpcNodes::Node& node);
-  boost::asio::awaitable<Attempt> end_poll(Errand& errand, RpcNodes::Node& node);
-  boost::asio::awaitable<Attempt> attempt_or_end_poll(Errand& errand, RpcNodes::Node& node);
-  boost::asio::awaitable<std::optional<Attempt>> attempt_until_better(Errand& errand,
-                                                                      RpcNodes::Node& node);
-  boost::asio::awaitable<monitor::Response> route(Errand& errand);
-  void learn(const std::string& terms, RpcNodes::Node& node, std::string answer);
+  boost::asio::awaitable<Attempt> attempt(const PoolCall& call, const Caller& caller,
+                                          RpcNodes::Node& node, const std::string& text);
+  boost::asio::awaitable<Attempt> route(const PoolCall& call, const Caller& caller);
+  bool may_be_over(const Poll& poll);
+  boost::asio::awaitable<void> await_change(const Poll& poll, Instant until);
+  boost::asio::awaitable<Attempt> keep_open(Poll& poll);
+  boost::asio::awaitable<Attempt> watch(Poll& poll);
+  boost::asio::awaitable<Attempt> long_poll(const PoolCall& call, const Caller& caller);
+  void learn(const PoolCall& call, const Caller& caller, const Attempt& made);
 
   RpcNodes& nodes_;
   Handover handover_;
   Reminder reminder_;
+  Herald herald_;
   const bool has_pool_;
   const Handlers handlers_;
   boost::asio::steady_timer news_;  // It never expires, and is cancelled to wake those who wait.

@@ -87,10 +87,10 @@ class Coordinator::Node : public RelayPort {
         coordinator_(coordinator),
         id_(id),
         batch_timer_(coordinator.io_) {
-    peer.emplace(
-        *link, *this,
-        PeerOptions{dialler != nullptr, coordinator.send_all_transactions_, coordinator.nonce_},
-        monotonic_now(), wall_now());
+    peer.emplace(*link, *this,
+                 PeerOptions{dialler != nullptr, coordinator.send_all_transactions_,
+                             coordinator.nonce_, coordinator.dialled_heights_[dialler]},
+                 monotonic_now(), wall_now());
   }
   ~Node() override { link->close(); }
 
@@ -240,11 +240,11 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
           {[this] { router_.review(); },
            [this](const ledger::Hash& block, bool by_all) { router_.on_refused(block, by_all); }}),
       router_(io.get_executor(), rpc_nodes_, Handover(chain_, params(), options.instant_templates),
+              Herald(io.get_executor(), rpc_nodes_, chain_, params().witness_time, notifier_),
               options.rpc.has_value(),
               {[this] { return runner_.snapshot().status == client::Status::fresh; },
                std::bind_front(&Coordinator::on_loan_ended, this),
-               std::bind_front(&Coordinator::on_template, this),
-               std::bind_front(&Coordinator::remind, this)}),
+               std::bind_front(&Coordinator::on_template, this)}),
       collector_(io.get_executor(), rpc_nodes_, chain_, params().witness_time,
                  {std::bind_front(&Coordinator::settled_relays_tip, this),
                   [this] { return submitted_.is_unused(); },
@@ -253,6 +253,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_),
              std::bind_front(&runner::Runner::send_ahead, &runner_)),
       gains_(client.state) {
+  if (options.rpc && !rpc_nodes_.empty()) notifier_.follow_nodes();
   if (const auto stored = runner_.stored_tip()) {
     notifier_.set_stored_tip(*stored);
     router_.on_restart();
@@ -323,7 +324,9 @@ void Coordinator::drop(uint64_t node, const std::string& reason) {
         "again, if it needs none that the relays have dropped",
         dropped->name);
   }
-  if (dropped->dialler != nullptr) dropped->dialler->redial();
+  if (dropped->dialler == nullptr) return;
+  dialled_heights_[dropped->dialler] = dropped->peer->height();
+  dropped->dialler->redial();
 }
 
 void Coordinator::tick() {

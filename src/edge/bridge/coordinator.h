@@ -76,7 +76,6 @@ class Coordinator : private client::Listener {
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
   const ledger::Entry* settled_relays_tip() const;
   bool submit_from_rpc(ledger::BlockPtr block, bool foreign);
-  void remind(const ledger::Hash& tip, Reminder::Due due);
   void on_template(const NodeTemplate& passed);
   void on_loan_ended(const Handover::EndedLoan& loan);
   boost::asio::awaitable<void> record_loan(Handover::EndedLoan loan);
@@ -126,6 +125,7 @@ class Coordinator : private client::Listener {
 
   uint64_t last_id_ = 0;  // Of nodes and lanes.
   std::map<uint64_t, std::unique_ptr<Node>> nodes_;
+  std::map<const Dialler*, ledger::Height> dialled_heights_;  // when each last hung up
   bool had_node_ = false;
   std::vector<runner::Trouble> node_troubles_;
   // Twice one node's, so that one alone cannot keep the others out.

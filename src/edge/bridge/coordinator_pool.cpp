@@ -106,12 +106,6 @@ bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
   return true;
 }
 
-// A second run of the hook for the same tip would put off DATUM's full template.
-void Coordinator::remind(const ledger::Hash& tip, Reminder::Due due) {
-  notifier_.repeat_hash(tip);
-  if (due == Reminder::Due::other_tip) notifier_.repeat_header_hook();
-}
-
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {

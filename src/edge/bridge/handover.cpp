@@ -18,13 +18,18 @@ void Handover::on_refused(const ledger::Hash& block, bool by_all) {
   if (lent_ && lent_->tip.hash == block) lent_->refused = true;
 }
 
-void Handover::on_template(const std::string& terms, TemplateHead head, Instant now) {
+void Handover::on_template(const Caller& caller, const std::string& terms, TemplateHead head,
+                           Instant now) {
   mined_on_ = {head.parent, head.height - 1};
-  if (models_.size() == kMostModels && !models_.contains(terms)) {
+  if (models_.size() == kMostModels && !models_.contains({caller, terms})) {
     models_.erase(
         std::ranges::min_element(models_, {}, [](const auto& each) { return each.second.came; }));
   }
-  models_[terms] = {std::move(head), now};
+  models_[{caller, terms}] = {std::move(head), now};
+}
+
+void Handover::on_denied(const Caller& caller) {
+  std::erase_if(models_, [&](const auto& each) { return each.first.first == caller; });
 }
 
 // A tip that the relays do not know is placed by its height.
@@ -104,9 +109,10 @@ bool Handover::is_outdated(const ledger::Hash& tip) const {
   return awaited_ && entry != nullptr && entry->work < awaited_->tip.work;
 }
 
-std::optional<nlohmann::json> Handover::lend_template(const std::string& terms, Instant now) {
+std::optional<nlohmann::json> Handover::lend_template(const Caller& caller,
+                                                      const std::string& terms, Instant now) {
   if (!lends_ || !awaited_ || awaited_->reached) return std::nullopt;
-  const auto model = models_.find(terms);
+  const auto model = models_.find({caller, terms});
   const ledger::Entry* parent = chain_.find(awaited_->tip.header.parent);
   EmptyTemplate empty;
   if (!awaited_->obstacle.empty()) {
@@ -114,7 +120,7 @@ std::optional<nlohmann::json> Handover::lend_template(const std::string& terms, 
   } else if (parent == nullptr) {
     empty.doubt = "the bridge lacks the block's parent";
   } else if (model == models_.end()) {
-    empty.doubt = "the node has given no template on these terms yet";
+    empty.doubt = "the node has given this caller no template on these terms yet";
   } else {
     empty = empty_template(model->second.head, now - model->second.came, awaited_->tip, *parent,
                            params_);
@@ -129,12 +135,15 @@ std::optional<nlohmann::json> Handover::lend_template(const std::string& terms, 
   return std::optional<nlohmann::json>(std::in_place, std::move(empty.fields));
 }
 
-// Whoever sees a new hash asks for a template next, most likely on the terms of the last.
-std::optional<ledger::Hash> Handover::lend_tip(Instant now) {
-  const auto last =
-      std::ranges::max_element(models_, {}, [](const auto& each) { return each.second.came; });
-  if (last != models_.end()) lend_template(last->first, now);
-  return lent();
+// Whoever sees a new tip asks for a template next, most likely on the terms of its last.
+std::optional<NodeTip> Handover::lend_tip(const Caller& caller, Instant now) {
+  const auto last = std::ranges::max_element(models_, {}, [&](const auto& each) {
+    return std::pair(each.first.first == caller, each.second.came);
+  });
+  if (last == models_.end() || last->first.first != caller) return std::nullopt;
+  lend_template(caller, last->first.second, now);
+  if (!lent_) return std::nullopt;
+  return NodeTip{lent_->tip.hash, lent_->tip.height};
 }
 
 std::optional<ledger::Hash> Handover::lent() const {

@@ -7,6 +7,7 @@
 // - Only while the client is fresh, and a node's own tip is the parent. So at most one block under
 //   the pool's has not been validated by its node.
 // - Never against a block of the pool's own, or below a template that it has had.
+// - Only to a caller whom a node has given a template, and has not denied one since.
 // - The loan ends when a node has as much work. It is called off when a node refuses the tip, none
 //   has it after kTimeForNode, none answers, or the client is no longer fresh. Later tips do not
 //   prolong it, and no tip is lent twice.
@@ -37,6 +38,9 @@ class Handover {
   // A node's template depends on the terms of the call, and each program has one set.
   static constexpr size_t kMostModels = 8;
 
+  // A digest of the credentials with which calls reach the node.
+  using Caller = ledger::Hash;
+
   struct EndedLoan {
     NodeTip tip;
     Duration lasted{};
@@ -52,7 +56,8 @@ class Handover {
   void on_own_block(const ledger::Header& header) { own_.push_back(header); }
   // `by_all`: no node is left that may yet take it.
   void on_refused(const ledger::Hash& block, bool by_all = true);
-  void on_template(const std::string& terms, TemplateHead head, Instant now);
+  void on_template(const Caller& caller, const std::string& terms, TemplateHead head, Instant now);
+  void on_denied(const Caller& caller);
   // `nodes` are those that answer.
   std::optional<EndedLoan> advance(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
 
@@ -61,8 +66,9 @@ class Handover {
   bool is_outdated(const ledger::Hash& tip) const;
   bool is_behind(const NodeTip& node) const { return !reaches(node, newest_); }
   // Nothing if the pool must have the node's answer.
-  std::optional<nlohmann::json> lend_template(const std::string& terms, Instant now);
-  std::optional<ledger::Hash> lend_tip(Instant now);
+  std::optional<nlohmann::json> lend_template(const Caller& caller, const std::string& terms,
+                                              Instant now);
+  std::optional<NodeTip> lend_tip(const Caller& caller, Instant now);
   std::optional<ledger::Hash> lent() const;
 
  private:
@@ -94,8 +100,8 @@ class Handover {
   std::optional<Awaited> lent_;     // that or an earlier one
   ledger::Hash last_lent_;
   boost::circular_buffer<ledger::Header> own_{16};
-  NodeTip mined_on_;  // by the node's last template
-  std::map<std::string, Model> models_;
+  NodeTip mined_on_;                                        // by the node's last template
+  std::map<std::pair<Caller, std::string>, Model> models_;  // also by their terms
 };
 
 }  // namespace tessera::bridge

@@ -278,7 +278,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   if (verdict.is_final()) drop(place);
   if (verdict.is_final() && !verdict.has_block()) lag_.next.reset();
   fetch_lacking();
-  co_return verdict.kind != Kind::no_answer;
+  co_return verdict.is_about_block();
 }
 
 void NodeFeed::start() {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "rpc/credentials.h"
 
 namespace tessera::bridge {
@@ -11,8 +13,13 @@ namespace asio = boost::asio;
 
 constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kTooLarge = 413;
-// Bitcoin Core's codes for a block that cannot be decoded, or does not verify.
-constexpr std::array<int64_t, 3> kAboutTheBlock{-22, -25, -26};
+// Bitcoin Core's codes for a block that cannot be decoded, or is rejected. Its -25 says that the
+// node itself has failed.
+constexpr std::array<int64_t, 2> kAboutTheBlock{-22, -26};
+// btcd gives any error as a rejection, the system's and its database's too.
+constexpr std::array kOwnFailures{
+    "no space left",       "quota exceeded",         "input/output error", "read-only file system",
+    "too many open files", "cannot allocate memory", "database",           "leveldb"};
 // Bitcoin Core's code, and bcoin's.
 constexpr std::array<int64_t, 2> kNotFound{-5, -1};
 constexpr size_t kMostReasonBytes = 200;
@@ -29,7 +36,9 @@ NodeVerdict::Kind kind_of(std::string_view text) {
       text.starts_with("already have block")) {
     return NodeVerdict::Kind::known;
   }
-  return NodeVerdict::Kind::refused;
+  const auto is_said = [&](const char* words) { return boost::icontains(text, words); };
+  return std::ranges::any_of(kOwnFailures, is_said) ? NodeVerdict::Kind::failed
+                                                    : NodeVerdict::Kind::refused;
 }
 
 // Bitcoin Core counts no transactions in a block that it has never had. It needs none of those that
@@ -60,9 +69,10 @@ NodeVerdict NodeVerdict::of(const monitor::Response& response) {
             error->message.substr(0, kMostReasonBytes)};
   }
   if (answer->result.is_null()) return {Kind::accepted};
-  const std::string text =
-      answer->result.is_string() ? answer->result.get<std::string>() : answer->result.dump();
-  return {kind_of(text), text.substr(0, kMostReasonBytes)};
+  if (!answer->result.is_string())
+    return {Kind::failed, answer->result.dump().substr(0, kMostReasonBytes)};
+  const std::string_view text = text_in(*answer);
+  return {kind_of(text), std::string(text.substr(0, kMostReasonBytes))};
 }
 
 NodeRpc::NodeRpc(rpc::Url url, std::filesystem::path credentials)
@@ -79,6 +89,8 @@ NodeRpc::NodeRpc(rpc::Url url, std::filesystem::path credentials)
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 asio::awaitable<monitor::Response> NodeRpc::pass_on(monitor::Request request, Duration timeout) {
+  if (request.authorization.empty() && !credentials_.empty())
+    co_return monitor::Response{kUnauthorized};
   co_return co_await post(request, timeout);
 }
 
@@ -169,6 +181,14 @@ asio::awaitable<std::optional<ledger::Height>> NodeRpc::height_of(ledger::Hash b
   const auto height = answer.result.find("height");
   if (height == answer.result.end() || !height->is_number_unsigned()) co_return std::nullopt;
   co_return height->get<ledger::Height>();
+}
+
+asio::awaitable<std::optional<ledger::Work>> NodeRpc::work_of(ledger::Hash block,
+                                                              Duration timeout) {
+  const rpc::Answer answer = co_await look_up("getblockheader", quoted(block), timeout);
+  const auto work = answer.result.find("chainwork");
+  if (work == answer.result.end() || !work->is_string()) co_return std::nullopt;
+  co_return ledger::Work::from_hex(work->get<std::string_view>());
 }
 // NOLINTEND(clang-analyzer-core.CallAndMessage)
 

@@ -28,7 +28,9 @@ struct NodeVerdict {
   std::string text;  // In the node's words, if it gave a result.
 
   static NodeVerdict of(const monitor::Response& response);
-  bool is_final() const { return kind != Kind::no_answer && kind != Kind::orphan; }
+  // Otherwise the node is to be given the block again.
+  bool is_final() const { return has_block() || kind == Kind::refused; }
+  bool is_about_block() const { return is_final() || kind == Kind::orphan; }
   bool had_block() const { return kind == Kind::known && !text.starts_with("inconclusive"); }
   bool is_about_witnesses() const {
     return kind == Kind::refused && text.find("witness") != std::string::npos;
@@ -59,12 +61,15 @@ class NodeRpc {
   boost::asio::awaitable<std::optional<ledger::Hash>> best_block(Duration timeout);
   boost::asio::awaitable<std::optional<ledger::Height>> height_of(ledger::Hash block,
                                                                   Duration timeout);
+  boost::asio::awaitable<std::optional<ledger::Work>> work_of(ledger::Hash block, Duration timeout);
   // For a call that is safe to repeat. `params` is the text of its list. The answer is empty if
   // none comes.
   boost::asio::awaitable<rpc::Answer> look_up(const char* method, std::string params,
                                               Duration timeout);
 
   std::string name() const { return url_.server.text(); }
+  // Empty if the bridge has no credentials for it.
+  const std::string& authorization() const { return authorization_; }
   // Why the last call() got no answer. Empty if it got one.
   const std::string& failure() const { return failure_; }
 

@@ -39,6 +39,8 @@ std::string_view in_standard_words(std::string_view reason) {
   for (const auto& [ours, standard] :
        {std::pair{to_string(HeaderVerdict::no_work), "high-hash"},
         {to_string(HeaderVerdict::bad_bits), "bad-diffbits"},
+        {to_string(HeaderVerdict::too_easy), "high-hash"},
+        {to_string(HeaderVerdict::steep_step), "bad-diffbits"},
         {to_string(HeaderVerdict::too_old), "time-too-old"},
         {to_string(HeaderVerdict::bad_version), "bad-version"},
         {to_string(BodyFault::wrong_merkle_root), "bad-txnmrklroot"}}) {
@@ -122,6 +124,13 @@ struct Written {
   std::vector<std::string> keys;
 };
 
+bool depends_on_tip(std::string_view method) {
+  static constexpr std::array kStarts{"getbestblock",      "getblock",         "getchain",
+                                      "getdeploymentinfo", "getdifficulty",    "getinfo",
+                                      "getmininginfo",     "getnetworkhashps", "gettxout"};
+  return std::ranges::any_of(kStarts, [&](const char* start) { return method.starts_with(start); });
+}
+
 // A node may ignore a caller's capabilities, so a template that suits one suits all.
 void read_template_terms(PoolCall& call, const json& params) {
   if (params.size() > 1) return;
@@ -142,6 +151,7 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
   call.version_2 = member(fields, "jsonrpc") == "2.0";
   const json& method = member(fields, "method");
   if (method.is_string()) call.method = method;
+  call.is_notification = call.version_2 && !call.method.empty() && !fields.contains("id");
   if (const auto hex = block_text(fields)) {
     ledger::ParsedBlock parsed =
         lifted != nullptr && hex == kPlaceholder
@@ -159,6 +169,8 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
     call.for_node = written.with_only(call.method);
     const json& params = member(fields, "params");
     call.asks_for_tip = call.method == "getbestblockhash" && params.empty();
+    call.asks_for_height = call.method == "getblockcount" && params.empty();
+    call.depends_on_tip = depends_on_tip(call.method);
     if (call.method == "getblocktemplate") read_template_terms(call, params);
     if (!call.long_poll.empty()) {
       json plain = params;
@@ -255,13 +267,18 @@ bool PoolRequest::read(std::string_view body, ComingBlock* lifted,
 }
 
 monitor::Response PoolRequest::join(std::vector<monitor::Response> answers) const {
-  if (!is_batch) return to_response(answers.at(0).status, std::move(answers[0].body));
+  const auto is_unanswered = [&](size_t i) {
+    return calls[i].is_notification && !is_denial(answers.at(i));
+  };
+  if (!is_batch && !is_unanswered(0))
+    return to_response(answers.at(0).status, std::move(answers[0].body));
   std::string body;
-  for (const monitor::Response& answer : answers) {
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (is_unanswered(i)) continue;
     body += body.empty() ? '[' : ',';
-    body.append(answer.body, 0, answer.body.find_last_not_of("\r\n") + 1);
+    body.append(answers[i].body, 0, answers[i].body.find_last_not_of("\r\n") + 1);
   }
-  return to_response(200, std::move(body) + "]");
+  return body.empty() ? monitor::Response{204} : to_response(200, std::move(body) + "]");
 }
 
 }  // namespace tessera::bridge

@@ -19,6 +19,11 @@ enum class RpcError : int16_t {
   usage = -1,  // Pool software calls submitblock with no block, and expects this.
 };
 
+// The caller's credentials are wrong, or do not allow the call.
+inline bool is_denial(const monitor::Response& response) {
+  return response.status == 401 || response.status == 403;
+}
+
 // What has become of a pool's block so far.
 struct BlockStanding {
   std::optional<client::SubmitResult> relays;
@@ -34,6 +39,7 @@ struct BlockStanding {
 struct PoolCall {
   std::string id = "null";  // as it is written
   bool version_2 = false;
+  bool is_notification = false;  // JSON-RPC 2.0 has no answer to a call without an id.
   std::string method;
   // To be submitted. Like a node, the bridge adds the coinbase's witness nonce if it was left out.
   ledger::BlockPtr block;
@@ -44,12 +50,15 @@ struct PoolCall {
   // Any other call, as it is written, but with one method, so the node cannot read another.
   std::string for_node;
   std::optional<monitor::Response> refusal;
-  bool asks_for_tip = false;
+  bool asks_for_tip = false;     // for its hash alone
+  bool asks_for_height = false;  // alone
+  bool depends_on_tip = false;
   // Set if it asks for a template: all that the template depends on.
   std::optional<std::string> template_terms;
   std::string long_poll;     // its id
   std::string without_poll;  // `for_node` of a long poll, as a call that is answered at once
 
+  // The answer names a tip.
   bool asks_for_work() const { return asks_for_tip || template_terms; }
   monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(const nlohmann::json& value) const;

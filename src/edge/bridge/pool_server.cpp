@@ -1,5 +1,7 @@
 #include "bridge/pool_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/bind_cancellation_slot.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -17,15 +19,20 @@ namespace asio = boost::asio;
 using monitor::Response;
 using Kind = NodeVerdict::Kind;
 
-// They tell only what the node tells its peers, and at most choose between tips of equal work.
-bool is_for_mining(std::string_view method) {
-  static constexpr std::array kMethods{
-      "decoderawtransaction", "decodescript",       "getbestblockhash",  "getblock",
-      "getblockchaininfo",    "getblockcount",      "getblockhash",      "getblockheader",
-      "getblocktemplate",     "getconnectioncount", "getdifficulty",     "getmininginfo",
-      "getnetworkhashps",     "getnetworkinfo",     "getrawtransaction", "preciousblock",
-      "submitblock",          "validateaddress"};
-  return std::ranges::count(kMethods, method) > 0;
+// A cookie file is written anew at each start of a node. While there is none, the last one holds,
+// so that a pool's blocks still go to the relays.
+std::function<std::string()> password_in(const std::filesystem::path& file) {
+  if (file.empty()) return nullptr;
+  const std::optional<std::string> first = rpc::read_cookie(file);
+  if (!first) spdlog::warn("{} is not there; --rpc refuses every call until it is", file.string());
+  return [file, last = first.value_or("")]() mutable {
+    try {
+      last = rpc::read_authorization(file);
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("--rpc keeps its password: {}", error.what());
+    }
+    return last;
+  };
 }
 
 ComingBlock& block_in(std::any& notes, size_t expected) {
@@ -45,7 +52,7 @@ monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::E
   }
   constexpr size_t kEnvelopeBytes = 65'536;
   return {2 * size_t{chain.max_block_bytes} + kEnvelopeBytes, PoolServer::kLongestCall,
-          credentials.empty() ? "" : rpc::read_authorization(credentials), preview};
+          password_in(credentials), preview};
 }
 
 }  // namespace
@@ -112,13 +119,22 @@ PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
       chain_(coordinator.params()),
       has_password_(!credentials.empty()),
       server_(address, std::bind_front(&PoolServer::receive, this),
-              limits_for(chain_, address, credentials)) {}
+              limits_for(chain_, address, credentials)) {
+  const auto password = [](const RpcNodes::Node& node) { return node.rpc.authorization(); };
+  if (!has_password_ &&
+      std::ranges::adjacent_find(nodes_, std::not_equal_to{}, password) != nodes_.end()) {
+    spdlog::warn(
+        "the nodes have different passwords, so without --rpc-credentials a call can move only to "
+        "one that takes the caller's own");
+  }
+}
 
 // On the server's thread, so that parsing delays no node.
 void PoolServer::receive(monitor::Request request, monitor::Reply reply) {
   auto exchange = std::make_shared<Exchange>(std::exchange(request.body, {}),
                                              std::move(block_in(request.notes, 0)), chain_, io_);
   request.notes.reset();
+  if (has_password_) request.authorization.clear();  // All callers are one.
   exchange->head = std::move(request);
   exchange->reply = std::move(reply);
   asio::post(io_, [this, exchange = std::move(exchange)] { start(exchange); });
@@ -225,7 +241,9 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
     const CallRouter::Ask ask = [&](NodeRpc& node, const std::string& text) {
       return pass_on(exchange, call, node, text);
     };
-    answer = co_await coordinator_.router().answer(call, ask);
+    const CallRouter::Caller caller{ledger::sha256(bytes_of_text(exchange.head.authorization)),
+                                    ask};
+    answer = co_await coordinator_.router().answer(call, caller);
     answer_bytes += answer.body.size();
   }
   // It counts as waiting until the slowest node has its blocks.
@@ -276,7 +294,8 @@ asio::awaitable<NodeVerdict> PoolServer::give_to_nodes(Exchange& exchange, size_
       awaits_any |= !gift.verdict;
       awaits_one_that_is_up |= !gift.verdict && !gift.node.is_down();
     }
-    if (best.kind == Kind::accepted || !(best.is_final() ? awaits_one_that_is_up : awaits_any))
+    if (best.kind == Kind::accepted ||
+        !(best.is_final() || best.kind == Kind::failed ? awaits_one_that_is_up : awaits_any))
       co_return best;
     co_await exchange.await_news(RpcNodes::kWatchPeriod);
   }
@@ -307,7 +326,7 @@ asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const Po
   request.body = text;
   request.repeatable = rpc::is_repeatable(call.method);
   const Duration timeout = exchange.has_block() ? NodeFeed::kSubmitTime : kLongestCall;
-  const bool as_bridge = has_password_ || is_for_mining(call.method);
+  const bool as_bridge = has_password_ || call.method == "submitblock";
   // A path names a wallet.
   if (request.target == "/" || (as_bridge && !has_password_)) request.target.clear();
   return as_bridge ? node.call(std::move(request), timeout)

@@ -2,8 +2,9 @@
 //
 // A block goes to the relays and to every node at the same time, so none waits for another. It
 // has succeeded if a node accepts it or two relays save it. All other calls go to CallRouter, a
-// batch's in their order, so one that follows a block finds it there. Whoever gives no password
-// cannot use the bridge's credentials for more than mining needs.
+// batch's in their order, so one that follows a block finds it there. Unless the bridge has a
+// password of its own, they reach the node with the caller's credentials, so nobody gets more than
+// the node would give it.
 //
 // Requests that wait are bounded by ending the oldest, whose caller has probably gone: what piles
 // up must never keep a new block or a new template out.

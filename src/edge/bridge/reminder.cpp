@@ -16,6 +16,10 @@ void Reminder::on_notice(const ledger::Hash& tip) {
 
 void Reminder::on_template(const NodeTip& tip) {
   last_given_ = tip.hash;
+  on_outdated(tip);
+}
+
+void Reminder::on_outdated(const NodeTip& tip) {
   if (!lowest_given_ || tip.height < lowest_given_->height) lowest_given_ = tip;
 }
 

@@ -4,7 +4,7 @@
 // work than the pool may hold:
 //
 // - A loan has ended, whichever way.
-// - Since the last notice the pool was given a template on a lower tip, or none.
+// - Since the last notice the pool was given an answer about a lower tip, or an error.
 // - Its first template on a tip took so long that it may have hung up.
 // - The nodes have reached a tip that no notice of this run has told of, and are not behind the
 //   relays.
@@ -28,6 +28,8 @@ class Reminder {
   void on_notice(const ledger::Hash& tip);
   // A call for a template has been answered with a node's on this tip, or has failed.
   void on_template(const NodeTip& tip);
+  // Another call has been answered by a node at this tip, which is behind the relays.
+  void on_outdated(const NodeTip& tip);
   void on_failure() { failed_ = true; }
   // Before on_template(), for an answer that the pool may not have waited for.
   void on_overdue(const ledger::Hash& tip) { failed_ |= tip != last_given_; }

@@ -14,6 +14,9 @@ using nlohmann::json;
 
 // Soft forks change their state at retargets, and on regtest at these heights.
 constexpr ledger::Height kRegtestWindow = 144;
+// Seconds by which a period's first block may be older than its parent (BIP 94). Bitcoin Core's
+// templates keep to that on every chain.
+constexpr uint32_t kMostTimeWarp = 600;
 
 bool is_understood(std::string_view key, const json& value) {
   static constexpr std::array kNumbers{"coinbasevalue", "curtime", "expires",    "height",
@@ -71,6 +74,8 @@ std::string bits_text(uint32_t bits) { return fmt::format("{:08x}", bits); }
 
 std::string_view doubt_of(const TemplateHead& model, const NewTip& tip, const ledger::Entry& parent,
                           const ledger::ChainParams& chain) {
+  if (chain.difficulty == ledger::Difficulty::validator)
+    return "only the node knows the next difficulty";
   const json& fields = model.fields;
   for (const auto& field : fields.items()) {
     if (!is_understood(field.key(), field.value()))
@@ -109,8 +114,11 @@ std::string empty_commitment() {
 }  // namespace
 
 NewTip NewTip::of(const ledger::Entry& entry, const ledger::HeaderTree& tree) {
-  return {entry.hash, entry.header,           entry.height,
-          entry.work, tree.next_bits(&entry), tree.median_time(&entry) + 1};
+  uint32_t least_time = tree.median_time(&entry) + 1;
+  const ledger::Height interval = tree.params().retarget_interval;
+  if ((entry.height + 1) % (interval != 0 ? interval : kRegtestWindow) == 0)
+    least_time = std::max(least_time + kMostTimeWarp, entry.header.time) - kMostTimeWarp;
+  return {entry.hash, entry.header, entry.height, entry.work, tree.next_bits(&entry), least_time};
 }
 
 // The JSON parser would take 30 ms over a full template, so it is given only the head.

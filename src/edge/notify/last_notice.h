@@ -1,4 +1,4 @@
-// The best block that has been told of, as `noticed` in the state directory. A notice comes before
+// The best block that has been told of, in a file of the state directory. A notice comes before
 // the body, so it may be above every stored tip. No notice waits for this record.
 #pragma once
 
@@ -9,8 +9,8 @@ namespace tessera::notify {
 
 class LastNotice {
  public:
-  LastNotice(const std::filesystem::path& state, const ledger::Hash& genesis)
-      : floor_(state / "noticed", genesis) {}
+  LastNotice(const std::filesystem::path& file, const ledger::Hash& genesis)
+      : floor_(file, genesis) {}
 
   // It is not linked to its ancestors.
   std::optional<ledger::Entry> stored() const;

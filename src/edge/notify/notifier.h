@@ -24,6 +24,14 @@ struct Options {
   std::string zmq;
 };
 
+// The tip on which a bridge's nodes give work to pool software.
+struct NodesTip {
+  ledger::Entry entry;  // Without its header. The work is zero unless it is known.
+  ledger::BlockPtr block;
+  bool is_unreadable = false;  // The node has not given the block.
+  bool is_rejected = false;    // by the relays, or an ancestor is
+};
+
 class Notifier : public client::Listener {
  public:
   // Throws InputError if ZeroMQ cannot listen.
@@ -45,16 +53,42 @@ class Notifier : public client::Listener {
   // until one of them is the tip, since that block may never come.
   bool is_news(const ledger::Entry& entry) const;
 
-  // These two have pool software ask for a template, and may be called from any thread. They repeat
-  // the last notice, since a node's tip may be lower. `first` is for a client that has had no tip.
-  void repeat_hash(const ledger::Hash& first);
-  void repeat_header_hook();
+  // on_nodes_tip() will be called. Until then, nothing is told of that is below a node's tip which
+  // an earlier run told of. The state directory must be this process's own.
+  void follow_nodes();
+  // These two may be called from any thread.
+  //
+  // Pool software is to ask for work again. The next on_nodes_tip() sends the notices.
+  void owe_notices(bool hooks_too);
+  // While this tip is as good as the relays', it is the one that is told of. Otherwise what is owed
+  // repeats the relays' last, so a node that lags never brings a lower one. Returns whether a
+  // notice needs the tip's block.
+  bool on_nodes_tip(std::optional<NodesTip> tip);
 
  private:
+  // A topic or a hook. It tells of no block twice in a row, unless that is owed.
+  struct Outlet {
+    const bool is_used;
+    ledger::Hash last;
+    bool is_owed = false;
+
+    bool lacks(const ledger::Hash& block) const { return is_used && (is_owed || last != block); }
+    bool takes(const ledger::Hash& block);
+  };
+
+  bool is_relays_news(const ledger::Entry& entry) const;
+  bool is_outdone(const ledger::Entry& entry) const;
   const ledger::Entry* last_told() const;
+  const ledger::Entry* nodes_best() const;
+  bool nodes_lead() const;
+  void repeat_last();
   void publish_bodies_up_to(const ledger::Entry& tip);
   void publish_hash(const ledger::Hash& block);
-  Hook::Variables tip_variables() const;
+  void publish_header(const ledger::Entry& entry);
+  void publish_body(const ledger::BlockPtr& block);
+  void run_header_hook(const ledger::Entry& entry);
+  void run_tip_hooks(const ledger::Entry& entry);
+  Hook::Variables tip_variables(const std::optional<ledger::Entry>& tip) const;
 
   const std::filesystem::path blocks_;
   const std::filesystem::path state_;
@@ -65,12 +99,22 @@ class Notifier : public client::Listener {
   Hook on_stale_;
   Hook on_route_;
   Hook on_trouble_;
-  std::optional<ledger::Entry> tip_;  // A copy, since a new header tree may lack it.
   client::Reason reason_ = client::Reason::none;
 
   mutable std::recursive_mutex publishing_;  // for the rest
   std::unique_ptr<Publisher> publisher_;
-  std::optional<ledger::Entry> newest_;  // that has been told of
+  Outlet hashes_;
+  Outlet headers_;
+  Outlet bodies_;
+  Outlet header_hook_;
+  Outlet tip_hooks_;
+  ledger::BlockPtr last_body_;
+  std::optional<NodesTip> nodes_;
+  std::optional<LastNotice> nodes_record_;
+  std::optional<ledger::Entry> nodes_earlier_;
+  // The rest is of the relays' blocks. Entries are copies, since a new header tree may lack them.
+  std::optional<ledger::Entry> tip_;     // Only the client's thread writes it.
+  std::optional<ledger::Entry> newest_;  // that has been announced
   ledger::Work tip_work_;                // of earlier runs too
   std::optional<ledger::Entry> stored_tip_;
   std::optional<LastNotice> record_;

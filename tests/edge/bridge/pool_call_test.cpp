@@ -51,9 +51,32 @@ TEST(PoolCall, AnswersAsANodeDoes) {
   EXPECT_EQ(result({.node = node("rejected: duplicate")}), "duplicate-inconclusive");
   EXPECT_EQ(result({.node = node("time-too-new"), .is_validated = true}), "inconclusive");
   for (const monitor::Response& trouble :
-       {monitor::Response{413}, {500, R"({"error":{"code":-10,"message":"in initial sync"}})"}}) {
-    EXPECT_EQ(result({.node = NodeVerdict::of(trouble)}), "inconclusive");
+       {monitor::Response{413},
+        {500, R"({"error":{"code":-10,"message":"in initial sync"}})"},
+        {500, R"({"error":{"code":-25,"message":"Disk space is too low!"}})"},
+        {200, R"({"result":"rejected: write 0001.fdb: no space left on device"})"},
+        {200, R"({"result":false})"}}) {
+    EXPECT_EQ(result({.node = NodeVerdict::of(trouble)}), "inconclusive") << trouble.body;
+    EXPECT_FALSE(NodeVerdict::of(trouble).is_final()) << trouble.body;
   }
+}
+
+TEST(PoolCall, ANotificationHasNoAnswer) {
+  const auto answer_to = [](const std::string& body) {
+    const PoolRequest request(body, kRegtest);
+    std::vector<monitor::Response> answers;
+    answers.reserve(request.calls.size());
+    for (const PoolCall& call : request.calls) answers.push_back(call.result(5));
+    const monitor::Response whole = request.join(answers);
+    return std::pair(whole.status, whole.body);
+  };
+  const std::string notification = R"({"jsonrpc":"2.0","method":"ping"})";
+  EXPECT_THAT(answer_to(notification), testing::Pair(204, ""));
+  EXPECT_THAT(answer_to("[" + notification + "]"), testing::Pair(204, ""));
+  EXPECT_THAT(answer_to("[" + notification + R"(,{"jsonrpc":"2.0","method":"ping","id":null}])"),
+              testing::Pair(200, R"([{"jsonrpc":"2.0","id":null,"result":5}])"
+                                 "\n"));
+  EXPECT_EQ(answer_to(R"({"method":"ping"})").first, 200);
 }
 
 TEST(PoolCall, IsPassedOnAsItIsWrittenButWithOneMethod) {

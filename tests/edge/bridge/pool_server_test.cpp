@@ -36,7 +36,8 @@ class PoolServer : public Rig {
                                    .node_rpc = {{{{"localhost", node.port()}, "/"}, cookie}}});
     thread = std::jthread([this] { bridge->run(); });
   }
-  monitor::Response post(const Json& body, const std::string& authorization = "",
+  monitor::Response post(const Json& body) { return post(body, nodes_password); }
+  monitor::Response post(const Json& body, const std::string& authorization,
                          const std::string& target = "/") {
     wire::Endpoint address = kAnyPort;
     address.port = bridge->ports().rpc;
@@ -99,6 +100,7 @@ class PoolServer : public Rig {
 
   std::vector<ledger::BlockPtr> chain = small_miner().prefix();
   std::filesystem::path cookie = scratch_.write("cookie", "__cookie__:first", 0600);
+  const std::string nodes_password = rpc::read_authorization(cookie);
   std::mutex mutex;
   std::vector<std::string> heard;
   Json last_params;
@@ -146,9 +148,10 @@ TEST_F(PoolServer, ACallThatHangsBesideABlockEndsInAnErrorAndTheBlockHasItsAnswe
   wire::Endpoint address = kAnyPort;
   address.port = bridge->ports().rpc;
   const Json batch{submission(chain[0]), {{"method", "getblock"}, {"wait", 1}}};
-  const Json answers = Json::parse(
-      monitor::ask(address, {"POST", "/", batch.dump()}, bridge::NodeFeed::kSubmitTime + kPatience)
-          .body);
+  const Json answers =
+      Json::parse(monitor::ask(address, {"POST", "/", batch.dump(), nodes_password},
+                               bridge::NodeFeed::kSubmitTime + kPatience)
+                      .body);
   EXPECT_EQ(answers[0], (Json{{"id", 1}, {"result", nullptr}, {"error", nullptr}}));
   EXPECT_THAT(answers[1]["error"]["message"].dump(), HasSubstr("The node did not answer"));
   EXPECT_THAT(node_heard(), ElementsAre(to_hex(chain[0]->bytes()), "getblock"));
@@ -249,13 +252,30 @@ TEST_F(PoolServer, ALongPollHoldsUpNoOtherCallAndNotTheEnd) {
   poll.get();
 }
 
-TEST_F(PoolServer, WithoutAPasswordOnlyMiningCallsGetTheBridgesCredentials) {
+TEST_F(PoolServer, WithoutAPasswordOnlySubmitblockGetsTheBridgesCredentials) {
   start_bridge();
-  EXPECT_THAT(post({{"method", "getblocktemplate"}}, "", "/wallet/w").body,
-              HasSubstr("\"getblocktemplate/\""));
-  EXPECT_EQ(post({{"method", "sendtoaddress"}}).status, 401);
-  EXPECT_EQ(post({{"method", "getbalance"}}, rpc::read_authorization(cookie)).status, 200);
-  EXPECT_THAT(node_heard(), ElementsAre("getblocktemplate", "getbalance"));
+  for (const char* method : {"getblocktemplate", "getrawtransaction", "sendtoaddress"}) {
+    EXPECT_EQ(post({{"method", method}}, "").status, 401);
+    EXPECT_EQ(post({{"method", method}}, "Basic eDp5").status, 401);
+  }
+  EXPECT_THAT(post({{"method", "getbalance"}}, nodes_password, "/wallet/w").body,
+              HasSubstr("getbalance/wallet/w"));
+  EXPECT_EQ(Json::parse(post(submission(chain[0]), "").body)["result"], nullptr);
+  EXPECT_THAT(node_heard(), ElementsAre("getbalance", to_hex(chain[0]->bytes())));
+}
+
+TEST_F(PoolServer, ItsPasswordMayBeACookieThatComesLateAndChanges) {
+  const auto file = scratch_ / "password";
+  const Json asked{{"method", "getblockcount"}};
+  start_bridge(file);
+  EXPECT_EQ(post(asked, "").status, 401);
+  const std::string first = rpc::read_authorization(scratch_.write("password", "a:1", 0600));
+  EXPECT_EQ(post(asked, first).status, 200);
+  remove(file);
+  EXPECT_EQ(post(asked, first).status, 200);
+  const std::string second = rpc::read_authorization(scratch_.write("password", "a:2", 0600));
+  EXPECT_EQ(post(asked, first).status, 401);
+  EXPECT_EQ(post(asked, second).status, 200);
 }
 
 TEST_F(PoolServer, WithAPasswordAllCallsDoAlsoAfterTheNodesCookieChanged) {

@@ -11,6 +11,8 @@ namespace {
 
 using nlohmann::json;
 
+const Handover::Caller kPool{{1}};
+
 class Templates : public testing::Test {
  protected:
   static ledger::ChainParams retargeting() {
@@ -46,7 +48,7 @@ class Templates : public testing::Test {
     const std::string answer = json{{"result", fields}}.dump(1);
     EXPECT_EQ(glimpse_hash(answer, "previousblockhash").value().hex(),
               fields["previousblockhash"].get<std::string>());
-    handover.on_template("{}", read_template(answer).value().head, now);
+    handover.on_template(kPool, "{}", read_template(answer).value().head, now);
   }
   const ledger::Entry& announce(const ledger::Entry& parent) {
     const ledger::Entry& tip = child_of(parent);
@@ -55,7 +57,7 @@ class Templates : public testing::Test {
     return tip;
   }
   std::optional<Handover::EndedLoan> advance() { return handover.advance(nodes, fresh, now); }
-  json lend() { return handover.lend_template("{}", now).value_or(nullptr); }
+  json lend() { return handover.lend_template(kPool, "{}", now).value_or(nullptr); }
   // A rival's block follows the tip.
   json next(const json& changes = json::object()) {
     grow_to(tree.best()->height);
@@ -94,8 +96,42 @@ TEST_F(Templates, AnEmptyOneFollowsTheRulesAcrossARetargetFromAnOlderModel) {
        "6a24aa21a9ede2f61c3f71d1defd3fa999dfa36953755c690689799962b48bebd836974e8cf9"},
       {"transactions", json::array()}};
   EXPECT_EQ(lend(), expected);
-  EXPECT_EQ(handover.lend_tip(now), tip.hash);
-  EXPECT_FALSE(handover.lend_template(R"({"rules":["other"]})", now));
+  EXPECT_EQ(handover.lend_tip(kPool, now).value().hash, tip.hash);
+  EXPECT_FALSE(handover.lend_template(kPool, R"({"rules":["other"]})", now));
+}
+
+TEST_F(Templates, OnlyACallerThatANodeServesIsLentAnything) {
+  ASSERT_FALSE(next().is_null());
+  const Handover::Caller stranger{{2}};
+  EXPECT_FALSE(handover.lend_template(stranger, "{}", now));
+  EXPECT_FALSE(handover.lend_tip(stranger, now));
+  handover.on_denied(stranger);
+  EXPECT_FALSE(lend().is_null());
+  handover.on_denied(kPool);
+  EXPECT_TRUE(lend().is_null());
+  EXPECT_FALSE(handover.lend_tip(kPool, now));
+}
+
+TEST_F(Templates, NoneIsMadeWhereOnlyTheNodeKnowsTheDifficulty) {
+  ledger::ChainParams own = params;
+  own.difficulty = ledger::Difficulty::validator;
+  grow_to(3);
+  const NewTip tip = NewTip::of(child_of(view.tip()), tree);
+  EXPECT_EQ(empty_template({}, {}, tip, view.tip(), own).doubt,
+            "only the node knows the next difficulty");
+}
+
+TEST_F(Templates, APeriodsFirstBlockIsAtMostTenMinutesOlderThanItsParent) {
+  const auto least_time_after_a_pause = [&](ledger::Height height) {
+    grow_to(height - 1);
+    ledger::Header header = child_of(view.tip()).header;
+    header.time += 7000;
+    return int64_t{NewTip::of(*tree.add_checked(header, header.hash()), tree).least_time} -
+           header.time;
+  };
+  const ledger::Height period = params.retarget_interval != 0 ? params.retarget_interval : 144;
+  EXPECT_LT(least_time_after_a_pause(period - 2), -7000);
+  EXPECT_EQ(least_time_after_a_pause(period - 1), -600);
 }
 
 TEST_F(Templates, ItsTimeIsNeverBelowTheLeast) {
@@ -162,9 +198,9 @@ TEST_F(Templates, ASecondTipIsLentOnlyOnceANodeHasTheFirst) {
   view.set_tip(*tree.best());
   const ledger::Entry& second = announce(view.tip());
   EXPECT_EQ(lend(), nullptr);
-  EXPECT_EQ(handover.lend_tip(now), view.tip().hash);
+  EXPECT_EQ(handover.lend_tip(kPool, now).value().hash, view.tip().hash);
   grow_to(1);
-  EXPECT_EQ(handover.lend_tip(now), second.hash);
+  EXPECT_EQ(handover.lend_tip(kPool, now).value().hash, second.hash);
 }
 
 TEST_F(Templates, ATemplateShowsThatANodeHasTheParent) {
@@ -187,7 +223,7 @@ TEST_F(Templates, NoTipIsLentAgainstThePoolsOwnBlockOrBelowItsWorkOrWhileNotFres
 
   grow_to(2);
   show();
-  handover.on_template("other terms", {ledger::Hash{{1}}, 4}, now);
+  handover.on_template(kPool, "other terms", {ledger::Hash{{1}}, 4}, now);
   announce(view.tip());
   EXPECT_EQ(lend(), nullptr);
 

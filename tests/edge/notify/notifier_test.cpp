@@ -51,6 +51,24 @@ class NotifierTest : public testing::Test {
     while (!parts.empty() && parts[0] != topic) parts = receive();
     return parts.empty() ? "" : parts[1];
   }
+  static void remind(Notifier& notifier) {
+    notifier.owe_notices(false);
+    notifier.on_nodes_tip(std::nullopt);
+  }
+  NodesTip at_node(size_t index) { return {add(chain.at(index)), chain[index]}; }
+  void at_relays(Notifier& notifier, size_t index) {
+    notifier.on_block(chain.at(index), add(chain[index]));
+    notifier.on_tip(add(chain[index]));
+  }
+  // The next three messages.
+  void expect_all_topics_of(size_t index) {
+    const ledger::Block& block = *chain.at(index);
+    EXPECT_THAT(receive(), ElementsAre("hashblock", block.hash().hex(), testing::_));
+    EXPECT_THAT(receive(),
+                ElementsAre("tipheader", testing::StartsWith(to_hex(bytes_of(block.header()))),
+                            testing::_));
+    EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block.bytes()), testing::_));
+  }
 
   Scratch scratch;
   std::string address = "ipc://" + (scratch / "zmq").string();
@@ -75,9 +93,10 @@ TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
                           to_hex(bytes_of(count))));
   notifier.on_block(chain[0], add(chain[0]));  // An old one that comes first is no news.
   notifier.on_block(block, entry);
-  notifier.repeat_hash({});
+  remind(notifier);
   EXPECT_THAT(receive(), ElementsAre("hashblock", block->hash().hex(), testing::_))
       << "The body waits for the tip's record.";
+  EXPECT_EQ(receive().at(0), "tipheader");
   notifier.on_tip(entry);
   EXPECT_THAT(receive(), ElementsAre("rawblock", to_hex(block->bytes()), "00000000"));
   notifier.on_block(chain[0], add(chain[0]));
@@ -95,7 +114,7 @@ TEST_F(NotifierTest, EachTipsBodyIsPublishedThoughItsChildCameFirst) {
   for (const auto& block : blocks) ASSERT_EQ(next_of("rawblock"), to_hex(block->bytes()));
 }
 
-TEST_F(NotifierTest, ALongRunThatHasWaitedForOneSyncIsPublishedWhole) {
+TEST_F(NotifierTest, ALongRunThatHasWaitedForOneSyncEndsWithItsTipAndTheCountShowsTheGap) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);
   notifier.on_tip(add(chain[count - 1]));
@@ -105,11 +124,60 @@ TEST_F(NotifierTest, ALongRunThatHasWaitedForOneSyncIsPublishedWhole) {
   for (const ledger::BlockPtr& block : run) notifier.on_block(block, add(block));
   notifier.on_tip(add(run.back()));
   ASSERT_EQ(next_of("rawblock"), to_hex(run[0]->bytes()));
-  subscriber.set(zmq::sockopt::rcvtimeo, 5000);
-  known_bug("bridge-409", [&] {
-    for (const ledger::BlockPtr& block : run.subspan(1))
-      ASSERT_EQ(next_of("rawblock"), to_hex(block->bytes()));
-  });
+  for (uint32_t last = 0; last + 1 < run.size();) {
+    const Parts parts = receive();
+    ASSERT_EQ(parts.size(), 3);
+    const auto number = Reader(*from_hex(parts[2])).get<uint32_t>();
+    ASSERT_GT(number, std::exchange(last, number));
+    ASSERT_EQ(parts[1], to_hex(chain.at(count + number)->bytes()));
+  }
+}
+
+TEST_F(NotifierTest, ABurstOfTipsEndsWithItsLastOnEveryTopic) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t count = subscribe(notifier);
+  for (size_t i = count; i < chain.size(); ++i) at_relays(notifier, i);
+  std::map<std::string, std::string> last;
+  while (last["rawblock"] != to_hex(chain.back()->bytes())) {
+    const Parts parts = receive();
+    ASSERT_EQ(parts.size(), 3);
+    last[parts[0]] = parts[1];
+  }
+  EXPECT_EQ(last["hashblock"], chain.back()->hash().hex());
+  EXPECT_THAT(last["tipheader"], testing::StartsWith(to_hex(bytes_of(chain.back()->header()))));
+}
+
+TEST_F(NotifierTest, ANodesTipIsToldOnceAndNothingLowerFollows) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t next = subscribe(notifier);
+  add(chain[next]);
+  const NodesTip ahead = at_node(next + 1);
+  EXPECT_TRUE(notifier.on_nodes_tip(NodesTip{ahead.entry}));
+  EXPECT_FALSE(notifier.on_nodes_tip(ahead));
+  expect_all_topics_of(next + 1);
+  for (const size_t i : {next, next + 1, next + 2}) at_relays(notifier, i);
+  expect_all_topics_of(next + 2);
+
+  notifier.owe_notices(false);
+  EXPECT_FALSE(notifier.on_nodes_tip(ahead)) << "The node is behind by now.";
+  expect_all_topics_of(next + 2);
+}
+
+TEST_F(NotifierTest, TheNodeSuppliesTheBodyOfATipThatWasOnlyAnnounced) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t next = subscribe(notifier);
+  notifier.on_tip_announced(add(chain[next]));
+  notifier.on_nodes_tip(at_node(next));
+  expect_all_topics_of(next);
+}
+
+TEST_F(NotifierTest, ANodeOnARejectedBranchSilencesNoTipOfTheRelays) {
+  Notifier notifier({.zmq = address}, {});
+  const uint32_t next = subscribe(notifier);
+  notifier.on_nodes_tip(NodesTip{.entry = {.hash = {{1}}, .height = 5000}, .is_rejected = true});
+  EXPECT_EQ(receive().at(0), "hashblock");
+  at_relays(notifier, next);
+  expect_all_topics_of(next);
 }
 
 TEST_F(NotifierTest, ARivalIsNewsUntilOneOfThemIsTheTip) {
@@ -122,7 +190,7 @@ TEST_F(NotifierTest, ARivalIsNewsUntilOneOfThemIsTheTip) {
   notifier.on_block(chain[count], winner);
   notifier.on_tip(winner);
   notifier.on_tip_announced(withheld);
-  notifier.repeat_hash({});
+  remind(notifier);
   notifier.on_tip_announced(add(chain[count + 1]));
   for (const auto& hash : {withheld.hash, winner.hash, winner.hash, chain[count + 1]->hash()})
     ASSERT_EQ(next_of("hashblock"), hash.hex());
@@ -163,6 +231,21 @@ TEST_F(NotifierTest, ConnectionsThatPileUpLeaveTheOldestAndTheNewest) {
   };
   EXPECT_TRUE(e2e::eventually([&] { return open().size() <= 4; }));
   EXPECT_THAT(open(), ElementsAre(0, 1, 18, 19));
+}
+
+TEST(KeptBytes, LeavesOutAHeartbeatButNothingThatComesWithOne) {
+  KeptBytes kept;
+  uint64_t received = 0;
+  uint64_t written = 0;
+  const auto pass = [&](uint64_t in, uint64_t out) {
+    return kept.count(received += in, written += out);
+  };
+  EXPECT_EQ(pass(100, 90), 100);
+  EXPECT_EQ(pass(9, 7), 100);
+  EXPECT_EQ(pass(25, 23), 100);
+  EXPECT_EQ(pass(11, 7), 111) << "An empty part follows it.";
+  EXPECT_EQ(pass(2, 0), 113);
+  EXPECT_EQ(pass(1002, 1000), 1115) << "It answers a block with as much.";
 }
 
 TEST_F(NotifierTest, ABadAddressIsNamed) {
