@@ -53,16 +53,23 @@ list(TRANSFORM tessera_groups PREPEND ${PROJECT_SOURCE_DIR}/tests/ OUTPUT_VARIAB
 list(APPEND tessera_test_roots ${PROJECT_SOURCE_DIR}/tests ${CMAKE_BINARY_DIR}/generated)
 configure_file(tests/support/paths.h.in generated/support/paths.h)
 
-# tessera_tests(NAME DEPENDENCY... [PROPERTIES ...]): this folder's sources as the GoogleTest
-# program NAME_tests. The properties are ctest's, and apply to each test.
+# tessera_tests(NAME DEPENDENCY... [SIMULATED] [PROPERTIES ...]): this folder's sources as the
+# GoogleTest program NAME_tests. The properties are ctest's, and apply to each test.
+#
+# SIMULATED tests use no real clock or network, so CI runs them at idle priority.
 function(tessera_tests name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" PROPERTIES)
+  cmake_parse_arguments(PARSE_ARGV 1 arg SIMULATED "" PROPERTIES)
   tessera_folder_sources(sources)
   add_executable(${name}_tests ${sources})
-  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests
-    CROSSCOMPILING_EMULATOR ${PROJECT_SOURCE_DIR}/tests/in-own-network)
+  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   target_include_directories(${name}_tests PRIVATE ${tessera_test_roots})
   target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${arg_UNPARSED_ARGUMENTS})
+  if(arg_SIMULATED)
+    list(APPEND arg_PROPERTIES LABELS simulated)
+  else()
+    set_target_properties(${name}_tests PROPERTIES
+      CROSSCOMPILING_EMULATOR ${PROJECT_SOURCE_DIR}/tests/in-own-network)
+  endif()
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     PROPERTIES LABELS ${name} TIMEOUT 900 ${arg_PROPERTIES})
 endfunction()

@@ -6,16 +6,15 @@ Arguments that are not listed here go to ctest.
 import argparse
 import os
 import re
-import shutil
 import subprocess
 import sys
 from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
-DURATIONS = Path(__file__).resolve().parent.parent / "tests/durations.txt"
-# A test that is shorter than this cannot hold up the end of a run, wherever it starts.
-LONG_SECONDS = 5
+import durations
+
+CTEST_FLAGS = ["--output-on-failure", "--test-output-truncation", "head", "--no-tests=error"]
 # What a skipped case prints, and what GoogleTest prints for GTEST_SKIP() << reason.
 REASON = re.compile(r"^(?:skipped: |.*: Skipped\n)(.+)", re.MULTILINE)
 # Where a failed case has left its programs' logs.
@@ -35,10 +34,12 @@ def why_skipped(test: ElementTree.Element) -> str | None:
 
 
 def record_durations(tests: list[ElementTree.Element]) -> None:
-    """Writes ctest's own format: a name, the number of runs, and their mean in seconds."""
-    seconds = {test.attrib["name"]: round(float(test.attrib["time"])) for test in tests}
-    long = sorted(name for name in seconds if seconds[name] >= LONG_SECONDS and " " not in name)
-    DURATIONS.write_text("".join(f"{name} 1 {seconds[name]}\n" for name in long))
+    """ctest measures no processor time, so a test that is new counts as busy throughout."""
+    record = durations.read()
+    for test in tests:
+        name, seconds = test.attrib["name"], float(test.attrib["time"])
+        record[name] = record.get(name, durations.Duration(0, seconds))._replace(seconds=seconds)
+    durations.write(record)
 
 
 def sum_up(tests: list[ElementTree.Element], all_privileges: bool) -> bool:
@@ -73,17 +74,17 @@ def main() -> int:
         "--all-privileges", action="store_true", help="fail a test that lacks a privilege"
     )
     parser.add_argument(
-        "--record-durations", action="store_true", help="rewrite tests/durations.txt from this run"
+        "--record-durations", action="store_true", help="update tests/durations.txt from this run"
     )
     args, for_ctest = parser.parse_known_args()
 
     history = args.build / "Testing/Temporary/CTestCostData.txt"
     history.parent.mkdir(parents=True, exist_ok=True)
-    shutil.copy(DURATIONS, history)
+    record = durations.read()  # ctest's own format has a name, the number of runs, and their mean.
+    history.write_text("".join(f"{name} 1 {record[name].seconds}\n" for name in record))
     report = args.build / "Testing/results.xml"
     report.unlink(missing_ok=True)
-    command = ["ctest", "--test-dir", str(args.build), "--output-junit", str(report)]
-    command += ["--output-on-failure", "--test-output-truncation", "head", "--no-tests=error"]
+    command = ["ctest", "--test-dir", str(args.build), "--output-junit", str(report), *CTEST_FLAGS]
     cores = len(os.sched_getaffinity(0))
     if args.quick:
         command += ["--parallel", str(cores), "--label-exclude", SLOW_LABELS]

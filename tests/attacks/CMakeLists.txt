@@ -1,1 +1,1 @@
-tessera_tests(attacks tessera_sim)
+tessera_tests(attacks tessera_sim SIMULATED)

@@ -16,6 +16,9 @@ set(heavy_cases
   regained_blocks_were_pruned scrub_stalls_on_lost_log slow_start_after_large_blocks
   validator_deep_reorg_crawls validator_large_branch_stalls validator_pruned_after_short_stop
   validator_pruned_node)
+# These have missed their times on a crowded machine, so CI too leaves them three cores.
+set(timed_cases catching_up_starves_new_tips ready_before_older_headers regained_blocks_were_pruned
+  shaper_other_rates_starves_tips validator_large_branch_stalls)
 
 function(tessera_case script variant)
   cmake_path(GET script STEM name)
@@ -29,7 +32,9 @@ function(tessera_case script variant)
   set_tests_properties(${test} PROPERTIES LABELS cases TIMEOUT 630 SKIP_RETURN_CODE 77
     FIXTURES_REQUIRED bcoin WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     ENVIRONMENT "TESSERA_BUILD=${CMAKE_BINARY_DIR};PYTHONDONTWRITEBYTECODE=1")
-  if(name IN_LIST heavy_cases)
+  if(name IN_LIST timed_cases)
+    set_tests_properties(${test} PROPERTIES PROCESSORS 3 LABELS "cases;timed")
+  elseif(name IN_LIST heavy_cases)
     set_tests_properties(${test} PROPERTIES PROCESSORS 3)
   endif()
 endfunction()

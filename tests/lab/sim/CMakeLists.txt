@@ -1,4 +1,4 @@
-tessera_tests(sim tessera_sim)
+tessera_tests(sim tessera_sim SIMULATED)
 add_dependencies(sim_tests tessera-sim)
 if(TESSERA_SANITIZE)
   target_compile_definitions(sim_tests PRIVATE TESSERA_SANITIZED)
