@@ -16,7 +16,6 @@ namespace {
 
 namespace asio = boost::asio;
 using monitor::Response;
-using asio::experimental::awaitable_operators::operator||;
 
 // No error is longer, and a result may be far too long to parse in passing.
 constexpr size_t kMostErrorBytes = 1024;
@@ -157,6 +156,7 @@ asio::awaitable<CallRouter::Attempt> CallRouter::attempt(const PoolCall& call, c
 }
 
 asio::awaitable<CallRouter::Attempt> CallRouter::route(const PoolCall& call, const Caller& caller) {
+  using asio::experimental::awaitable_operators::operator||;
   Errand errand{.call = call, .caller = caller, .best_tip = best_tip_};
   const std::string& text = call.long_poll.empty() ? call.for_node : call.without_poll;
   Attempt failure;  // The answer, if no node does better.
@@ -216,6 +216,7 @@ asio::awaitable<CallRouter::Attempt> CallRouter::keep_open(Poll& poll) {
 }
 
 asio::awaitable<CallRouter::Attempt> CallRouter::watch(Poll& poll) {
+  using asio::experimental::awaitable_operators::operator||;
   for (;;) {
     Instant again_at = kLongAgo;
     if (may_be_over(poll)) {
@@ -239,6 +240,7 @@ asio::awaitable<CallRouter::Attempt> CallRouter::watch(Poll& poll) {
 
 asio::awaitable<CallRouter::Attempt> CallRouter::long_poll(const PoolCall& call,
                                                            const Caller& caller) {
+  using asio::experimental::awaitable_operators::operator||;
   const auto known = std::ranges::find(poll_ids_, call.long_poll, &PollId::id);
   Poll poll{call, caller, known != poll_ids_.end() ? *known : PollId{}};
   auto first = co_await (keep_open(poll) || watch(poll));

@@ -53,7 +53,7 @@ monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::E
   constexpr size_t kEnvelopeBytes = 65'536;
   return {2 * size_t{chain.max_block_bytes} + kEnvelopeBytes, PoolServer::kLongestCall,
           password_in(credentials), preview};
-}
+}  // NOLINT(*NewDeleteLeaks): the analyser loses track inside std::function.
 
 }  // namespace
 
