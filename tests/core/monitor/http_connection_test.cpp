@@ -51,7 +51,7 @@ class HttpConnection : public testing::Test {
                   request.body == "hold" ? held.set_value(reply)
                                          : reply({.body = "<" + request.body + ">"});
                 },
-                {kBodyBytes, 1h, "Basic abc"}};
+                {kBodyBytes, 1h, [] { return "Basic abc"; }}};
   Caller caller{server};
 };
 
@@ -105,6 +105,7 @@ TEST_F(HttpConnection, ARefusalReachesACallerThatFirstSendsEverything) {
         {kPost + "Content-Length: 16777216\r\n\r\n", "413"},
         {kPost + "Transfer-Encoding: chunked\r\n\r\n1000000\r\n", "413"},
         {kPost + "Transfer-Encoding: chunked\r\n\r\n1;", "400"},
+        {kPost + "Origin: null\r\nContent-Length: 8000000\r\n\r\n", "403"},
         {kPost + "Long: ", "431"},
         {"no request\r\n\r\n", "400"}}) {
     Caller another(server);
