@@ -24,6 +24,9 @@ constexpr double kLeastDepth = 28;
 constexpr double kSubmittersFactor = 8;
 // Where half is lost each way, an answer takes so many questions.
 constexpr double kLossyFactor = 4;
+// What grows with the roster grows less, since one relay's answer is enough. And overloaded relays
+// look like such a line to all their clients at once.
+constexpr double kLossySearchFactor = 2;
 constexpr Duration kCreditLife = 1s;
 // The least rate brings two tokens in this time.
 constexpr Duration kRequestGap = 400ms;
@@ -71,6 +74,7 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   const double sweep = (paths + (addresses - paths) / kPeriodsPerSweep) / to_seconds(kPollPeriod) +
                        paths / to_seconds(duties.admitted ? kDoubtPeriod : kUrgentHelloPeriod);
   const double factor = duties.submits ? kSubmittersFactor : duties.lossy ? kLossyFactor : 1;
+  const double search_factor = duties.submits ? factor : std::min(factor, kLossySearchFactor);
   const auto carried = [&](size_t tried) {
     return duties.seeks_carriers ? paths * static_cast<double>(std::min(tried, duties.neighbours))
                                  : 0;
@@ -79,9 +83,9 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
   const double for_carriers = carried(kFirstCarriersTried) + carried(kCarriersTried + 1);
   return {
-      factor * (kLeastPerS + (duties.served ? 0 : sweep)) + chain +
+      factor * kLeastPerS + (duties.served ? 0 : search_factor * sweep) + chain +
           carried(OneWay::swept_in(kPollPeriod, duties.neighbours) + 1) / to_seconds(kPollPeriod),
-      factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers,
+      search_factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers,
       duties.has_carrier ? 0 : for_carriers};
 }
 
