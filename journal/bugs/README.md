@@ -342,6 +342,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path | yes |
 | [neighbour-690](neighbour-690-lost-datagrams-slow-a-stream.md) | Lost datagrams slowed the same client's stream |  |
 | [neighbour-1604](neighbour-1604-listed-at-temporary-address.md) | A volunteer asked to be listed at its temporary IPv6 address |  |
+| [neighbour-1605](neighbour-1605-revoked-relay-is-the-only-way.md) | A client whose only way is one-way misses that relay's new key | yes |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |
