@@ -153,7 +153,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-326](bridge-326-servers-echo-lowest-block.md) | Cut-off servers echoed old word of where the blocks begin |  |
 | [bridge-401](bridge-401-shorter-branch-at-one-node.md) | With a spare, a node's shorter branch with more work never got out |  |
 | [bridge-402](bridge-402-rawblock-precedes-sync.md) | `rawblock` told of a tip before its record was on the disk |  |
-| [bridge-409](bridge-409-rawblock-burst.md) | A long run of bodies that waited for one sync overflows ZeroMQ | yes |
+| [bridge-409](bridge-409-rawblock-burst.md) | A long run of bodies that waited for one sync overflows ZeroMQ |  |
 | [bridge-542](bridge-542-long-easy-branch.md) | A long branch of easier blocks stayed at the node |  |
 | [bridge-600](bridge-600-long-poll-stays-at-spare.md) | A long poll stayed at a lagging spare after the better node had recovered |  |
 | [bridge-601](bridge-601-restart-notices-old-block.md) | A restarted bridge told of blocks below its last tip, or of none |  |
@@ -161,6 +161,15 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-603](bridge-603-notice-precedes-subscribers.md) | The notice of a block that came during a restart reached no subscriber |  |
 | [bridge-604](bridge-604-wallet-call-at-lagging-spare.md) | A call that is not safe to repeat went to a lagging spare while the first node was busy |  |
 | [bridge-605](bridge-605-report-credits-bridge-for-spare.md) | The report called the bridge first although one node had the block before | yes |
+| [bridge-1100](bridge-1100-templates-for-anyone.md) | Any local caller could read a pool's templates |  |
+| [bridge-1101](bridge-1101-notices-silent-in-cut.md) | Notices did not follow a node that was ahead of the relays |  |
+| [bridge-1102](bridge-1102-calls-disagree-with-notice.md) | After a notice, `getmininginfo` gave the old height |  |
+| [bridge-1103](bridge-1103-long-poll-beside-frozen-node.md) | A long poll stayed on the old tip beside a frozen spare |  |
+| [bridge-1104](bridge-1104-nodes-failure-as-verdict.md) | A node's own failure was given as a valid block's rejection |  |
+| [bridge-1105](bridge-1105-core-stays-behind-at-pruning-relays.md) | Bitcoin Core stayed behind though the relays held what it needed |  |
+| [bridge-1106](bridge-1106-pruned-node-hangs-up.md) | The bridge asked a pruned node for old blocks, and lost it |  |
+| [bridge-1107](bridge-1107-unlike-core.md) | Two small differences from Bitcoin Core |  |
+| [bridge-1108](bridge-1108-heartbeats-end-a-subscription.md) | A ZeroMQ subscriber's heartbeats counted against it for good |  |
 | [bridge-1603](bridge-1603-dead-first-address.md) | A node's dead first address added 2 s to every block |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
