@@ -406,6 +406,44 @@ TEST_F(Ordered, ADamagedFileIsRefused) {
   EXPECT_THROW(start(), InputError);
 }
 
+TEST_F(Ordered, ABlockOnlyAddsARecordAndARestartKnowsItsLine) {
+  start(1);
+  const Entry* top = &grow(genesis, 50);
+  settle(*top);
+  written();
+  const Bytes before = read_file(scratch / "ordered");
+  for (size_t count = 0; count < 3; ++count) settle(*(top = &grow(*top, 1)));
+  const Bytes after = read_file(scratch / "ordered");
+  EXPECT_TRUE(std::ranges::equal(before, std::span(after).first(before.size())));
+  EXPECT_LT(after.size(), before.size() + 3 * size_t{128});
+  const std::deque<std::string> unwritten = lines;
+  start();
+  EXPECT_EQ(lines, unwritten);
+  settle(grow(*top->parent, 2));
+  EXPECT_EQ(written(), "+51+52+53-53+53+54");
+}
+
+TEST_F(Ordered, OnlyTheLastRecordMayBeTorn) {
+  start(1);
+  const Entry& top = grow(genesis, 2);
+  settle(*top.parent);
+  const size_t last = file_size(scratch / "ordered");
+  settle(top);
+  const Bytes whole = read_file(scratch / "ordered");
+  for (size_t at = 0; at < whole.size(); at += 7) {
+    Bytes bytes = whole;
+    bytes[at] ^= 1;
+    if (at >= last && at % 2 == 0) bytes.resize(at);
+    write_file(scratch / "ordered", bytes);
+    if (at < last) {
+      EXPECT_THROW(start(), InputError) << at;
+      continue;
+    }
+    start();
+    EXPECT_EQ(needed, 2U) << at;
+  }
+}
+
 // What a reader gives at each start, of the three ways in the manual.
 enum class Gives : uint8_t { a_fixed_height, its_next_height, its_top };
 

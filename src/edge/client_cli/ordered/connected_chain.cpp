@@ -52,6 +52,12 @@ std::optional<size_t> ConnectedChain::shared_with(const ledger::Entry& top,
   return shared;
 }
 
+void ConnectedChain::connect(const Link& block, const ledger::Work& its_work) {
+  links.push_back(block);
+  work = its_work;
+  for (; links.size() > kDepth; links.pop_front()) forgotten = links.front().height;
+}
+
 void ConnectedChain::apply(const Step& step) {
   if (step.kind == Step::Kind::connect) links.push_back(step.block);
   if (step.kind != Step::Kind::disconnect) return;
@@ -77,11 +83,9 @@ std::vector<ConnectedChain::Step> ConnectedChain::follow(size_t shared, const le
   for (const ledger::Entry* entry : std::views::reverse(fresh)) {
     if (entry->height > next())
       steps.push_back({Step::Kind::gap, {.height = entry->height - 1}, next()});
-    links.push_back({entry->hash, entry->header.parent, entry->height});
-    work = entry->work;
+    connect({entry->hash, entry->header.parent, entry->height}, entry->work);
     steps.push_back({Step::Kind::connect, links.back()});
   }
-  for (; links.size() > kDepth; links.pop_front()) forgotten = links.front().height;
   return steps;
 }
 

@@ -47,6 +47,8 @@ struct ConnectedChain {
   std::optional<size_t> shared_with(const ledger::Entry& top, const transfer::RangeSet& gaps) const;
   // The blocks above those are at hand, but for those in `gaps`.
   std::vector<Step> follow(size_t shared, const ledger::Entry& top, const transfer::RangeSet& gaps);
+  // The block has this much work. It forgets what is then too deep.
+  void connect(const Link& block, const ledger::Work& its_work);
   void apply(const Step& step);
   void undo(const Step& step);
 

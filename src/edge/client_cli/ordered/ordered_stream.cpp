@@ -16,7 +16,11 @@ constexpr std::string_view kFile = "ordered";
 constexpr std::string_view kNoteFile = "ordered-told";
 // A reader that stalls leaves 64 MB of lines, and one step may add those of a long catch-up.
 constexpr size_t kMostStoredBytes = size_t{1} << 30;
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;
+// Then the file is written anew, which adds 700 bytes to each.
+constexpr size_t kMostRecords = 1024;
+constexpr size_t kRecordBytes = sizeof(ConnectedChain::Link) + sizeof(ledger::Work) +
+                                2 * sizeof(uint64_t) + sizeof(runner::Checksum);
 // Even a write to the cache can wait for a stalled disk, and a status line may be next.
 constexpr Duration kNotePatience = 400ms;
 
@@ -98,7 +102,6 @@ void OrderedStream::load() {
   const Bytes bytes = read_file(path, kMostStoredBytes);
   Reader in(bytes);
   const uint32_t version = runner::read_format_tag(in, path, kVersion);
-  if (!runner::intact(bytes)) throw runner::damaged(path);
   ConnectedChain& chain = chain_.emplace();
   chain.from = in.get<ledger::Height>();
   chain.forgotten = in.get<ledger::Height>();
@@ -119,11 +122,41 @@ void OrderedStream::load() {
     for (const ConnectedChain::Link& link : chain.links) past_.note({Step::Kind::connect, link});
   }
   in.get<runner::Checksum>();
-  if (!in.finished()) throw runner::damaged(path);
+  const ByteView records = version >= 4 ? in.rest() : ByteView();
+  if (!in.ok() || !runner::intact(ByteView(bytes).first(bytes.size() - records.size())))
+    throw runner::damaged(path);
+  replay(records);
 
   const Bytes note = try_read_file(options_.state / kNoteFile).value_or(Bytes{});
   const uint64_t noted = runner::intact(note) ? Reader(note).get<uint64_t>() : 0;
   told_ = noted <= dropped_ + lines_.size() ? std::max(noted, dropped_) : dropped_;
+}
+
+void OrderedStream::replay(ByteView records) {
+  for (; records.size() >= kRecordBytes; records = records.subspan(kRecordBytes)) {
+    if (!runner::intact(records.first(kRecordBytes))) {
+      if (records.size() == kRecordBytes) return;
+      throw runner::damaged(options_.state / kFile);
+    }
+    Reader in(records);
+    Record record;
+    wire::decode(in, record);
+    chain_->connect(record.block, record.work);
+    lines_.push_back(
+        next_line({Step::Kind::connect, record.block}, WallTime(record.time_ms * 1ms)));
+    for (; dropped_ < record.dropped && !lines_.empty(); ++dropped_) lines_.pop_front();
+  }
+}
+
+void OrderedStream::append_or_save() {
+  if (!lone_ || !file_ || records_ == kMostRecords) return save();
+  lone_->dropped = dropped_;
+  std::array<uint8_t, kRecordBytes> buffer;
+  Writer out(buffer);
+  wire::encode(out, *lone_);
+  out.put(runner::checksum(out.written()));
+  file_->write(file_bytes_ + records_++ * kRecordBytes, out.written());
+  file_->sync();
 }
 
 void OrderedStream::save() {
@@ -149,7 +182,11 @@ void OrderedStream::save() {
   append_list(out, past_.connected);
   append_list(out, past_.replaced);
   append_plain(out, runner::checksum(out));
-  write_file(options_.state / kFile, out);
+  if (!folder_) folder_.emplace(options_.state);
+  folder_->replace(std::string(kFile), out);
+  file_.emplace(*folder_, std::string(kFile));
+  file_bytes_ = out.size();
+  records_ = 0;
 }
 
 void OrderedStream::resume() {
@@ -240,6 +277,12 @@ const ledger::Entry* OrderedStream::top_to_follow() {
   return is_high_enough && named_branch_->has_lost_to(*top_) ? top_ : nullptr;
 }
 
+std::string OrderedStream::next_line(const Step& step, WallTime time) {
+  past_.note(step);
+  ++seq_;
+  return line_of(step, seq_, seq_ == first_seq_, time);
+}
+
 void OrderedStream::follow() {
   const ledger::Entry* top = top_ != nullptr && chain_ ? top_to_follow() : nullptr;
   if (top == nullptr) return;
@@ -247,10 +290,12 @@ void OrderedStream::follow() {
   const std::optional<size_t> shared = chain.shared_with(*top, gaps_);
   if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
   if (!shared || !has_files(*top, chain.next_after(*shared))) return;
+  const WallTime time = wall_now();
   for (const Step& step : chain.follow(*shared, *top, gaps_)) {
-    past_.note(step);
-    ++seq_;
-    unsaved_.push_back(line_of(step, seq_, seq_ == first_seq_, wall_now()));
+    lone_.reset();
+    if (unsaved_.empty() && step.kind == Step::Kind::connect)
+      lone_ = Record{step.block, chain.work, time.time_since_epoch() / 1ms};
+    unsaved_.push_back(next_line(step, time));
   }
   written_.erase(written_.begin(), written_.lower_bound({top->height + 1, {}}));
   reached_ = std::exchange(top_, nullptr)->work;
@@ -264,7 +309,8 @@ runner::Keeper::Kept OrderedStream::commit() {
     for (; dropped_ + kKeptLines < told_; ++dropped_) lines_.pop_front();
     lines_.insert(lines_.end(), unsaved_.begin(), unsaved_.end());
     lock.unlock();
-    save();
+    append_or_save();
+    lone_.reset();
   }
   return {
       [this, lines = std::exchange(unsaved_, {})] { std::ranges::for_each(lines, options_.print); },

@@ -15,12 +15,14 @@
 //    has since been lost or restored. So the numbers then go on from the time in microseconds.
 //
 // The state directory has the chain and those lines in `ordered`, and the note in `ordered-told`.
+// The former has up to 700 KB, so a lone `connect` only appends a record to it. Each record has a
+// sync of its own. So only the last can be torn, and then its line was never printed.
 #pragma once
 
 #include <functional>
 #include <mutex>
 
-#include "base/files.h"
+#include "base/durable.h"
 #include "client_cli/ordered/named_branch.h"
 #include "client_cli/ordered/readers_place.h"
 #include "client_cli/ordered/told_blocks.h"
@@ -77,8 +79,19 @@ class OrderedStream final : public runner::Keeper {
   void on_reader_gone() const;
 
  private:
+  struct Record {
+    ConnectedChain::Link block;
+    ledger::Work work;
+    int64_t time_ms = 0;
+    uint64_t dropped = 0;
+    TESSERA_FIELDS(block, work, time_ms, dropped)
+  };
+
   void load();
+  void replay(ByteView records);
   void save();
+  void append_or_save();
+  std::string next_line(const ConnectedChain::Step& step, WallTime time);
   Resumption resumption_at(const ReadersPlace& place, const ledger::HeaderTree* stored) const;
   void begin_at(Resumption resumption);
   bool has_files(const ledger::Entry& top, ledger::Height from);
@@ -105,6 +118,11 @@ class OrderedStream final : public runner::Keeper {
   uint64_t seq_ = 0;        // of the last line
   uint64_t first_seq_ = 1;  // of the first since a place was named
   std::vector<std::string> unsaved_;
+  std::optional<Record> lone_;  // if it stands for all that is unsaved
+  std::optional<Folder> folder_;
+  std::optional<DurableFile> file_;  // as this run has last saved it
+  uint64_t file_bytes_ = 0;
+  size_t records_ = 0;
 
   std::mutex mutex_;
   std::deque<std::string> lines_;
