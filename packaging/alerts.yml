@@ -155,13 +155,19 @@ groups:
           summary: Over a fifth of the {{ $labels.kind }} clients are cut off. Look for a route hijack.
 
       # A pool offers its blocks only to the nearest relays, and some miners have no key.
-      - record: pool:tessera_mining:blocks
+      - record: pool:tessera_mining:least_blocks
         expr: max by (job, pool) (increase(tessera_relay_pool_blocks_total[6h]))
+      # The alerts go by the most that it may have mined.
+      - record: pool:tessera_mining:blocks
+        expr: >
+          pool:tessera_mining:least_blocks
+          + max by (job, pool) (increase(tessera_relay_pool_unknown_blocks_total[6h]))
+          or pool:tessera_mining:least_blocks
       # Six hours have about 720. Far more are the chain's past, given to a new network.
       - record: job:tessera_mining:blocks
         expr: >
           clamp_max(delta(max by (job) (tessera_relay_tip_height)[6h:1m]), 1000)
-          > sum by (job) (pool:tessera_mining:blocks)
+          > sum by (job) (pool:tessera_mining:least_blocks)
           or sum by (job) (pool:tessera_mining:blocks)
       # A pool's share of the last six hours' blocks, of which fewer than 20 say too little. One
       # that is cut off keeps its share until it is back or off the roster. A pool is heard every 7.5 s.
@@ -185,7 +191,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            Pools with {{ $value | humanizePercentage }} of the mining power are not heard directly.
+            Pools with up to {{ $value | humanizePercentage }} of the mining power are not heard directly.
             Look for a route hijack.
 
       - alert: TesseraDiskFilling

@@ -134,6 +134,23 @@ tests:
         eval_time: 115m
         exp_samples: [{labels: '{pool="small"}', value: 1}, {labels: '{pool="far"}', value: 20}]
 
+  # Two pools claim no block, and one is cut off. Each has brought 60% of them first to some relay.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_relay_tip_height{instance="a"}', values: 90000+2x120}
+      - {series: 'tessera_relay_pool_blocks_total{instance="a",pool="cut"}', values: 0x120}
+      - {series: 'tessera_relay_pool_blocks_total{instance="b",pool="far"}', values: 0x120}
+      - {series: 'tessera_relay_pool_unknown_blocks_total{instance="a",pool="cut"}', values: 0+1.2x120}
+      - {series: 'tessera_relay_pool_unknown_blocks_total{instance="b",pool="far"}', values: 0+1.2x120}
+      - {series: 'tessera_relay_pool_cut_off_seconds{instance="a",pool="cut"}', values: 3x110 60+60x9}
+    promql_expr_test:
+      - expr: round(10 * sum by (pool) (instance_pool:tessera_mining:share_cut_off))
+        eval_time: 115m
+        exp_samples: [{labels: '{pool="cut"}', value: 6}]
+      - expr: count by (pool) (ALERTS{alertname="TesseraLargePoolSilent"})
+        eval_time: 115m
+        exp_samples: [{labels: '{pool="cut"}', value: 1}]
+
   # A hijack takes half of the nodes in the course of two hours. It lets go for two minutes.
   - interval: 1m
     input_series:

@@ -41,7 +41,7 @@ groups:
           summary: The node is gone, lags or takes no blocks. `tessera-client status` says which.
 
       - alert: TesseraBridgeTrouble
-        expr: tessera_bridge_troubles{kind!~"node|exposed"} > 0
+        expr: tessera_bridge_troubles{kind!~"node|exposed|kept_in"} > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -53,8 +53,20 @@ groups:
         annotations:
           summary: A block has left from a hidden address, so a hijacker may take it. Restart with another.
 
-      - alert: TesseraBridgeBlockNotSaved
-        expr: increase(tessera_bridge_submitted_blocks_total{result!="saved"}[10m]) > 0
+      - alert: TesseraBridgeBlockKeptIn
+        expr: tessera_bridge_troubles{kind="kept_in"} > 0
         labels: {severity: critical}
         annotations:
-          summary: A block that the bridge gave the relays ended as {{ $labels.result }}. The log says why.
+          summary: A node's block needs a hidden address, and is not known to be the pool's. If it is, give it to --rpc.
+
+      - alert: TesseraBridgeBlockNotConfirmed
+        expr: increase(tessera_bridge_submitted_blocks_total{result="timed_out"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The relays have not confirmed a block, which may be saved all the same. The log says how far it got.
+
+      - alert: TesseraBridgeBlockNotSaved
+        expr: increase(tessera_bridge_submitted_blocks_total{result="rejected"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The relays have rejected a block that the bridge gave them. The log says why.

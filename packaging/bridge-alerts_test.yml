@@ -19,7 +19,9 @@ tests:
       - {series: 'tessera_bridge_troubles{kind="exposed"}', values: 0x30 1x20}
       - {series: 'tessera_bridge_troubles{kind="address"}', values: 0x51}
       - {series: 'tessera_bridge_submitted_blocks_total{result="saved"}', values: 0+1x51}
-      - {series: 'tessera_bridge_submitted_blocks_total{result="timed_out"}', values: 0x30 1x20}
+      - {series: 'tessera_bridge_submitted_blocks_total{instance="cut",result="timed_out"}', values: 0x30 1x20}
+      - {series: 'tessera_bridge_submitted_blocks_total{result="rejected"}', values: 0x30 1x20}
+      - {series: 'tessera_bridge_troubles{kind="kept_in"}', values: 0x30 1x20}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m50s, exp_samples: []}
       - expr: count by (alertname, instance, kind) (ALERTS{alertstate="firing"})
@@ -32,4 +34,6 @@ tests:
           - {labels: '{alertname="TesseraBridgeNodeTrouble", kind="node"}', value: 1}
           - {labels: '{alertname="TesseraBridgeTrouble", kind="key"}', value: 1}
           - {labels: '{alertname="TesseraBridgeExposed", kind="exposed"}', value: 1}
+          - {labels: '{alertname="TesseraBridgeBlockKeptIn", kind="kept_in"}', value: 1}
+          - {labels: '{alertname="TesseraBridgeBlockNotConfirmed", instance="cut"}', value: 1}
           - {labels: '{alertname="TesseraBridgeBlockNotSaved"}', value: 1}

@@ -7,3 +7,4 @@
 - **Wrong guess:** That it needs 4% of the largest one's share. A model tester showed that this strands the block of a solo pool that keeps 2%.
 - **Cost:** If a pool halves all its main payees' shares at once, that block waits in a hijack unless pool software gives it to the bridge.
 - **Test:** `Cases.shared_payee_exposes_hidden`, also with `--dust` and `--solo`.
+- **Since:** The payees are [no longer read](../whose-block.md), and `Cases.hidden_exposed_by_foreign_block` with `--same-payee` has taken that test's place.

@@ -6,5 +6,6 @@
 - **Fix:** While a round has only foreign blocks and the relays get no further, each later block is read once, also when there is no room to submit. A verdict covers the branch up to the nodes' height at that time. It covers later blocks too, unless the node that the pool's calls go to is on a rejected branch.
 - **Wrong guess:** That a silent node does not count. A model tester showed that calls still wait for it (`Cases.rejected_branch_exposes_hidden` with `--busy`).
 - **Cost:** If all of a pool's running nodes follow a branch that is truly invalid, and it grows in a hijack, that exposes the address unless the payees tell. The bridge cannot tell this from mended rules.
-- **What is left:** A node that is only a peer is not asked for a rejected branch again for ten minutes, and in a hijack that branch then waits.
-- **Test:** `Cases.own_block_waits_behind_foreign` with `--buried`, and `Cases.mended_rules_block_stays_in_hijack` with `--to-node`. Both failed before. With `--peer` too, the second is expected to fail.
+- **What was left:** A node that is only a peer was not asked for a rejected branch again for ten minutes, and in a hijack that branch then waited.
+- **Second fix:** The branch gets one more try for each block that [the pool](../whose-block.md) adds to it, and the payees are no longer read.
+- **Tests:** `Cases.own_block_waits_behind_foreign` with `--buried`, `Cases.mended_rules_block_stays_in_hijack` with `--to-node`, `--to-node --peer` and `--child --peer`, and `PeerTest.ARejectedBranchGetsOneMoreTry…`.

@@ -131,7 +131,7 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
                                 .min_prefix_blocks = Node::kWitnessHeight,
                                 .bytes_per_unit_of_fee = 1});
   ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
-  Site site(client("bridge", {"--key", files_.pool_key_file()}));
+  Site site(client("bridge", {"--key", files_.pool_key_file(), "--send-all-transactions"}));
   site.start_bridge();
   ASSERT_TRUE(site.node.reaches(miner.tip().hex()));
   Site pool(client("bridge"));

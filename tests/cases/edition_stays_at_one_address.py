@@ -27,6 +27,7 @@ for i in range(3):
 assert ready(20, 3)
 save([first := chain.mine(chain.GENESIS)])
 flags = "--key", DIR / "net/pool.key", "--bind", "127.0.2.1", "--hidden-bind", "127.0.3.1"
+flags += ("--trust-node-blocks",)
 start("pool", "tessera-client", "bridge", "--roster", POOLS, "--state", DIR / "state", *flags)
 
 

@@ -13,7 +13,7 @@ from kit.peer_node import PeerNode
 relays()
 best = padded_chain(840, 10)
 cut("127.0.3.1", RELAYS)
-hidden = [] if CONTROL else ["--hidden-bind", "127.0.3.1"]
+hidden = [] if CONTROL else ["--hidden-bind", "127.0.3.1", "--trust-node-blocks"]
 start_bridge("--key", DIR / "net/pool.key", "--bind", "127.0.2.1", *hidden)
 assert save(best[:40]).returncode == 0
 assert until(lambda: f"tip {best[39].hash}" in output("bridge"), 20)

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Once the bridge knows whom a pool's blocks pay, no other block may expose its hidden address.
+"""No block may expose a pool's hidden address but one given to --rpc, and its ancestors.
 
 The public address is hijacked. The node gets two blocks from another peer, which the relays lack.
-They must leave once the pool has built on them, although only the node is given that block. With
---new-payee the node shows the pool's block, with another payee, before pool software submits it.
+They must leave once the pool has built on them. With --new-payee the node shows the pool's block,
+with another payee, before pool software submits it.
 """
 # Variant: --new-payee
 import sys
@@ -35,9 +35,6 @@ for block in strange:
     node.take(block.raw)
 exposed = until(lambda: "exposed" in output("bridge"), 9)
 own = strange[0] if NEW_PAYEE else chain.mine(strange[-1])
-if NEW_PAYEE:
-    call(8404, "submitblock", own.raw.hex())
-else:
-    node.take(own.raw)
+call(8404, "submitblock", own.raw.hex())
 out = until(lambda: relay_height(0) == own.height, 15)
 verdict(out and not exposed, f"exposed by the node's blocks: {exposed}; the pool's is out: {out}")

@@ -47,6 +47,7 @@ start(
     "10.9.0.2",
     "--hidden-bind",
     "10.7.0.9",
+    "--trust-node-blocks",
 )
 assert until(lambda: "fresh" in output("pool"), 10)
 time.sleep(3)

@@ -4,10 +4,12 @@
 The relays' validators are out of date, and reject the block of the pool's node. They are upgraded
 and the relays restart. The public address is hijacked meanwhile. The pool then mines a child, and
 submits both to the bridge. --control: the node gets the first block only after the upgrade.
---to-node: the pool submits to its node alone. --peer: and that is in no --node-rpc.
+--to-node: the pool submits to its node alone, whose blocks the bridge trusts. --child: it submits
+only the child. --peer: the node is in no --node-rpc.
 """
 # Variant: --to-node --peer
 # Variant: --to-node
+# Variant: --child --peer
 import signal
 import sys
 import time
@@ -25,7 +27,7 @@ from kit.bridges import (
     validate_by,
 )
 from kit.chain import empty_chain, mine
-from kit.harness import CONTROL, DIR, init, known_bug, output, ready, relay, until, verdict
+from kit.harness import CONTROL, DIR, init, output, ready, relay, until, verdict
 from kit.neighbours import RELAYS, cut
 
 PUBLIC, HIDDEN = "127.9.0.2", "127.7.0.9"
@@ -42,6 +44,8 @@ first = mine(main[-1], extra_reward=5, tag=3)
 assert save(main).returncode == 0
 give(9000, main)
 flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
+to_node = "--to-node" in sys.argv
+flags += ("--trust-node-blocks",) * to_node
 bridge = start_bridge(*flags, "--rpc", 8404, *([] if "--peer" in sys.argv else node_rpc(9000)))
 time.sleep(5)
 if not CONTROL:
@@ -58,10 +62,7 @@ for i in range(2):
 assert ready(20)
 time.sleep(8)
 give(9000, [first])
-if "--peer" in sys.argv:
-    known_bug("hidden-410")
-to_node = "--to-node" in sys.argv
-for block in first, mine(first, tag=3):
+for block in [first] * ("--child" not in sys.argv) + [mine(first, tag=3)]:
     ThreadPoolExecutor().submit(call, 9000 if to_node else 8404, "submitblock", block.raw.hex())
     time.sleep(0.5)
 out = until(lambda: relay_height(0) == 10, 35)

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A hijacked pool's own block must leave by its hidden address, also after the bridge restarts.
 
-The bridge has bcoin by --node-rpc alone. Pool software gives bcoin a block while the bridge is
-down. With --control bcoin is a peer too.
+The bridge has bcoin by --node-rpc alone, and trusts its blocks. Pool software gives bcoin one while
+the bridge is down. With --control bcoin is a peer too.
 """
 from kit import chain
 from kit.bridges import call, node, node_rpc, relay_height, save, start_bridge, stop, tail
@@ -16,7 +16,7 @@ relays()
 *old, own = chain.empty_chain(4)
 assert save(old).returncode == 0
 flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
-flags += ("--state", DIR / "state", "--rpc", 8404, *node_rpc(9000))
+flags += ("--state", DIR / "state", "--rpc", 8404, *node_rpc(9000), "--trust-node-blocks")
 bridge = start_bridge(*flags)
 node(9000, peer=8403 if CONTROL else 0)
 assert until(lambda: call(9000, "getblockcount") == 3, 20)

@@ -1,23 +1,26 @@
 #!/usr/bin/python3
-"""In a hijack, a block that pays the pool's usual payee must leave by the hidden address in
-seconds, also if only the node is given it.
+"""In a hijack, a pool's block must leave by the hidden address in seconds, with its ancestors. That
+holds too if the bridge is killed just after it was given the block, and only the node has it then.
 
 The node (bcoin) has had others' blocks since the hijack began, with one race among them. --long: no
 race; two such blocks came 30 s apart, and the pool's comes 38 s after the second. --rpc: the node
 is no peer of the bridge. --control: no race, and no long wait.
 
---many: it builds on 110 foreign blocks. --buried: and another follows it at once.
+--many: it builds on 110 foreign blocks. --buried: and another follows it at once. --live: the
+bridge is not killed.
 """
 # Variant: --rpc --many
 # Variant: --rpc --many --buried
-# Variant: --long
+# Variant: --rpc --many --live
+# Variant: --many --buried
+# Variant: --long --live
 # Variant: --rpc
 import sys
 import time
 from unittest.mock import patch
 
 from kit import chain
-from kit.bridges import call, give, node, node_rpc, relay_height, start_bridge
+from kit.bridges import call, give, node, node_rpc, relay_height, start_bridge, stop
 from kit.harness import CONTROL, DIR, output, until, verdict
 from kit.neighbours import RELAYS, cut, relays
 
@@ -26,7 +29,8 @@ MANY = "--many" in sys.argv
 
 relays()
 flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
-start_bridge(*flags, "--rpc", 8404, *node_rpc(9000))
+flags += ("--state", DIR / "state", "--rpc", 8404, *node_rpc(9000))
+bridge = start_bridge(*flags)
 node(9000, peer=0 if "--rpc" in sys.argv else 8403)
 for last in chain.empty_chain(2):
     assert call(8404, "submitblock", last.raw.hex()) is None
@@ -47,7 +51,12 @@ own, above = chain.mine(others[-1]), []
 if "--buried" in sys.argv:
     with patch.object(chain, "key", return_value=chain.key(1)):
         above = [chain.mine(own)]
-give(9000, [own, *above])
+assert call(8404, "submitblock", own.raw.hex()) is None
+give(9000, above)
+if "--live" not in sys.argv:
+    assert until(lambda: bytes.fromhex(own.hash)[::-1] in (DIR / "state/mined").read_bytes(), 10)
+    stop(bridge)
+    start_bridge(*flags)
 assert call(9000, "getblockhash", own.height) == own.hash
 began = time.monotonic()
 out = until(lambda: relay_height(0) >= own.height, 20)

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""A block that no relay would take must not leave from the hidden address.
+"""A block that no relay would take must not leave from the hidden address, even with
+--trust-node-blocks.
 
 A spare node with laxer rules is on a branch that the relays reject. After the rejection the public
 address is hijacked. --control: the spare is a peer, and not in --node-rpc.
@@ -31,7 +32,7 @@ assert save(main).returncode == 0
 give(9000, main)
 give(9001, main)
 flags = "--key", DIR / "net/pool.key", "--bind", PUBLIC, "--hidden-bind", HIDDEN
-flags += "--state", DIR / "state", "--rpc", 8404
+flags += "--state", DIR / "state", "--rpc", 8404, "--trust-node-blocks"
 flags += () if "--alone" in sys.argv else tuple(node_rpc(9000))
 flags += () if CONTROL else tuple(node_rpc(9001))
 bridge = start_bridge(*flags)

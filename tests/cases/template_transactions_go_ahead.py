@@ -10,11 +10,11 @@ for that. They then reach the relays once, and as private.
 import re
 import sys
 import time
-from urllib.request import urlopen
 
 from kit import chain
 from kit.bridges import relay_status, save
 from kit.harness import DIR, bridge, settings, until, verdict
+from kit.mempool_node import metric
 from kit.pools import FEE, MiningNode, template
 
 COUNT, FLAGS = 50, sys.argv[1:]
@@ -30,11 +30,6 @@ assert save([*blocks, chain.mine(blocks[-1], [coins])]).returncode == 0
 node.txs = [chain.spend([coins.coin(i)], [chain.COIN // 2 - FEE]) for i in range(COUNT)]
 assert until(lambda: len(node.chain) == 103, 30)
 assert all(len(template(8404)["transactions"]) == COUNT for _ in range(3))
-
-
-def metric(address, name):
-    page = urlopen(f"http://{address}/metrics").read().decode()
-    return sum(map(float, re.findall(rf"^tessera\S*{name}\S* (\S+)", page, re.M)))
 
 
 def held():

@@ -5,47 +5,55 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "bridge/protocol.h"
+#include "bridge/node_peers.h"
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 namespace tessera::bridge {
-namespace {
 
 // A node with 125 peers lists them in 200 KB, so it is not asked for every transaction.
 constexpr Duration kCountPause = 500ms;
-// A node that is validating a block answers late, and has not failed.
-constexpr Duration kCountTime = 10s;
 
-}  // namespace
-
-void AheadSender::send(std::vector<ledger::TxPtr> transactions, bool announced) {
-  sent_ += transactions.size();
-  if (!announced || nodes_.empty()) return sink_(std::move(transactions), client::Audience::relays);
-  std::ranges::move(transactions, std::back_inserter(announced_));
-  if (!std::exchange(sending_, true)) co_spawn(executor_, send_announced(), boost::asio::detached);
+void AheadSender::offer(Transactions transactions, bool announced) {
+  if (announced && !nodes_.empty()) {
+    std::ranges::move(transactions, std::back_inserter(announced_));
+    if (!std::exchange(sending_, true))
+      co_spawn(executor_, send_announced(), boost::asio::detached);
+  } else if (sends_all_) {
+    send(std::move(transactions), client::Audience::relays);
+  }
 }
 
-// A node may have several connections to this bridge, and other bridges.
-boost::asio::awaitable<bool> AheadSender::all_have_peers() {
-  const auto is_other = [](const nlohmann::json& peer) {
-    const auto agent = peer.find("subver");
-    if (agent == peer.end() || !agent->is_string()) return false;
-    const auto name = agent->get<std::string_view>();
-    return !name.empty() && name != kAgent;
-  };
+void AheadSender::send(Transactions transactions, client::Audience audience) {
+  sent_ += transactions.size();
+  if (!transactions.empty()) sink_(std::move(transactions), audience);
+}
+
+boost::asio::awaitable<void> AheadSender::sort_out(Transactions batch) {
+  int64_t fee_rate = 0;
   for (NodeRpc* node : nodes_) {
-    const rpc::Answer peers = co_await node->look_up("getpeerinfo", "", kCountTime);
-    if (!peers.result.is_array() || std::ranges::none_of(peers.result, is_other)) co_return false;
+    const NodePeers peers = co_await ask_peers(*node);
+    if (!peers.least_fee_rate) co_return offer(std::move(batch), false);
+    fee_rate = std::max(fee_rate, *peers.least_fee_rate);
   }
-  co_return true;
+  // A pool may take a transaction whose fee is paid to it in private. No peer hears of that one.
+  Transactions known;
+  Transactions secret;
+  for (ledger::TxPtr& transaction : batch) {
+    bool is_known = fee_rate == 0;
+    for (NodeRpc* node : nodes_) {
+      if (!is_known && node->failure().empty())
+        is_known = co_await pays(*node, transaction->txid(), fee_rate);
+    }
+    (is_known ? known : secret).push_back(std::move(transaction));
+  }
+  offer(std::move(secret), false);
+  send(std::move(known), client::Audience::everyone);
 }
 
 boost::asio::awaitable<void> AheadSender::send_announced() {
   while (!announced_.empty()) {
-    std::vector<ledger::TxPtr> batch = std::exchange(announced_, {});
-    const bool is_public = co_await all_have_peers();
-    sink_(std::move(batch), is_public ? client::Audience::everyone : client::Audience::relays);
+    co_await sort_out(std::exchange(announced_, {}));
     boost::asio::steady_timer pause(executor_, kCountPause);
     co_await pause.async_wait(boost::asio::use_awaitable);
   }

@@ -1,9 +1,9 @@
 // Sends a pool's transactions ahead to the relays, and decides which of them count as public.
 //
-// A node announces to the bridge what it announces to every peer, so that is public, unless
-// bridges are its only peers. Only the node's RPC can say so: while any node lists no other peer or
-// does not answer, or none is known, all is private. They are asked after each announcement, since
-// a peer may have left just before. Everything happens on the executor's thread.
+// A node announces all its transactions to the bridge, secrets too. One is public only if every
+// node's RPC then lists a stranger that takes it: see NodePeers. They are asked after each
+// announcement, since a peer may have left just before. Any other is private, and leaves only if
+// the operator has asked for that. Everything happens on the executor's thread.
 #pragma once
 
 #include "bridge/node_rpc.h"
@@ -13,22 +13,31 @@ namespace tessera::bridge {
 
 class AheadSender {
  public:
-  using Sink = std::function<void(std::vector<ledger::TxPtr>, client::Audience)>;
+  using Transactions = std::vector<ledger::TxPtr>;
+  using Sink = std::function<void(Transactions, client::Audience)>;
 
-  AheadSender(boost::asio::any_io_executor executor, std::vector<NodeRpc*> nodes, Sink sink)
-      : executor_(std::move(executor)), nodes_(std::move(nodes)), sink_(std::move(sink)) {}
+  // `sends_all`: also what it is offered and does not know to be public.
+  AheadSender(boost::asio::any_io_executor executor, std::vector<NodeRpc*> nodes, bool sends_all,
+              Sink sink)
+      : executor_(std::move(executor)),
+        nodes_(std::move(nodes)),
+        sends_all_(sends_all),
+        sink_(std::move(sink)) {}
 
-  void send(std::vector<ledger::TxPtr> transactions, bool announced);
+  // A node's.
+  void offer(Transactions transactions, bool announced);
+  void send(Transactions transactions, client::Audience audience);
   uint64_t sent() const { return sent_; }
 
  private:
-  boost::asio::awaitable<bool> all_have_peers();
+  boost::asio::awaitable<void> sort_out(Transactions batch);
   boost::asio::awaitable<void> send_announced();
 
   const boost::asio::any_io_executor executor_;
   const std::vector<NodeRpc*> nodes_;
+  const bool sends_all_;
   const Sink sink_;
-  std::vector<ledger::TxPtr> announced_;  // They wait until the nodes are next asked.
+  Transactions announced_;  // They wait until the nodes are next asked.
   bool sending_ = false;
   uint64_t sent_ = 0;
 };

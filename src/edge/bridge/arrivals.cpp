@@ -59,24 +59,44 @@ void Arrivals::on_had_before(const ledger::Hash& block, Instant now) {
     record->had_before = std::min(record->had_before, now);
 }
 
-void Arrivals::on_taken(const ledger::Hash& block, bool by_rpc) {
+void Arrivals::on_taken(const ledger::Hash& block, std::string node, bool by_rpc) {
   if (Record* record = find(block)) {
-    // A peer may itself be the node that answered a call so.
-    record->taken |= !by_rpc || record->had_before == kNever;
+    record->takers.insert(std::move(node));
     record->taken_by_rpc |= by_rpc;
   }
 }
 
-void Arrivals::advance(Instant now) {
+void Arrivals::count_first(Record& record, const Nodes& nodes, Instant now) {
+  const auto took = [&](const std::vector<std::string>& some) {
+    return std::ranges::all_of(some,
+                               [&](const auto& node) { return record.takers.contains(node); });
+  };
+  // A node that is reached in both ways takes a block in either.
+  const bool rest_took =
+      (took(nodes.peers) && nodes.peers.size() >= nodes.rpc_of_peers.size()) ||
+      (took(nodes.rpc_of_peers) && nodes.rpc_of_peers.size() >= nodes.peers.size());
+  const Instant elsewhere = std::min(record.had_before, record.calls > 0 ? kNever : record.shown);
+  const bool is_settled = elsewhere <= now - kSettling;
+  if (record.way == Way::node || (is_settled && record.takers.empty())) {
+    record.bridge_first = false;
+    ++totals_.other_peer_first;
+  } else if (!record.takers.empty() && took(nodes.rpc_only) && rest_took) {
+    record.bridge_first = true;
+    ++totals_.bridge_first;
+  } else if (is_settled) {
+    ++totals_.unknown_first;
+  } else {
+    return;
+  }
+  record.is_counted = true;
+  if (record.bridge_first) on_first_(record);
+}
+
+void Arrivals::advance(const Nodes& nodes, Instant now) {
   for (Record& record : records_) {
     if (record.validated == kNever || record.way == Way::pool) continue;
     const bool node_first = record.way == Way::node;
-    const Instant elsewhere = std::min(record.had_before, record.calls > 0 ? kNever : record.shown);
-    if (!record.bridge_first && (node_first || record.taken || elsewhere <= now - kSettling)) {
-      record.bridge_first = !node_first && record.taken;
-      ++(*record.bridge_first ? totals_.bridge_first : totals_.other_peer_first);
-      on_first_(record);
-    }
+    if (!record.is_counted) count_first(record, nodes, now);
     if (record.lead || record.announced > now - kSettling) continue;
     if ((record.taken_by_rpc || record.calls > 0) && !node_first) continue;
     record.lead = record.announced - record.validated;

@@ -1,14 +1,15 @@
 // When and by which way each new block came, and whether the bridge beat the node's other peers.
 //
-// The bridge was first if a node took the block from it before any said that it had it already:
-// nodes may pass it on to each other. Its lead is the time from the relays' copy being whole here
+// The bridge was first if every node that is up took the block from it. Another peer was if a node
+// had it before the bridge, or none took it. If only some took it, the others may have had it from
+// those or before, so it is unknown. Its lead is the time from the relays' copy being whole here
 // to a node announcing one that it had elsewhere, and is negative if the node was first. A node
 // that has a block tells its peers, who then do not announce it back, so the lead of a block that
 // every node took from the bridge cannot be seen.
 //
 // A node also announces what a call gave it, at any time before or after its answer, and may keep
 // an orphan. So once a call has left, another peer was first only if the node says that it had the
-// block. A block of unknown origin counts for neither side.
+// block.
 //
 // It does no I/O but log, and reads no clock. Only blocks that a relay has validated are counted.
 #pragma once
@@ -16,6 +17,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/time.h"
 #include "ledger/header_tree.h"
@@ -38,15 +40,22 @@ class Arrivals {
     ledger::Height height = 0;
     Way way = Way::relay;
     WallTime came;
-    std::optional<bool> bridge_first;  // Nothing until a node is seen to have it.
+    std::optional<bool> bridge_first;  // Nothing while that is unknown.
     std::optional<Duration> lead;
   };
   struct Totals {
     std::map<Way, uint64_t> by_way;
     uint64_t bridge_first = 0;
     uint64_t other_peer_first = 0;
+    uint64_t unknown_first = 0;
     uint64_t leads = 0;
     Duration lead_sum{};
+  };
+  // By name, those that are up.
+  struct Nodes {
+    std::vector<std::string> peers;
+    std::vector<std::string> rpc_only;
+    std::vector<std::string> rpc_of_peers;  // It is not known which peer each is.
   };
 
   // `on_first` is called when a block's `bridge_first` is set.
@@ -68,9 +77,9 @@ class Arrivals {
   void on_needless_call(const ledger::Hash& block);
   // It has answered so to the first call that it was made.
   void on_had_before(const ledger::Hash& block, Instant now);
-  // A node has taken it from the bridge. `by_rpc`: any of the nodes may be that one.
-  void on_taken(const ledger::Hash& block, bool by_rpc);
-  void advance(Instant now);
+  // A node has taken it from the bridge.
+  void on_taken(const ledger::Hash& block, std::string node, bool by_rpc);
+  void advance(const Nodes& nodes, Instant now);
 
   const Totals& totals() const { return totals_; }
   // The newest first.
@@ -83,11 +92,13 @@ class Arrivals {
     Instant announced = kNever;
     Instant had_before = kNever;
     bool is_news = true;
-    bool taken = false;
+    bool is_counted = false;
+    std::set<std::string> takers;
     bool taken_by_rpc = false;
     int calls = 0;  // that may have given it to a node
   };
 
+  void count_first(Record& record, const Nodes& nodes, Instant now);
   Record* find(const ledger::Hash& block);
   Record& find_or_add(const ledger::Hash& block, Way way, WallTime wall);
 

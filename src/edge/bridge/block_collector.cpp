@@ -34,6 +34,7 @@ void BlockCollector::on_announced(const ledger::Hash& block) {
 
 void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
   awaits_headers_ = false;
+  if (const auto pools = relays_.find_pools_block(headers)) retry_for(*pools, headers);
   for (const ledger::Header& header : headers) {
     const ledger::Hash hash = header.hash();
     if (rejected_.contains(header.parent)) return;
@@ -47,6 +48,19 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
   more_to_list_ |= headers.size() == kMaxHeaders;
   const auto queued = [&](const ledger::Header& header) { return awaits(header.hash()); };
   if (std::ranges::any_of(headers, queued)) scout_.on_listed(headers, last_listed_->work);
+}
+
+// The relays' rules may have been mended, and the pool must not wait to learn that. So a rejected
+// branch gets one more try for each block that the pool adds to it.
+void BlockCollector::retry_for(const ledger::Hash& pools_block,
+                               const std::vector<ledger::Header>& headers) {
+  if (std::ranges::count(tried_for_, pools_block) > 0) return;
+  size_t forgiven = 0;
+  for (const ledger::Header& header : headers)
+    forgiven += rejected_.erase(header.parent) + rejected_.erase(header.hash());
+  if (forgiven == 0) return;
+  tried_for_.push_back(pools_block);
+  compare_now_ = true;
 }
 
 // Either an announcement has skipped blocks, or the node shares no block with the bridge's headers,
@@ -93,6 +107,7 @@ bool BlockCollector::on_submitted(const client::SubmitResult& result, Instant no
   if (result.state == client::SubmitResult::State::saved) return true;
   if (result.state == client::SubmitResult::State::rejected && rejected_.size() < kMaxRejected) {
     rejected_[result.block] = now;
+    if (last_listed_) tried_for_.push_back(last_listed_->hash);
   }
   if (relays_.chain().find(result.block) != nullptr) return true;
   // Relays leave a deep fork unjudged until they have seen it overtake their tip, so it must go on.

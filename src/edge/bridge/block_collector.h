@@ -6,6 +6,8 @@
 // lack, so it submits only what the node newly announces: a pool that hears nothing still sends.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+
 #include "bridge/block_queue.h"
 #include "bridge/branch_scout.h"
 
@@ -58,6 +60,7 @@ class BlockCollector {
   // Nothing if the block is unknown.
   std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
   void want(const ledger::Hash& block, const ledger::Work& work);
+  void retry_for(const ledger::Hash& pools_block, const std::vector<ledger::Header>& headers);
   void on_unconnected(const std::vector<ledger::Header>& headers, const ledger::Header& first);
   void start_over();
   void compare(Instant now);
@@ -77,6 +80,8 @@ class BlockCollector {
   bool compare_now_ = true;
   Instant compared_ = kLongAgo;
   std::map<ledger::Hash, Instant> rejected_;
+  // The ends of the branches that were last rejected. It outlasts a window of verdicts.
+  boost::circular_buffer_space_optimized<ledger::Hash> tried_for_{2 * runner::kMaxLaneBlocks};
 };
 
 }  // namespace tessera::bridge

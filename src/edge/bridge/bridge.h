@@ -28,7 +28,15 @@ struct Options {
   std::vector<rpc::NodeAccess> node_rpc;  // in the order of preference
   std::optional<wire::Endpoint> metrics;
   notify::Options notify;
-  // With a pool's key: also send ahead what a node has not announced.
+  // Any block of a node's may leave from a hidden address, not only those given to `rpc` and their
+  // ancestors. It is off because whoever gives the node a block in a hijack then learns that
+  // address. Turn it on if pool software submits to the node: see journal/whose-block.md.
+  bool trust_node_blocks = false;
+  // Asks nodes for transactions as a peer, which needs no `node_rpc`, and saves fetching them with
+  // their block. It is off because a node then takes its own user's payment for sent. Turn it on
+  // for nodes that make none: see journal/bugs/bridge-1202-swallowed-payment.md.
+  bool ask_for_transactions = false;
+  // With a pool's key: also send ahead what is not known to be public.
   bool send_all_transactions = false;
   // With a pool's key: send ahead, as private, what is new in each template that passes through.
   bool send_templates = false;

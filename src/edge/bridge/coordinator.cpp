@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/post.hpp>
 
 #include "base/error.h"
@@ -62,12 +64,6 @@ std::vector<NodeRpc*> rpcs_of(RpcNodes& nodes) {
   return rpcs;
 }
 
-ledger::Height top_of(const RpcNodes& nodes) {
-  ledger::Height top = 0;
-  for (const RpcNodes::Node& node : nodes) top = std::max(top, node.tip().height);
-  return top;
-}
-
 std::string name_of(const Socket& socket) {
   boost::system::error_code ignored;
   return (std::ostringstream() << "node " << socket.remote_endpoint(ignored)).str();
@@ -89,7 +85,8 @@ class Coordinator::Node : public RelayPort {
         batch_timer_(coordinator.io_) {
     peer.emplace(*link, *this,
                  PeerOptions{dialler != nullptr, coordinator.send_all_transactions_,
-                             coordinator.nonce_, coordinator.dialled_heights_[dialler]},
+                             coordinator.asks_for_transactions_, coordinator.nonce_,
+                             coordinator.dialled_heights_[dialler]},
                  monotonic_now(), wall_now());
   }
   ~Node() override { link->close(); }
@@ -101,6 +98,9 @@ class Coordinator::Node : public RelayPort {
   const std::vector<RelayTip>& relay_tips() const override { return coordinator_.relay_tips_; }
   void fetch(const ledger::Hash& block) override { coordinator_.fetch(block); }
   void reach_back() override { coordinator_.reach_back(); }
+  void read_transaction(const ledger::Hash& txid, bool announced) override {
+    coordinator_.reader_.want({txid, id_, announced});
+  }
   bool claim_transaction(const ledger::Hash& txid) override {
     return coordinator_.claimed_.add(txid);
   }
@@ -109,7 +109,7 @@ class Coordinator::Node : public RelayPort {
     coordinator_.node_delay_.Observe(to_seconds(delay));
   }
   void record_sent(const ledger::Hash& block) override {
-    if (peer->is_node()) coordinator_.arrivals_.on_taken(block, false);
+    if (peer->is_node()) coordinator_.arrivals_.on_taken(block, name, false);
   }
   void record_from_other_peer(const ledger::Hash& block, bool just_now) override {
     coordinator_.arrivals_.on_other_peer(block, just_now, monotonic_now(), wall_now());
@@ -117,6 +117,12 @@ class Coordinator::Node : public RelayPort {
 
   bool has_from_pool(const ledger::Hash& block) const override {
     return block == coordinator_.pools_block_;
+  }
+  std::optional<ledger::Hash> find_pools_block(std::span<const ledger::Header> headers) override {
+    if (headers.empty()) return std::nullopt;
+    const std::optional<ledger::Hash> given = coordinator_.pool_blocks_.on_listed(headers);
+    const bool is_newer = !coordinator_.pool_blocks_.contains(headers.back().hash());
+    return coordinator_.trusts_node_blocks_ && is_newer ? headers.back().hash() : given;
   }
   bool has_room_to_submit(Errand errand) const override {
     return (errand == Errand::news ? coordinator_.submitted_ : coordinator_.refilled_).has_room();
@@ -133,7 +139,7 @@ class Coordinator::Node : public RelayPort {
     // One that builds on a known block has nothing to wait for, least of all a withheld rival.
     if (!in_order || chain().find(block->header().parent) != nullptr)
       lane_ = ++coordinator_.last_id_;
-    const bool foreign = coordinator_.payouts_.is_anothers(*block);
+    const bool foreign = coordinator_.is_foreign(block->hash());
     coordinator_.submit_in(lane_, std::move(block), Way::node, name, done,
                            {.branch = std::move(branch), .foreign = foreign});
   }
@@ -148,8 +154,8 @@ class Coordinator::Node : public RelayPort {
         coordinator.drive(id, [&](Peer& each) { each.on_refilled(result); });
       });
     };
-    options.foreign = coordinator_.payouts_.is_anothers(*block);
-    options.unclaimed = true;
+    options.foreign = coordinator_.is_foreign(block->hash());
+    options.claim = wire::Claim::passed_on;
     // It may still be under way as news, for relays that have gone, and with too short a branch.
     coordinator_.runner_.submit(std::move(block), done, std::move(options), refill_lane_, true);
   }
@@ -157,10 +163,8 @@ class Coordinator::Node : public RelayPort {
   void withdraw(const ledger::Hash& block) override { coordinator_.runner_.withdraw(block); }
 
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
-    if (announced || coordinator_.send_all_transactions_) {
-      coordinator_.seen_.add(transaction->wtxid());
-      if (coordinator_.is_pool_) ahead_[announced].push_back(transaction);
-    }
+    if (!coordinator_.sends_templates_) coordinator_.seen_.add(transaction->wtxid());
+    if (coordinator_.is_pool_) ahead_[announced].push_back(transaction);
     received_.push_back(std::move(transaction));
     if (received_.size() > 1) return;
     batch_timer_.expires_after(kBatchTime);
@@ -187,7 +191,7 @@ class Coordinator::Node : public RelayPort {
     coordinator_.transactions_ += received_.size();
     coordinator_.runner_.add_transactions(std::exchange(received_, {}), id_);
     for (auto& [announced, transactions] : std::exchange(ahead_, {})) {
-      coordinator_.ahead_.send(std::move(transactions), announced);
+      coordinator_.ahead_.offer(std::move(transactions), announced);
     }
   }
 
@@ -209,7 +213,9 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       is_pool_(client.pool_key.has_value()),
       send_all_transactions_(options.send_all_transactions),
       sends_templates_(is_pool_ && options.send_templates),
-      serves_pool_software_(options.rpc.has_value()),
+      asks_for_transactions_(options.ask_for_transactions),
+      hides_(!client.hidden_bind.empty()),
+      trusts_node_blocks_(options.trust_node_blocks),
       instant_templates_(options.instant_templates),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
       notifier_(options.notify, client),
@@ -219,6 +225,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       dialled_(options.connect),
       chain_(runner_.root(), runner_.stored_tip()),
       rejected_(chain_, client.state),
+      pool_blocks_(client.state),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
                                 "From the bridge holding a new tip to a node having processed it")),
       save_time_(add_histogram(registry_, "tessera_bridge_save_seconds",
@@ -249,9 +256,21 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                  {std::bind_front(&Coordinator::settled_relays_tip, this),
                   [this] { return submitted_.is_unused(); },
                   std::bind_front(&Coordinator::submit_from_rpc, this),
-                  std::bind_front(&Payouts::is_anothers, &payouts_)}),
-      ahead_(io.get_executor(), rpcs_of(rpc_nodes_),
-             std::bind_front(&runner::Runner::send_ahead, &runner_)),
+                  [this](const ledger::Block& block) { return is_foreign(block.hash()); }}),
+      reader_(io.get_executor(), rpcs_of(rpc_nodes_),
+              {[this](const TransactionReader::Wanted& wanted, ledger::TxPtr transaction) {
+                 if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
+                   node->second->add_transaction(std::move(transaction), wanted.announced);
+               },
+               [this](const TransactionReader::Wanted& wanted) {
+                 if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
+                   node->second->peer->ask_for_transaction(wanted.txid);
+               }}),
+      ahead_(io.get_executor(), rpcs_of(rpc_nodes_), send_all_transactions_,
+             [this](AheadSender::Transactions transactions, client::Audience audience) {
+               for (const ledger::TxPtr& each : transactions) seen_.add(each->wtxid());
+               runner_.send_ahead(std::move(transactions), audience);
+             }),
       gains_(client.state) {
   if (options.rpc && !rpc_nodes_.empty()) notifier_.follow_nodes();
   if (const auto stored = runner_.stored_tip()) {
@@ -304,7 +323,10 @@ void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action)
     if (action) action(peer);
     peer.advance(monotonic_now());
     had_node_ |= peer.is_node();
-    if (peer.ready() && !was_ready) found->second->log_connection();
+    if (peer.ready() && !was_ready) {
+      found->second->log_connection();
+      find_rpcs_at_ = kLongAgo;
+    }
   } catch (const Hangup& hangup) {
     drop(node, hangup.what());
   }
@@ -339,7 +361,9 @@ void Coordinator::tick() {
   }
   update_in_step();
   drive_all({});
-  arrivals_.advance(monotonic_now());
+  if (monotonic_now() >= find_rpcs_at_ && count_nodes(&Peer::is_node) > 0)
+    co_spawn(io_, find_rpcs_of_peers(), asio::detached);
+  arrivals_.advance(nodes_that_are_up(), monotonic_now());
   router_.review();
   if (compare_peer_) compare_peer_->advance(monotonic_now());
   if (auto troubles = node_troubles(); troubles != node_troubles_) {
@@ -348,6 +372,18 @@ void Coordinator::tick() {
   keep_heap_warm(4);  // A block as text, and as a message.
   ticker_.expires_after(kTick);
   ticker_.async_wait([this](boost::system::error_code) { tick(); });
+}
+
+Arrivals::Nodes Coordinator::nodes_that_are_up() const {
+  Arrivals::Nodes up;
+  for (const auto& [id, node] : nodes_) {
+    if (node->peer->is_node()) up.peers.push_back(node->name);
+  }
+  for (const RpcNodes::Node& node : rpc_nodes_) {
+    if (node.is_down()) continue;
+    (rpcs_of_peers_.contains(&node.rpc) ? up.rpc_of_peers : up.rpc_only).push_back(node.rpc.name());
+  }
+  return up;
 }
 
 void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) {
@@ -430,6 +466,11 @@ void Coordinator::on_unavailable(const ledger::Entry& entry) {
   asio::post(io_, [this, block = entry.hash] {
     drive_all([&](Peer& peer) { peer.on_unavailable(block); });
   });
+}
+
+void Coordinator::on_unconfirmed(const ledger::Hash& block) {
+  spdlog::warn("block {} is not confirmed yet, though it has got out; it is still offered",
+               block.hex());
 }
 
 void Coordinator::on_held_alone(const ledger::Hash& block) {
@@ -542,7 +583,7 @@ void Coordinator::update_in_step() {
 
 void Coordinator::submit(ledger::BlockPtr block, Duration timeout, const Done& done) {
   if (chain_.find(block->header().parent) != nullptr) pools_block_ = block->hash();
-  payouts_.on_pools_block(*block);
+  pool_blocks_.on_given(block->header());
   submit_in(++last_id_, std::move(block), Way::pool, "pool software", done, {.timeout = timeout});
 }
 
@@ -551,12 +592,12 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   if (chain_.find(block->hash()) == nullptr) arrivals_.on_local(block->hash(), way, wall_now());
   own_blocks_.on_submitting(*block, way, wall_now());
   // The relays that rejected its branch may lie or be out of date, so the pool's is worth a try.
-  options.rejected =
-      rejected_.on_submitting(block->header(), rpc_nodes_.best_is_rejected()) && way != Way::pool;
+  const bool may_be_pools =
+      pool_blocks_.contains(block->hash()) || rpc_nodes_.empty() || rpc_nodes_.best_is_rejected();
+  options.rejected = rejected_.on_submitting(block->header(), may_be_pools) && way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
-  // Without pool software, the pool's own come by the node too, and nothing tells them apart.
-  options.unclaimed = way != Way::pool && serves_pool_software_ && !payouts_.is_pools(*block);
+  options.claim = pool_blocks_.was_given(block->hash()) ? wire::Claim::mined : wire::Claim::unknown;
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done, way, header = block->header(),
                  since = monotonic_now()](const client::SubmitResult& result) {
@@ -571,13 +612,14 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
       spdlog::info("block {} from {} is saved after {} ms", result.block.hex(), source, took / 1ms);
     } else {
       spdlog::warn("block {} from {} is {}: {}", result.block.hex(), source,
-                   result.state == State::rejected ? "rejected" : "not saved", result.reason);
+                   result.state == State::rejected ? "rejected" : "not confirmed", result.reason);
     }
     if (result.state == State::rejected) {
-      own_blocks_.on_rejected(result.block);
+      own_blocks_.review(chain_);
       // Pool software may have left out witnesses that the node's copy has.
-      if (way == Way::node && rejected_.on_rejected(header, top_of(rpc_nodes_)))
+      if (way == Way::node && rejected_.on_rejected(header, top_of_nodes()))
         std::ranges::for_each(rpc_nodes_, RpcNodes::ask_now);
+      own_blocks_.on_rejected(result.block);
     }
     own_blocks_.review(chain_);
   };

@@ -11,10 +11,11 @@
 #include "bridge/compare_peer.h"
 #include "bridge/connections.h"
 #include "bridge/gain_log.h"
-#include "bridge/payouts.h"
 #include "bridge/peer.h"
+#include "bridge/pool_blocks.h"
 #include "bridge/quota.h"
 #include "bridge/rpc_collector.h"
+#include "bridge/transaction_reader.h"
 #include "monitor/metrics.h"
 
 namespace tessera::bridge {
@@ -58,6 +59,7 @@ class Coordinator : private client::Listener {
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
   void on_unavailable(const ledger::Entry& entry) override;
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
+  void on_unconfirmed(const ledger::Hash& block) override;
   void on_held_alone(const ledger::Hash& block) override;
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
@@ -70,7 +72,11 @@ class Coordinator : private client::Listener {
 
   void submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
                  const Done& done, client::SubmitOptions options = {});
+  bool is_foreign(const ledger::Hash& block) const;
+  ledger::Height top_of_nodes() const;
   Way way_of_last_block();
+  Arrivals::Nodes nodes_that_are_up() const;
+  boost::asio::awaitable<void> find_rpcs_of_peers();
   void note_new_tip(const ledger::Entry& entry);
   void record_tip(const ledger::Hash& tip, ledger::Height height, Instant heard);
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
@@ -103,7 +109,9 @@ class Coordinator : private client::Listener {
   const bool is_pool_;
   const bool send_all_transactions_;
   const bool sends_templates_;
-  const bool serves_pool_software_;
+  const bool asks_for_transactions_;
+  const bool hides_;
+  const bool trusts_node_blocks_;
   const bool instant_templates_;
   const uint64_t nonce_;
   notify::Notifier notifier_;  // Used on the client's thread.
@@ -132,7 +140,7 @@ class Coordinator : private client::Listener {
   Quota submitted_{2 * runner::kMaxLaneBytes, 16 * runner::kMaxLaneBlocks};
   Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
   RecentHashes claimed_;  // txids
-  Payouts payouts_;
+  PoolBlocks pool_blocks_;
   RecentHashes seen_;  // wtxids that need not be taken from a template
 
   prometheus::Registry registry_;
@@ -155,6 +163,9 @@ class Coordinator : private client::Listener {
   CallRouter router_;
   std::multimap<ledger::Hash, uint64_t> under_way_;  // each submission, and its lane
   RpcCollector collector_;
+  std::set<const NodeRpc*> rpcs_of_peers_;
+  Instant find_rpcs_at_ = kLongAgo;
+  TransactionReader reader_;
   AheadSender ahead_;
   GainLog gains_;
   boost::circular_buffer<ledger::Hash> recorded_{Arrivals::kKept};

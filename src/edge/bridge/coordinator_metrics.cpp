@@ -22,8 +22,9 @@ void Coordinator::write_block_metrics(monitor::Metrics& metrics) const {
     metrics.counter("tessera_bridge_blocks_total", "New blocks, by the way that each came first",
                     totals.by_way[way], {{"way", std::string(to_string(way))}});
   }
-  for (const auto& [from, count] :
-       {std::pair{"bridge", totals.bridge_first}, {"other_peer", totals.other_peer_first}}) {
+  for (const auto& [from, count] : {std::pair{"bridge", totals.bridge_first},
+                                    {"other_peer", totals.other_peer_first},
+                                    {"unknown", totals.unknown_first}}) {
     metrics.counter("tessera_bridge_node_blocks_total", "New blocks, by where a node had each from",
                     count, {{"from", from}});
   }

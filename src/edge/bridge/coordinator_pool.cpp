@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "bridge/coordinator.h"
+#include "bridge/node_peers.h"
 #include "neighbours/clock_lag.h"
 
 namespace tessera::bridge {
@@ -13,6 +14,8 @@ namespace {
 constexpr uint64_t kTemplatesSource = 0;
 // A day of blocks, which GainLog can take at once.
 constexpr ledger::Height kMostRecordedAtOnce = 2880;
+// They are also asked whenever a peer connects. This is for one that did not answer then.
+constexpr Duration kFindRpcsPeriod = 30s;
 
 }  // namespace
 
@@ -77,7 +80,7 @@ void Coordinator::on_template(const NodeTemplate& passed) {
   std::vector<ledger::TxPtr> transactions = passed.take_unseen(seen_);
   if (transactions.empty()) return;
   runner_.add_transactions(transactions, kTemplatesSource);
-  if (sends_templates_) ahead_.send(std::move(transactions), false);
+  if (sends_templates_) ahead_.send(std::move(transactions), client::Audience::relays);
 }
 
 // It is below the bridge's own if the only relay that had that has gone.
@@ -91,11 +94,27 @@ const ledger::Entry* Coordinator::settled_relays_tip() const {
   return best != nullptr ? best : &chain_.tip();
 }
 
+bool Coordinator::is_foreign(const ledger::Hash& block) const {
+  return hides_ && !trusts_node_blocks_ && !pool_blocks_.contains(block);
+}
+
+// A peer tells of its chain only by the blocks that it gives.
+ledger::Height Coordinator::top_of_nodes() const {
+  ledger::Height top = 0;
+  for (const RpcNodes::Node& node : rpc_nodes_) top = std::max(top, node.tip().height);
+  for (const OwnBlocks::Block& block : own_blocks_.recent()) {
+    if (block.outcome == Outcome::undecided) top = std::max(top, block.height.value_or(0));
+  }
+  return top;
+}
+
 bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
   if (under_way_.contains(block->hash())) {
     // It may be held back as foreign, and a second submitter ends that.
-    if (!foreign && payouts_.is_anothers(*block))
-      runner_.submit(std::move(block), [](const auto&) {}, {}, ++last_id_);
+    if (!foreign && is_foreign(block->hash())) {
+      runner_.submit(
+          std::move(block), [](const auto&) {}, {.claim = wire::Claim::unknown}, ++last_id_);
+    }
     return true;
   }
   if (!submitted_.has_room()) return false;
@@ -108,6 +127,15 @@ bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+boost::asio::awaitable<void> Coordinator::find_rpcs_of_peers() {
+  find_rpcs_at_ = monotonic_now() + kFindRpcsPeriod;
+  for (RpcNodes::Node& node : rpc_nodes_) {
+    const NodePeers peers = co_await ask_peers(node.rpc);
+    rpcs_of_peers_.erase(&node.rpc);
+    if (peers.has_bridge) rpcs_of_peers_.insert(&node.rpc);
+  }
+}
+
 void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {
   co_spawn(io_, record_loan(loan), boost::asio::detached);
 }

@@ -261,7 +261,7 @@ asio::awaitable<bool> NodeFeed::give(Place place) {
   handlers_.judged(waiting.block, verdict);
   if (verdict.has_block()) {
     failure_.clear();
-    if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, true);
+    if (verdict.kind == Kind::accepted) arrivals_.on_taken(hash, node_.name(), true);
     if (verdict.had_block()) arrivals_.on_needless_call(hash);
     if (verdict.had_block() && !waiting.was_sent && std::ranges::count(given_again_, hash) == 0)
       arrivals_.on_had_before(hash, monotonic_now());

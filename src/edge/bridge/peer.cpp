@@ -28,7 +28,7 @@ Peer::Peer(NodePort& node, RelayPort& relays, const PeerOptions& options, Instan
       sender_(node, relays, options.nonce),
       collector_(node, relays),
       refill_(node, relays, options.nonce),
-      transactions_(node, relays),
+      transactions_(node, relays, options.ask_for_transactions),
       lag_(relays),
       started_(now),
       started_wall_(wall),

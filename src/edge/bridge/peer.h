@@ -12,6 +12,7 @@ namespace tessera::bridge {
 struct PeerOptions {
   bool dialled = false;  // The bridge connected to the node, and so speaks first.
   bool ask_mempool = false;
+  bool ask_for_transactions = false;  // See TransactionReader.
   uint64_t nonce = 0;  // The same for all of one bridge's peers, to notice a connection to itself.
   ledger::Height last_height = 0;  // of a node that is dialled, on its last connection
 };
@@ -49,6 +50,7 @@ class Peer {
     collector_.on_withheld(block);
     refill_.on_withheld(block);
   }
+  void ask_for_transaction(const ledger::Hash& txid) { transactions_.ask(txid); }
   void on_refilled(const client::SubmitResult& result) { refill_.on_submitted(result); }
 
   void advance(Instant now);

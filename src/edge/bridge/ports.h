@@ -53,6 +53,8 @@ class RelayPort {
   virtual void reach_back() = 0;
   // Whether pool software has given the bridge this block, which is on its way to the relays.
   virtual bool has_from_pool(const ledger::Hash& /*block*/) const { return false; }
+  // A node has listed these. If one is the pool's, this returns the newest block of the pool's.
+  virtual std::optional<ledger::Hash> find_pools_block(std::span<const ledger::Header> headers) = 0;
   // All nodes together, gone ones too, may have only so much on its way to the relays.
   virtual bool has_room_to_submit(Errand errand) const = 0;
   // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.
@@ -61,9 +63,11 @@ class RelayPort {
   virtual void refill(ledger::BlockPtr block, client::SubmitOptions options) = 0;
   // Ends either, as timed out.
   virtual void withdraw(const ledger::Hash& block) = 0;
+  // In place of asking the node as a peer. Peer::ask_for_transaction may follow.
+  virtual void read_transaction(const ledger::Hash& txid, bool announced) = 0;
   // Whether to ask the node for a transaction. Only one node is asked for each.
   virtual bool claim_transaction(const ledger::Hash& txid) = 0;
-  // `announced`: the node offered it, as it does to any peer, so it is no secret.
+  // `announced`: the node offered it, as it does to any peer.
   virtual void add_transaction(ledger::TxPtr transaction, bool announced) = 0;
   // The node has processed a new tip, this long after the bridge had it.
   virtual void record_delay(Duration delay) = 0;

@@ -1,4 +1,4 @@
-// The transactions that were seen lately, in bounded memory.
+// The transactions or blocks that were seen lately, in bounded memory.
 #pragma once
 
 #include <unordered_set>
@@ -17,6 +17,9 @@ class RecentHashes {
   bool add(const ledger::Hash& hash) {
     if (newer_.size() == kGeneration) older_ = std::exchange(newer_, {});
     return !older_.contains(hash) && newer_.insert(hash).second;
+  }
+  bool contains(const ledger::Hash& hash) const {
+    return newer_.contains(hash) || older_.contains(hash);
   }
 
  private:

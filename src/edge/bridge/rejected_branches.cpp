@@ -1,9 +1,5 @@
 #include "bridge/rejected_branches.h"
 
-#include <spdlog/spdlog.h>
-
-#include "runner/stored.h"
-
 namespace tessera::bridge {
 namespace {
 
@@ -12,22 +8,8 @@ constexpr size_t kMostBlocksOfBranches = 4096;
 }  // namespace
 
 RejectedBranches::RejectedBranches(const ChainView& chain, const std::filesystem::path& state)
-    : chain_(chain), file_(state / "rejected") {
-  if (state.empty()) return;
-  writer_.emplace([] {});
-  read_kept();
-}
-
-void RejectedBranches::read_kept() try {
-  if (!exists(file_)) return;
-  const Bytes bytes = read_file(file_);
-  Reader in(bytes);
-  runner::read_format_tag(in, file_);
-  if (!runner::intact(bytes)) throw runner::damaged(file_);
-  while (in.rest().size() >= sizeof(Verdict)) verdicts_.push_back(in.get<Verdict>());
-} catch (const std::runtime_error&) {
-  spdlog::warn("{} cannot be read, so the relays are asked again about what they rejected",
-               file_.string());
+    : chain_(chain), file_(state, "rejected", "which branches the relays have rejected") {
+  file_.read_into(verdicts_);
 }
 
 std::optional<RejectedBranches::Place> RejectedBranches::place_of(const ledger::Hash& block) const {
@@ -50,7 +32,7 @@ bool RejectedBranches::on_rejected(const ledger::Header& block, ledger::Height t
   } else {
     known->top = top;
   }
-  keep();
+  file_.keep(verdicts_);
   return is_new;
 }
 
@@ -72,22 +54,6 @@ std::vector<ledger::Header> RejectedBranches::firsts() const {
   std::vector<ledger::Header> firsts(verdicts_.size());
   std::ranges::transform(verdicts_, firsts.begin(), &Verdict::first);
   return firsts;
-}
-
-// A slow disk must not hold up the pool's calls.
-void RejectedBranches::keep() {
-  if (!writer_) return;
-  Bytes bytes;
-  append_plain(bytes, runner::FormatTag{});
-  for (const Verdict& verdict : verdicts_) append_plain(bytes, verdict);
-  append_plain(bytes, runner::checksum(bytes));
-  writer_->post([this, bytes = std::move(bytes)] {
-    try {
-      write_file(file_, bytes);
-    } catch (const std::runtime_error& error) {
-      spdlog::warn("a restart will forget that the relays rejected a branch: {}", error.what());
-    }
-  });
 }
 
 }  // namespace tessera::bridge

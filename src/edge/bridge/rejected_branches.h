@@ -12,7 +12,7 @@
 #include <map>
 
 #include "bridge/chain_view.h"
-#include "runner/worker.h"
+#include "bridge/kept_file.h"
 
 namespace tessera::bridge {
 
@@ -23,8 +23,8 @@ class RejectedBranches {
 
   // `top` is the height of the longest of the nodes' chains. Returns whether it starts a new one.
   bool on_rejected(const ledger::Header& block, ledger::Height top);
-  // Returns whether a verdict covers the block. `unavoidable`: the pool's work comes from a node
-  // that is on a rejected branch.
+  // Returns whether a verdict covers the block. `unavoidable`: the pool may have mined it
+  // since.
   bool on_submitting(const ledger::Header& block, bool unavoidable);
 
   std::vector<ledger::Header> firsts() const;
@@ -46,14 +46,11 @@ class RejectedBranches {
   };
 
   std::optional<Place> place_of(const ledger::Hash& block) const;
-  void read_kept();
-  void keep();
 
   const ChainView& chain_;
-  const std::filesystem::path file_;
   boost::circular_buffer<Verdict> verdicts_{16};
   std::map<ledger::Hash, Place> places_;
-  std::optional<runner::Worker> writer_;
+  KeptFile file_;
 };
 
 }  // namespace tessera::bridge

@@ -8,6 +8,10 @@ void TransactionCollector::ask_for_mempool() {
 }
 
 void TransactionCollector::on_announced(const ledger::Hash& txid) {
+  may_ask_ ? ask(txid) : relays_.read_transaction(txid, !asked_for_mempool_);
+}
+
+void TransactionCollector::ask(const ledger::Hash& txid) {
   if (waiting_.size() < kMostWaiting) waiting_.push_back(txid);
 }
 

@@ -1,4 +1,5 @@
-// Asks one node for the transactions that it announces, a portion at a time.
+// Gets the transactions that one node announces. Unless the operator allows it to ask as a peer, it
+// leaves them to TransactionReader. Otherwise it asks for a portion at a time.
 //
 // btcd scores each getdata by 99 for 50,000 items, rounded down, and bans at 100: a whole mempool
 // at once gets the bridge banned, and 500 items score nothing. A node also answers in order, so a
@@ -19,12 +20,14 @@ class TransactionCollector {
   // A node need not answer.
   static constexpr Duration kPatience = 1s;
 
-  TransactionCollector(NodePort& node, RelayPort& relays) : node_(node), relays_(relays) {}
+  TransactionCollector(NodePort& node, RelayPort& relays, bool may_ask)
+      : node_(node), relays_(relays), may_ask_(may_ask) {}
 
   // A node lists its mempool, secrets included, just as it announces, and at no set time. So from
   // now on nothing counts as announced.
   void ask_for_mempool();
   void on_announced(const ledger::Hash& txid);
+  void ask(const ledger::Hash& txid);
   void on_missing(const ledger::Hash& txid, Instant now) { take_answer(txid, now); }
   // Throws Hangup.
   void on_transaction(Bytes bytes, Instant now);
@@ -36,6 +39,7 @@ class TransactionCollector {
 
   NodePort& node_;
   RelayPort& relays_;
+  const bool may_ask_;
   std::deque<ledger::Hash> waiting_;
   std::unordered_set<ledger::Hash> asked_;
   std::unordered_set<ledger::Hash> overdue_;

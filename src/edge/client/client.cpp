@@ -764,11 +764,15 @@ void Client::leave(Instant now) {
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
   change().contacts_due_ = kLongAgo;
   const Unconfirmed unconfirmed = impl_->transactions_.unconfirmed(*block);
-  if (impl_->options_.pool_key && !options.unclaimed && impl_->tree_.find(block->hash()) == nullptr)
-    impl_->self_report_.on_block(block->hash(), now);
+  if (impl_->options_.pool_key && impl_->tree_.find(block->hash()) == nullptr) {
+    options.claim == wire::Claim::mined ? impl_->self_report_.on_block(block->hash(), now)
+                                        : impl_->self_report_.on_unclaimed(block->hash(), now);
+  }
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
   impl_->update_budget(now);
 }
+
+void Client::count_as_mined(const ledger::Hash& block) { change().self_report_.on_claimed(block); }
 
 void Client::withdraw(const ledger::Hash& block) { change().submitter_.give_up(block, false); }
 

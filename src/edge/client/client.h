@@ -22,6 +22,7 @@
 #include "wire/channel.h"
 #include "wire/endpoint.h"
 #include "wire/statements.h"
+#include "wire/unclaimed.h"
 
 namespace tessera::client {
 
@@ -71,6 +72,9 @@ class Listener {
   // Nothing else worked, so this block leaves from a hidden address, which a hijacker may then
   // take.
   virtual void on_exposed(const wire::Endpoint& /*address*/, const ledger::Hash& /*block*/) {}
+  // A submitted block has got out, but only a hidden address hears of it, and too little to call it
+  // saved. To ask would expose that address. Once, and the block may yet end as saved.
+  virtual void on_unconfirmed(const ledger::Hash& /*block*/) {}
   // A relay has the submitted block or cannot judge it yet, so the next one may be submitted.
   virtual void on_delivered(const ledger::Hash& /*block*/) {}
   // A neighbour says that it has all of the submitted block, or cannot take it yet. No relay's word
@@ -208,12 +212,12 @@ struct SubmitOptions {
   // No later block is at hand to make its branch overtake, so if it is withheld, that is its
   // result.
   bool ends_branch = false;
-  // The pool has not mined it, so it is worth no hidden address unless the pool builds on it.
+  // It is not known to be the pool's, so it is worth no hidden address unless that builds on it.
   bool foreign = false;
   // Relays have rejected it or an ancestor, so it is foreign even if it was once claimed.
   bool rejected = false;
-  // It is not to count toward the pool's mining power.
-  bool unclaimed = false;
+  // How it counts toward the pool's mining power.
+  wire::Claim claim = wire::Claim::mined;
 };
 
 // Who may be shown a transaction before it is mined.
@@ -308,6 +312,8 @@ class Client {
   // Offers a block until it is saved, rejected or timed out. Several may be under way. A following
   // client also takes it as its own once a relay has validated it.
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
+  // For one that was submitted as Claim::unknown, also if that has just ended.
+  void count_as_mined(const ledger::Hash& block);
   // Its submissions of this block time out now.
   void withdraw(const ledger::Hash& block);
   // While a submitted block is known to be out, it is not pushed blindly.

@@ -33,12 +33,22 @@ Duration SelfReport::period() const {
                                    : wire::kReportPeriod - kPollPeriod * 3 / 2;
 }
 
-void SelfReport::on_block(const ledger::Hash& block, Instant now) {
+void SelfReport::on_block(const ledger::Hash& block, Instant held) {
   const uint32_t name = wire::short_name(block);
   if (std::ranges::any_of(blocks_, [&](const auto& each) { return each.first == name; })) return;
   if (blocks_.size() == decltype(wire::Report::blocks)::static_capacity)
     blocks_.erase(blocks_.begin());
-  blocks_.emplace_back(name, now);
+  blocks_.emplace_back(name, held);
+}
+
+void SelfReport::on_claimed(const ledger::Hash& block) {
+  const auto submitted =
+      std::ranges::find(unclaimed_, block, &decltype(unclaimed_)::value_type::first);
+  if (submitted == unclaimed_.end()) return;
+  on_block(block, submitted->second);
+  for (auto& [name, held] : blocks_) {
+    if (name == wire::short_name(block)) held = std::min(held, submitted->second);
+  }
 }
 
 wire::Report SelfReport::report(Said route, const wire::Session& session, Duration rtt,

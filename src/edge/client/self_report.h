@@ -12,6 +12,7 @@
 //    has been fresh, and has stopped reporting those, its uptime leaps ahead by a secret time.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <deque>
 
 #include "client/chain/progress.h"
@@ -30,7 +31,10 @@ class SelfReport {
   SelfReport(const SelfReport&) = delete;
 
   // A pool's own block counts from when it is submitted.
-  void on_block(const ledger::Hash& block, Instant now);
+  void on_block(const ledger::Hash& block, Instant held);
+  // That holds too for one that is claimed only later, though it may have come back meanwhile.
+  void on_unclaimed(const ledger::Hash& block, Instant now) { unclaimed_.push_back({block, now}); }
+  void on_claimed(const ledger::Hash& block);
   void review(std::optional<Route> route, const std::deque<Contact>& contacts,
               const neighbours::Chain& chain, Instant now);
   // Its silence from now on is no loss.
@@ -57,6 +61,7 @@ class SelfReport {
   Instant started_;
   Instant leaps_at_ = kNever;
   std::vector<std::pair<uint32_t, Instant>> blocks_;  // the oldest first
+  boost::circular_buffer<std::pair<ledger::Hash, Instant>> unclaimed_{16};
   std::map<wire::RelayId, Instant> reported_;
   Instant reported_detour_ = kLongAgo;
 };

@@ -46,7 +46,7 @@ std::string describe_times(const Json& times, std::string_view flag) {
 }  // namespace
 
 Json sum_up(const std::vector<Gain>& gains, WallTime since) {
-  const auto count = [&](bool first) {
+  const auto count = [&](std::optional<bool> first) {
     return std::ranges::count_if(gains,
                                  [&](const Gain& gain) { return gain.bridge_first == first; });
   };
@@ -54,6 +54,7 @@ Json sum_up(const std::vector<Gain>& gains, WallTime since) {
           {"blocks", gains.size()},
           {"bridge_first", count(true)},
           {"other_peer_first", count(false)},
+          {"unknown_first", count(std::nullopt)},
           {"compare_peer", sum_times(gains, &Gain::peer_lead)},
           {"instant_templates", sum_times(gains, &Gain::instant)}};
 }
@@ -61,11 +62,11 @@ Json sum_up(const std::vector<Gain>& gains, WallTime since) {
 std::string describe_gains(const Json& sums) {
   return fmt::format(
       "blocks:             {} since {:%F %R} UTC\n"
-      "the node had:       {} from the bridge, {} from another peer\n"
+      "the node had:       {} from the bridge, {} from another peer, {} unknown\n"
       "against the peer:   {}\n"
       "instant templates:  {}\n",
       sums["blocks"].dump(), fmt::gmtime(sums["since_ms"].get<int64_t>() / 1000),
-      sums["bridge_first"].dump(), sums["other_peer_first"].dump(),
+      sums["bridge_first"].dump(), sums["other_peer_first"].dump(), sums["unknown_first"].dump(),
       describe_times(sums["compare_peer"], "--compare-peer"),
       describe_times(sums["instant_templates"], "--instant-templates"));
 }

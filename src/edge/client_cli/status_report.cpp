@@ -172,6 +172,7 @@ void add_blocks(Page& page, const Json& blocks) {
   for (const auto& [way, count] : blocks.at("by_way").items()) page.field("by " + way, count);
   page.field("to the node first from the bridge", blocks.at("bridge_first"));
   page.field("first from another peer", blocks.at("other_peer_first"));
+  page.field("not known which was first", blocks.value("unknown_first", Json()));
   page.field("mean lead", blocks.at("mean_lead_ms"),
              fmt::format(" ms, of {} block(s)", blocks.at("leads").dump()));
   for (const Json& block : blocks.at("recent")) {
@@ -190,7 +191,7 @@ void add_own_blocks(Page& page, const Json& own) {
     const Json& saved = block.at("saved_after_ms");
     add_block(page, block,
               fmt::format(", {}, {}",
-                          saved.is_null() ? "not saved" : "saved after " + saved.dump() + " ms",
+                          saved.is_null() ? "not confirmed" : "saved after " + saved.dump() + " ms",
                           Page::plain(block.at("outcome"))));
   }
 }
@@ -255,6 +256,7 @@ Json status_report(const runner::Snapshot& snapshot, const bridge::Summary& brid
               {"by_way", Json::object()},
               {"bridge_first", totals.bridge_first},
               {"other_peer_first", totals.other_peer_first},
+              {"unknown_first", totals.unknown_first},
               {"leads", totals.leads},
               {"mean_lead_ms", mean_ms(totals.lead_sum, totals.leads)},
               {"recent", Json::array()}};

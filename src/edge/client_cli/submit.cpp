@@ -207,6 +207,10 @@ class Batch : public client::Listener {
     const std::scoped_lock lock(mutex_);
     if (window_.gives_way(block)) runner_.withdraw(block);
   }
+  void on_unconfirmed(const ledger::Hash& block) override {
+    log_line("block {} is not confirmed yet, though it has got out; it is still offered",
+             block.hex());
+  }
   void on_contested(const ledger::Hash& block) override {
     const std::scoped_lock lock(mutex_);
     contested_.insert(block);

@@ -185,6 +185,10 @@ void Reporter::on_contested(const ledger::Hash& block) {
   soon([this, block] { listener_.on_contested(block); });
 }
 
+void Reporter::on_unconfirmed(const ledger::Hash& block) {
+  soon([this, block] { listener_.on_unconfirmed(block); });
+}
+
 void Reporter::on_held_alone(const ledger::Hash& block) {
   soon([this, block] { listener_.on_held_alone(block); });
 }

@@ -42,6 +42,7 @@ class Reporter : public client::Listener {
   void on_delivered(const ledger::Hash& block) override;
   void on_carried(const ledger::Hash& block) override;
   void on_contested(const ledger::Hash& block) override;
+  void on_unconfirmed(const ledger::Hash& block) override;
   void on_held_alone(const ledger::Hash& block) override;
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override;
   void on_header(const ledger::Entry& entry) override;

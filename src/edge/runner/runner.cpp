@@ -325,6 +325,7 @@ class Runner::Impl : public Reporter {
                  own.neighbours(), own.serving(now), own.hops(now)};
     std::vector<client::RelayView> paths = snapshot_.relays;
     std::vector<Trouble> found = hosts_troubles_;
+    if (const auto block = client_.kept_in()) found.push_back(keeping_in(*block));
     for (size_t i = 0; i < hidden_.size(); ++i) {
       const client::Client& hidden = client_.hidden(i);
       Snapshot::Hidden& view = hidden_views_[i];
@@ -528,6 +529,8 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
   impl_->apart().keep_off_my_core();  // The caller may go on to give the block to its node.
   impl_->post([impl = impl_.get(), lane, submission = std::move(submission)] {
     if (!submission.options.foreign) impl->client().claim(submission.block->hash());
+    if (submission.options.claim == wire::Claim::mined)
+      impl->client().own().count_as_mined(submission.block->hash());
     impl->submissions().push(lane, submission);
   });
 }

@@ -47,7 +47,7 @@ void add_key(std::span<const client::RelayView> relays, std::vector<Trouble>& fo
 
 std::string_view to_string(Kind kind) {
   constexpr std::array<std::string_view, Trouble::kKinds.size()> kNames{
-      "address", "key", "serving_port", "node", "exposed"};
+      "address", "key", "serving_port", "node", "exposed", "kept_in"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -57,6 +57,13 @@ Trouble exposure_of(const wire::Endpoint& hidden_address) {
           fmt::format("a block has left from the hidden address {}, so a hijacker may take it; "
                       "restart with another",
                       address)};
+}
+
+Trouble keeping_in(const ledger::Hash& block) {
+  return {Kind::kept_in, "",
+          fmt::format("block {} can get out only from a hidden address, and is not known to be the "
+                      "pool's; if it is, give it to --rpc",
+                      block.hex())};
 }
 
 std::string to_string(const Trouble& trouble) {

@@ -17,9 +17,10 @@ struct Trouble {
     serving_port,  // No relay reaches it.
     node,          // A bridge's node is gone, lags, or does not take blocks.
     exposed,       // A block has left from a hidden address. It does not end.
+    kept_in,       // A node's block needs one, and is not known to be the pool's.
   };
-  static constexpr std::array kKinds{Kind::address, Kind::key, Kind::serving_port, Kind::node,
-                                     Kind::exposed};
+  static constexpr std::array kKinds{Kind::address, Kind::key,     Kind::serving_port,
+                                     Kind::node,    Kind::exposed, Kind::kept_in};
 
   Kind kind = Kind::address;
   std::string subject;  // which address or node, if there can be several
@@ -31,6 +32,7 @@ struct Trouble {
 // The enumerator's name.
 std::string_view to_string(Trouble::Kind kind);
 Trouble exposure_of(const wire::Endpoint& hidden_address);
+Trouble keeping_in(const ledger::Hash& block);
 // For a log.
 std::string to_string(const Trouble& trouble);
 

@@ -50,7 +50,7 @@ Json seen_of(const overview::Record& record, Instant begin, Instant end, const V
   for (const Incident& incident : record.incidents) {
     if (incident.since > end || incident.until < end) continue;
     nodes += incident.worst.nodes;
-    mining_percent += incident.worst.mining_ppm / 1e4;
+    mining_percent += incident.worst.mining.ppm / 1e4;
     noticed = std::min(noticed, incident.noticed);
     until = std::max(until, incident.until);
     for (const overview::Group& group : incident.worst.groups) {

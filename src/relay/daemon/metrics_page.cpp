@@ -28,8 +28,12 @@ void add_pools(monitor::Metrics& metrics, const Status& pools) {
     metrics.gauge("tessera_relay_pool_cut_off_seconds",
                   "Since the pool was last heard other than through its neighbours.",
                   pool["cut_off_s"].get<double>(), labels);
-    metrics.counter("tessera_relay_pool_blocks_total", "Valid blocks that it offered first.",
-                    pool["blocks"].get<double>(), labels);
+    metrics.counter("tessera_relay_pool_blocks_total",
+                    "Valid blocks that it offered first, as its own.", pool["blocks"].get<double>(),
+                    labels);
+    metrics.counter("tessera_relay_pool_unknown_blocks_total",
+                    "Valid blocks that it offered first, without knowing who mined them.",
+                    pool["unknown_blocks"].get<double>(), labels);
     if (pool["rtt_s"].is_null()) continue;
     metrics.gauge("tessera_relay_pool_rtt_seconds", "The round trip to the pool.",
                   pool["rtt_s"].get<double>(), labels);

@@ -55,7 +55,8 @@ Status pool_of(const slowpath::Report::Pool& pool) {
           {"silent_s", to_seconds(pool.silent_for)},
           {"cut_off_s", to_seconds(pool.cut_off_for)},
           {"rtt_s", pool.rtt ? Status(to_seconds(*pool.rtt)) : Status()},
-          {"blocks", pool.blocks}};
+          {"blocks", pool.blocks},
+          {"unknown_blocks", pool.unknown_blocks}};
 }
 
 Status fronts_of(const slowpath::Report& report) {
@@ -155,11 +156,13 @@ std::string describe_pool(const Status& pool) {
   const double silent = pool["silent_s"];
   if (!pool["ever_heard"]) return fmt::format("{}: not heard in {:.0f} s", name, silent);
   const Status& rtt = pool["rtt_s"];
+  const uint64_t unknown = pool.value("unknown_blocks", uint64_t{0});
   const bool carried = pool.value("cut_off_s", silent) > silent + kPoolSilentSeconds;
-  return fmt::format("{}: heard {:.0f} s ago{}{}; blocks: {}", name, silent,
+  return fmt::format("{}: heard {:.0f} s ago{}{}; blocks: {}{}", name, silent,
                      carried ? ", only through its neighbours" : "",
                      rtt.is_null() ? "" : fmt::format(", {:.1f} ms away", 1e3 * rtt.get<double>()),
-                     pool["blocks"].dump());
+                     pool["blocks"].dump(),
+                     unknown > 0 ? fmt::format(", and {} of unknown miners", unknown) : "");
 }
 
 std::string describe_site(const Status& site) {

@@ -101,8 +101,11 @@ void BlockLog::on_passage(const Block& block) {
     add(std::move(first));
   } else {
     if (known->hash != block.hash || !add_passage(*known, passage)) return;
-    if (known->pool.empty() || (!block.pool.empty() && known->given() == passage.given))
-      known->pool = block.pool;
+    const bool is_first = known->given() == passage.given;
+    for (auto [own, told] : {std::tie(known->pool, block.pool),
+                             std::tie(known->brought_by.value, block.brought_by.value)}) {
+      if (own.empty() || (!told.empty() && is_first)) own = told;
+    }
   }
   waits_.push_back({wire::short_name(block.hash), passage.held});
 }
@@ -241,20 +244,28 @@ void BlockLog::merge(const History& history, Instant made) {
     }
     for (const Passage& passage : theirs.passages) add_passage(*own, passage);
     if (own->pool.empty()) own->pool = theirs.pool;
+    if (own->brought_by.value.empty()) own->brought_by = theirs.brought_by;
   }
 }
 
-std::map<std::string, uint32_t> BlockLog::shares(const wire::Roster& roster,
-                                                 const PoolPercent& stated, Instant until) const {
+std::map<std::string, Share> BlockLog::shares(const wire::Roster& roster, const PoolPercent& stated,
+                                              Instant until) const {
   std::map<std::string, double> blocks;
+  std::map<std::string, double> unknown;  // of those
   double seen = 0;
+  bool any_claimed = false;
   for (const Block& block : history_.blocks) {
     if (block.began > until) continue;
-    if (!block.pool.empty()) ++blocks[block.pool];
+    const Origin origin = block.origin();
+    any_claimed |= origin.claimed;
     // What comes in bulk before any pool's block is the chain's past, given to a new network.
     const double mined = to_seconds(block.began - history_.blocks.front().began) /
                          std::max<double>(roster.chain.block_interval_s, 1);
-    if (!blocks.empty() || seen < wire::kForkWindow + mined) ++seen;
+    if (!any_claimed && seen >= wire::kForkWindow + mined) continue;
+    ++seen;
+    if (origin.pool.empty()) continue;
+    ++blocks[origin.pool];
+    unknown[origin.pool] += origin.claimed ? 0 : 1;
   }
   double all_percent = 0;
   for (const auto& [pool, percent] : stated) all_percent += percent;
@@ -265,9 +276,13 @@ std::map<std::string, uint32_t> BlockLog::shares(const wire::Roster& roster,
       blocks[pool] += percent / std::max(all_percent, 100.0) * (total - seen);
   } else if (seen == 0) {
     for (const wire::RosterPool& pool : roster.pools) total += ++blocks[pool.name];
+    unknown = blocks;
   }
-  std::map<std::string, uint32_t> shares;
-  for (const auto& [pool, count] : blocks) shares[pool] = std::lround(1e6 * count / total);
+  const auto ppm = [&](double count) {
+    return static_cast<uint32_t>(std::lround(1e6 * count / total));
+  };
+  std::map<std::string, Share> shares;
+  for (const auto& [pool, count] : blocks) shares[pool] = {ppm(count), {ppm(unknown[pool])}};
   return shares;
 }
 

@@ -52,10 +52,10 @@ class BlockLog {
   void advance(Instant now);
   void merge(const History& history, Instant made);
 
-  // In parts per million, of all blocks up to `until`, whoever mined them. `stated` makes up for
+  // Of all blocks up to `until`, whoever mined them. `stated` makes up for
   // those that the log does not have yet. With neither, all pools are alike.
-  std::map<std::string, uint32_t> shares(const wire::Roster& roster, const PoolPercent& stated,
-                                         Instant until) const;
+  std::map<std::string, Share> shares(const wire::Roster& roster, const PoolPercent& stated,
+                                      Instant until) const;
   // Whether its last report lacked a block that was overdue by then.
   bool is_overdue(const Client& client) const;
   // With such clients counted as late for the newest blocks, by as much as they had waited.

@@ -171,7 +171,7 @@ void Census::adopt(const Client& client, const Site* site) {
   const bool was_back = client.direct >= own.direct + kOverdue;
   if (was_back || (own.incident == 0 && (same_absence || never_direct))) {
     own.incident = client.incident;
-    if (own.is_pool && site != nullptr) site_of(own).mining_ppm = site->mining_ppm;
+    if (own.is_pool && site != nullptr) site_of(own).mining = site->mining;
   }
   if (never_direct || client.direct > own.direct) {
     own.direct = client.direct;
@@ -230,7 +230,7 @@ std::vector<Census::Succession> Census::find_heirs(Instant now) {
     heir.is_heir = true;
     if (heir.route != Route::relay && heir.incident == 0) {
       heir.incident = gone->incident;
-      if (heir.is_pool) site_of(heir).mining_ppm = site_of(*gone).mining_ppm;
+      if (heir.is_pool) site_of(heir).mining = site_of(*gone).mining;
     }
     replaced.push_back({*gone, heir});
   }
@@ -238,9 +238,10 @@ std::vector<Census::Succession> Census::find_heirs(Instant now) {
   return replaced;
 }
 
-uint32_t Census::mining_ppm_of(const Client& client) const {
+Share Census::mining_of(const Client& client) const {
   const Site& site = sites_.at(client.tag);
-  return site.mining_ppm / std::max(by_pool_.of(mark_of(site.pool)), 1U);
+  const uint32_t sites = std::max(by_pool_.of(mark_of(site.pool)), 1U);
+  return {site.mining.ppm / sites, {site.mining.unknown_ppm.value / sites}};
 }
 
 uint32_t Census::in_largest_as() const {

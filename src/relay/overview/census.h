@@ -70,7 +70,7 @@ class Census {
   const std::map<uint64_t, Site>& sites() const { return sites_; }
   Site& site_of(const Client& client) { return sites_.at(client.tag); }
   // A pool's sites count for equal parts of it.
-  uint32_t mining_ppm_of(const Client& client) const;
+  Share mining_of(const Client& client) const;
   uint32_t in_prefix(const Prefix& prefix) const { return by_prefix_.of(prefix.key()); }
   uint32_t in_as(const Prefix& prefix) const { return by_owner_.of(prefix.owner()); }
   uint32_t in_largest_as() const;

@@ -32,7 +32,7 @@ Grounds::Grounds(const Census& census, std::span<const Client* const> lost,
     if (route_of(*client, now) != Route::none) {
       ++detours;
     } else if (client->is_pool) {
-      const uint32_t ppm = census.mining_ppm_of(*client);
+      const uint32_t ppm = census.mining_of(*client).ppm;
       silent_ppm += ppm;
       if (client->uptime_ds == 0 && client->incident == 0)
         excused_ppm = std::max(excused_ppm, mute_ppm[census.sites().at(client->tag).pool] += ppm);

@@ -20,10 +20,10 @@ constexpr size_t kLeastGroups = 32;
 
 // Pools may be back while nodes still come to light.
 void grow(Extent& worst, Extent larger) {
-  if (larger.mining_ppm < worst.mining_ppm) {
+  if (larger.mining.ppm < worst.mining.ppm) {
     larger.sites = std::move(worst.sites);
-    larger.mining_ppm = worst.mining_ppm;
-    larger.silent_mining_ppm = worst.silent_mining_ppm;
+    larger.mining = worst.mining;
+    larger.silent_mining = worst.silent_mining;
   }
   worst = std::move(larger);
 }
@@ -39,11 +39,11 @@ void Incidents::weigh_pools(const Clients& clients, Instant at) {
     return client->is_pool && client->incident == 0;
   };
   if (std::ranges::none_of(clients, unweighed)) return;
-  std::map<std::string, uint32_t> shares = shares_(at);
+  std::map<std::string, Share> shares = shares_(at);
   for (const Client* client : clients) {
     if (!unweighed(client)) continue;
     Site& site = census_.site_of(*client);
-    site.mining_ppm = shares[site.pool];
+    site.mining = shares[site.pool];
   }
 }
 
@@ -140,7 +140,7 @@ void Incidents::trim(Instant now) {
   std::erase_if(incidents_, [&](const Incident& each) { return each.until < now - kHistory; });
   while (incidents_.size() > kMostKept) {
     incidents_.erase(std::ranges::min_element(incidents_, {}, [](const Incident& each) {
-      return std::tuple(each.lasts(), each.worst.mining_ppm, each.worst.clients());
+      return std::tuple(each.lasts(), each.worst.mining.ppm, each.worst.clients());
     }));
   }
   size_t room = kMostGroups;
@@ -160,13 +160,13 @@ Extent Incidents::extent_of(std::span<const Client* const> members, Instant now)
       continue;
     }
     const Site& site = census_.sites().at(client->tag);
-    const uint32_t ppm = census_.mining_ppm_of(*client);
-    extent.mining_ppm += ppm;
-    extent.silent_mining_ppm += route == Route::none ? ppm : 0;
-    extent.sites.push_back({site.pool, site.name, client->prefix, route, ppm});
+    const Share share = census_.mining_of(*client);
+    extent.mining.add(share);
+    if (route == Route::none) extent.silent_mining.add(share);
+    extent.sites.push_back({site.pool, site.name, client->prefix, route, share});
   }
   std::ranges::sort(extent.sites, {}, [](const Extent::StruckSite& site) {
-    return std::pair(~site.mining_ppm, std::tie(site.pool, site.name, site.prefix));
+    return std::pair(~site.mining.ppm, std::tie(site.pool, site.name, site.prefix));
   });
   return extent;
 }

@@ -25,8 +25,8 @@ class Incidents {
  public:
   static constexpr size_t kMostLasting = 16;
   static constexpr size_t kMostKept = 256;
-  // Each pool's share in parts per million, by the blocks up to that time.
-  using Shares = std::function<std::map<std::string, uint32_t>(Instant)>;
+  // Each pool's share, by the blocks up to that time.
+  using Shares = std::function<std::map<std::string, Share>(Instant)>;
 
   Incidents(wire::RelayId own, Census& census, const Witnesses& witnesses, Shares shares)
       : own_(own), census_(census), witnesses_(witnesses), shares_(std::move(shares)) {}

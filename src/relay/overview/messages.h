@@ -43,7 +43,7 @@ struct PassageNews {
   ledger::Hash block;
   uint32_t height = 0;
   uint32_t bytes = 0;
-  PoolMark pool = 0;
+  PoolMark pool = 0;  // without its lowest bit, unless the pool claims the block
   // How long ago it was offered, given, held and announced.
   std::array<Duration, 4> ago{};
 

@@ -18,10 +18,11 @@ size_t room_in_news() {
 
 PassageNews news_of(const Block& block, Instant now) {
   const Passage& own = block.passages.front();
+  const Origin origin = block.origin();
   return {block.hash,
           block.height,
           block.bytes,
-          block.pool.empty() ? 0 : mark_of(block.pool),
+          origin.pool.empty() ? 0 : mark_of(origin.pool) - (origin.claimed ? 0 : 1),
           {now - own.offered, now - own.given, now - own.held, now - own.announced}};
 }
 
@@ -115,11 +116,12 @@ void Overview::on_news(wire::RelayId from, const News& news, Instant sent) {
     const auto at = [&](size_t stage) {
       return sent - std::clamp<Duration>(told.ago.at(stage), 0s, kHistory);
     };
-    blocks_.on_passage({.hash = told.block,
-                        .height = told.height,
-                        .bytes = told.bytes,
-                        .pool = std::string(pool_named(told.pool)),
-                        .passages = {{from, at(0), at(1), at(2), at(3)}}});
+    Block block{.hash = told.block,
+                .height = told.height,
+                .bytes = told.bytes,
+                .passages = {{from, at(0), at(1), at(2), at(3)}}};
+    block.set_origin({std::string(pool_named(told.pool | 1)), (told.pool & 1) != 0});
+    blocks_.on_passage(block);
   }
   for (const Sighting& sighting : news.sightings)
     take(sighting, from, sent - sighting.ago_ms * 1ms);

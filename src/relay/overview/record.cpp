@@ -9,18 +9,31 @@
 namespace tessera::overview {
 namespace {
 
-// It keys the checksum, so a record of another layout reads as a damaged one.
-constexpr wire::Secret kLayout{1, 0};
+// They key the checksum, so a record of an unknown layout reads as a damaged one.
+constexpr wire::Secret kFirstLayout{1, 0};
+constexpr wire::Secret kLayout{2, 0};
 // No sum of a few such times overflows.
 constexpr Duration kLongestTime = 50 * 365 * 24h;
 
+struct Input : Reader {
+  bool has_added = true;
+  Duration shift{};
+};
+
+template <class T>
+constexpr bool kIsAdded = false;
+template <class T>
+constexpr bool kIsAdded<Added<T>> = true;
+
 void put(Bytes& /*out*/, const Client::Local& /*value*/) {}
-void get(Reader& /*in*/, Client::Local& /*value*/, Duration /*shift*/) {}
+void get(Input& /*in*/, Client::Local& /*value*/) {}
 
 template <class T>
 void put(Bytes& out, const T& value) {
   if constexpr (wire::Record<T>) {
     std::apply([&](const auto&... field) { (put(out, field), ...); }, T::fields(value));
+  } else if constexpr (kIsAdded<T>) {
+    put(out, value.value);
   } else if constexpr (std::is_same_v<T, bool>) {
     out.push_back(value);
   } else if constexpr (Plain<T>) {
@@ -32,12 +45,14 @@ void put(Bytes& out, const T& value) {
 }
 
 template <class T>
-void get(Reader& in, T& value, Duration shift) {
+void get(Input& in, T& value) {
   if constexpr (wire::Record<T>) {
-    std::apply([&](auto&... field) { (get(in, field, shift), ...); }, T::fields(value));
+    std::apply([&](auto&... field) { (get(in, field), ...); }, T::fields(value));
     if constexpr (std::is_same_v<T, Block>) {
       if (value.passages.empty()) in.fail();
     }
+  } else if constexpr (kIsAdded<T>) {
+    if (in.has_added) get(in, value.value);
   } else if constexpr (std::is_same_v<T, bool>) {
     value = in.get<uint8_t>() != 0;
   } else if constexpr (std::is_same_v<T, Route>) {
@@ -47,13 +62,13 @@ void get(Reader& in, T& value, Duration shift) {
   } else if constexpr (std::is_same_v<T, Instant>) {
     value = in.get<Instant>();
     if (value != kNever)
-      value = std::clamp(value, Instant(-kLongestTime), Instant(kLongestTime)) + shift;
+      value = std::clamp(value, Instant(-kLongestTime), Instant(kLongestTime)) + in.shift;
   } else if constexpr (Plain<T>) {
     value = in.get<T>();
   } else {
     for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left) {
       value.push_back({});
-      get(in, value.back(), shift);
+      get(in, value.back());
     }
   }
 }
@@ -131,15 +146,16 @@ Bytes to_bytes(const Record& record) {
 std::optional<Record> parse_record(ByteView bytes, std::optional<Instant> made) {
   if (bytes.size() < sizeof(uint64_t)) return std::nullopt;
   const ByteView content = bytes.first(bytes.size() - sizeof(uint64_t));
-  if (Reader(bytes.subspan(content.size())).get<uint64_t>() != wire::siphash(kLayout, content))
-    return std::nullopt;
+  const auto checksum = Reader(bytes.subspan(content.size())).get<uint64_t>();
+  const bool has_added = checksum == wire::siphash(kLayout, content);
+  if (!has_added && checksum != wire::siphash(kFirstLayout, content)) return std::nullopt;
   Instant own_time;
-  Reader head(content);
-  get(head, own_time, {});
+  Input head{Reader(content)};
+  get(head, own_time);
   if (own_time == kNever) return std::nullopt;
   Record record;
-  Reader in(content);
-  get(in, record, made.value_or(own_time) - own_time);
+  Input in{Reader(content), has_added, made.value_or(own_time) - own_time};
+  get(in, record);
   if (!in.finished()) return std::nullopt;
   return record;
 }

@@ -15,6 +15,26 @@ inline constexpr Duration kRelayDeadline = 2s;
 inline constexpr Duration kClientDeadline = 5s;
 inline constexpr Duration kHistory = 30 * 24h;
 
+// A field that the first layout lacks. It is empty in a record of 0.5.0 or earlier.
+template <class T>
+struct Added {
+  T value{};
+};
+
+// Of the mining power, in parts per million. Alerts go by `ppm`, the most that it may be.
+struct Share {
+  uint32_t ppm = 0;
+  Added<uint32_t> unknown_ppm;  // the part that may be other miners'
+
+  uint32_t least_ppm() const { return ppm - std::min(ppm, unknown_ppm.value); }
+  void add(const Share& other) {
+    ppm += other.ppm;
+    unknown_ppm.value += other.unknown_ppm.value;
+  }
+
+  TESSERA_FIELDS(ppm, unknown_ppm)
+};
+
 // The best first. The first three are wire::Report's.
 enum class Route : uint8_t { relay, neighbours, one_way, none };
 inline constexpr std::array<std::string_view, 4> kRouteNames{"relay", "neighbours", "one_way",
@@ -76,9 +96,9 @@ struct Site {
   uint64_t tag = 0;
   std::string pool;
   std::string name;
-  uint32_t mining_ppm = 0;  // while it is in an incident: its pool's share when that began
+  Share mining;  // while it is in an incident: its pool's share when that began
 
-  TESSERA_FIELDS(tag, pool, name, mining_ppm)
+  TESSERA_FIELDS(tag, pool, name, mining)
 };
 
 // The clients in one prefix.
@@ -98,15 +118,15 @@ struct Extent {
     std::string name;
     Prefix prefix;
     Route route = Route::none;
-    uint32_t mining_ppm = 0;
+    Share mining;
 
-    TESSERA_FIELDS(pool, name, prefix, route, mining_ppm)
+    TESSERA_FIELDS(pool, name, prefix, route, mining)
   };
   uint32_t nodes = 0;
-  uint32_t mining_ppm = 0;
+  Share mining;
   // Of those, what is not heard in any way.
   uint32_t silent_nodes = 0;
-  uint32_t silent_mining_ppm = 0;
+  Share silent_mining;
   std::vector<StruckSite> sites;
   std::vector<Group> groups;  // the largest first
   uint32_t groups_left_out = 0;
@@ -114,7 +134,7 @@ struct Extent {
   size_t clients() const { return nodes + sites.size(); }
   void keep_groups(size_t most);
 
-  TESSERA_FIELDS(nodes, mining_ppm, silent_nodes, silent_mining_ppm, sites, groups, groups_left_out)
+  TESSERA_FIELDS(nodes, mining, silent_nodes, silent_mining, sites, groups, groups_left_out)
 };
 
 struct Incident {
@@ -143,6 +163,12 @@ struct Passage {
   TESSERA_FIELDS(relay, offered, given, held, announced)
 };
 
+// The pool that gave the relays a block. Empty if none did.
+struct Origin {
+  std::string pool;
+  bool claimed = false;  // Otherwise the pool does not know who mined it.
+};
+
 struct Block {
   struct Late {
     Prefix prefix;
@@ -155,7 +181,8 @@ struct Block {
   uint32_t height = 0;
   uint32_t bytes = 0;
   uint32_t number = 0;            // in the order in which this relay learnt of them
-  std::string pool;               // empty if unknown
+  std::string pool;               // its miner; empty if unknown
+  Added<std::string> brought_by;  // the pool that may have mined it, while that is unknown
   Instant began;                  // the pool's first byte, as nearly as is known
   Instant base;                   // `began` as it was known when the first client was counted
   Instant submitted = kLongAgo;   // by its pool's reports
@@ -166,13 +193,17 @@ struct Block {
   std::vector<Late> late;
 
   Instant given() const { return passages.front().given; }
+  Origin origin() const { return {pool.empty() ? brought_by.value : pool, !pool.empty()}; }
+  void set_origin(const Origin& origin) {
+    (origin.claimed ? pool : brought_by.value) = origin.pool;
+  }
   uint32_t late_relays() const;
   Duration clients_within(double share) const { return delays.quantile(share) + (base - began); }
   // Until the last relay or client had it.
   Duration time_to_all() const;
 
-  TESSERA_FIELDS(hash, height, bytes, number, pool, began, base, submitted, counted_to, passages,
-                 delays, late_clients, late)
+  TESSERA_FIELDS(hash, height, bytes, number, pool, brought_by, began, base, submitted, counted_to,
+                 passages, delays, late_clients, late)
 };
 
 // The sum of some blocks.
@@ -218,7 +249,7 @@ struct Record {
 inline constexpr size_t kMostRecordBytes = size_t{64} << 20;
 
 Bytes to_bytes(const Record& record);
-// Nothing if the bytes are damaged, or of another layout. With `made`, all its instants are moved
+// Nothing if the bytes are damaged, or of a later layout. With `made`, all its instants are moved
 // to a clock on which it was made then.
 std::optional<Record> parse_record(ByteView bytes, std::optional<Instant> made = {});
 

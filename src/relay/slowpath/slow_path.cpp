@@ -244,7 +244,7 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   intake_.on_accepted(arrival, now);
   forecast_.on_accepted(arrival.prepared->block());
   if (resync_.done()) {
-    lookout_.on_accepted(entry, arrival.prepared->info().body_bytes, pools_.offerer_of(entry.hash),
+    lookout_.on_accepted(entry, arrival.prepared->info().body_bytes, pools_.origin_of(entry.hash),
                          now);
   }
   on_held(entry, now);
@@ -324,8 +324,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
       wire::dispatch(
           *sealed,
           [&](const wire::Offer& offer) {
-            if (pool && !wire::is_unclaimed(offer))
-              pools_.on_offer(sender->member, offer.info.header.hash());
+            if (pool) pools_.on_offer(sender->member, offer.info.header.hash(), claim_of(offer));
             intake_.on_client_offer(*sender, channel, wire::without_mark(offer), now);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },

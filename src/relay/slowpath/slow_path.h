@@ -156,7 +156,8 @@ struct Report {
     Duration silent_for{};   // At most since this relay has known of it, and has resynced.
     Duration cut_off_for{};  // The same, but what its neighbours carry does not count.
     std::optional<Duration> rtt;
-    uint64_t blocks = 0;  // that it was the first to offer
+    uint64_t blocks = 0;          // that it was the first to offer as its own
+    uint64_t unknown_blocks = 0;  // that it was the first to offer, without knowing their miner
   };
   // Clients by the serial of their roster.
   struct Census {

@@ -1,7 +1,4 @@
-// What a bridge records of each block, and what it says of its node's transactions.
-#include <boost/asio/io_context.hpp>
-
-#include "bridge/ahead_sender.h"
+// What a bridge records of each block.
 #include "bridge/own_blocks.h"
 #include "runner/chains.h"
 
@@ -20,12 +17,13 @@ class Gains : public testing::Test {
     arrivals.on_validated(add(chain[number]), way, now, {});
   }
   void announce(size_t number) { arrivals.on_other_peer(chain[number]->hash(), true, now, {}); }
-  void wait(Duration time) { arrivals.advance(now += time); }
+  void wait(Duration time) { arrivals.advance(nodes, now += time); }
 
   miner::Miner miner = small_miner();
   std::vector<ledger::BlockPtr> chain = miner.prefix();
   ledger::HeaderTree tree{kRegtest};
   Instant now{1h};
+  Arrivals::Nodes nodes{.rpc_only = {"a"}};
   std::vector<Duration> leads;
   Arrivals arrivals{[this](Duration lead) { leads.push_back(lead); }};
 };
@@ -45,7 +43,7 @@ TEST_F(Gains, TheLeadIsMeasuredOnlyAgainstAnotherPeersCopy) {
   validate(2);
   announce(2);
   wait(250ms);
-  arrivals.on_taken(chain[2]->hash(), true);
+  arrivals.on_taken(chain[2]->hash(), "a", true);
   announce(9);  // No relay ever validates it.
   wait(2s);
 
@@ -57,18 +55,31 @@ TEST_F(Gains, TheLeadIsMeasuredOnlyAgainstAnotherPeersCopy) {
   EXPECT_THAT(ways, ElementsAre(Way::relay, Way::neighbours, Way::node));
 }
 
-TEST_F(Gains, OfSeveralNodesTheFirstToTellDecides) {
-  validate(0);
-  arrivals.on_had_before(chain[0]->hash(), now);
-  arrivals.on_taken(chain[0]->hash(), true);
-  wait(2s);
-  EXPECT_EQ(arrivals.recent(1).at(0).bridge_first, false);
-
-  validate(1);
-  arrivals.on_taken(chain[1]->hash(), true);
-  arrivals.on_had_before(chain[1]->hash(), now);
-  wait(2s);
-  EXPECT_EQ(arrivals.recent(1).at(0).bridge_first, true);
+TEST_F(Gains, TheBridgeWasFirstOnlyIfEveryNodeTookTheBlockFromIt) {
+  size_t number = 0;
+  // Those that did not take it say that they had it.
+  const auto first = [&](const std::vector<std::string>& takers) {
+    const ledger::Hash block = chain[number]->hash();
+    validate(number++);
+    for (const std::string& node : takers) {
+      arrivals.on_taken(block, node, node != "peer");
+      wait(100ms);
+    }
+    arrivals.on_had_before(block, now);
+    wait(2s);
+    return arrivals.recent(1).at(0).bridge_first;
+  };
+  nodes = {.rpc_only = {"a", "b"}};
+  EXPECT_EQ(first({"a", "b"}), true);
+  EXPECT_EQ(first({"b"}), std::nullopt);
+  EXPECT_EQ(first({}), false);
+  nodes = {.peers = {"peer"}, .rpc_only = {"a"}};
+  EXPECT_EQ(first({"peer"}), std::nullopt);
+  nodes = {.peers = {"peer"}, .rpc_only = {"b"}, .rpc_of_peers = {"a"}};
+  EXPECT_EQ(first({"peer", "b"}), true);
+  EXPECT_EQ(first({"a", "b"}), true);
+  EXPECT_EQ(first({"peer", "a"}), std::nullopt);
+  EXPECT_EQ(arrivals.totals().unknown_first, 3);
 }
 
 TEST_F(Gains, AfterACallOnlyTheNodesAnswerShowsThatAnotherPeerWasFirst) {
@@ -80,7 +91,7 @@ TEST_F(Gains, AfterACallOnlyTheNodesAnswerShowsThatAnotherPeerWasFirst) {
   wait(5s);
   EXPECT_EQ(arrivals.totals().other_peer_first, 0);
 
-  arrivals.on_taken(chain[0]->hash(), true);
+  arrivals.on_taken(chain[0]->hash(), "a", true);
   arrivals.on_needless_call(chain[1]->hash());
   // The first call got no answer, or left an orphan.
   arrivals.on_call(chain[2]->hash());
@@ -92,6 +103,7 @@ TEST_F(Gains, AfterACallOnlyTheNodesAnswerShowsThatAnotherPeerWasFirst) {
 }
 
 TEST_F(Gains, AFirstCallThatIsNeedlessShowsThatAnotherPeerWasFirst) {
+  nodes = {.peers = {"peer"}, .rpc_of_peers = {"a"}};
   arrivals.on_validated(add(chain[0]), Way::relay, now, {}, false);
   validate(1);
   validate(2);
@@ -99,7 +111,7 @@ TEST_F(Gains, AFirstCallThatIsNeedlessShowsThatAnotherPeerWasFirst) {
     arrivals.on_call(chain[number]->hash());  // A spare node never answers.
     arrivals.on_had_before(chain[number]->hash(), now);
   }
-  arrivals.on_taken(chain[2]->hash(), false);
+  arrivals.on_taken(chain[2]->hash(), "peer", false);
   wait(2s);
   EXPECT_EQ(arrivals.totals().other_peer_first, 1);
   EXPECT_EQ(arrivals.totals().bridge_first, 1);
@@ -123,55 +135,6 @@ TEST_F(Gains, AReorganisationTurnsAWinIntoALoss) {
   for (const auto& rival : mine_chain(miner, 2, {.parent = fork, .bytes = 2000}))
     view.set_tip(add(rival));
   EXPECT_THAT(counts(), testing::Pair(0, 1));
-}
-
-TEST(AheadSender, WhatANodeAnnouncesIsPublicOnlyIfItHasAnotherPeer) {
-  using client::Audience;
-  const auto audiences = [](const monitor::Response& peers, bool has_rpc = true) {
-    const monitor::Server server(*wire::parse_endpoint("127.0.0.1"),
-                                 [&](const auto& /*request*/, const auto& reply) { reply(peers); });
-    boost::asio::io_context io;
-    NodeRpc node({{"127.0.0.1", server.port()}, "/"}, {});
-    std::vector<Audience> given;
-    AheadSender sender(io.get_executor(), std::vector(has_rpc ? 1 : 0, &node),
-                       [&](const auto& /*transactions*/, Audience to) { given.push_back(to); });
-    sender.send({nullptr}, false);
-    sender.send({nullptr}, true);
-    io.run();
-    return given;
-  };
-  const monitor::Response other{200,
-                                R"({"result":[{"subver":"/tessera-bridge/"},{"subver":"/a/"}]})"};
-  EXPECT_THAT(audiences(other), ElementsAre(Audience::relays, Audience::everyone));
-  EXPECT_THAT(audiences(other, false), ElementsAre(Audience::relays, Audience::relays));
-  for (
-      const monitor::Response& none :
-      {monitor::Response{503},
-       {200, R"({"result":9})"},
-       {200,
-        R"({"result":[{"subver":"/tessera-bridge/"},{"subver":"/tessera-bridge/"},{"subver":""}]})"}}) {
-    EXPECT_THAT(audiences(none), ElementsAre(Audience::relays, Audience::relays)) << none.body;
-  }
-}
-
-TEST(AheadSender, NoAnswerFromBeforeAnAnnouncementMakesItPublic) {
-  using client::Audience;
-  std::atomic<bool> has_peer = true;
-  const monitor::Server server(
-      *wire::parse_endpoint("127.0.0.1"), [&](const auto& /*request*/, const auto& reply) {
-        reply({200,
-               has_peer.exchange(false) ? R"({"result":[{"subver":"/a/"}]})" : R"({"result":[]})"});
-      });
-  boost::asio::io_context io;
-  NodeRpc node({{"127.0.0.1", server.port()}, "/"}, {});
-  std::vector<Audience> given;
-  AheadSender sender(io.get_executor(), {&node},
-                     [&](const auto& /*transactions*/, Audience to) { given.push_back(to); });
-  sender.send({nullptr}, true);
-  while (given.empty()) io.run_one();
-  sender.send({nullptr}, true);
-  io.run();
-  EXPECT_THAT(given, ElementsAre(Audience::everyone, Audience::relays));
 }
 
 }  // namespace

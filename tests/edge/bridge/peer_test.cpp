@@ -399,6 +399,22 @@ TEST_F(PeerTest, ABlockThatTimedOutIsTriedAgainAndARejectedOneIsNot) {
   EXPECT_EQ(submitted.size(), 2);
 }
 
+TEST_F(PeerTest, ARejectedBranchGetsOneMoreTryForEachBlockThatThePoolAdds) {
+  const auto offer = [&](size_t count) {
+    wait(BlockCollector::kComparePeriod);
+    say("headers", headers_of(all.first(count)));
+    serve_blocks();
+    for (const auto& [block, in_order] : submitted) end_submission(block, State::rejected);
+    return std::exchange(submitted, {}).size();
+  };
+  EXPECT_EQ(offer(1), 1);
+  EXPECT_EQ(offer(2), 0);
+  pools_block = all[2]->hash();
+  EXPECT_EQ(offer(3), 3);
+  EXPECT_EQ(offer(3), 0);
+  EXPECT_EQ(offer(4), 0);
+}
+
 TEST_F(PeerTest, ANodeThatForksBelowTheRootMakesTheBridgeReachBack) {
   relays_have(all.first(200));
   const ledger::HeaderTree short_tree(kRegtest, tree.anchor_at(&view.tip()));
@@ -566,8 +582,18 @@ TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
   EXPECT_FALSE(transactions.at(spare[1]->txid()));
 }
 
+TEST_F(PeerTest, ByDefaultANodeIsNotAskedForATransaction) {
+  Stage stage({.nonce = 1});
+  stage.shake_hands();
+  const ledger::Hash payment = miner.spare_transactions(5000).front()->txid();
+  stage.say("inv", encode(std::vector<Item>{{Item::kTransaction, payment}}));
+  stage.wait(10s);
+  EXPECT_THAT(stage.take("getdata"), IsEmpty());
+  EXPECT_THAT(stage.read, ElementsAre(payment));
+}
+
 TEST_F(PeerTest, NothingCountsAsPublicFromANodeThatWasAskedForItsWholeMempool) {
-  Stage stage({.ask_mempool = true, .nonce = 1});
+  Stage stage({.ask_mempool = true, .ask_for_transactions = true, .nonce = 1});
   stage.shake_hands(Version::kAnswersMempool);
   ASSERT_EQ(stage.take("mempool").size(), 1U);
   const ledger::TxPtr listed = miner.spare_transactions(5000).front();

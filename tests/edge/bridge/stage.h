@@ -8,7 +8,8 @@
 namespace tessera::bridge {
 
 struct Stage : NodePort, RelayPort {
-  explicit Stage(const PeerOptions& options = {.nonce = 1}) : peer(*this, *this, options, now, {}) {
+  explicit Stage(const PeerOptions& options = {.ask_for_transactions = true, .nonce = 1})
+      : peer(*this, *this, options, now, {}) {
     held.set_held(1, 0);
   }
 
@@ -33,6 +34,13 @@ struct Stage : NodePort, RelayPort {
     submitted.emplace_back(std::move(block), in_order);
   }
   void withdraw(const ledger::Hash& /*block*/) override {}
+  std::optional<ledger::Hash> find_pools_block(std::span<const ledger::Header> headers) override {
+    const auto is_pools = [&](const ledger::Header& each) { return each.hash() == pools_block; };
+    return std::ranges::any_of(headers, is_pools) ? std::optional(pools_block) : std::nullopt;
+  }
+  void read_transaction(const ledger::Hash& txid, bool /*announced*/) override {
+    read.push_back(txid);
+  }
   bool claim_transaction(const ledger::Hash& txid) override { return claimed.insert(txid).second; }
   void add_transaction(ledger::TxPtr transaction, bool announced) override {
     transactions[transaction->txid()] = announced;
@@ -70,6 +78,7 @@ struct Stage : NodePort, RelayPort {
   bool is_in_step = true;
   std::vector<RelayTip> tips;
   bool has_room = true;
+  ledger::Hash pools_block;
   Services held;
   size_t unread_bytes = 0;
   Instant now{1h};
@@ -80,6 +89,7 @@ struct Stage : NodePort, RelayPort {
   std::vector<std::pair<ledger::BlockPtr, bool>> submitted;
   std::vector<client::BranchPtr> branches;  // of those
   std::deque<std::pair<ledger::BlockPtr, client::SubmitOptions>> refilled;
+  std::vector<ledger::Hash> read;
   std::set<ledger::Hash> claimed;
   std::map<ledger::Hash, bool> transactions;
   std::vector<Duration> delays;

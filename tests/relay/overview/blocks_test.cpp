@@ -211,7 +211,7 @@ TEST_F(Blocks, NoRecordWithATrueChecksumDoesHarm) {
     bytes[at] ^= 1 + random() % 255;
     EXPECT_FALSE(parse_record(bytes));
     bytes.resize(bytes.size() - 8);
-    append_plain(bytes, wire::siphash({1, 0}, bytes));
+    append_plain(bytes, wire::siphash({2, 0}, bytes));
     const std::optional<Record> forged = parse_record(bytes, now);
     if (!forged) continue;
     ++taken;

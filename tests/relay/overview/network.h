@@ -59,14 +59,14 @@ class Network {
     for (size_t i = 0; i < count; ++i) members.at(first + i * step).route = route;
   }
   // It enters by relay 0, and relay I has it 10 * I ms later.
-  ledger::Hash mine(const std::string& pool) {
+  ledger::Hash mine(const std::string& pool, bool claimed = true) {
     const ledger::Hash hash = ledger::sha256(bytes_of(++serial_));
     for (wire::RelayId id = 0; id < kRelays; ++id) {
       const Instant given = now + id * 10ms;
       if (!relays.at(id)) continue;
-      relays.at(id)->on_passage({.hash = hash,
-                                 .pool = id == 0 ? pool : "",
-                                 .passages = {{id, given, given, given + 5ms, given + 6ms}}});
+      Block block{.hash = hash, .passages = {{id, given, given, given + 5ms, given + 6ms}}};
+      if (id == 0) block.set_origin({pool, claimed});
+      relays.at(id)->on_passage(block);
     }
     return hash;
   }

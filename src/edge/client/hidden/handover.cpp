@@ -122,6 +122,7 @@ void Handover::on_submitted(size_t client, const SubmitResult& result, Instant n
     if (open->is_out() && now < lost_at(*open) && result.state == SubmitResult::State::timed_out)
       told.reason = "it has got out, and came back to a hidden address; no second relay is heard";
     if (result.state == SubmitResult::State::saved) let_descendants_wait(*open, now);
+    if (result.state != SubmitResult::State::timed_out) kept_in_.erase(result.block);
     listener_.on_submitted(told);
   }
   if (open->waiting.empty()) open_.erase(open);
@@ -318,11 +319,20 @@ bool Handover::is_worth_an_address(const Open& open, std::span<const Way> ways, 
   const bool is_behind =
       hidden.status() != Status::fresh || hidden.relays_work() > hidden.tip().work;
   if (is_behind && now < caught_up_at(open)) return false;
-  return open.withholders.size() < 2 && is_for_the_pool(open, hidden) &&
-         !branches_.is_deep_loser(*open.block, hidden) && may_get_further(open, ways, index, now);
+  return open.withholders.size() < 2 && !branches_.is_deep_loser(*open.block, hidden) &&
+         may_get_further(open, ways, index, now);
+}
+
+// A relay has had a block whose header is known.
+std::optional<ledger::Hash> Handover::kept_in(const ledger::HeaderTree& known, Instant now) const {
+  for (const auto& [block, until] : kept_in_) {
+    if (now < until && known.find(block) == nullptr) return block;
+  }
+  return std::nullopt;
 }
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
+  std::erase_if(kept_in_, [&](const auto& each) { return each.second <= now; });
   for (Open& open : open_) {
     const Duration left = open.submitted + open.options.timeout - now;
     std::optional<size_t> best;
@@ -342,6 +352,11 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
     if (!stranded && now < stalls_at(open)) continue;
     open.was_due = true;
     if (!ways[*best].exposed && !is_worth_an_address(open, ways, *best, now)) continue;
+    if (!ways[*best].exposed && !is_for_the_pool(open, *ways[*best].client)) {
+      kept_in_[open.block->hash()] = now + left + kResubmitTime;
+      continue;
+    }
+    kept_in_.erase(open.block->hash());
     open.way_found = kNever;
     open.was_due = false;
     open.tried.push_back(*best);
@@ -368,16 +383,21 @@ std::optional<std::pair<ledger::Hash, std::vector<size_t>>> Handover::next_to_wi
   return std::nullopt;
 }
 
-void Handover::tell_of_blocks_out(Client& own, Instant now) const {
-  for (const Open& open : open_)
-    own.set_seen(open.block->hash(), open.is_out() && now < lost_at(open), now);
+void Handover::tell_of_blocks_out(Client& own, Instant now) {
+  for (Open& open : open_) {
+    const bool is_out = open.is_out() && now < lost_at(open);
+    own.set_seen(open.block->hash(), is_out, now);
+    open.doubt_at = is_out ? std::min(open.doubt_at, now + kPatience) : kNever;
+    if (!open.ended && now >= open.doubt_at && !std::exchange(open.doubted, true))
+      listener_.on_unconfirmed(open.block->hash());
+  }
 }
 
 Instant Handover::deadline(Instant now) const {
   Instant next = kNever;
   for (const Open& open : open_) {
     for (const Instant at :
-         {stranded_at(open), stalls_at(open), caught_up_at(open), lost_at(open)}) {
+         {stranded_at(open), stalls_at(open), caught_up_at(open), lost_at(open), open.doubt_at}) {
       if (!open.ended && at > now) next = std::min(next, at);
     }
   }

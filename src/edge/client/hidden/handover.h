@@ -28,8 +28,11 @@
 //   name all their branches and it is on none. It also ends if for that long only one relay has
 //   stood for it, and another that has as much work lacks it. One with less work is offered it by
 //   any client that has it, so a hidden one shows nothing by doing that.
+// If a block is out and kPatience brings no second holder, the pool is told that it is not
+// confirmed.
 //
-// A block that the pool has not mined exposes an address only while one of its own may build on it.
+// A block that is not known to be the pool's exposes an address only while one of its own may build
+// on it. Otherwise it is *kept in*, and the operator is told.
 // Nor does a block expose an address by which it would get no further:
 // - two relays say that they have it and withhold it, as a race's loser;
 // - each relay that the address could reach has told one that holds the block that it needs no more
@@ -57,6 +60,8 @@ class Handover {
   static constexpr Duration kPatience = 3s;
   // So does a whole 1.5 MB block on an uplink of 2 Mbit/s in this.
   static constexpr Duration kLongPatience = 7s;
+  // A bridge submits a node's block again within this time after it has timed out.
+  static constexpr Duration kResubmitTime = 45s;
 
   // Client 0 is the public one.
   struct Way {
@@ -88,14 +93,16 @@ class Handover {
   // Takes note of what the relays that answer this client hold. `own` is the public one.
   void review(size_t index, const Client& client, const Client& own, Instant now);
 
+  // One that would have left from a hidden address, if it were known to be the pool's.
+  std::optional<ledger::Hash> kept_in(const ledger::HeaderTree& known, Instant now) const;
   bool idle() const { return open_.empty(); }
   // A block that the caller must now give to that client. `ways` is by client.
   std::optional<Step> next(std::span<const Way> ways, Instant now);
   // A block that has its result after a handover, and the clients that still offer it. Without a
   // handover the public client's offers go on, since its silence would tell of news from elsewhere.
   std::optional<std::pair<ledger::Hash, std::vector<size_t>>> next_to_withdraw();
-  // Tells the public client which of its blocks are out.
-  void tell_of_blocks_out(Client& own, Instant now) const;
+  // Tells the public client which of its blocks are out, and the pool which stay unconfirmed.
+  void tell_of_blocks_out(Client& own, Instant now);
   // Changes of `ways` come with the clients' own deadlines.
   Instant deadline(Instant now) const;
 
@@ -111,6 +118,7 @@ class Handover {
     std::vector<size_t> waiting{0};      // for their results, which come even after `ended`
     Instant way_found = kNever;          // since when a client that it has not tried has had one
     Instant word_due = kNever;           // of the public client's blind pushes
+    Instant doubt_at = kNever;           // when the pool is told that it is out, and not confirmed
     Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
     std::set<wire::RelayId> announcers;  // of it, or of a descendant
     std::vector<wire::RelayId> holders;
@@ -120,6 +128,7 @@ class Handover {
     bool recent = false;   // A descendant may stand for it.
     bool was_due = false;  // for a handover. A way that comes and goes then gets no new time.
     bool delivered = false;
+    bool doubted = false;
     bool ended = false;
     bool withdrawn = false;
 
@@ -154,6 +163,7 @@ class Handover {
   Listener& listener_;
   RelayClocks clocks_;
   SubmittedBranches branches_;
+  std::map<ledger::Hash, Instant> kept_in_;  // until when
   boost::circular_buffer_space_optimized<ledger::Hash> claimed_{wire::kForkWindow};
   std::map<std::pair<size_t, wire::RelayId>, Heard> heard_;  // the last, by client and relay
   std::list<Open> open_;                                     // the oldest first

@@ -63,6 +63,10 @@ class JoinedClient {
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
   // The pool has mined this block, although it may be under way as foreign.
   void claim(const ledger::Hash& block) { handover_.claim(block); }
+  // See Handover. Nothing without hidden addresses.
+  std::optional<ledger::Hash> kept_in() const {
+    return chain_ ? handover_.kept_in(chain_->headers(), now_) : std::nullopt;
+  }
   void withdraw(const ledger::Hash& block);
   void fetch(const ledger::Hash& block);
   void reach_back();

@@ -186,7 +186,7 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
 
   const auto begin = [&](wire::Channel& channel, Duration rtt) {
     wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt)};
-    if (record.unclaimed_) wire::mark_unclaimed(offer);
+    wire::mark(offer, record.claim_);
     push_.emplace(Push{&record, way.key, former, goes_ahead, rate,
                        push_behind(offer, is_tiny(info), channel, plan)});
   };

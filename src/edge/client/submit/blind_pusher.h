@@ -33,8 +33,8 @@ class BlindPusher {
   // What has been sent of one block.
   class Record {
    public:
-    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel, bool unclaimed)
-        : block_(std::move(block)), novel_(std::move(novel)), unclaimed_(unclaimed) {}
+    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel, wire::Claim claim)
+        : block_(std::move(block)), novel_(std::move(novel)), claim_(claim) {}
 
     // kNever until its first push to a relay.
     Instant sprint_ends() const { return sprint_ends_; }
@@ -53,7 +53,7 @@ class BlindPusher {
 
     transfer::PreparedBlockPtr block_;
     transfer::RangeSet novel_;  // what its head has of the body
-    bool unclaimed_;
+    wire::Claim claim_;
     transfer::SendPlanPtr head_;
     transfer::SendPlanPtr copy_;
     std::map<uint64_t, Way> ways_;

@@ -13,8 +13,9 @@ namespace {
 using State = wire::OfferStatus::State;
 
 // A hidden address has no key, and must look like any node.
-bool disclaims(const Context& context, const SubmitOptions& options, bool carried) {
-  return context.options.pool_key && (carried || options.unclaimed);
+wire::Claim claim_of(const Context& context, const SubmitOptions& options, bool carried) {
+  if (!context.options.pool_key) return {};
+  return carried ? wire::Claim::passed_on : options.claim;
 }
 using Priority = Uploads::Priority;
 using wire::Part;
@@ -94,7 +95,7 @@ Submission::Submission(transfer::PreparedBlockPtr prepared, const transfer::Rang
       deadline_(now + options_.timeout),
       blind_at_(now),
       blind_(prepared_, for_head(unconfirmed_, prepared_->info()),
-             disclaims(context_, options_, carried)) {
+             claim_of(context_, options_, carried)) {
   const Uploads::Item* earlier = uploads.find(prepared_->hash());
   second_body_ =
       earlier != nullptr && earlier->block->bytes().size() != prepared_->info().body_bytes;
@@ -248,7 +249,7 @@ wire::Offer Submission::offer_to(const Route& route, Instant now) const {
   const bool wants_receipt = !carried || route.taker->relay();
   wire::Offer offer =
       offer_of(prepared_->info(), *route.path, wants_receipt ? context_.stamps.make(now) : 0);
-  if (route.taker->relay() && disclaims(context_, options_, carried)) wire::mark_unclaimed(offer);
+  if (route.taker->relay()) wire::mark(offer, claim_of(context_, options_, carried));
   return offer;
 }
 

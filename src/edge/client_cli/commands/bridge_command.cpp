@@ -86,8 +86,17 @@ class BridgeCommand : public ClientCommand {
     flags_.add_option("--metrics", metrics_, "Serve /metrics and /ready here")->type_name("ADDR");
     flags_
         .add_flag("--send-all-transactions", bridge_.send_all_transactions,
-                  "Send ahead each node's whole mempool, not only what it announces")
+                  "Send ahead each node's whole mempool, private transactions too. The relays' "
+                  "operators can read them. Without --node-rpc it implies --ask-for-transactions")
         ->needs("--key");
+    flags_.add_flag("--ask-for-transactions", bridge_.ask_for_transactions,
+                    "Get the nodes' transactions as a peer, not by --node-rpc. A node then takes "
+                    "its own user's payment for sent, so give it only if they make none");
+    flags_
+        .add_flag("--trust-node-blocks", bridge_.trust_node_blocks,
+                  "Let any block of a node's leave from a hidden address, not only those given to "
+                  "--rpc and their ancestors. In a hijack, a node's peer can then expose it")
+        ->needs("--hidden-bind");
     flags_
         .add_option("--compare-peer", compare_peer_,
                     "Time this node's announcements beside the relays', for `report`")
@@ -107,6 +116,7 @@ class BridgeCommand : public ClientCommand {
     bridge_.node_rpc = rpc_nodes(node_rpc_, node_credentials_);
     bridge_.send_templates =
         send_templates_.value_or(bridge_.send_all_transactions && !no_send_templates_);
+    bridge_.ask_for_transactions |= bridge_.send_all_transactions && node_rpc_.empty();
     if (!metrics_.empty()) bridge_.metrics = tcp_address("--metrics", metrics_);
     if (!magic_.empty()) {
       const Bytes bytes = from_hex(magic_).value_or(Bytes{});
@@ -121,7 +131,14 @@ class BridgeCommand : public ClientCommand {
       if (bridge_.compare_peer) require_own_network("--compare-peer", *bridge_.compare_peer);
     }
     monitor::start_logging("bridge");
-    bridge::Bridge bridge(common_.load(), bridge_);
+    runner::Options client = common_.load();
+    if (!client.hidden_bind.empty() && !common_.has_proxy() && !bridge_.rpc &&
+        !bridge_.trust_node_blocks) {
+      throw InputError(
+          "with --hidden-bind the bridge must know which blocks are the pool's: give --rpc and "
+          "have the pool software submit there, or give --trust-node-blocks");
+    }
+    bridge::Bridge bridge(std::move(client), bridge_);
     const StatusSocket status(common_.state(), [&](const auto& give) {
       bridge.summarise([&bridge, give](const bridge::Summary& summary) {
         give(status_report(bridge.runner().snapshot(), summary));

@@ -17,7 +17,7 @@ class SubmitCommand : public ClientCommand {
     flags_.add_option("files", files_, "One block each, raw or in hexadecimal")
         ->required()
         ->type_name("FILE");
-    flags_.footer("Exit: 0 all saved, 1 one rejected, 2 bad input, 3 not saved in time.");
+    flags_.footer("Exit: 0 all saved, 1 one rejected, 2 bad input, 3 not confirmed in time.");
   }
 
   int run() override {

@@ -24,6 +24,18 @@ std::string percent_of(const Json& percent) {
   return percent.is_null() ? "-" : fmt::format("{}%", percent.get<double>());
 }
 
+std::string range_of(const Json& object, const std::string& key) {
+  const Json& least = object["least_" + key];
+  const std::string most = percent_of(object[key]);
+  return least == object[key] ? most : fmt::format("{} to {}", least.get<double>(), most);
+}
+
+std::string miner_of(const Json& block) {
+  if (!block["pool"].is_null()) return "pool " + name_of(block["pool"]);
+  const Json& by = block["brought_by"];
+  return "an unknown miner" + (by.is_null() ? "" : ", by way of pool " + name_of(by));
+}
+
 std::string counted(size_t count, std::string_view one, std::string_view many) {
   return fmt::format("{} {}", count, count == 1 ? one : many);
 }
@@ -65,15 +77,14 @@ void add_incident(Document& document, const Json& incident) {
                                   "Not heard by any route: {} and {} of the mining power.",
                                   counted(incident["nodes"], "node", "nodes"),
                                   counted(incident["pools"].size(), "pool", "pools"),
-                                  percent_of(incident["mining_percent"]),
+                                  range_of(incident, "mining_percent"),
                                   counted(networks.size() + left_out, "prefix", "prefixes"),
                                   counted(incident["silent_nodes"], "node", "nodes"),
-                                  percent_of(incident["silent_mining_percent"]))});
+                                  range_of(incident, "silent_mining_percent"))});
   std::vector<Section::Row> sites{{"Pool", "Site", "Mining", "Prefix", "AS", "Route"}};
   for (const Json& site : incident["sites"]) {
-    sites.push_back({name_of(site["pool"]), name_of(site["site"]),
-                     percent_of(site["mining_percent"]), site["prefix"], as_of(site),
-                     site["route"]});
+    sites.push_back({name_of(site["pool"]), name_of(site["site"]), range_of(site, "mining_percent"),
+                     site["prefix"], as_of(site), site["route"]});
   }
   add_table(document, sites);
   if (networks.size() > kRowsShown) add_table(document, by_as(networks));
@@ -151,10 +162,9 @@ Document describe_block(const Json& block) {
   Document document{
       {fmt::format("Block {} at height {}", block["hash"].get<std::string>(),
                    block["height"].dump()),
-       fmt::format(
-           "{} bytes from {}. It entered at relay {}, at {} UTC.\n{}", block["bytes"].dump(),
-           block["pool"].is_null() ? "an unknown miner" : "pool " + name_of(block["pool"]),
-           block["entry_relay"].dump(), date_of(block["time_ms"]), waits_of(block["clients"]))},
+       fmt::format("{} bytes from {}. It entered at relay {}, at {} UTC.\n{}",
+                   block["bytes"].dump(), miner_of(block), block["entry_relay"].dump(),
+                   date_of(block["time_ms"]), waits_of(block["clients"]))},
       {.table = {{"Relay", "Given", "Held", "Announced"}}}};
   for (const Json& relay : block["relays"]) {
     document.back().table.push_back({relay["id"].dump(), time_of(relay["given_ms"]),

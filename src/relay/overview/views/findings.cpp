@@ -69,6 +69,7 @@ Json json_of(const Record& record, const Block& block) {
           {"bytes", block.bytes},
           {"time_ms", record.wall_ms_at(block.began)},
           {"pool", block.pool.empty() ? Json() : Json(block.pool)},
+          {"brought_by", block.origin().pool.empty() ? Json() : Json(block.origin().pool)},
           {"entry_relay", block.passages.front().relay},
           {"time_to_all_ms", ms_of(block.time_to_all())},
           {"relays", relays},
@@ -97,7 +98,8 @@ Json incident_of(const Record& record, const Incident& incident) {
     pools.insert(site.pool);
     sites.push_back({{"pool", site.pool},
                      {"site", site.name},
-                     {"mining_percent", percent_of(site.mining_ppm)},
+                     {"mining_percent", percent_of(site.mining.ppm)},
+                     {"least_mining_percent", percent_of(site.mining.least_ppm())},
                      {"route", to_string(site.route)}});
     sites.back().update(place_of(site.prefix));
   }
@@ -110,11 +112,14 @@ Json incident_of(const Record& record, const Incident& incident) {
   return {{"since_ms", record.wall_ms_at(incident.since)},
           {"until_ms", incident.lasts() ? Json() : Json(record.wall_ms_at(incident.until))},
           {"nodes", extent.nodes},
-          {"mining_percent", percent_of(extent.mining_ppm)},
+          {"mining_percent", percent_of(extent.mining.ppm)},
+          {"least_mining_percent", percent_of(extent.mining.least_ppm())},
           {"worst_nodes", incident.worst.nodes},
-          {"worst_mining_percent", percent_of(incident.worst.mining_ppm)},
+          {"worst_mining_percent", percent_of(incident.worst.mining.ppm)},
+          {"least_worst_mining_percent", percent_of(incident.worst.mining.least_ppm())},
           {"silent_nodes", extent.silent_nodes},
-          {"silent_mining_percent", percent_of(extent.silent_mining_ppm)},
+          {"silent_mining_percent", percent_of(extent.silent_mining.ppm)},
+          {"least_silent_mining_percent", percent_of(extent.silent_mining.least_ppm())},
           {"pools", pools},
           {"sites", sites},
           {"networks", std::move(networks)},

@@ -92,7 +92,7 @@ Json summary_of(const Overview& overview, Instant now) {
     overdue += overview.blocks().is_overdue(client) ? 1 : 0;
     if (client.incident == 0) continue;
     ++by_as[client.prefix.as];
-    if (client.is_pool) struck_ppm.at(route) += census.mining_ppm_of(client);
+    if (client.is_pool) struck_ppm.at(route) += census.mining_of(client).ppm;
     if (!client.is_pool) ++struck_nodes.at(route);
   }
   std::vector<std::pair<uint32_t, uint32_t>> worst(std::min(by_as.size(), kAsesShown));

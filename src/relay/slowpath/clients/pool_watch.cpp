@@ -41,21 +41,28 @@ void PoolWatch::on_status(size_t pool, const wire::RequestStatus& status, Instan
   found->shown.rtt = now - found->probed;
 }
 
-void PoolWatch::on_offer(size_t pool, const ledger::Hash& block) {
-  const auto same = [&](const auto& offer) { return offer.first == block; };
-  if (find(pool) != nullptr && std::ranges::none_of(offers_, same))
-    offers_.push_back({block, pool});
+void PoolWatch::on_offer(size_t pool, const ledger::Hash& block, wire::Claim claim) {
+  if (find(pool) == nullptr || claim == wire::Claim::passed_on) return;
+  const Offer offer{block, pool, claim == wire::Claim::mined};
+  const auto first = std::ranges::find(offers_, block, &Offer::block);
+  if (first == offers_.end()) {
+    offers_.push_back(offer);
+  } else if (offer.claimed && !first->claimed) {
+    *first = offer;
+  }
 }
 
 void PoolWatch::on_accepted(const ledger::Hash& block) {
-  for (const auto& [offered, pool] : offers_) pools_[pool].shown.blocks += offered == block;
+  const auto offer = std::ranges::find(offers_, block, &Offer::block);
+  if (offer == offers_.end()) return;
+  Report::Pool& pool = pools_[offer->pool].shown;
+  ++(offer->claimed ? pool.blocks : pool.unknown_blocks);
 }
 
-std::string_view PoolWatch::offerer_of(const ledger::Hash& block) const {
-  for (const auto& [offered, pool] : offers_) {
-    if (offered == block) return pools_[pool].shown.name;
-  }
-  return {};
+overview::Origin PoolWatch::origin_of(const ledger::Hash& block) const {
+  const auto offer = std::ranges::find(offers_, block, &Offer::block);
+  if (offer == offers_.end()) return {};
+  return {pools_[offer->pool].shown.name, offer->claimed};
 }
 
 std::vector<Report::Pool> PoolWatch::report(Instant now) const {

@@ -3,7 +3,9 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "overview/record.h"
 #include "slowpath/context.h"
+#include "wire/unclaimed.h"
 
 namespace tessera::slowpath {
 
@@ -21,11 +23,11 @@ class PoolWatch {
   // Times the round trip, by asking for a block that the pool cannot have.
   void probe(size_t pool, wire::Channel& channel, Instant now);
   void on_status(size_t pool, const wire::RequestStatus& status, Instant now);
-  // A block is credited to the first pool that offered it before this relay held it.
-  void on_offer(size_t pool, const ledger::Hash& block);
+  // A block is credited to the first pool that claimed it before this relay held it. Without one it
+  // counts as unknown, for the first whose node had it.
+  void on_offer(size_t pool, const ledger::Hash& block, wire::Claim claim);
   void on_accepted(const ledger::Hash& block);
-  // Empty if none has offered it.
-  std::string_view offerer_of(const ledger::Hash& block) const;
+  overview::Origin origin_of(const ledger::Hash& block) const;
 
   std::vector<Report::Pool> report(Instant now) const;
 
@@ -37,13 +39,18 @@ class PoolWatch {
     Instant probed = kLongAgo;
     uint64_t token = 0;
   };
+  struct Offer {
+    ledger::Hash block;
+    size_t pool = 0;
+    bool claimed = false;
+  };
   // The keyring takes a new roster a moment before the slow path does.
   Pool* find(size_t pool) { return pool < pools_.size() ? &pools_[pool] : nullptr; }
 
   Context& context_;
   std::vector<Pool> pools_;
   Instant silent_until_ = kLongAgo;
-  boost::circular_buffer<std::pair<ledger::Hash, size_t>> offers_{256};
+  boost::circular_buffer<Offer> offers_{256};
 };
 
 }  // namespace tessera::slowpath

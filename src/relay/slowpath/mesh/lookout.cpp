@@ -143,7 +143,7 @@ void Lookout::on_download_ended(const transfer::Download& download) {
       {download.hash(), {context_.identity.id, download.started(), download.last_progress()}});
 }
 
-void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, std::string_view pool,
+void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overview::Origin& origin,
                           Instant now) {
   // A new or emptied relay fetches the chain's past, which would push the news out of every log.
   if (entry.height + wire::kForkWindow < height_at_start_.value_or(0)) return;
@@ -155,8 +155,8 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, std::string_
   unannounced_.push_back({.hash = entry.hash,
                           .height = entry.height,
                           .bytes = static_cast<uint32_t>(bytes),
-                          .pool = std::string(pool),
                           .passages = {passage}});
+  unannounced_.back().set_origin(origin);
 }
 
 // Only the wall clock can say how long the relay was down.

@@ -27,7 +27,8 @@ class Lookout {
   bool from_peer(Peer& peer, const wire::Sealed& sealed, Instant now);
   void on_download_ended(const transfer::Download& download);
   // It is new, and the relay has resynced. `pool` is empty if none offered it here.
-  void on_accepted(const ledger::Entry& entry, size_t bytes, std::string_view pool, Instant now);
+  void on_accepted(const ledger::Entry& entry, size_t bytes, const overview::Origin& origin,
+                   Instant now);
 
   // Call it after the announcer. It fills in the port and the uptime. Work that takes milliseconds
   // waits while the relay is `busy` with a block.

@@ -1,0 +1,55 @@
+#include "bridge/node_peers.h"
+
+#include <fmt/format.h>
+
+#include "bridge/protocol.h"
+
+namespace tessera::bridge {
+namespace {
+
+using nlohmann::json;
+
+// A node that is validating a block answers late, and has not failed.
+constexpr Duration kAnswerTime = 10s;
+
+json field(const json& object, const char* name) {
+  return object.contains(name) ? object[name] : json();
+}
+
+// Amounts come in coins. More than 1,000 of them is no fee.
+int64_t units_of(const json& coins) {
+  return coins.is_number() ? std::llround(std::clamp(coins.get<double>(), 0.0, 1e3) * 1e8) : 0;
+}
+
+}  // namespace
+
+// The analyser knows no coroutines.
+// NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+boost::asio::awaitable<NodePeers> ask_peers(NodeRpc& node) {
+  const rpc::Answer answer = co_await node.look_up("getpeerinfo", "", kAnswerTime);
+  NodePeers peers;
+  if (!answer.result.is_array()) co_return peers;
+  for (const json& peer : answer.result) {
+    const json agent = field(peer, "subver");
+    const std::string_view name = agent.is_string() ? agent.get<std::string_view>() : "";
+    peers.has_bridge |= name == kAgent;
+    if (name.empty() || name == kAgent || field(peer, "relaytxes") == false ||
+        field(peer, "network") == "not_publicly_routable")
+      continue;
+    const int64_t rate = units_of(field(peer, "minfeefilter"));
+    peers.least_fee_rate = std::min(rate, peers.least_fee_rate.value_or(rate));
+  }
+  co_return peers;
+}
+
+boost::asio::awaitable<bool> pays(NodeRpc& node, ledger::Hash txid, int64_t fee_rate) {
+  const rpc::Answer entry =
+      co_await node.look_up("getmempoolentry", fmt::format("{:?}", txid.hex()), kAnswerTime);
+  const json size = field(entry.result, "vsize");
+  const int64_t fee = units_of(field(field(entry.result, "fees"), "base"));
+  co_return size.is_number_unsigned() &&
+      1000 * fee >= fee_rate* std::min(size.get<int64_t>(), int64_t{1} << 24);
+}
+// NOLINTEND(clang-analyzer-core.CallAndMessage)
+
+}  // namespace tessera::bridge

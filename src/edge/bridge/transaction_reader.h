@@ -1,0 +1,49 @@
+// Reads the transactions that nodes announce from the nodes of --node-rpc, one at a time.
+//
+// A node announces its own user's payment again and again, until one peer asks for it. The bridge
+// passes on none, so to ask as a peer could lose it: in a hijack the node's other peers are gone,
+// and may be listed for 20 minutes more. A call leaves no such trace.
+//
+// Everything happens on the executor's thread.
+#pragma once
+
+#include <deque>
+
+#include "bridge/node_rpc.h"
+#include "bridge/recent_hashes.h"
+
+namespace tessera::bridge {
+
+class TransactionReader {
+ public:
+  struct Wanted {
+    ledger::Hash txid;
+    uint64_t peer = 0;
+    bool announced = false;  // as in RelayPort::add_transaction
+  };
+  struct Handlers {
+    std::function<void(const Wanted&, ledger::TxPtr)> on_read;
+    // No node has the call, and each lists a stranger that it tells of its transactions.
+    std::function<void(const Wanted&)> ask_peer;
+  };
+
+  TransactionReader(boost::asio::any_io_executor executor, std::vector<NodeRpc*> nodes,
+                    Handlers handlers)
+      : executor_(std::move(executor)), nodes_(std::move(nodes)), handlers_(std::move(handlers)) {}
+
+  void want(const Wanted& wanted);
+
+ private:
+  // Returns false if no node has the call.
+  boost::asio::awaitable<bool> read(Wanted wanted);
+  boost::asio::awaitable<void> leave_to_peers();
+  boost::asio::awaitable<void> read_all();
+
+  const boost::asio::any_io_executor executor_;
+  const std::vector<NodeRpc*> nodes_;
+  const Handlers handlers_;
+  std::deque<Wanted> waiting_;  // The first is being read.
+  RecentHashes read_;
+};
+
+}  // namespace tessera::bridge

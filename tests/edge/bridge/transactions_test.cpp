@@ -1,0 +1,133 @@
+// How a bridge gets its nodes' transactions, and which of them it sends ahead.
+#include <boost/asio/io_context.hpp>
+
+#include "bridge/ahead_sender.h"
+#include "bridge/transaction_reader.h"
+#include "runner/chains.h"
+
+namespace tessera::bridge {
+namespace {
+
+using client::Audience;
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kBridge = R"({"subver":"/tessera-bridge/"})";
+constexpr std::string_view kStranger = R"({"subver":"/a/","relaytxes":true})";
+
+class Transactions : public testing::Test {
+ protected:
+  void answer(const std::string& method, std::string_view text, const char* key = "result") {
+    const std::scoped_lock lock(mutex_);
+    answers_[method] = {{"result", nullptr}};
+    answers_[method][key] = json::parse(text);
+  }
+  void has_peer(std::string_view peer) {
+    answer("getpeerinfo", fmt::format("[{},{}]", kBridge, peer));
+  }
+  void run() {
+    io.restart();
+    io.run();
+  }
+  AheadSender sender(bool sends_all, size_t nodes = 1) {
+    return {io.get_executor(), std::vector(nodes, &node), sends_all,
+            [this](const auto& /*transactions*/, Audience to) { given.push_back(to); }};
+  }
+  std::vector<Audience> offer(bool sends_all, bool announced = true, size_t nodes = 1) {
+    AheadSender ahead = sender(sends_all, nodes);
+    ahead.offer({transaction}, announced);
+    run();
+    return std::exchange(given, {});
+  }
+  std::string read() {
+    std::string outcome;
+    TransactionReader reader(io.get_executor(), {&node},
+                             {[&](const auto&, const ledger::TxPtr&) { outcome += "read"; },
+                              [&](const auto&) { outcome += "asked"; }});
+    reader.want({transaction->txid()});
+    run();
+    return outcome;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, json> answers_;
+  const monitor::Server server_{
+      *wire::parse_endpoint("127.0.0.1"), [this](const auto& request, const auto& reply) {
+        const std::scoped_lock lock(mutex_);
+        const auto found = answers_.find(json::parse(request.body)["method"]);
+        reply(found == answers_.end() ? monitor::Response{503}
+                                      : monitor::Response{200, found->second.dump()});
+      }};
+
+ protected:
+  miner::Miner miner = small_miner();
+  const ledger::TxPtr transaction = miner.spare_transactions(1000).front();
+  boost::asio::io_context io;
+  NodeRpc node{{{"127.0.0.1", server_.port()}, "/"}, {}};
+  std::vector<Audience> given;
+};
+
+TEST_F(Transactions, WhatANodeAnnouncesToAStrangerIsPublic) {
+  has_peer(kStranger);
+  EXPECT_THAT(offer(false), ElementsAre(Audience::everyone));
+  EXPECT_THAT(offer(true), ElementsAre(Audience::everyone));
+  EXPECT_THAT(offer(false, false), IsEmpty());
+  EXPECT_THAT(offer(true, false), ElementsAre(Audience::relays));
+  EXPECT_THAT(offer(false, true, 0), IsEmpty());
+  EXPECT_THAT(offer(true, true, 0), ElementsAre(Audience::relays));
+}
+
+TEST_F(Transactions, AnyOtherIsPrivateAndLeavesOnlyIfAllAreToBeSent) {
+  const auto expect_private = [&](std::string_view situation) {
+    EXPECT_THAT(offer(false), IsEmpty()) << situation;
+    EXPECT_THAT(offer(true), ElementsAre(Audience::relays)) << situation;
+  };
+  expect_private("no answer");
+  answer("getpeerinfo", "9");
+  expect_private("no list");
+  for (const std::string_view peer : std::initializer_list<std::string_view>{
+           kBridge, R"({"subver":""})", R"({"subver":"/a/","relaytxes":false})",
+           R"({"subver":"/a/","network":"not_publicly_routable"})"}) {
+    has_peer(peer);
+    expect_private(peer);
+  }
+}
+
+TEST_F(Transactions, OneBelowEveryStrangersFeeFilterIsPrivate) {
+  has_peer(R"({"subver":"/a/","minfeefilter":0.09},{"subver":"/b/","minfeefilter":0.00001})");
+  EXPECT_THAT(offer(false), IsEmpty());
+  answer("getmempoolentry", R"({"vsize":141,"fees":{"base":0.00000140,"modified":1}})");
+  EXPECT_THAT(offer(false), IsEmpty());
+  answer("getmempoolentry", R"({"vsize":141,"fees":{"base":0.00000141}})");
+  EXPECT_THAT(offer(false), ElementsAre(Audience::everyone));
+}
+
+TEST_F(Transactions, NoAnswerFromBeforeAnAnnouncementMakesItPublic) {
+  has_peer(kStranger);
+  AheadSender ahead = sender(true);
+  ahead.offer({transaction}, true);
+  while (given.empty()) io.run_one();
+  has_peer(kBridge);
+  ahead.offer({transaction}, true);
+  io.run();
+  EXPECT_THAT(given, ElementsAre(Audience::everyone, Audience::relays));
+}
+
+TEST_F(Transactions, APeerIsAskedOnlyIfItsNodeLacksTheCallAndTellsAStranger) {
+  has_peer(kStranger);
+  answer("getrawtransaction", json(to_hex(transaction->bytes())).dump());
+  EXPECT_EQ(read(), "read");
+  answer("getrawtransaction", R"("00")");
+  EXPECT_EQ(read(), "");
+  answer("getrawtransaction", R"({"code":-5,"message":"No such transaction"})", "error");
+  EXPECT_EQ(read(), "");
+  answer("getrawtransaction", R"({"code":-32601,"message":"Method not found"})", "error");
+  EXPECT_EQ(read(), "asked");
+  has_peer(kBridge);
+  EXPECT_EQ(read(), "");
+}
+
+}  // namespace
+}  // namespace tessera::bridge
