@@ -15,7 +15,7 @@ The following were restored by a model that had not written them. A model tester
 | 4a120c9c | A narrow path dropped small blocks too. | It is as before. A model tester checked it. |
 | b060fd4f, 5b8239b9 | A node had 25 s to leave a one-way path, and reports were not counted. | It has 15 s, and all count. Two model testers checked it. |
 | b57e50b8 | `LossyCatchUp.EmptyBlocksDoNotComeOneByOne` had 40 s, where it had had 30. | It has 30 s again, which needed no change to the client. Its three runs take 24, 12 and 10 s, and 30 runs with other delays took 3 to 25 s. |
-| 9d2b28ed | The story of stray heartbeats had five relays instead of three. | Both run. The old one fails: [relay-413](bugs/relay-413-stray-heartbeats.md) is open. |
-| 32bd2ece | Two timed cases of shaped lines keep their clients' blocks in memory. | A model tester found them as strict about shaped lines. It also found that this hid [client-692](bugs/client-692-tips-wait-for-old-files.md), which is open. |
+| 9d2b28ed | The story of stray heartbeats had five relays instead of three. | Both run. The old one failed, and [has been replaced](bugs/relay-413-stray-heartbeats.md#what-matters). |
+| 32bd2ece | Two timed cases of shaped lines keep their clients' blocks in memory. | A model tester found them as strict about shaped lines. It also found that this hid [client-692](bugs/client-692-tips-wait-for-old-files.md), which is fixed. |
 
-Not restored: `GapsBehindAServer.AreToldBesideADeadRelay` and `Gaps.TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns` have 150 and 90 s, where they first had 40. On real processes a model tester saw no `gap` in 240 s behind a server, with one relay dead. It ran no control.
+`GapsBehindAServer.AreToldBesideADeadRelay` and `Gaps.TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns` had 150 and 90 s. They have their first 40 again, by [client-1404](bugs/client-1404-dead-relay-holds-back-gap.md).

@@ -86,12 +86,12 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-223](relay-223-feed-port-ends-relay.md) | The feed's port or address ended the relay |  |
 | [relay-283](relay-283-ready-before-older-headers.md) | A refilled relay is ready before it has the headers below its snapshot |  |
 | [relay-324](relay-324-own-blocks-end-lag.md) | Six blocks of its own made a relay that was behind keep clients fresh |  |
-| [relay-413](relay-413-stray-heartbeats.md) | Stray heartbeats count as hearing half of the roster | yes |
+| [relay-413](relay-413-stray-heartbeats.md) | Stray heartbeats count as hearing half of the roster |  |
 | [relay-581](relay-581-deaf-resyncing-holder.md) | A deaf relay that had announced nothing made all clients stale |  |
 | [relay-606](relay-606-witness-dropped-by-budget.md) | A busy client's witness was dropped, so an emptied relay announced less |  |
 | [relay-624](relay-624-lost-monitor-address.md) | A relay ended for want of its monitor's address |  |
 | [relay-693](relay-693-huge-branch-stalls.md) | A branch of over 256 MiB sometimes stalls | yes |
-| [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` | yes |
+| [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` |  |
 | [relay-1601](relay-1601-nat-entry-keeps-relay-silent.md) | A relay that restarted behind a NAT stayed silent |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
@@ -235,7 +235,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-106](client-106-ordered-false-fresh.md) | An ordered follower was `fresh` without its lines, and when it was cut off |  |
 | [client-107](client-107-listener-throws-and-loses-blocks.md) | A listener that threw lost blocks for good |  |
 | [client-108](client-108-needless-stale.md) | A client was `stale` for no reason after a relay fell silent, and in a reorganisation |  |
-| [client-109](client-109-one-relay-keeps-clients-stale.md) | One relay that withheld or lost a block kept clients `stale` | yes |
+| [client-109](client-109-one-relay-keeps-clients-stale.md) | One relay that withheld or lost a block kept clients `stale` |  |
 | [client-110](client-110-long-gap-takes-minutes.md) | A `gap` took a minute for each 512 blocks |  |
 | [client-111](client-111-submit-order-and-lines.md) | `submit` jammed on files out of order, and ignored a client's second line |  |
 | [client-112](client-112-full-disk-tears-line.md) | A full disk left half a line of output |  |
@@ -272,11 +272,16 @@ among the [known issues](../../docs/known-issues.md).
 | [client-541](client-541-submit-shows-second-address.md) | `submit --state` showed a volunteer what its pool keeps from it |  |
 | [client-627](client-627-key-promotion-makes-pool-stale.md) | A pool was briefly `stale` when its relays' keys were promoted |  |
 | [client-628](client-628-drained-relay-blamed-on-line.md) | A client said of a drained relay that large datagrams are dropped |  |
-| [client-692](client-692-tips-wait-for-old-files.md) | On a slow disk, new tips wait for the history's files | yes |
+| [client-692](client-692-tips-wait-for-old-files.md) | On a slow disk, new tips wait for the history's files |  |
 | [client-720](client-720-after-forgets-chain-below.md) | After one `--after`, a shallow reorganisation ends the ordered stream |  |
 | [client-780](client-780-tcp-kept-after-udp-returns.md) | A client kept its TCP servers after UDP had returned |  |
 | [client-1600](client-1600-stale-nat-entry.md) | A stale NAT entry cut a client off until it restarted |  |
 | [client-1602](client-1602-tcp-in-narrow-tunnel.md) | TCP carried no block through a narrow tunnel |  |
+| [client-1400](client-1400-tie-taken-for-a-verdict.md) | `--after` called a block replaced that only had a rival |  |
+| [client-1401](client-1401-both-killed-skips-lines.md) | Lines in a pipe were lost with their reader |  |
+| [client-1402](client-1402-unchanged-confirms-older-announcement.md) | A delayed announcement made a client `fresh` beside an isolated relay |  |
+| [client-1404](client-1404-dead-relay-holds-back-gap.md) | A dead relay held back a gap behind a server |  |
+| [client-1405](client-1405-lossy-budget-over-its-bound.md) | Beside overloaded relays, a node sent more than its bound |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -352,6 +357,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-690](neighbour-690-lost-datagrams-slow-a-stream.md) | Lost datagrams slowed the same client's stream |  |
 | [neighbour-1604](neighbour-1604-listed-at-temporary-address.md) | A volunteer asked to be listed at its temporary IPv6 address |  |
 | [neighbour-1605](neighbour-1605-revoked-relay-is-the-only-way.md) | A client whose only way is one-way misses that relay's new key | yes |
+| [neighbour-1403](neighbour-1403-server-without-word.md) | A server without the relays' word caused a late and needless gap |  |
 | [operator-1](operator-1-emergency-removal.md) | The emergency `roster remove` left the stolen key in force |  |
 | [operator-2](operator-2-signer-edit.md) | A change of signers in an older file brought revoked keys back |  |
 | [operator-3](operator-3-editions-on-one-disk.md) | Editions lived only in the data directory |  |

@@ -18,6 +18,8 @@ Once the relays that it does hear hold no more than itself, it now asks for ever
 **What is left.** A relay that goes on claiming a block and never sends it looks like that honest one, beside which P8 demands `stale`. A relay that nobody hears may hold the block too.
 In both cases the client is `stale` until the chain has as much work, and P2 brings it those blocks. A liar pays that work for each such spell.
 
+**Its own answer.** The reason was `block_overdue` or `small_datagrams_only`, which blames the client's line. It is now `claimed_by_one_relay`, as soon as no other relay has announced as much and one has answered since. `LoneBlock.*OneRelaysClaim*` shows it.
+
 **Cost.** Meanwhile a node polls every relay each second, as a pool always does, or asks as often for their extents.
 
 **The checker** had demanded `stale` for good even after every copy was lost, against P8's words. It now leaves out the time in which no relay's disk has a block that one had.

@@ -108,7 +108,7 @@ In 1300012137 a relay announced less than a client could have shown it, which br
 | Blocks of a long fork are about 0.3 s late (`--neighbours` 910000062, at 351a803d). | The only server with a relay has a thin downlink. Offers, receipts, carried polls and requests fill it, over half are lost, and all are repeated. |
 | A serving port sends about 800 datagrams beyond its rate, where it may send 700 (`--rogues` 910000580). | As in the first row: it is the one way to the relays for nine clients in a fork of 106. Each is told of most blocks twice, since bodies come before their words, and some read the headers twice. With fewer of those the blocks came sooner, and the burst grew. |
 | Blocks of a long fork are 2 s late while the relays' paths drop bodies. | Futile requests to the relays seem to take the client's whole budget, so a neighbour that has claimed a block is not asked for 3 s. |
-| A client is `fresh` for 1.1 s beside an isolated relay (`--pools` 1210002403, at 090b6d94). | That relay lies, and gives an old announcement as current. It could as well sign that it hears its peers, which no client can check. |
+| A client is `fresh` for 1.1 s beside an isolated relay (`--pools` 1210002403, at 090b6d94). | It was put down to that relay's lie. It was the client's mistake: [client-1402](client-1402-unchanged-confirms-older-announcement.md). |
 
 Seeds marked with a commit pass since, which may be by timing alone.
 
