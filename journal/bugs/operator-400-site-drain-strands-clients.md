@@ -11,7 +11,9 @@
 - **Left as it was:** A client whose roster lists one relay is still sent away. `Cases.site_changes_while_it_runs` requires that, and no wait would help it.
 - **Missed again:** A path that passes polls but no block counted as serving. A client that has lacked a block for a second now says so, and is served (`Cases.drain_leaves_client_without_bodies`, which failed before).
   At first it used the same mark, so clients with bad lines of their own made `drain` exit with 1, as a model tester showed. It has a mark of its own, for which no drain waits (`Cases.stuck_client_holds_drain`, which failed before).
-- **Open:** Until a block comes, that client cannot know, so `drain` returns and the relay may be stopped (`--stopped`). It would take a probe of the other path.
-  And two lost polls mark the next, so 100 nodes that lose 20% and have two relays make `drain` exit with 1 (`Cases.lossy_clients_hold_drain`).
-  To mark only a doubt that has lasted would strand clients when two relays are drained at once. The second mark does not help, since each would answer it, and so seem to serve.
-- **Also open:** with two drains at once, the last relay of a node that was catching up said "Drained" in two runs of nine. A model tester showed that. It is not traced, and no test has it.
+- **Missed a third time:** Until a block came, that client could not know, so `drain` returned and the relay was stopped (`--stopped`). And two lost polls marked the next, so lossy clients made `drain` exit with 1 (`Cases.lossy_clients_hold_drain`). With two drains at once, the last relay of a node that was catching up said "Drained" in two runs of nine.
+- **The cause of all three:** Both sides guessed. The client did not know that the relay drained, and the relay took silence for a yes.
+- **Last fix:** The relay says that it drains. The client then asks each relay for a full datagram, and says in each poll whether it needs the draining one. The relay waits for whoever has not said no for 2 s, and names them by reason. It refuses to drain while a peer does (`Cases.second_drain_is_refused`). A client never counts a draining relay as a successor, so two drains are safe even where the mesh is split.
+- **Rejected:** To say "Drained" only after a new block. That takes ten minutes on Bitcoin, and a small block proves nothing. It is still the rule for clients of 0.5.0, which can say no more.
+- **Cost:** A site's drain takes 9.5 s at least, where it took 7.5. Each client draws one full datagram from each relay.
+- **Limit:** A path that passes that datagram and no block is found only when a block comes. A single front's drain tries no path, since its clients keep their other relays.

@@ -6,4 +6,4 @@
 - **Fix:** In a site's drain, a machine is ready until it is drained. The one that has a kept client's polls is never drained.
 - **Cost:** While a site drains, `status` exits with 0.
 - **Test:** `Cases.site_drain_withdraws_shared_address`.
-- **Open,** as a model tester showed: a further front that dies or loses its feed counts as drained at once, so the last machine withdraws before that front's clients can move (`Cases.front_fault_ends_site_drain`, expected to fail).
+- **Missed at first,** as a model tester showed: a further front that died or lost its feed counted as drained at once, so the last machine withdrew before that front's clients could move. Now a front that is not heard is not drained, and one whose feed returns starts its wait again (`Cases.front_fault_ends_site_drain`, with `--feed`).

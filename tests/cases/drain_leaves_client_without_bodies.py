@@ -10,7 +10,7 @@ import sys
 import time
 
 from kit.followers import Run, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, known_bug, sh, until, verdict
+from kit.harness import CONTROL, sh, until, verdict
 from kit.neighbours import stop
 from kit.operators import drain_waits, save, send
 
@@ -26,10 +26,8 @@ for block in blocks[:-1]:
     assert until(lambda: node.at(block), 20)
     time.sleep(2)
 waits = drain_waits(0)
-if "--stopped" in sys.argv:
-    known_bug("operator-400")
-    if not waits:
-        stop(relays[0])
+if "--stopped" in sys.argv and not waits:
+    stop(relays[0])
 time.sleep(5)
 send(blocks[-1:])
 served = until(lambda: node.at(blocks[-1]), 25)

@@ -5,6 +5,7 @@ its polls dies. The router heeds /readyz, as fronts.md says.
 With --feed that front's feed is cut for 8 s instead. With --control nothing befalls the front.
 With --no-drain the site does not drain.
 """
+# Variant: --feed
 import re
 import subprocess
 import sys
@@ -13,7 +14,7 @@ import time
 
 from kit.followers import Run
 from kit.fronts import SHARED, Site
-from kit.harness import CONTROL, DIR, known_bug, output, settings, sh, until, verdict
+from kit.harness import CONTROL, DIR, output, settings, sh, until, verdict
 from kit.operators import drain_waits
 
 site = Site(2, ports=2)
@@ -54,7 +55,6 @@ time.sleep(15)
 site.mine(1000)
 served = until(lambda: node.at(site.tip), 10)
 states = [line["state"] for line in node.of("status")]
-known_bug("operator-623")
 verdict(
     served and "Drained" not in output("drain"),
     f"the node said {states}, has the block: {served}; drain: {output('drain')!r}",

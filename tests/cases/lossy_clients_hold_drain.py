@@ -7,7 +7,7 @@ import time
 
 from kit.chain import empty_chain
 from kit.followers import Run, relays_for_other_hosts
-from kit.harness import CONTROL, known_bug, sh, until, verdict
+from kit.harness import CONTROL, output, sh, until, verdict
 from kit.operators import drain_waits, save
 
 relays_for_other_hosts()
@@ -21,5 +21,4 @@ if not CONTROL:
     sh("nft 'add table inet cut; add chain inet cut in { type filter hook input priority 0; }'")
     sh("nft 'add rule inet cut in ip saddr 10.16.0.0/16 numgen random mod 10 < 4 drop'")
 waits = drain_waits(0)
-known_bug("operator-400")
-verdict(not waits, f"drain waits: {waits}")
+verdict(not waits and "Drained" in output("drain"), f"drain waits: {waits}; {output('drain')}")

@@ -386,6 +386,11 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
                 wire::verify<wire::Validation>(word.validation, *context_.options.roster))
           context_.listener.on_validated(valid->header);
       },
+      [&](const wire::Draining& notice) {
+        contact.on_draining(sealed, notice, now);
+        contacts_due_ = kLongAgo;
+      },
+      [&](const wire::Full& full) { contact.on_full(full, now); },
       [&](const wire::Voucher& voucher) { contact.on_voucher(sealed, voucher); },
       [&](const wire::TxWant& want) { transactions_.on_want(want, now); });
 }
@@ -566,6 +571,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
   const Contact::Company company{
       .alone = std::ranges::none_of(contacts_, &Contact::serves),
       .sound = std::ranges::count_if(contacts_, &Contact::is_sound),
+      .successor = Contact::successor_among(contacts_, now),
       .submitting = submitter_.has_own(),
       .last_chance = last_chance,
       .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,

@@ -34,6 +34,7 @@
 // 20  have          Watchers          have                    0.5 s for those who can wait; 1 s
 //                                                             in a split mesh, until it is noted
 // 21  stripe        Inflow            ask for a stripe        when one is overdue; see inflow.h
+// 22  farewell      Farewell          ask for a full datagram kHurriedPeriod, while a relay drains
 //
 // Retry is the backoff of transfer/tracking/retry.h. Timers 9 and 11 to 21 belong to libraries
 // below this one, which keep their constants.

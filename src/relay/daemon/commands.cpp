@@ -79,14 +79,6 @@ void judge(const settings::RelayConfig& config, const settings::RelayConfig* run
                   std::bind_front(collide, running->feed.listen.value_or(wire::Endpoint{})));
 }
 
-int cancel_drain(const fs::path& config_file) {
-  return ask_relay(config_file, {"POST", "/drain", "false"}, 10s, [](const std::string& body) {
-    if (!Status::parse(body).at("draining")) return print("It takes clients again.\n");
-    log_line("Its whole relay is draining. Cancel that on the relay's own machine.");
-    return kExitSilent;
-  });
-}
-
 int check_front(const fs::path& config_file) {
   const settings::FrontConfig config = settings::load_front_config(config_file);
   const Judgement judged = check_host(config, addresses_held(config.control_socket));
@@ -198,33 +190,6 @@ int show_status(const fs::path& config_file, bool as_json, bool all, Duration wa
     }
     return status.value("ready", status.value("advertising", false)) ? EXIT_SUCCESS : kExitSilent;
   });
-}
-
-int drain(const fs::path& config_file, bool cancel) {
-  constexpr Duration kPatience = 1min;
-  if (cancel) return cancel_drain(config_file);
-  // It orders once, and then only watches.
-  monitor::Request request{"POST", "/drain", "true"};
-  for (const Instant end = monotonic_now() + kPatience; monotonic_now() < end;) {
-    Status status;
-    const int code = ask_relay(config_file, request, 10s, [&](const std::string& body) {
-      status = Status::parse(body);
-      return EXIT_SUCCESS;
-    });
-    if (code != EXIT_SUCCESS) return code;
-    if (status.at("drained")) return print("Drained. It can be stopped.\n");
-    if (!status.at("draining")) {
-      log_line("It is not drained: a cancel or a restart has made it take clients again.");
-      return kExitSilent;
-    }
-    request = {.target = "/status"};
-    std::this_thread::sleep_for(100ms);
-  }
-  log_line(
-      "Clients still come here: they reach no other front or relay, or the router has not taken "
-      "this one "
-      "out of the shared address. It goes on draining until `drain --cancel`.");
-  return kExitSilent;
 }
 
 int reload(const fs::path& config_file) {

@@ -28,8 +28,6 @@ int ask_relay(const std::filesystem::path& config_file, const monitor::Request& 
 // With `all` it shows every relay.
 int show_status(const std::filesystem::path& config_file, bool as_json, bool all, Duration wait);
 int reload(const std::filesystem::path& config_file);
-// Returns once the relay or the front can be stopped, or with kExitSilent if its clients stay.
-int drain(const std::filesystem::path& config_file, bool cancel);
 int export_roster(const std::filesystem::path& config_file);
 
 struct SnapshotOrder {

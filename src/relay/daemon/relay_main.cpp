@@ -11,6 +11,7 @@
 #include "config/roster_servers.h"
 #include "config/roster_signing.h"
 #include "daemon/commands.h"
+#include "daemon/drain.h"
 #include "daemon/forget_verdicts.h"
 #include "daemon/overview_commands.h"
 #include "wire/statements.h"

@@ -14,6 +14,7 @@
 #include "config/roster_file.h"
 #include "config/roster_servers.h"
 #include "daemon/change_log.h"
+#include "daemon/drain.h"
 #include "daemon/edition_search.h"
 #include "daemon/feed_server.h"
 #include "daemon/forget_verdicts.h"
@@ -345,9 +346,16 @@ class SlowDaemon {
         make_status(config_, report(), shared_, &chain_,
                     mesh_.failures() + shared_.front_send_failures, host_.stage_times(), disk_use_);
     status["addresses"] = addresses();
+    const std::optional<wire::RelayId> peer = draining_peer();
+    status["draining_peer"] = peer ? Status(*peer) : Status();
     if (logic_ && (request.target == "/status" || request.target == "/metrics"))
       add_summary(status, summary_of(logic_->overview(), monotonic_now()));
     reply(page(request.target, status, host_.stage_times()));
+  }
+
+  std::optional<wire::RelayId> draining_peer() const {
+    if (!logic_) return std::nullopt;
+    return logic_->overview().witnesses().draining_peer(config_.id, monotonic_now());
   }
 
   // All that the relay is bound to.
@@ -364,7 +372,10 @@ class SlowDaemon {
   void control(const monitor::Request& request, const Reply& reply) {
     if (request.target == "/reload") return reload(reply);
     if (request.target == "/drain") {
-      shared_.fast.drains = request.body == "true";
+      const bool drains = request.body == "true";
+      if (const auto peer = draining_peer(); peer && drains && !shared_.fast.drains)
+        return reply({400, second_drain_refusal(*peer)});
+      shared_.fast.drains = drains;
       return show({.target = "/status"}, reply);
     }
     if (request.target == "/roster") return export_roster(reply);

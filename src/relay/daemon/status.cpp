@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "config/roster_file.h"
+#include "daemon/drain.h"
 #include "daemon/forget_verdicts.h"
 #include "daemon/metrics_page.h"
 #include "wire/roster_edition.h"
@@ -206,11 +207,11 @@ Status limits_of(std::span<const fastpath::Load::Limit> limits) {
 }
 
 Status status_of(const feed::Vitals& front) {
-  return {{"draining", front.draining},    {"drained", front.drained},
-          {"crowded", front.crowded},      {"nodes", front.nodes},
-          {"pools", front.pools},          {"polls", front.polls},
-          {"joins", front.joins},          {"port_mbit", front.port_mbit},
-          {"sent_bytes", front.sent_bytes}};
+  return {{"draining", front.draining},     {"drained", front.drained},
+          {"crowded", front.crowded},       {"nodes", front.nodes},
+          {"pools", front.pools},           {"polls", front.polls},
+          {"joins", front.joins},           {"port_mbit", front.port_mbit},
+          {"sent_bytes", front.sent_bytes}, {"left", status_of(front.left)}};
 }
 
 std::string_view hung_child(const supervisor::SharedState& shared, Instant now) {
@@ -257,9 +258,9 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
   Status pools = Status::array();
   for (const slowpath::Report::Pool& pool : report.pools) pools.push_back(pool_of(pool));
   const bool draining = shared.fast.drains;
-  // A further front answers nobody without its feed, but this machine's may.
+  // One that is not heard may be back with its clients, or they may be on their way to another.
   const auto is_drained = [](const slowpath::Report::Front& front) {
-    return front.heard ? front.vitals.drained : !front.name.empty();
+    return front.heard && front.vitals.drained;
   };
   // Until then it is ready, or the router would cut off the clients that the site keeps.
   // While the store opens, nothing is known of any front.

@@ -6,7 +6,6 @@
 #include "fastpath/scheduler.h"
 #include "fastpath/seniority.h"
 #include "fastpath/stayers.h"
-#include "wire/only_relay.h"
 #include "wire/recent_seals.h"
 
 namespace tessera::fastpath {
@@ -160,27 +159,55 @@ class FastPath::Impl {
     return Verdict::accepted;
   }
 
+  void pass_on(UpkeepQueue& queue, const wire::Sealed& poll, const Visit& visit) {
+    const std::scoped_lock lock(upkeep_mutex_);
+    queue.push(visit.path, poll.whole, visit.now);
+  }
+
+  // A drain's part in a poll. True if that is to get no reply.
+  bool sends_away(wire::Need need, const wire::Draining& notice, const Sender& sender,
+                  const Visit& visit) {
+    const State::SendsAway where = state_.sends_away;
+    if (where == State::SendsAway::nobody) return false;
+    const uint64_t client = Order::socket_name(visit.path.remote);
+    const auto note = [&](Holdouts::Reason reason) {
+      state_.holdouts.on_poll(client, wire::network_of(visit.path.remote), reason, visit.now);
+    };
+    if (where == State::SendsAway::to_other_fronts) {
+      if (sender.proven) note(Holdouts::Reason::only_front);
+      return false;
+    }
+    const bool stays = need == wire::Need::only_relay || need == wire::Need::blocks;
+    // Its reply brings a pass, if it hears this relay at all.
+    if (stays && !sender.proven) return false;
+    need == wire::Need::none ? state_.holdouts.on_gone(client)
+                             : note(static_cast<Holdouts::Reason>(need));
+    if (may_answer(sender.session.credential, sizeof notice, visit.now))
+      send(visit, sender.session, notice);
+    return !stays;
+  }
+
   Verdict on_poll(const wire::Sealed& sealed, const Sender& sender, bool carried,
                   const Visit& visit) {
     using Reply = wire::PollReply;
     const auto upkeep = wire::parse<wire::Upkeep>(sealed.payload);
     if (!upkeep) return Verdict::malformed;
     const auto& [poll, riders] = *upkeep;
-    if (!riders.empty() && (carried || !wire::parse_riders(riders))) return Verdict::malformed;
+    const std::optional<wire::Riders> listed = wire::parse_riders(riders);
+    if (!listed || (carried && !riders.empty())) return Verdict::malformed;
     const wire::Credential& credential = sender.session.credential;
+    // A call needs no pass, so it gets only room that nobody else does.
+    if (!sender.proven && listed->size() == 1 && listed->front().type == Type::call &&
+        state_.upkeep[1].has_room())
+      pass_on(state_.upkeep[1], sealed, visit);
     UpkeepQueue& queue = state_.upkeep[state_.cohorts.of(credential.admitted) == 0 ? 0 : 1];
-    const auto pass_on_riders = [&] {
-      if (upkeep->riders.empty()) return;
-      const std::scoped_lock lock(upkeep_mutex_);
-      queue.push(visit.path, sealed.whole, visit.now);
-    };
-    const bool site_drains = state_.sends_away == State::SendsAway::to_other_relays;
-    if (site_drains && !wire::is_to_only_relay(poll)) {
+    const bool has_riders = sender.proven && !riders.empty();
+    Reply reply{poll.nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
+    if (sends_away(wire::need_of(poll), {reply.nonce, reply.pass}, sender, visit)) {
       // The client may yet stay, and its repeat will have none.
-      if (sender.proven) pass_on_riders();
+      if (has_riders) pass_on(queue, sealed, visit);
       return Verdict::misdirected;
     }
-    Reply reply{poll.nonce, keyring_.pass_for(visit.path.remote, credential.id, visit.now)};
     if (!sender.proven) {
       if (!may_answer(credential, sizeof reply.nonce, visit.now)) return Verdict::over_budget;
       send(visit, sender.session, reply);
@@ -207,11 +234,10 @@ class FastPath::Impl {
     if (!may_answer(credential, sizeof reply.nonce + reply.rest.size(), visit.now)) {
       return Verdict::over_budget;
     }
-    pass_on_riders();
+    if (has_riders) pass_on(queue, sealed, visit);
     send(visit, sender.session, reply,
          queue.has_room() ? std::optional(wire::inviting_counter(poll.nonce)) : std::nullopt);
-    // A drain waits for as long as this count grows.
-    if (!site_drains || poll.edition != wire::kLacksBlockEdition) state_.events.add(Event::polls);
+    state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
       send(visit, sender.session,

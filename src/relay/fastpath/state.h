@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "fastpath/holdouts.h"
 #include "fastpath/upkeep_queue.h"
 #include "fastpath/verdict.h"
 #include "ledger/hash.h"
@@ -131,6 +132,7 @@ struct State {
   // Polls are answered only for clients that have nowhere else to go.
   enum class SendsAway : uint8_t { nobody, to_other_fronts, to_other_relays };
   std::atomic<SendsAway> sends_away{SendsAway::nobody};
+  Holdouts holdouts;
   // The cache has all that any other front had then.
   std::atomic<Instant> up_to_date_at{kNever};
   // From the slow path.

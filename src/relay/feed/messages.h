@@ -12,6 +12,7 @@
 #pragma once
 
 #include "fastpath/cache.h"
+#include "fastpath/holdouts.h"
 #include "fastpath/key_table.h"
 #include "gate/queue.h"
 #include "wire/usage.h"
@@ -84,8 +85,10 @@ struct Vitals {
   bool crowded = false;
   bool draining = false;
   bool drained = false;
+  fastpath::Holdouts::Tally left;
   TESSERA_FIELDS(stamp, nodes, pools, carried_nodes, carried_pools, followers, seniors, port_mbit,
-                 sent_bytes, polls, joins, recipes, pushing, strained, crowded, draining, drained)
+                 sent_bytes, polls, joins, recipes, pushing, strained, crowded, draining, drained,
+                 left)
 };
 
 // So many more bytes of the feed have come, be they only a part of a message.

@@ -233,6 +233,7 @@ bool Front::Impl::from_feed(const feed::Frame& frame, Instant now) {
       [&](const feed::Publish& publish) {
         blocks_.publish(publish);
         usage_.on_block(now);
+        if (publish.is_tip) standing_.on_tip(publish.block.header.hash(), now);
       },
       [&](const feed::Bulletin& bulletin) { on_bulletin(bulletin, now); },
       [&](const feed::Push& push) { subscribers_.push(*blocks_.parcel_of(push), now); },
@@ -267,7 +268,8 @@ feed::Vitals Front::Impl::vitals(Instant now) const {
           .strained = context_.port.strained(now, fastpath::kDeadline),
           .crowded = load_.crowded(now),
           .draining = standing_.draining(),
-          .drained = standing_.drained()};
+          .drained = standing_.drained(),
+          .left = standing_.left()};
 }
 
 // The forecast waits for the end of a wave, and for its first follower.

@@ -61,6 +61,15 @@ Instant Witnesses::watching_since(wire::RelayId relay) const {
   return found != relays_.end() ? found->second.watching_since : kNever;
 }
 
+std::optional<wire::RelayId> Witnesses::draining_peer(wire::RelayId own, Instant now) const {
+  for (const auto& [id, relay] : relays_) {
+    if (id != own && now < relay.site_heard + kBreak && !relay.site.fronts.empty() &&
+        relay.site.fronts.front().state == FrontsNews::Front::State::draining)
+      return id;
+  }
+  return std::nullopt;
+}
+
 bool Witnesses::watch(const Client& client) const {
   const Instant known = std::max(client.heard, client.local.vouched);
   return hearing_since_ <= known && std::ranges::any_of(client.witnesses, [&](wire::RelayId relay) {

@@ -43,6 +43,8 @@ class Witnesses {
   // The news of over half of the relays have come since then. Otherwise kNever.
   Instant hearing_since() const { return hearing_since_; }
   Instant watching_since(wire::RelayId relay) const;
+  // The lowest but `own` that says so.
+  std::optional<wire::RelayId> draining_peer(wire::RelayId own, Instant now) const;
   const std::map<wire::RelayId, Relay>& relays() const { return relays_; }
 
  private:

@@ -20,6 +20,7 @@
 #include "slowpath/mesh/right_of_way.h"
 #include "slowpath/mesh/roster_watch.h"
 #include "wire/dispatch.h"
+#include "wire/drain.h"
 #include "wire/recent_seals.h"
 #include "wire/unclaimed.h"
 
@@ -354,6 +355,11 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
           [&](const wire::AskVoucher& ask) {
             channel.send(wire::Voucher{
                 ask.path, context_.keyring.voucher_for(path.remote, sealed->envelope.id)});
+          },
+          [&](const wire::AskFull& ask) {
+            if (!headers_.admits(channel, inventory_.tip().height, now)) return;
+            channel.send(wire::Full{ask.nonce});
+            headers_.account(channel, 1, now);
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::AskExtents& ask) { extents_.on_ask(channel, ask, now); },

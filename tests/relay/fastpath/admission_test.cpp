@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "fastpath/rig.h"
 #include "wire/former_ticket.h"
+#include "wire/report.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -245,6 +246,23 @@ TEST_F(Admission, OnlyAProvenPollsRidersArePassedOnAndOnlyWithinTheRules) {
   ASSERT_TRUE(state.upkeep[0].pop(item));
   EXPECT_EQ(wire::riders_of(item.datagram()).at(0).message.size(), longest[1]);
   EXPECT_FALSE(state.upkeep[0].pop(item));
+}
+
+TEST_F(Admission, ACallNeedsNoPassAndTakesNoRoomThatRenewalsNeed) {
+  Caller client = admit(kHome);
+  ++client.pass;
+  wire::WaitingRiders riders;
+  riders.add(wire::Call{});
+  for (size_t i = 0; i < UpkeepQueue::kCapacity; ++i)
+    tell(kHome, client.seal(wire::Upkeep{{}, riders.bytes()}));
+  size_t calls = 0;
+  for (UpkeepQueue::Item item; state.upkeep[1].pop(item);) ++calls;
+  EXPECT_EQ(calls, UpkeepQueue::kCapacity / 2);
+
+  riders.add(wire::Subscribe{});
+  tell(kHome, client.seal(wire::Upkeep{{}, riders.bytes()}));
+  UpkeepQueue::Item item;
+  EXPECT_FALSE(state.upkeep[0].pop(item) || state.upkeep[1].pop(item));
 }
 
 TEST_F(Admission, RidersAreNotInvitedWhileTheSlowPathLagsBehindThem) {

@@ -22,6 +22,12 @@ void carry(feed::Line& from, feed::Line& to, size_t most = SIZE_MAX) {
   to.in.append(from.out.take(std::min(from.out.size(), most)));
 }
 
+wire::Poll saying(wire::Need need) {
+  wire::Poll poll;
+  say(need, poll);
+  return poll;
+}
+
 struct Machine : Rig {
   explicit Machine(Duration uptime) {
     now = Instant(uptime);
@@ -35,7 +41,7 @@ struct Machine : Rig {
   std::optional<Reply> poll(Caller& caller, const wire::Poll& message = {}) {
     prove(caller);
     answers = tell(caller.address, caller.seal(message));
-    return answers.empty() ? std::nullopt : caller.open<Reply>(answers.front().bytes);
+    return answers.empty() ? std::nullopt : caller.open<Reply>(answers.back().bytes);
   }
   template <class Message>
   void hear(Caller& caller, const Message& message, Rank rank = Rank::nodes) {
@@ -326,11 +332,11 @@ TEST_F(Feed, ACrowdFillsOnlyItsOwnWindow) {
 }
 
 TEST_F(Feed, TheLastFrontThatServesIsNeverDrainedOfItsClients) {
-  const auto answers_throughout = [&](Machine& machine) {
+  const auto answers_throughout = [&](Machine& machine, const wire::Poll& poll = {}) {
     bool all = true;
-    for (int second = 0; second < 9; ++second) {
+    for (int second = 0; second < 10; ++second) {
       run(1s);
-      all &= machine.poll(node).has_value();
+      all &= machine.poll(node, poll).has_value();
     }
     return all;
   };
@@ -344,8 +350,35 @@ TEST_F(Feed, TheLastFrontThatServesIsNeverDrainedOfItsClients) {
   EXPECT_TRUE(answers_throughout(*b));
   EXPECT_FALSE(b->front.vitals(b->now).drained);
   state.drains = true;
-  EXPECT_FALSE(answers_throughout(*b));
+  EXPECT_FALSE(answers_throughout(*b, saying(wire::Need::none)));
   EXPECT_TRUE(fronts.total(now).drained);
+}
+
+TEST_F(Feed, ASitesDrainWaitsForWhoeverHasNotSaidThatItNeedsNothing) {
+  using wire::Need;
+  const auto is_drained_after = [&](std::initializer_list<Need> polls) {
+    for (int second = 0; second < 12; ++second) {
+      run(1s);
+      for (const Need need : polls) a->poll(node, saying(need));
+    }
+    return a->front.vitals(a->now).drained;
+  };
+  const auto left = [&] { return a->front.vitals(a->now).left.by_reason; };
+  publish_tips(1);
+  state.drains = true;
+  EXPECT_FALSE(is_drained_after({Need::only_relay}));
+  EXPECT_EQ(left(), (std::array<uint32_t, 4>{0, 1, 0, 0}));
+  EXPECT_FALSE(is_drained_after({Need::blocks}));
+  EXPECT_EQ(left(), (std::array<uint32_t, 4>{0, 0, 1, 0}));
+  EXPECT_TRUE(is_drained_after({Need::only_relay, Need::none})) << "Its doubts never last.";
+
+  // A client of 0.5.0 shows only by the next block whether another relay brings it any.
+  EXPECT_FALSE(is_drained_after({Need::unsaid}));
+  EXPECT_EQ(left(), (std::array<uint32_t, 4>{1, 0, 0, 0}));
+  publish_tips(2);
+  EXPECT_TRUE(is_drained_after({Need::unsaid}));
+  a->poll(node, saying(Need::blocks));
+  EXPECT_FALSE(is_drained_after({Need::unsaid}));
 }
 
 TEST_F(Feed, ADrainingFrontKeepsAClientThatNoOtherFrontAnswers) {

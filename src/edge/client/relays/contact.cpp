@@ -1,7 +1,6 @@
 #include "client/relays/contact.h"
 
 #include "client/timers.h"
-#include "wire/only_relay.h"
 
 namespace tessera::client {
 namespace {
@@ -23,6 +22,8 @@ constexpr Duration kLeastMargin = 100ms;
 constexpr Duration kLeastProvokedGap = kPollPeriod;
 // A stamp's tag names a path and one of the relay's addresses, in four bits each.
 constexpr size_t kMostPaths = 16;
+// A relay is called no more often, at all of its addresses together.
+constexpr Duration kLeastCallGap = 2s;
 
 // A full port holds a reply up for about the least margin, so only the first repeat comes sooner.
 Duration repeat_after(const transfer::PathEstimator& path) {
@@ -60,6 +61,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory:
       move_to(sources_.size() - 1, first + i);
     }
   }
+  called_.resize(routes_.size(), kLongAgo);
   adopt_session();
   const Bytes& highest = memory.announcement;
   if (highest.empty()) return;
@@ -230,6 +232,37 @@ bool Contact::knows_key(uint16_t epoch) const {
 
 void Contact::on_other_version(const wire::Path& path, Instant now) {
   if (std::ranges::count(routes_, path) > 0) symptoms_.on_other_version(now);
+}
+
+void Contact::on_draining(const wire::Sealed& sealed, const wire::Draining& notice,
+                          Instant arrived) {
+  const size_t path = context_.stamps.tag_of(notice.nonce) % kMostPaths;
+  const auto sent = context_.stamps.made_within(notice.nonce, kReplyLife, arrived);
+  if (!sent || path >= sources_.size()) return;
+  farewell_.on_draining(*sent);
+  wire::Channel& channel = sources_[path]->channel;
+  if (sealed.envelope.id == channel.session.credential.id) channel.pass = notice.pass;
+}
+
+void Contact::on_full(const wire::Full& full, Instant arrived) {
+  if (const auto sent = context_.stamps.made_within(full.nonce, kReplyLife, arrived))
+    farewell_.on_full(*sent);
+}
+
+// One lost poll does not make a relay unfit, or a lossy line would hold up every drain.
+std::optional<Farewell::Successor> Contact::successor_among(const std::deque<Contact>& contacts,
+                                                            Instant now) {
+  using Successor = Farewell::Successor;
+  Successor best = Successor::none;
+  bool any_drains = false;
+  for (const Contact& each : contacts) {
+    if (each.farewell_.drains(now)) {
+      any_drains = true;
+    } else if (each.serves_ && each.proofless_replies_ == 0) {
+      best = std::max(best, each.farewell_.carries(now) ? Successor::carries : Successor::answers);
+    }
+  }
+  return any_drains ? std::optional(best) : std::nullopt;
 }
 
 void Contact::on_short_answer(Instant now) {
@@ -516,15 +549,23 @@ Instant Contact::next_poll(size_t path) const {
 
 wire::Poll Contact::poll_for(size_t path, uint64_t nonce) const {
   wire::Poll message = poll_with(nonce);
-  // Not at the first try, since a client that is just starting has heard no relay yet.
-  // With one relay on the roster, a drain would wait for good.
-  if (polling_[path].unanswered == 0 || context_.options.roster->relays.size() == 1) return message;
-  if (!another_serves_) {
-    wire::mark_only_relay(message);
-  } else if (lacks_a_block_) {
-    message.edition = wire::kLacksBlockEdition;  // A path may carry polls and no blocks.
+  if (context_.options.roster->relays.size() == 1) {
+    // A drain would wait for good.
+    if (need_ != wire::Need::unsaid) say(wire::Need::none, message);
+  } else if (need_ != wire::Need::unsaid) {
+    say(need_, message);
+  } else if (polling_[path].unanswered > 0 && (!another_serves_ || lacks_a_block_)) {
+    // It may drain without a word, as in 0.5.0. At the first try no other relay may be heard yet.
+    say(another_serves_ ? wire::Need::blocks : wire::Need::only_relay, message);
   }
   return message;
+}
+
+bool Contact::calls(const wire::Path& remote, size_t path, Instant now) const {
+  const Duration period = std::max<Duration>(
+      wire::kReportPeriod, kLeastCallGap * std::min<ptrdiff_t>(std::ssize(remotes_of(path)), 8));
+  return context_.call && polling_[path].unanswered > kQuickRepeats &&
+         now >= called_[&remote - routes_.data()] + period;
 }
 
 void Contact::send_poll(size_t path, size_t address, Instant stamped) {
@@ -538,8 +579,15 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const bool ride = polling_[path].invited && unanswered == 0;
   if (unanswered == 0 && context_.before_poll)
     context_.before_poll(*this, *sources_[path], riders, stamped);
-  context_.outbox.send(
-      remote, channel.seal(buffer, wire::Upkeep{message, ride ? riders.bytes() : ByteView()}));
+  wire::WaitingRiders call;
+  if (calls(remote, path, stamped))
+    call.add(
+        wire::Call{wire::toggle_tag(context_.call->tag, channel.session), context_.call->relays});
+  const uint64_t dropped = context_.outbox.dropped();
+  context_.outbox.send(remote,
+                       channel.seal(buffer, wire::Upkeep{message, (ride ? riders : call).bytes()}));
+  if (!call.bytes().empty() && context_.outbox.dropped() == dropped)
+    called_[&remote - routes_.data()] = stamped;
   ride ? riders.clear() : riders.send_apart(channel);
   // A comparison triples the polls, so those in a hurry have it only if the relay seems to be
   // there.
@@ -605,6 +653,14 @@ void Contact::poll(size_t path, Instant now) {
 }
 
 Instant Contact::advance(const Company& company, Instant now) {
+  const bool drains = company.successor && farewell_.drains(now);
+  need_ = drains ? farewell_.need(*company.successor, company.lacks_a_block) : wire::Need::unsaid;
+  const Instant due = advance_polls(company, now);
+  if (!company.successor || !(drains || serves_)) return due;
+  return std::min(due, farewell_.probe(sources_, context_.stamps, now));
+}
+
+Instant Contact::advance_polls(const Company& company, Instant now) {
   const Contact* near = company.needs_all ? nullptr : company.near;
   if (std::exchange(submitting_, company.submitting) != submitting_) due_ = kLongAgo;
   if (std::exchange(last_chance_, company.last_chance) != last_chance_) due_ = kLongAgo;
@@ -619,7 +675,8 @@ Instant Contact::advance(const Company& company, Instant now) {
                            best_source(now) == nullptr;
   if (std::exchange(dispensable_, dispensable) != dispensable) due_ = kLongAgo;
   if (now >= due_) update_steady();
-  const bool covered = dispensable || (near != nullptr && covered_by(*near));
+  const bool needed = need_ == wire::Need::only_relay || need_ == wire::Need::blocks;
+  const bool covered = !needed && (dispensable || (near != nullptr && covered_by(*near)));
   if (covered_ && !covered && near != nullptr && !near->steady_) {
     // The client may need another relay, and those that it seldom polls may be gone too.
     poll_by(now);

@@ -11,15 +11,18 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <deque>
 
 #include "client/client.h"
 #include "client/egress.h"
+#include "client/relays/farewell.h"
 #include "client/relays/identity.h"
 #include "client/relays/one_way.h"
 #include "client/relays/proof.h"
 #include "client/relays/symptoms.h"
 #include "transfer/assembler.h"
 #include "transfer/fetch/source.h"
+#include "wire/report.h"
 #include "wire/stamps.h"
 #include "wire/upkeep.h"
 
@@ -39,6 +42,8 @@ struct Context {
   Instant beat;  // a moment in the past, of this client's own choosing
   // A poll is about to leave by a path that works. It is for upkeep that must not grow old.
   std::function<void(const Contact&, transfer::Source&, wire::WaitingRiders&, Instant)> before_poll;
+  // While no relay answers directly, some unanswered polls carry it. Its tag is not yet hidden.
+  std::optional<wire::Call> call;
 };
 
 class Contact {
@@ -83,6 +88,8 @@ class Contact {
   // These two return whether announcement() changed.
   bool on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& reply, Instant arrived);
   bool on_notice(const wire::Notice& notice, Instant arrived);
+  void on_draining(const wire::Sealed& sealed, const wire::Draining& notice, Instant arrived);
+  void on_full(const wire::Full& full, Instant arrived);
   void on_other_version(const wire::Path& path, Instant now);
   // Data that no download took. Returns whether it suggests that a notice was lost.
   bool on_stray_data(const wire::Path& path, uint64_t token, Instant arrived);
@@ -105,10 +112,14 @@ class Contact {
   void subscribe(const std::optional<wire::Subscribe>& terms, bool renews, Instant now);
   bool subscribed() const { return terms_.has_value(); }
   bool pushes() const { return terms_ && (terms_->sketch || terms_->body_datagrams > 0); }
+  // Nothing unless one of them drains.
+  static std::optional<Farewell::Successor> successor_among(const std::deque<Contact>& contacts,
+                                                            Instant now);
   // What the rest of the client means for this contact.
   struct Company {
-    bool alone = false;             // No relay serves the client.
-    ptrdiff_t sound = 0;            // How many relays are.
+    bool alone = false;   // No relay serves the client.
+    ptrdiff_t sound = 0;  // How many relays are.
+    std::optional<Farewell::Successor> successor;
     bool submitting = false;        // A block waits for a path.
     bool last_chance = false;       // The last proof runs out, and carriers are sought.
     bool lacks_a_block = false;     // It has done so for a second.
@@ -204,10 +215,12 @@ class Contact {
   std::span<const wire::Path> remotes_of(size_t path) const;
   void move_to(size_t path, size_t address);
   wire::Poll poll_for(size_t path, uint64_t nonce) const;
+  bool calls(const wire::Path& remote, size_t path, Instant now) const;
   void send_poll(size_t path, size_t address, Instant stamped);
   void poll_by_carriers(size_t path, Instant now);
   Instant hurry_carriers(size_t path, Instant now);
   void poll(size_t path, Instant now);
+  Instant advance_polls(const Company& company, Instant now);
   void poll_by(Instant latest);
   bool proves(const wire::PollReply& reply, Instant arrived);
   void on_silence(const wire::Silence& silence, size_t path, Instant now);
@@ -217,7 +230,10 @@ class Contact {
   Context& context_;
   Identity identity_;
   Symptoms symptoms_;
+  Farewell farewell_;
+  wire::Need need_ = wire::Need::unsaid;  // unless it drains
   std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former
+  std::vector<Instant> called_;     // by each of those
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
