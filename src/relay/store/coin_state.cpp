@@ -425,10 +425,10 @@ void CoinState::keep_up() {
   }
 }
 
-bool CoinState::has_batch() const {
+bool CoinState::has_batch(size_t parts) const {
   const Entry* stored = stored_at();
   const std::lock_guard lock(mutex_);
-  return change_over_.from || (near_.from == stored && near_.weight >= batch_weight_);
+  return change_over_.from || (near_.from == stored && near_.weight >= batch_weight_ / parts);
 }
 
 // By one batch, or `by_less` if there is no more.

@@ -79,7 +79,8 @@ class CoinState {
 
   // The block that the database stands at, if any.
   const Entry* stored_at() const { return stored_.at(); }
-  bool has_batch() const;
+  // Or one of so many parts of a batch.
+  bool has_batch(size_t parts = 1) const;
   // Moves the database towards the best block by whole batches, or else by what there is.
   void settle();
   // No view is given while the result lives, and the next finds the database missing.

@@ -14,6 +14,8 @@ constexpr ledger::Height kRetryBlocks = 100;
 // In retentions. The next base is chosen a little after each pruning, so two are often passed.
 constexpr uint64_t kMostHeld = 3;
 constexpr uint64_t kMostHeldOnAFullDisk = 2;
+// One part is 4 MiB of blocks, and less is not worth pruning.
+constexpr size_t kPartsOfABatch = 32;
 // The image, the database, the base, the logs.
 constexpr unsigned kStepsOfAPruning = 4;
 
@@ -87,7 +89,8 @@ bool Housekeeper::database_trails_a_log() const {
 void Housekeeper::after_block() {
   steps_on_full_disk_ = 0;
   was_full_ = false;
-  if (database_lane_.idle() && (coins_.has_batch() || database_trails_a_log())) settle();
+  if (database_lane_.idle() && coins_.has_batch(database_trails_a_log() ? kPartsOfABatch : 1))
+    settle();
   prune();
 }
 
