@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <future>
-#include <ranges>
 
 #include "runner/stored.h"
 
@@ -357,7 +356,8 @@ bool Reporter::write_files(std::vector<File>& files, Instant until) const {
     helpers.push_back(std::async(std::launch::async | std::launch::deferred, write_some));
   write_some();
   for (auto& helper : helpers) helper.get();
-  files.erase(files.begin(), files.begin() + std::ssize(std::views::take(files, begun.load())));
+  const auto written = static_cast<ptrdiff_t>(std::min(begun.load(), files.size()));
+  files.erase(files.begin(), files.begin() + written);
   return files.empty();
 }
 
