@@ -10,7 +10,7 @@ from kit.bridges import save
 from kit.chain import empty_chain
 from kit.door import Door
 from kit.harness import GENESIS, bridge, until, verdict
-from kit.pools import MiningNode, background, template
+from kit.pools import MiningNode, polled_jobs
 
 
 class Node(MiningNode):
@@ -26,16 +26,7 @@ class Node(MiningNode):
 first, spare = Node(9000), MiningNode(9002)
 door = Door(9001, first.port)
 bridge(*door.flags, *spare.flags)
-jobs = [template(8404)]
-
-
-def poll():
-    while True:
-        job = template(8404, longpollid=jobs[-1]["longpollid"])
-        jobs.append(job) if "height" in job else time.sleep(0.5)
-
-
-background(poll)
+jobs = polled_jobs(8404)
 assert until(lambda: first.polls, 10)
 spare.may_answer.clear()
 time.sleep(4)  # It then counts as down.

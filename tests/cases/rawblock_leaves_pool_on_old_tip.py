@@ -6,6 +6,7 @@ With --slow it takes longer than a call may wait, so the notice must come again.
 """
 # Variant: --instant-templates
 # Variant: --slow
+# Variant: --slow --instant-templates
 import sys
 
 from kit.bridges import call, save
@@ -43,6 +44,7 @@ background(save, [second])
 assert until(lambda: second.hash in node.given, 20)
 if SLOW:
     assert until(lambda: all(heights.values()), 20)
+    assert call(8404, "getblockcount") == heights["getmininginfo"][0] == 1
 after(0.5, node.may_validate.set)
 until(lambda: all(2 in each for each in heights.values()), 10)
 verdict(all(2 in each and (SLOW or 1 not in each) for each in heights.values()), heights)

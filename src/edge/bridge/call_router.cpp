@@ -102,7 +102,9 @@ std::optional<Response> CallRouter::lend(const PoolCall& call, const Caller& cal
 bool CallRouter::must_wait(Errand& errand) const {
   if (!errand.call.depends_on_tip || !handover_.is_waiting()) return false;
   errand.held_since = std::min(errand.held_since, monotonic_now());
-  return monotonic_now() - errand.held_since < kLongestHold;
+  // While a loan lasts, the node's answer would contradict those that the bridge gives.
+  return monotonic_now() - errand.held_since < kLongestHold ||
+         (handover_.lent() && !errand.call.template_terms);
 }
 
 // If it is the caller who has cancelled, the next co_await throws.
