@@ -37,6 +37,8 @@ class Inlet {
 
   Duration run(const std::atomic<bool>& stopping) {
     setpriority(PRIO_PROCESS, 0, kNiceness);  // Without the privilege, the lag tells.
+    std::array readable{pollfd{socket_, POLLIN, 0},
+                        pollfd{terminal_ ? terminal_->bell() : -1, POLLIN, 0}};
     while (!stopping) {
       receiver_.receive(socket_, [&](const wire::Endpoint& from, ByteView datagram, Instant at) {
         if (is_here_) return take(from, datagram, at);
@@ -48,10 +50,9 @@ class Inlet {
           take(train.from, train.bytes, train.at);
         });
       }
-      const Duration wait = std::min(deliver(), terminal_ && is_here_ ? swarm::kTick : kStopCheck);
+      const Duration wait = std::min(deliver(), kStopCheck);
       const timespec timeout{0, wait.count()};
-      pollfd readable{socket_, POLLIN, 0};
-      ppoll(&readable, 1, &timeout, nullptr);
+      ppoll(readable.data(), readable.size(), &timeout, nullptr);
     }
     return worst_lag_;
   }

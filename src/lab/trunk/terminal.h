@@ -31,6 +31,7 @@ class Terminal {
   Terminal(Trunk& trunk, const Corpus& corpus);
 
   void open_door(uint32_t door) { trunk_.open_door(door, inbox_); }
+  int bell() { return inbox_.bell(); }
   // It leaves with the next flush().
   void send(uint32_t part, uint32_t door, const Train& train);
   void flush();

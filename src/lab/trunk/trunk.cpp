@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include "base/error.h"
 #include "swarm/venue.h"
 
 namespace tessera::trunk {
@@ -27,8 +29,9 @@ constexpr size_t kMostQueuedBytes = size_t{1} << 30;
 constexpr Duration kFarewell = 2s;
 constexpr size_t kPeersPerPump = 8;
 constexpr size_t kMostPumps = 4;
-// A real link does not slow down when its ends are busy.
-constexpr int kNiceness = -15;
+// A real link does not slow down when its ends are busy. But a thread that wakes this often at -15
+// starved the relays' background threads for seconds (journal/many-hosts.md).
+constexpr int kNiceness = -5;
 
 Bytes frame(uint32_t door, ByteView bytes) {
   Bytes whole;
@@ -40,6 +43,7 @@ Bytes frame(uint32_t door, ByteView bytes) {
 
 void Inbox::add(uint32_t door, ByteView bytes) {
   const std::scoped_lock lock(mutex_);
+  if (frames_.empty() && bell_.get() >= 0) eventfd_write(bell_.get(), 1);
   append_frame(frames_, door, bytes);
 }
 
@@ -47,6 +51,17 @@ void Inbox::take(Bytes& frames) {
   frames.clear();
   const std::scoped_lock lock(mutex_);
   frames.swap(frames_);
+  eventfd_t rings = 0;
+  if (!frames.empty() && bell_.get() >= 0) eventfd_read(bell_.get(), &rings);
+}
+
+int Inbox::bell() {
+  const std::scoped_lock lock(mutex_);
+  if (bell_.get() < 0) {
+    bell_ = Descriptor(
+        checked(eventfd(frames_.empty() ? 0 : 1, EFD_NONBLOCK | EFD_CLOEXEC), "making an eventfd"));
+  }
+  return bell_.get();
 }
 
 Trunk::Trunk(Hosts hosts, uint32_t part, std::vector<Descriptor> sockets, uint32_t doors,

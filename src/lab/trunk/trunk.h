@@ -25,10 +25,13 @@ class Inbox {
   void add(uint32_t door, ByteView bytes);
   // Replaces `frames` with all that has come.
   void take(Bytes& frames);
+  // For a thread that does not look by the clock. It is readable from add() until take().
+  int bell();
 
  private:
   std::mutex mutex_;
   Bytes frames_;
+  Descriptor bell_;
 };
 
 class Trunk {
