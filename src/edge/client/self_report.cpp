@@ -112,10 +112,23 @@ bool SelfReport::send_by_guide(Said route, const std::deque<Contact>& contacts,
   return false;
 }
 
+std::optional<wire::Call> SelfReport::call(const std::deque<Contact>& contacts, Instant now) const {
+  wire::Call call{.tag = tag_};
+  for (const Contact& contact : contacts) {
+    const transfer::Source* path = contact.best_source(now);
+    if (path != nullptr && !contact.carrier_of(*path)) return std::nullopt;
+    if (contact.has_session() && contact.addresses() > 0)
+      call.relays |= uint64_t{1} << contact.id();
+  }
+  return call;
+}
+
 void SelfReport::review(std::optional<Route> route, const std::deque<Contact>& contacts,
                         const neighbours::Chain& chain, Instant now) {
   if (freshness_.status() == Status::fresh) leaps_at_ = std::min(leaps_at_, now + kMemory);
-  if (!context_.options.follow || now < reported_detour_ + period()) return;
+  if (!context_.options.follow) return;
+  context_.call = call(contacts, now);
+  if (now < reported_detour_ + period()) return;
   if (route != Route::one_way && route != Route::neighbours) return;
   // A client with both kinds of way has no guide while its carriers are the quicker.
   const Said said = route == Route::one_way ? Said::one_way : Said::neighbours;

@@ -10,6 +10,8 @@
 // 5. Anyone on the way can read a report, and equal uptimes would tie a hidden address to its pool.
 //    Relays need the uptime only to leave out the blocks from before the start. So once a client
 //    has been fresh, and has stopped reporting those, its uptime leaps ahead by a secret time.
+// 6. While no relay answers directly, it has the contacts send a wire::Call with some of their
+// polls.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -43,6 +45,7 @@ class SelfReport {
 
  private:
   Duration period() const;
+  std::optional<wire::Call> call(const std::deque<Contact>& contacts, Instant now) const;
   void ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
             Instant now);
   // `rtt` is that of the way to the relay.

@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 #include "daemon/commands.h"
-#include "overview/census.h"
+#include "overview/record.h"
 
 namespace tessera::daemon {
 namespace {
@@ -78,7 +78,7 @@ Status status_of(const fastpath::Holdouts::Tally& left) {
   Status status{{"networks", Status::array()}};
   for (size_t i = 0; i < kReasons.size(); ++i) status[kReasons.at(i).name] = left.by_reason.at(i);
   for (const wire::Network network : left.networks)
-    status["networks"].push_back(to_string(overview::Census().prefix_of(network)));
+    status["networks"].push_back(to_string(overview::Prefix::of(network)));
   return status;
 }
 

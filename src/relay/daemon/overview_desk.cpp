@@ -16,6 +16,7 @@ void OverviewDesk::watch(Overview& overview) {
         incident_of({monotonic_now(), wall_now().time_since_epoch().count()}, incident);
     const Hook::Variables variables{{"TESSERA_EVENT", incident.lasts() ? "begin" : "end"},
                                     {"TESSERA_SINCE_MS", told["since_ms"].dump()},
+                                    {"TESSERA_CAUSE", told["cause"]},
                                     {"TESSERA_NODES", told["nodes"].dump()},
                                     {"TESSERA_POOLS", std::to_string(told["pools"].size())},
                                     {"TESSERA_MINING_PERCENT", told["mining_percent"].dump()},

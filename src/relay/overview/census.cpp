@@ -46,7 +46,7 @@ void Census::Counts::add(uint64_t key, int change) {
 
 Prefix Census::prefix_of(wire::Network network) const {
   const auto origin = map_ ? map_->origin_of(network) : std::nullopt;
-  if (!origin) return {network, 0, static_cast<uint8_t>(network >= wire::kIpv4Network ? 24 : 48)};
+  if (!origin) return Prefix::of(network);
   const int rest = wire::kNetworkBits - origin->length;
   return {network >> rest << rest, origin->as, origin->length};
 }
@@ -85,6 +85,7 @@ Client* Census::add(const Client& client, const Site* site) {
     added.height = std::max(added.height, found->second.height);
     absent.erase(found);
   }
+  vanished_.erase(client.tag);
   if (site != nullptr) sites_.emplace(client.tag, *site);
   count(added, 1);
   return &added;
@@ -97,6 +98,24 @@ void Census::forget(uint64_t tag) {
   count(client, -1);
   clients_.erase(tag);
   sites_.erase(tag);
+}
+
+void Census::on_vanished(const Vanished& client) {
+  if (clients_.contains(client.tag)) return;
+  Instant& heard = vanished_.try_emplace(client.tag, client.heard).first->second;
+  heard = std::max(heard, client.heard);
+  if (vanished_.size() <= kMostAbsent) return;
+  std::vector<Vanished> all = vanished();
+  const auto middle = all.begin() + std::ssize(all) / 2;
+  std::ranges::nth_element(all, middle, {}, &Vanished::heard);
+  for (auto old = all.begin(); old != middle; ++old) vanished_.erase(old->tag);
+}
+
+std::vector<Vanished> Census::vanished() const {
+  std::vector<Vanished> all;
+  all.reserve(vanished_.size());
+  for (const auto& [tag, heard] : vanished_) all.push_back({tag, heard});
+  return all;
 }
 
 // The map may have changed, too.

@@ -9,6 +9,7 @@
 // 3. A network counts for kMostPerNetwork nodes, and an AS for a quarter of the table. Nobody is
 //    pushed out to make room, so a crowd cannot make the relays forget others.
 // 4. A client that returns after it was forgotten is still known to have missed the blocks since.
+//    Until then it has *vanished*. The latest 16,000 of those at least are kept.
 //
 // A full table takes 55 MB.
 #pragma once
@@ -63,6 +64,8 @@ class Census {
   // Applies the second rule.
   std::vector<Succession> find_heirs(Instant now);
   void forget(uint64_t tag);
+  void on_vanished(const Vanished& client);
+  std::vector<Vanished> vanished() const;
 
   auto clients() { return std::views::values(clients_); }
   auto clients() const { return std::views::values(clients_); }
@@ -100,6 +103,7 @@ class Census {
   std::map<uint64_t, Site> sites_;
   // By tag. When the first is full, it replaces the second.
   std::array<boost::unordered_flat_map<uint64_t, Absent>, 2> absent_;
+  boost::unordered_flat_map<uint64_t, Instant> vanished_;  // when last heard, by tag
   Counts by_network_;
   Counts by_prefix_;
   Counts by_owner_;

@@ -13,8 +13,7 @@ constexpr Duration kJoining = 1min;
 // A client of which no relay in reach can say anything is kept this long.
 constexpr Duration kDoubt = 5min;
 constexpr Duration kRestart = 1min;
-constexpr Duration kGone = 24h;
-// For all incidents together, at 22 bytes each; and for each one beyond that.
+// For all incidents together, at 23 bytes each; and for each one beyond that.
 constexpr size_t kMostGroups = 1 << 16;
 constexpr size_t kLeastGroups = 32;
 
@@ -85,14 +84,14 @@ void Incidents::release(const Incident& incident, Clients& members, Instant now)
 std::vector<Incident> Incidents::review(Instant now) {
   Clients lost;
   Clients overdue;
-  std::vector<uint64_t> gone;
+  std::vector<Client> gone;
   for (Client& client : census_.clients()) {
     if (client.has_left && now >= client.heard + kRestart) client.incident = 0;
     if (witnesses_.watch(client)) client.local.vouched = now;
     if (now < client.direct + kOverdue) continue;
     // It may be only the last to come back.
     if (client.is_released()) {
-      if (now >= client.local.released + kWave) gone.push_back(client.tag);
+      if (now >= client.local.released + kWave) gone.push_back(client);
       continue;
     }
     const bool silent = route_of(client, now) == Route::none;
@@ -103,14 +102,17 @@ std::vector<Incident> Incidents::review(Instant now) {
     const bool in_wave = missed < kSilence + kWave;
     if (silent && client.incident == 0 &&
         (client.has_left || !in_wave || now >= client.heard + kDoubt)) {
-      gone.push_back(client.tag);
+      gone.push_back(client);
     } else if (in_wave && !client.has_left) {
       if (missed >= kOverdue) overdue.push_back(&client);
       if (missed >= kSilence) lost.push_back(&client);
     }
   }
   strike(lost, overdue, now);
-  for (const uint64_t tag : gone) census_.forget(tag);
+  for (const Client& client : gone) {
+    census_.forget(client.tag);
+    if (!client.has_left && client.uptime_ds != 0) census_.on_vanished({client.tag, client.heard});
+  }
 
   std::map<uint32_t, Clients> members;
   if (std::ranges::any_of(incidents_, &Incident::lasts)) {
@@ -122,7 +124,11 @@ std::vector<Incident> Incidents::review(Instant now) {
     if (!incident.lasts()) continue;
     Clients& its = members[incident.id];
     if (incident.worst.clients() > 0) release(incident, its, now);
-    if (its.size() > incident.worst.clients()) grow(incident.worst, extent_of(its, now));
+    if (its.size() > incident.worst.clients()) {
+      grow(incident.worst, extent_of(its, now));
+    } else if (2 * its.size() > incident.worst.clients() && now < incident.noticed + kJoining) {
+      blame_.assign(incident.worst, its, now);  // Calls and detours take time to show.
+    }
     if (its.empty()) incident.until = now;
   }
   std::vector<Incident> changed;
@@ -168,6 +174,7 @@ Extent Incidents::extent_of(std::span<const Client* const> members, Instant now)
   std::ranges::sort(extent.sites, {}, [](const Extent::StruckSite& site) {
     return std::pair(~site.mining.ppm, std::tie(site.pool, site.name, site.prefix));
   });
+  blame_.assign(extent, members, now);
   return extent;
 }
 
@@ -214,6 +221,7 @@ void Incidents::merge(const Record& record) {
     if (record.relay != own_) client.local.vouched = record.now;
     census_.adopt(client, client.is_pool ? sites[client.tag] : nullptr);
   }
+  for (const Vanished& client : record.vanished.value) census_.on_vanished(client);
 }
 
 void Incidents::check() const {

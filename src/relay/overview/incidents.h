@@ -16,8 +16,7 @@
 
 #include <functional>
 
-#include "overview/census.h"
-#include "overview/witnesses.h"
+#include "overview/blame.h"
 
 namespace tessera::overview {
 
@@ -28,8 +27,13 @@ class Incidents {
   // Each pool's share, by the blocks up to that time.
   using Shares = std::function<std::map<std::string, Share>(Instant)>;
 
-  Incidents(wire::RelayId own, Census& census, const Witnesses& witnesses, Shares shares)
-      : own_(own), census_(census), witnesses_(witnesses), shares_(std::move(shares)) {}
+  Incidents(wire::RelayId own, Census& census, const Witnesses& witnesses, const Blame& blame,
+            Shares shares)
+      : own_(own),
+        census_(census),
+        witnesses_(witnesses),
+        blame_(blame),
+        shares_(std::move(shares)) {}
 
   // Call it once a second, after Census::find_heirs(). It also forgets the clients that have gone.
   // Returns the incidents that have begun or ended.
@@ -55,6 +59,7 @@ class Incidents {
   wire::RelayId own_;
   Census& census_;
   const Witnesses& witnesses_;
+  const Blame& blame_;
   Shares shares_;
   std::deque<Incident> incidents_;
   uint32_t last_id_ = 0;

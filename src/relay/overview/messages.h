@@ -62,7 +62,15 @@ struct News {
   TESSERA_FIELDS(run, serial, vitals, passages, sightings)
 };
 
-// Goes with the News of a relay that has fronts on other machines.
+// The calls that have come to a relay, with their tags as in a Sighting. It goes as News does.
+struct CallsNews {
+  static constexpr wire::Type kType = wire::Type::calls_news;
+  wire::List<wire::Call, 72> calls;
+
+  TESSERA_FIELDS(calls)
+};
+
+// Goes with the News of a relay that has fronts on other machines, or that drains.
 struct FrontsNews {
   static constexpr wire::Type kType = wire::Type::fronts_news;
   struct Front {
@@ -75,7 +83,7 @@ struct FrontsNews {
 
     TESSERA_FIELDS(name, state, nodes, pools, load_ppm)
   };
-  wire::List<Front, 33> fronts;
+  wire::List<Front, 33> fronts;  // The first is on its own machine, and drains if the relay does.
 
   TESSERA_FIELDS(fronts)
 };

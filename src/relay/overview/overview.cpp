@@ -31,7 +31,7 @@ PassageNews news_of(const Block& block, Instant now) {
 Overview::Overview(wire::RelayId id, wire::RosterPtr roster, uint64_t seed, Broadcast broadcast)
     : id_(id),
       broadcast_(std::move(broadcast)),
-      incidents_(id, census_, witnesses_,
+      incidents_(id, census_, witnesses_, blame_,
                  [this](Instant until) { return blocks_.shares(*roster_, stated_shares_, until); }),
       news_{.run = static_cast<uint32_t>(wire::siphash({seed, 0}, {}))} {
   set_roster(std::move(roster));
@@ -40,6 +40,7 @@ Overview::Overview(wire::RelayId id, wire::RosterPtr roster, uint64_t seed, Broa
 void Overview::set_roster(wire::RosterPtr roster) {
   roster_ = std::move(roster);
   witnesses_.set_roster(*roster_);
+  blame_.set_roster(roster_);
   pools_.clear();
   for (const wire::RosterPool& pool : roster_->pools) pools_[mark_of(pool.name)] = pool.name;
   std::vector<uint64_t> dismissed;
@@ -132,6 +133,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
   send_news(now);
   passages_ = std::exchange(repeats_, {});
   witnesses_.review(now);
+  blame_.advance(now);
   blocks_.advance(now);
   for (const auto& [gone, heir] : census_.find_heirs(now)) blocks_.on_restart(gone, heir);
   for (Incident& changed : incidents_.review(now)) {
@@ -168,6 +170,7 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
     return record;
   }
   record.incidents = incidents_.all();
+  record.vanished.value = census_.vanished();
   if (part == Part::findings) {
     std::vector<const Client*> overdue;
     for (const Client& client : census_.clients()) {

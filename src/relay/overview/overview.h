@@ -32,6 +32,10 @@ class Overview {
   // What this relay sees. The report's tag is revealed, and `pool` is empty for a node.
   void on_report(const wire::Report& report, wire::Network network, std::string_view pool,
                  Instant now);
+  // One that has come to that relay, which may be this one. False if its client is not known.
+  bool on_call(const wire::Call& call, wire::RelayId relay, Instant at) {
+    return blame_.on_call(call, relay, at);
+  }
   // `block` has this relay's passage, and nothing of clients.
   void on_passage(const Block& block);
   // `sent` is when it left the peer.
@@ -78,6 +82,7 @@ class Overview {
 
   Census census_;
   Witnesses witnesses_;
+  Blame blame_{census_, witnesses_};
   BlockLog blocks_;
   Incidents incidents_;
   std::vector<Incident> changes_;

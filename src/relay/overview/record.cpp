@@ -57,6 +57,8 @@ void get(Input& in, T& value) {
     value = in.get<uint8_t>() != 0;
   } else if constexpr (std::is_same_v<T, Route>) {
     value = std::min(in.get<Route>(), Route::none);
+  } else if constexpr (std::is_same_v<T, Cause>) {
+    value = std::min(in.get<Cause>(), Cause::both);
   } else if constexpr (std::is_same_v<T, Duration>) {
     value = std::clamp(in.get<Duration>(), -kLongestTime, kLongestTime);
   } else if constexpr (std::is_same_v<T, Instant>) {
@@ -82,6 +84,10 @@ void rank_among_worst(const Block& block, std::vector<Block>& worst, size_t most
 }
 
 }  // namespace
+
+Prefix Prefix::of(wire::Network network) {
+  return {network, 0, static_cast<uint8_t>(network >= wire::kIpv4Network ? 24 : 48)};
+}
 
 uint64_t Prefix::owner() const {
   if (as != 0) return as;

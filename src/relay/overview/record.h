@@ -14,6 +14,8 @@ namespace tessera::overview {
 inline constexpr Duration kRelayDeadline = 2s;
 inline constexpr Duration kClientDeadline = 5s;
 inline constexpr Duration kHistory = 30 * 24h;
+// So long a silent client may still be cut off.
+inline constexpr Duration kGone = 24h;
 
 // A field that the first layout lacks. It is empty in a record of 0.5.0 or earlier.
 template <class T>
@@ -49,6 +51,8 @@ struct Prefix {
   uint32_t as = 0;
   uint8_t length = 0;
 
+  // Of a network that no map has.
+  static Prefix of(wire::Network network);
   uint64_t key() const { return first << 8 | length; }
   // Its AS, or the /16 or /32 that stands in for one.
   uint64_t owner() const;
@@ -101,14 +105,40 @@ struct Site {
   TESSERA_FIELDS(tag, pool, name, mining)
 };
 
+// Whose prefixes are lost. See blame.h.
+enum class Cause : uint8_t { unknown, relay_prefixes, client_prefixes, both };
+inline constexpr std::array<std::string_view, 4> kCauseNames{"unknown", "relay_prefixes",
+                                                             "client_prefixes", "both"};
+inline std::string_view to_string(Cause cause) {
+  return kCauseNames.at(static_cast<size_t>(cause));
+}
+
+struct Causes {
+  struct RelayPrefix {
+    Prefix prefix;
+    uint8_t relay = 0;
+    bool is_lost = false;  // Otherwise it may be, for the clients whose cause is unknown.
+
+    bool operator==(const RelayPrefix&) const = default;
+
+    TESSERA_FIELDS(prefix, relay, is_lost)
+  };
+  Cause cause = Cause::unknown;
+  uint32_t unknown = 0;  // clients
+  std::vector<RelayPrefix> relay_prefixes;
+
+  TESSERA_FIELDS(cause, unknown, relay_prefixes)
+};
+
 // The clients in one prefix.
 struct Group {
   Prefix prefix;
   uint32_t nodes = 0;
   uint32_t pools = 0;
   Route route = Route::none;  // of most of them
+  Added<Cause> cause;
 
-  TESSERA_FIELDS(prefix, nodes, pools, route)
+  TESSERA_FIELDS(prefix, nodes, pools, route, cause)
 };
 
 // Whom an incident has struck.
@@ -130,11 +160,12 @@ struct Extent {
   std::vector<StruckSite> sites;
   std::vector<Group> groups;  // the largest first
   uint32_t groups_left_out = 0;
+  Added<Causes> causes;
 
   size_t clients() const { return nodes + sites.size(); }
   void keep_groups(size_t most);
 
-  TESSERA_FIELDS(nodes, mining, silent_nodes, silent_mining, sites, groups, groups_left_out)
+  TESSERA_FIELDS(nodes, mining, silent_nodes, silent_mining, sites, groups, groups_left_out, causes)
 };
 
 struct Incident {
@@ -230,6 +261,14 @@ struct History {
   TESSERA_FIELDS(hours, summed_to, blocks)
 };
 
+// A client that fell silent outside an incident, and is not back. It may have crashed.
+struct Vanished {
+  uint64_t tag = 0;
+  Instant heard;
+
+  TESSERA_FIELDS(tag, heard)
+};
+
 struct Record {
   Instant now;
   int64_t wall_ms = 0;  // the same moment
@@ -239,10 +278,11 @@ struct Record {
   std::vector<Group> groups;       // of all clients; only for the list of prefixes to watch
   std::deque<Incident> incidents;  // the oldest first
   History history;
+  Added<std::vector<Vanished>> vanished;
 
   int64_t wall_ms_at(Instant time) const { return wall_ms + (time - now) / 1ms; }
 
-  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history)
+  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished)
 };
 
 // Above what the fullest tables take.

@@ -48,6 +48,11 @@ class Network {
           }
         });
   }
+  // Relay I is then at 198.18.I.1.
+  void give_addresses() {
+    for (wire::RosterRelay& relay : roster_->relays)
+      relay.addresses = {wire::parse_endpoint(fmt::format("198.18.{}.1:8400", relay.id)).value()};
+  }
   Member& add(wire::Network where, const std::string& pool = "", const std::string& site = "") {
     return members.emplace_back(Member{++serial_, where, pool, site, now});
   }

@@ -1,6 +1,7 @@
 #include "overview/views/document.h"
 
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include "fastpath/limits.h"
 #include "transfer/serve/pacer.h"
@@ -64,6 +65,33 @@ std::vector<Section::Row> by_as(const Json& networks) {
   return table;
 }
 
+void add_causes(Document& document, const Json& incident) {
+  const std::string cause = incident["cause"];
+  std::vector<std::string> lines;
+  if (cause == "client_prefixes" || cause == "both") {
+    lines.emplace_back(
+        "The clients' polls arrive, and the answers do not. Check the routes to their prefixes.");
+  }
+  if (cause == "relay_prefixes" || cause == "both")
+    lines.emplace_back(
+        "The clients do not reach the relays' prefixes that are marked as lost. Check those.");
+  Section section{.table = {{"Relay", "Prefix", "AS", "Lost"}}};
+  for (const Json& each : incident["relay_prefixes"]) {
+    section.table.push_back({each["relay"].dump(), each["prefix"], as_of(each),
+                             each["lost"].is_null() ? "unknown" : "lost"});
+  }
+  if (section.table.size() == 1) section.table.clear();
+  if (const size_t unknown = incident["clients_of_unknown_cause"];
+      unknown > 0 && !section.table.empty()) {
+    lines.push_back(fmt::format(
+        "The cause is unknown for {}, of which no relay has direct word. Either the relays'\n"
+        "prefixes are taken, or those clients' own networks are down.",
+        counted(unknown, "client", "clients")));
+  }
+  section.text = lines.empty() ? "The cause is unknown." : fmt::to_string(fmt::join(lines, "\n"));
+  document.push_back(std::move(section));
+}
+
 void add_incident(Document& document, const Json& incident) {
   const int64_t since = incident["since_ms"];
   const Json& until = incident["until_ms"];
@@ -81,6 +109,7 @@ void add_incident(Document& document, const Json& incident) {
                                   counted(networks.size() + left_out, "prefix", "prefixes"),
                                   counted(incident["silent_nodes"], "node", "nodes"),
                                   range_of(incident, "silent_mining_percent"))});
+  add_causes(document, incident);
   std::vector<Section::Row> sites{{"Pool", "Site", "Mining", "Prefix", "AS", "Route"}};
   for (const Json& site : incident["sites"]) {
     sites.push_back({name_of(site["pool"]), name_of(site["site"]), range_of(site, "mining_percent"),
@@ -88,10 +117,10 @@ void add_incident(Document& document, const Json& incident) {
   }
   add_table(document, sites);
   if (networks.size() > kRowsShown) add_table(document, by_as(networks));
-  std::vector<Section::Row> prefixes{{"Prefix", "AS", "Nodes", "Pools", "Route"}};
+  std::vector<Section::Row> prefixes{{"Prefix", "AS", "Nodes", "Pools", "Route", "Cause"}};
   for (const Json& network : networks) {
     prefixes.push_back({network["prefix"], as_of(network), network["nodes"].dump(),
-                        network["pools"].dump(), network["route"]});
+                        network["pools"].dump(), network["route"], network["cause"]});
   }
   add_table(document, prefixes, left_out);
 }
@@ -193,6 +222,12 @@ Document describe_report(const Json& report) {
        {{"Promise", "In time", "Deliveries", "Late"},
         promise("P1: every relay within 2 s", "p1_percent", "relays"),
         promise("P2: every client within 5 s", "p2_percent", "clients")}}};
+  if (const size_t left_out = report["clients_left_out"]; left_out > 0) {
+    document.push_back({.text = fmt::format("P2 leaves out {} that fell silent outside an "
+                                            "incident. It is not known if they crashed\n"
+                                            "or missed blocks.",
+                                            counted(left_out, "client", "clients"))});
+  }
   Section worst{.heading = "The slowest blocks",
                 .table = {{"Height", "Time (UTC)", "Pool", "Half", "99%", "All", "Late", "Hash"}}};
   for (const Json& block : report["worst_blocks"]) {

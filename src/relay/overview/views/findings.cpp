@@ -106,8 +106,16 @@ Json incident_of(const Record& record, const Incident& incident) {
   Json networks = Json::array();
   for (const Group& group : extent.groups) {
     networks.emplace_back(place_of(group.prefix))
-        .update(
-            {{"nodes", group.nodes}, {"pools", group.pools}, {"route", to_string(group.route)}});
+        .update({{"nodes", group.nodes},
+                 {"pools", group.pools},
+                 {"route", to_string(group.route)},
+                 {"cause", to_string(group.cause.value)}});
+  }
+  const Causes& causes = extent.causes.value;
+  Json relay_prefixes = Json::array();
+  for (const Causes::RelayPrefix& each : causes.relay_prefixes) {
+    relay_prefixes.emplace_back(place_of(each.prefix))
+        .update({{"relay", each.relay}, {"lost", each.is_lost ? Json(true) : Json()}});
   }
   return {{"since_ms", record.wall_ms_at(incident.since)},
           {"until_ms", incident.lasts() ? Json() : Json(record.wall_ms_at(incident.until))},
@@ -120,6 +128,9 @@ Json incident_of(const Record& record, const Incident& incident) {
           {"silent_nodes", extent.silent_nodes},
           {"silent_mining_percent", percent_of(extent.silent_mining.ppm)},
           {"least_silent_mining_percent", percent_of(extent.silent_mining.least_ppm())},
+          {"cause", to_string(causes.cause)},
+          {"clients_of_unknown_cause", causes.unknown},
+          {"relay_prefixes", std::move(relay_prefixes)},
           {"pools", pools},
           {"sites", sites},
           {"networks", std::move(networks)},
@@ -173,6 +184,12 @@ Json report_of(const Record& record, Duration span) {
   }
   Json report{{"since_ms", record.wall_ms_at(since)}, {"until_ms", record.wall_ms}};
   report.update(figures_of(all));
+  const std::deque<Block>& latest = record.history.blocks;
+  report["clients_left_out"] =
+      std::ranges::count_if(record.vanished.value, [&](const Vanished& client) {
+        return all.period.blocks > 0 && client.heard + kGone >= since &&
+               (latest.empty() || client.heard <= latest.back().given());
+      });
   report["worst_blocks"] = Json::array();
   for (const Block& block : all.period.worst)
     report["worst_blocks"].push_back(json_of(record, block));

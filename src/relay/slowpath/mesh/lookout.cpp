@@ -28,15 +28,18 @@ uint64_t census_tag(uint64_t chosen, std::string_view pool) {
 
 }  // namespace
 
+template <class Message>
+void Lookout::tell_peers(const Message& message) {
+  for (auto& [id, peer] : mesh_.peers()) {
+    if (peer.heard()) peer.channel().send(message);
+  }
+}
+
 Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
     : context_(context),
       mesh_(mesh),
       overview_(context.identity.id, context.identity.roster, context.seed,
-                [this](const overview::News& news) {
-                  for (auto& [id, peer] : mesh_.peers()) {
-                    if (peer.heard()) peer.channel().send(news);
-                  }
-                }),
+                [this](const overview::News& news) { tell_peers(news); }),
       started_(now),
       keep_at_(now + kLeastKeepPeriod) {}
 
@@ -55,14 +58,20 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
                           const wire::Delivery& delivery, Instant now) {
   const bool carried = delivery.voucher.has_value();
   const bool is_report = sealed.type() == wire::Report::kType;
-  if (is_report ? !(carried ? sender.vouched : sender.proven)
-                : sealed.type() != wire::Type::subscribe || !sender.proven)
+  const bool is_call = sealed.type() == wire::Call::kType && !carried;
+  if (!is_call && (is_report ? !(carried ? sender.vouched : sender.proven)
+                             : sealed.type() != wire::Type::subscribe || !sender.proven))
     return false;
   // The keyring takes a new roster a moment before the slow path does.
   const std::vector<wire::RosterPool>& pools = context_.roster().pools;
   const bool is_pool = sender.kind == fastpath::SenderKind::pool;
   if (is_pool && sender.member >= pools.size()) return is_report;
   const std::string_view pool = is_pool ? pools[sender.member].name : std::string_view();
+  if (is_call) {
+    return wire::dispatch(sealed, [&](const wire::Call& call) {
+      on_call({census_tag(wire::toggle_tag(call.tag, sender.session), pool), call.relays}, now);
+    });
+  }
   const wire::Endpoint& from = delivery.path.remote;
   const uint64_t socket = wire::siphash({}, bytes_of(from));
   if (!is_report) {
@@ -93,6 +102,12 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
   });
 }
 
+void Lookout::on_call(const wire::Call& call, Instant now) {
+  if (!overview_.on_call(call, context_.identity.id, now)) return;
+  calls_.calls.push_back(call);
+  if (calls_.calls.size() == calls_.calls.capacity()) tell_peers(std::exchange(calls_, {}));
+}
+
 void Lookout::on_news(const Peer& peer, const overview::News& news, Instant sent) {
   const auto& relays = overview_.witnesses().relays();
   if (!relays.contains(peer.id)) return;
@@ -120,6 +135,10 @@ bool Lookout::from_peer(Peer& peer, const wire::Sealed& sealed, Instant now) {
       },
       [&](const overview::FrontsNews& news) {
         if (peer.heard() && is_new()) overview_.on_fronts(peer.id, news, sent);
+      },
+      [&](const overview::CallsNews& news) {
+        if (!peer.heard() || !is_new()) return;
+        for (const wire::Call& call : news.calls) overview_.on_call(call, peer.id, sent);
       },
       [&](const overview::AskRecord& ask) {
         const auto copy = [&] {
@@ -195,11 +214,12 @@ void Lookout::measure_ports(overview::Vitals& vitals, Instant now) {
   }
   vitals.load_ppm =
       static_cast<uint32_t>(1e6 * std::min(used_mbit / std::max(vitals.port_mbit, 1U), 1.0));
-  if (news.fronts.size() == 1) return;
+  // A peer is told when a drain has ended, too.
+  const bool drains = context_.fronts.relay_drains();
+  if (drains) news.fronts.front().state = State::draining;
+  if (!std::exchange(told_of_drain_, drains) && !drains && news.fronts.size() == 1) return;
   overview_.on_fronts(context_.identity.id, news, now);
-  for (auto& [id, peer] : mesh_.peers()) {
-    if (peer.heard()) peer.channel().send(news);
-  }
+  tell_peers(news);
 }
 
 void Lookout::keep(Instant now) {
@@ -244,6 +264,7 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
     vitals.uptime_s = (now - started_) / 1s;
     ticked_ = now;
     overview_.tick(vitals, now);
+    if (!calls_.calls.empty()) tell_peers(std::exchange(calls_, {}));
     giver_.advance(now);
     erase_if(renewals_, [&](const auto& each) {
       return now >= each.second.last + (each.second.regular < kRenewalsWithoutReport

@@ -20,7 +20,7 @@ class Lookout {
 
   overview::Overview& overview() { return overview_; }
 
-  // It sees every authentic datagram of a client. True for a report, which it has taken.
+  // It sees every authentic datagram of a client. True for a report or a call, which it has taken.
   bool from_client(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    const wire::Delivery& delivery, Instant now);
   // False for any message but its own.
@@ -48,6 +48,9 @@ class Lookout {
   };
 
   bool renews_without_reports(uint64_t socket, bool carried, Instant now);
+  template <class Message>
+  void tell_peers(const Message& message);
+  void on_call(const wire::Call& call, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
   void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
@@ -64,6 +67,7 @@ class Lookout {
   boost::unordered_flat_map<uint64_t, Instant> reported_;  // when last, by session
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
+  overview::CallsNews calls_;  // to be told
   // The least that a peer has told while it was up to date.
   std::optional<ledger::Height> height_at_start_;
 
@@ -72,6 +76,7 @@ class Lookout {
     double load = 0;
   };
   std::map<std::string, PortMeter> ports_;  // by front
+  bool told_of_drain_ = false;
 
   overview::RecordGiver giver_;
   std::optional<Fetch> fetch_;
