@@ -289,6 +289,7 @@ class Batch : public client::Listener {
       const Relays holders = job.hold_below & job.hold_above;
       if (job.result || holders.count() < 2 || !at_a_relay_.contains(job.hash)) continue;
       job.result = {.block = job.hash, .state = State::saved};
+      runner_.withdraw(job.hash);  // Or later blocks would wait behind its offers.
       for (wire::RelayId relay = 0; relay < wire::kMaxRelays; ++relay) {
         if (holders[relay]) job.result->receipts.push_back(relay);
       }
