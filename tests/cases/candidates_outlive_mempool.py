@@ -6,14 +6,13 @@ Two real bridges. One pool's node announces 40,000 small transactions. The other
 first pool's node announces nothing.
 """
 import os
-import socket
 import time
+from types import SimpleNamespace
 
 from kit import chain
-from kit.bridges import node_with_peers
 from kit.harness import CONTROL, ROSTER, output, sha2, start, until, verdict
+from kit.mempool_node import STRANGER, MempoolNode
 from kit.meters import child, mb, submit_all
-from kit.peer_node import PeerNode, count, items
 from kit.sessions import metric, pool_key, start_network
 from kit.wire import u32, u64
 
@@ -37,29 +36,17 @@ def transaction(size: int) -> tuple[bytes, bytes]:
     return sha2(raw), raw
 
 
-class Announcer(PeerNode):
-    def __init__(self) -> None:
-        super().__init__(follows=False)
-        self.txs = dict[bytes, bytes]()
-
+class Announcer(MempoolNode):
     def announce(self, txs: list[tuple[bytes, bytes]]) -> None:
-        self.txs.update(txs)
-        self.send(
-            self.links[0], "inv", count(len(txs)) + b"".join(u32(1) + txid for txid, _ in txs)
-        )
-        end = time.monotonic() + 3
-        while self.txs and time.monotonic() < end:
-            time.sleep(0.002)
+        self.broadcast([SimpleNamespace(txid=txid, raw=raw) for txid, raw in txs])
+        assert until(lambda: not self.unread, 30)
+        self.mempool.clear()
         self.heard.clear()
-
-    def handle(self, link: socket.socket, command: str, payload: bytes) -> None:
-        super().handle(link, command, payload)
-        for item in items(payload, 36) if command == "getdata" else []:
-            if item[4:] in self.txs:
-                self.send(link, "tx", self.txs.pop(item[4:]))
 
 
 def pool(n: int) -> Announcer:
+    node = Announcer(9000 + n, [STRANGER])
+    node.follows = False
     start(
         f"pool-{n}",
         "tessera-client",
@@ -71,10 +58,9 @@ def pool(n: int) -> Announcer:
         "--listen",
         8500 + n,
         "--relays-only",
-        *node_with_peers(9000 + n),
+        *node.flags,
     )
     assert until(lambda: "fresh" in output(f"pool-{n}"), 10)
-    node = Announcer()
     node.connect(8500 + n)
     assert until(lambda: node.links, 5)
     return node

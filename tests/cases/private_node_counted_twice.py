@@ -15,6 +15,7 @@ from kit import bridges
 from kit.bridges import NODE_JS, call, node, node_rpc, save, start_bridge
 from kit.chain import empty_chain, spend
 from kit.harness import CONTROL, DIR, ROSTER, ready, relay, run, start, until, verdict
+from kit.mempool_node import metric
 
 assert (
     run(
@@ -47,6 +48,8 @@ for i, key in enumerate(keys):
         key,
         "--listen",
         8410 + i,
+        "--metrics",
+        8420 + i,
         *node_rpc(9000 + i),
         *([] if CONTROL else ["--connect", f"127.0.0.1:{9100 + i}"]),
         label=f"bridge-{i}",
@@ -71,6 +74,7 @@ for tx in secret:
         call(9000 + i, "sendrawtransaction", tx.raw.hex())
 time.sleep(15)
 assert all(len(call(9000 + i, "getrawmempool")) == len(secret) for i in (0, 1))
+assert until(lambda: metric("127.0.0.1:8420", "mempool_transactions") == len(secret), 10)
 
 
 def leaked(packets):

@@ -3,11 +3,13 @@
 private, so that it reaches no other client. The node announces all of it to the bridge.
 
 The node has no other peer. --blocks-only: it has one that takes no transactions. --public: it has
-one that does. Any other flag is the bridge's.
+one that does. --second-node: it is only a peer of the bridge, and the node of
+--node-rpc has a stranger. Any other flag is the bridge's.
 """
 # Variant: --blocks-only
 # Variant: --blocks-only --send-all-transactions
 # Variant: --public
+# Variant: --second-node --ask-for-transactions
 import sys
 import time
 import tomllib
@@ -20,8 +22,9 @@ from kit.mempool_node import STRANGER, MempoolNode, metric
 COUNT, PUBLIC, ALL = 40, "--public" in sys.argv, "--send-all-transactions" in sys.argv
 peers = [{**STRANGER, "relaytxes": PUBLIC}] * (PUBLIC or "--blocks-only" in sys.argv)
 node = MempoolNode(9000, peers)
-flags = "--key", DIR / "net/pool.key", "--metrics", 8406, *node.flags
-bridge(*flags, *["--send-all-transactions"] * ALL)
+by_rpc = MempoolNode(9001, [STRANGER]) if "--second-node" in sys.argv else node
+flags = "--key", DIR / "net/pool.key", "--metrics", 8406, *by_rpc.flags
+bridge(*flags, *[flag for flag in sys.argv[1:] if flag.endswith("-transactions")])
 blocks = chain.empty_chain(100 + COUNT)
 assert save(blocks).returncode == 0
 node.connect()

@@ -162,7 +162,8 @@ class Coordinator::Node : public RelayPort {
 
   void withdraw(const ledger::Hash& block) override { coordinator_.runner_.withdraw(block); }
 
-  void add_transaction(ledger::TxPtr transaction, bool announced) override {
+  void add_transaction(ledger::TxPtr transaction) override { take(std::move(transaction), false); }
+  void take(ledger::TxPtr transaction, bool announced) {
     if (!coordinator_.sends_templates_) coordinator_.seen_.add(transaction->wtxid());
     if (coordinator_.is_pool_) ahead_[announced].push_back(transaction);
     received_.push_back(std::move(transaction));
@@ -258,14 +259,10 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                   std::bind_front(&Coordinator::submit_from_rpc, this),
                   [this](const ledger::Block& block) { return is_foreign(block.hash()); }}),
       reader_(io.get_executor(), rpcs_of(rpc_nodes_),
-              {[this](const TransactionReader::Wanted& wanted, ledger::TxPtr transaction) {
-                 if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
-                   node->second->add_transaction(std::move(transaction), wanted.announced);
-               },
-               [this](const TransactionReader::Wanted& wanted) {
-                 if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
-                   node->second->peer->ask_for_transaction(wanted.txid);
-               }}),
+              [this](const TransactionReader::Wanted& wanted, ledger::TxPtr transaction) {
+                if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
+                  node->second->take(std::move(transaction), wanted.announced);
+              }),
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_), send_all_transactions_,
              [this](AheadSender::Transactions transactions, client::Audience audience) {
                for (const ledger::TxPtr& each : transactions) seen_.add(each->wtxid());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "bridge/protocol.h"
+#include "wire/networks.h"
 
 namespace tessera::bridge {
 namespace {
@@ -21,6 +22,14 @@ int64_t units_of(const json& coins) {
   return coins.is_number() ? std::llround(std::clamp(coins.get<double>(), 0.0, 1e3) * 1e8) : 0;
 }
 
+// Only Bitcoin Core names the network. Its peers on Tor may have a loopback address.
+bool is_on_own_network(const json& peer) {
+  if (peer.contains("network")) return peer["network"] == "not_publicly_routable";
+  const json text = field(peer, "addr");
+  const auto address = wire::parse_endpoint(text.is_string() ? text.get<std::string_view>() : "");
+  return address && scope_of(*address) == wire::Scope::local;
+}
+
 }  // namespace
 
 // The analyser knows no coroutines.
@@ -34,7 +43,7 @@ boost::asio::awaitable<NodePeers> ask_peers(NodeRpc& node) {
     const std::string_view name = agent.is_string() ? agent.get<std::string_view>() : "";
     peers.has_bridge |= name == kAgent;
     if (name.empty() || name == kAgent || field(peer, "relaytxes") == false ||
-        field(peer, "network") == "not_publicly_routable")
+        is_on_own_network(peer))
       continue;
     const int64_t rate = units_of(field(peer, "minfeefilter"));
     peers.least_fee_rate = std::min(rate, peers.least_fee_rate.value_or(rate));

@@ -50,7 +50,6 @@ class Peer {
     collector_.on_withheld(block);
     refill_.on_withheld(block);
   }
-  void ask_for_transaction(const ledger::Hash& txid) { transactions_.ask(txid); }
   void on_refilled(const client::SubmitResult& result) { refill_.on_submitted(result); }
 
   void advance(Instant now);

@@ -63,12 +63,12 @@ class RelayPort {
   virtual void refill(ledger::BlockPtr block, client::SubmitOptions options) = 0;
   // Ends either, as timed out.
   virtual void withdraw(const ledger::Hash& block) = 0;
-  // In place of asking the node as a peer. Peer::ask_for_transaction may follow.
+  // In place of asking the node as a peer. `announced`: it offered that, as it does to any peer.
   virtual void read_transaction(const ledger::Hash& txid, bool announced) = 0;
   // Whether to ask the node for a transaction. Only one node is asked for each.
   virtual bool claim_transaction(const ledger::Hash& txid) = 0;
-  // `announced`: the node offered it, as it does to any peer.
-  virtual void add_transaction(ledger::TxPtr transaction, bool announced) = 0;
+  // It is private, since nothing shows that a node of --node-rpc has it.
+  virtual void add_transaction(ledger::TxPtr transaction) = 0;
   // The node has processed a new tip, this long after the bridge had it.
   virtual void record_delay(Duration delay) = 0;
   // The node is being sent this block.

@@ -27,7 +27,6 @@ class TransactionCollector {
   // now on nothing counts as announced.
   void ask_for_mempool();
   void on_announced(const ledger::Hash& txid);
-  void ask(const ledger::Hash& txid);
   void on_missing(const ledger::Hash& txid, Instant now) { take_answer(txid, now); }
   // Throws Hangup.
   void on_transaction(Bytes bytes, Instant now);
@@ -35,14 +34,13 @@ class TransactionCollector {
   void advance(Instant now);
 
  private:
-  bool take_answer(const ledger::Hash& txid, Instant now);
+  void take_answer(const ledger::Hash& txid, Instant now);
 
   NodePort& node_;
   RelayPort& relays_;
   const bool may_ask_;
   std::deque<ledger::Hash> waiting_;
   std::unordered_set<ledger::Hash> asked_;
-  std::unordered_set<ledger::Hash> overdue_;
   Instant progressed_{};
   bool asked_for_mempool_ = false;
 };

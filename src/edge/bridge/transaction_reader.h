@@ -19,29 +19,23 @@ class TransactionReader {
   struct Wanted {
     ledger::Hash txid;
     uint64_t peer = 0;
-    bool announced = false;  // as in RelayPort::add_transaction
+    bool announced = false;  // as in RelayPort::read_transaction
   };
-  struct Handlers {
-    std::function<void(const Wanted&, ledger::TxPtr)> on_read;
-    // No node has the call, and each lists a stranger that it tells of its transactions.
-    std::function<void(const Wanted&)> ask_peer;
-  };
+  using Handler = std::function<void(const Wanted&, ledger::TxPtr)>;
 
   TransactionReader(boost::asio::any_io_executor executor, std::vector<NodeRpc*> nodes,
-                    Handlers handlers)
-      : executor_(std::move(executor)), nodes_(std::move(nodes)), handlers_(std::move(handlers)) {}
+                    Handler on_read)
+      : executor_(std::move(executor)), nodes_(std::move(nodes)), on_read_(std::move(on_read)) {}
 
   void want(const Wanted& wanted);
 
  private:
-  // Returns false if no node has the call.
-  boost::asio::awaitable<bool> read(Wanted wanted);
-  boost::asio::awaitable<void> leave_to_peers();
+  boost::asio::awaitable<void> read(Wanted wanted);
   boost::asio::awaitable<void> read_all();
 
   const boost::asio::any_io_executor executor_;
   const std::vector<NodeRpc*> nodes_;
-  const Handlers handlers_;
+  const Handler on_read_;
   std::deque<Wanted> waiting_;  // The first is being read.
   RecentHashes read_;
 };

@@ -41,6 +41,7 @@ relay(1)
 assert ready() and save(prefix).returncode == 0
 for i, key in enumerate(sorted((DIR / "net").glob("pool*.key")), 2):
     words = "--key", key, "--listen", 8500 + i, "--rpc", 8600 + i, *node_rpc(9000 + i)
+    words += ("--send-all-transactions",)  # No node has a stranger as its peer.
     start_bridge(*words, *["--instant-templates"] * (i == 4), label=f"bridge-{i}")
 bridges.NODE_JS = (
     bridges.NODE_JS.replace(

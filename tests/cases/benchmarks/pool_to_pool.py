@@ -38,7 +38,7 @@ from kit.harness import (
     start,
     until,
 )
-from kit.peer_node import PeerNode, count, items
+from kit.peer_node import PeerNode, count
 from kit.pools import MiningNode, long_poll, subscribe, thread
 from kit.traffic import funded_chain
 
@@ -79,6 +79,11 @@ class SlowNode(MiningNode):
         note(f"{self.name} valid", block)
         return verdict
 
+    def answer(self, method, params):
+        if method == "getrawtransaction":
+            return self.peer.txs.pop(bytes.fromhex(params[0])[::-1]).hex(), None
+        return super().answer(method, params)
+
 
 class Peer(PeerNode):
     def __init__(self, node):
@@ -90,9 +95,6 @@ class Peer(PeerNode):
             return thread(self.node.submit, payload[:80])
         super().handle(link, command, payload)
         self.heard.clear()
-        for item in items(payload, 36) if command == "getdata" else []:
-            if item[4:] in self.txs:
-                self.send(link, "tx", self.txs.pop(item[4:]))
 
     def announce(self, txs):
         self.txs.update({tx.txid: tx.raw for tx in txs})

@@ -568,7 +568,7 @@ TEST_F(PeerTest, ANodeOnAnotherChainIsToldNothingAndItsOperatorOnce) {
   EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("another chain")));
 }
 
-TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
+TEST_F(PeerTest, ANodeThatMayBeAskedIsAskedOnceForATransaction) {
   const auto spare = miner.spare_transactions(5000);
   const Bytes offer = encode(std::vector<Item>{{Item::kTransaction, spare[0]->txid()}});
   say("inv", offer);
@@ -578,8 +578,7 @@ TEST_F(PeerTest, OnlyAnnouncedTransactionsCountAsPublic) {
                   {Item::kTransaction | Item::kWithWitnesses, spare[0]->txid()}})));
   say("tx", spare[0]->bytes());
   say("tx", spare[1]->bytes());
-  EXPECT_TRUE(transactions.at(spare[0]->txid()));
-  EXPECT_FALSE(transactions.at(spare[1]->txid()));
+  EXPECT_THAT(transactions, ElementsAre(spare[0]->txid(), spare[1]->txid()));
 }
 
 TEST_F(PeerTest, ByDefaultANodeIsNotAskedForATransaction) {
@@ -589,17 +588,16 @@ TEST_F(PeerTest, ByDefaultANodeIsNotAskedForATransaction) {
   stage.say("inv", encode(std::vector<Item>{{Item::kTransaction, payment}}));
   stage.wait(10s);
   EXPECT_THAT(stage.take("getdata"), IsEmpty());
-  EXPECT_THAT(stage.read, ElementsAre(payment));
+  EXPECT_THAT(stage.read, ElementsAre(testing::Pair(payment, true)));
 }
 
 TEST_F(PeerTest, NothingCountsAsPublicFromANodeThatWasAskedForItsWholeMempool) {
-  Stage stage({.ask_mempool = true, .ask_for_transactions = true, .nonce = 1});
+  Stage stage({.ask_mempool = true, .nonce = 1});
   stage.shake_hands(Version::kAnswersMempool);
   ASSERT_EQ(stage.take("mempool").size(), 1U);
   const ledger::TxPtr listed = miner.spare_transactions(5000).front();
   stage.say("inv", encode(std::vector<Item>{{Item::kTransaction, listed->txid()}}));
-  stage.say("tx", listed->bytes());
-  EXPECT_FALSE(stage.transactions.at(listed->txid()));
+  EXPECT_THAT(stage.read, ElementsAre(testing::Pair(listed->txid(), false)));
 }
 
 TEST_F(PeerTest, MalformedMessagesEndTheConnectionAndUnknownOnesDoNot) {

@@ -38,12 +38,12 @@ struct Stage : NodePort, RelayPort {
     const auto is_pools = [&](const ledger::Header& each) { return each.hash() == pools_block; };
     return std::ranges::any_of(headers, is_pools) ? std::optional(pools_block) : std::nullopt;
   }
-  void read_transaction(const ledger::Hash& txid, bool /*announced*/) override {
-    read.push_back(txid);
+  void read_transaction(const ledger::Hash& txid, bool announced) override {
+    read.emplace_back(txid, announced);
   }
   bool claim_transaction(const ledger::Hash& txid) override { return claimed.insert(txid).second; }
-  void add_transaction(ledger::TxPtr transaction, bool announced) override {
-    transactions[transaction->txid()] = announced;
+  void add_transaction(ledger::TxPtr transaction) override {
+    transactions.push_back(transaction->txid());
   }
   void warn(std::string_view problem) override { warnings.emplace_back(problem); }
   void record_delay(Duration delay) override { delays.push_back(delay); }
@@ -89,9 +89,9 @@ struct Stage : NodePort, RelayPort {
   std::vector<std::pair<ledger::BlockPtr, bool>> submitted;
   std::vector<client::BranchPtr> branches;  // of those
   std::deque<std::pair<ledger::BlockPtr, client::SubmitOptions>> refilled;
-  std::vector<ledger::Hash> read;
+  std::vector<std::pair<ledger::Hash, bool>> read;
   std::set<ledger::Hash> claimed;
-  std::map<ledger::Hash, bool> transactions;
+  std::vector<ledger::Hash> transactions;
   std::vector<Duration> delays;
   std::vector<std::pair<ledger::Hash, bool>> from_other_peers;
   std::vector<std::string> warnings;

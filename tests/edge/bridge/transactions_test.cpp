@@ -40,14 +40,12 @@ class Transactions : public testing::Test {
     run();
     return std::exchange(given, {});
   }
-  std::string read() {
-    std::string outcome;
-    TransactionReader reader(io.get_executor(), {&node},
-                             {[&](const auto&, const ledger::TxPtr&) { outcome += "read"; },
-                              [&](const auto&) { outcome += "asked"; }});
-    reader.want({transaction->txid()});
+  int times_read() {
+    int count = 0;
+    TransactionReader reader(io.get_executor(), {&node, &node}, [&](auto&&...) { ++count; });
+    for (const uint64_t peer : {1, 2}) reader.want({transaction->txid(), peer});
     run();
-    return outcome;
+    return count;
   }
 
  private:
@@ -89,7 +87,8 @@ TEST_F(Transactions, AnyOtherIsPrivateAndLeavesOnlyIfAllAreToBeSent) {
   expect_private("no list");
   for (const std::string_view peer : std::initializer_list<std::string_view>{
            kBridge, R"({"subver":""})", R"({"subver":"/a/","relaytxes":false})",
-           R"({"subver":"/a/","network":"not_publicly_routable"})"}) {
+           R"({"subver":"/a/","network":"not_publicly_routable"})",
+           R"({"subver":"/a/","addr":"10.0.0.2:8333"})"}) {
     has_peer(peer);
     expect_private(peer);
   }
@@ -115,18 +114,13 @@ TEST_F(Transactions, NoAnswerFromBeforeAnAnnouncementMakesItPublic) {
   EXPECT_THAT(given, ElementsAre(Audience::everyone, Audience::relays));
 }
 
-TEST_F(Transactions, APeerIsAskedOnlyIfItsNodeLacksTheCallAndTellsAStranger) {
-  has_peer(kStranger);
+TEST_F(Transactions, OneIsReadOnceAndOnlyIfTheAnswerIsThatOne) {
   answer("getrawtransaction", json(to_hex(transaction->bytes())).dump());
-  EXPECT_EQ(read(), "read");
+  EXPECT_EQ(times_read(), 1);
   answer("getrawtransaction", R"("00")");
-  EXPECT_EQ(read(), "");
+  EXPECT_EQ(times_read(), 0);
   answer("getrawtransaction", R"({"code":-5,"message":"No such transaction"})", "error");
-  EXPECT_EQ(read(), "");
-  answer("getrawtransaction", R"({"code":-32601,"message":"Method not found"})", "error");
-  EXPECT_EQ(read(), "asked");
-  has_peer(kBridge);
-  EXPECT_EQ(read(), "");
+  EXPECT_EQ(times_read(), 0);
 }
 
 }  // namespace

@@ -81,6 +81,12 @@ class Client(Host):
         words = ["follow", "--block-events", "--headers", "--neighbour-events"]
         if "bridge" in self.role:
             words = ["bridge", "--rpc", RPC_PORT]
+            if self.bin == BIN and "templates" not in self.role:
+                words += ["--send-all-transactions"] * ("pool" in self.role)
+                words += [
+                    "--ask-for-transactions",
+                    *["--trust-node-blocks"] * ("hidden" in self.role),
+                ]
         words += [word for part in sorted(self.role) for word in flags.get(part, [])]
         return "tessera-client", *words, *self.ways()
 

@@ -91,7 +91,8 @@ class BridgeCommand : public ClientCommand {
         ->needs("--key");
     flags_.add_flag("--ask-for-transactions", bridge_.ask_for_transactions,
                     "Get the nodes' transactions as a peer, not by --node-rpc. A node then takes "
-                    "its own user's payment for sent, so give it only if they make none");
+                    "its own user's payment for sent, so give it only if they make none. None of "
+                    "them counts as public");
     flags_
         .add_flag("--trust-node-blocks", bridge_.trust_node_blocks,
                   "Let any block of a node's leave from a hidden address, not only those given to "
