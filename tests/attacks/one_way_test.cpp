@@ -298,9 +298,20 @@ TEST_F(OneWay, PollsThatPileUpAtAPausedCarrierAreNotAllPassedOn) {
 }
 
 // As pools' seed 1300002508.
-TEST_F(OneWay, ABlockWhoseOnlyRelayHasGoneIsCarriedAgain) {
+class OneWayAndLost : public OneWay, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(AsASideBlock, OneWayAndLost, testing::Bool());
+
+TEST_P(OneWayAndLost, ABlockWhoseOnlyRelayHasGoneIsCarriedAgain) {
   const Hosts victim = only(node.host());
+  const Block& parent = *node.tip();
   const Block& block = mine({.bytes = 20'000});
+  if (GetParam()) {
+    const Block& rival = mine_on(parent);
+    pool.submit(rival);
+    ASSERT_TRUE(world.run_until([&] { return saved(rival); }, 3s));
+    world.run_for(1s);
+  }
   auto apart = apply({block_bodies(~Hosts{}, relays() & ~only(0))});
   node.submit(block, {.first = {0}});
   ASSERT_TRUE(world.run_until([&] { return servers.front()->holds(block); }, 3s));

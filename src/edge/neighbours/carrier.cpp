@@ -24,6 +24,14 @@ bool is_within_a_window(const ledger::Entry& tip, const ledger::Entry& parent,
              wire::kForkWindow * ledger::work_of(header.bits).approximate();
 }
 
+// The relays in reach have their best chain, and take no side block below the window.
+bool may_be_lost(const ledger::Entry& block, const RelaysTip& relays) {
+  if (block.work > relays.work) return true;
+  return relays.entry != nullptr && block.parent != nullptr &&
+         is_within_a_window(*relays.entry, *block.parent, block.header) &&
+         ledger::HeaderTree::ancestor(relays.entry, block.height) != &block;
+}
+
 // The same at every hop.
 uint64_t mark_on_the_way(const wire::Carried& carried, const Hop& hop) {
   wire::CarriedHead head = carried.head;
@@ -61,7 +69,8 @@ Carrier::Room* Carrier::on_question(const wire::Sealed& sealed, wire::Network ne
     if (offer.data_follows) set_open(network, false);
     const ledger::Hash hash = header.hash();
     const ledger::Entry* known = setup_.tree.find(hash);
-    if (known != nullptr ? known->work <= setup_.host.relays_tip().work : !has_unheard_work(header))
+    if (known != nullptr ? !may_be_lost(*known, setup_.host.relays_tip())
+                         : !has_unheard_work(header))
       return;
     offers_.charge(network, 1, now);
     if (known != nullptr) return;

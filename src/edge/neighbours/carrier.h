@@ -6,8 +6,8 @@
 //    it would draw a datagram at each hop. So does one that has come round a loop.
 // 2. Questions and uploads each have a ration of the port's. What a neighbour only passes on is not
 //    charged to what it sends for itself.
-// 3. Uploads are taken only from a network that has just offered a new block with real work, or
-//    one that is ahead of all relays in reach, since the one that stood for it has lost it or gone.
+// 3. Uploads are taken only from a network that has just offered a new block with real work, or a
+//    recent one off the relays' best chain, since the one that stood for it may have lost it.
 // 4. A *new* block is one that no relay has stood for yet, and that has real work on top of a
 //    recent block or of another new one. The first network to offer it has room for two copies of
 //    it, whatever that network has had. Only work makes room, so the day's rations need not bound
