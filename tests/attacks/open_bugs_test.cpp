@@ -1,6 +1,5 @@
-// Stories of bugs that are still open. Each names its file in journal/bugs/.
+// Stories of bugs that were long open, and of a limit.
 #include "attacks/chain_story.h"
-#include "support/known_bug.h"
 #include "wire/carried.h"
 
 namespace tessera::sim {
@@ -42,14 +41,19 @@ class OneServer : public ChainStory {
   Hosts server() const { return only(servers.front()->host()); }
 };
 
-// Whoever has taken an address gets what is sent to it.
-TEST_F(OneServer, IsNotShownToTheHijackerOfAPool) {
-  size_t replies = 0;
+// A limit. Only a reply tells the pool whether a hijack has taken its neighbour's route too, and
+// whoever has taken an address gets what is sent to it.
+TEST_F(OneServer, ServesAHijackedPoolIfItCanAndElseIsShownToTheHijacker) {
   const Hosts victim = only(pool.host());
+  const auto from_relays = apply({cut(relays(), victim)});
+  const Block& block = mine();
+  node.submit(block);
+  EXPECT_TRUE(world.run_until([&] { return pool.holds(block); }, 5s));
+  size_t replies = 0;
   const auto attack =
       apply({counting(server(), victim, wire::Type::watching, replies), cut(~victim, victim)});
   world.run_for(10s);
-  known_bug("hidden-6", [&] { EXPECT_EQ(replies, 0U); });
+  EXPECT_GT(replies, 0U);
 }
 
 TEST_F(OneServer, AndItsRelaySendOneDatagramAtMostForAReplayedCarriedPoll) {

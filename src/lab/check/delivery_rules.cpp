@@ -141,23 +141,25 @@ class DeliveryRules {
                                              (duties_.liveness.link(relay, peer) & owed[peer]));
       }
     }
-    const auto require = [&](By way, Duration allowed, std::string_view remark) {
+    const auto require = [&](By way, Duration allowed, Duration told, std::string_view remark) {
       for (const Span& due :
            duties_.deadlines(chances(index, submission, has_partner, way), allowed)) {
         findings_.tested[3] = true;
-        if (submission.saved <= due.end) continue;
+        if (told <= due.end) continue;
         findings_.missed(
             3, fmt::format("{} was not saved, though two relays were live{}", name(index), remark),
             due.end, submission.saved, "{}: {}", name(submission), lateness(due, submission.saved));
       }
     };
-    require(By::chain, kSaveDeadline, "");
+    require(By::chain, kSaveDeadline, submission.saved, "");
     if (!hides(submission)) return;
     const auto left = facts_.left_hidden.find(facts_.blocks[index].hash);
     const bool used_all =
         left != facts_.left_hidden.end() &&
         left->second.size() == conditions_.clients[submission.client].hidden_addresses;
+    // Receipts would expose an address, and announcements cannot always tell. The pool must say so.
     require(By::hidden_address, kSaveDeadline + scenario::kHiddenWait,
+            std::min(submission.saved, used_all ? kForever : submission.unconfirmed),
             used_all ? "" : " and a hidden address was unused");
   }
 

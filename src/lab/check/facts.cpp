@@ -105,6 +105,7 @@ void Facts::note(const Record& record) {
     case Kind::saved:
     case Kind::refused:
     case Kind::withdrawn:
+    case Kind::unconfirmed:
       if (block) note_result(record, *block);
       break;
     case Kind::heard:
@@ -185,7 +186,8 @@ void Facts::note_result(const Record& result, BlockFacts& block) {
            std::min(each.saved, each.withdrawn) == kForever;
   });
   if (open == block.submissions.end()) return stray_results.push_back(&result);
-  (saved ? open->saved : open->withdrawn) = result.at;
+  Duration& other = result.kind == Kind::unconfirmed ? open->unconfirmed : open->withdrawn;
+  (saved ? open->saved : other) = result.at;
 }
 
 Duration Facts::first_statement(uint32_t relay, Duration moment) const {

@@ -15,6 +15,7 @@ struct Submission {
   const Record* submit = nullptr;
   uint32_t client = 0;
   Duration saved = kForever;
+  Duration unconfirmed = kForever;
   Duration withdrawn = kForever;  // or refused
 };
 

@@ -51,6 +51,7 @@ struct Record {
     heard,     // client, block, work, relays: of an honest relay's tip; from that one if it is set
     attested,  // client, work, relays, age_us: it took an attestation that was signed so long ago
     header,    // client, block: it has the header
+    unconfirmed,  // client, block: the submitter was told that it is out, and not confirmed
   };
   Kind kind = Kind::have;
   bool valid = true;  // Of a `have`: the bytes are the block's own.

@@ -308,12 +308,21 @@ void ClientHost::on_announcement(const wire::Announcement& announcement) {
   world_.observer.client_heard(*this, announcement, from_relay_);
 }
 
+void ClientHost::on_unconfirmed(const ledger::Hash& block) {
+  world_.trace.event("{} finds {} not confirmed", name(), brief(block));
+  world_.observer.add({.kind = check::Record::Kind::unconfirmed, .block = block}, *this);
+  world_.observer.count("blocks not confirmed at first");
+  unconfirmed_.insert(block);
+}
+
 void ClientHost::on_submitted(const client::SubmitResult& result) {
   constexpr std::array kStates{"saved", "rejected", "timed out"};
   world_.trace.event("{} finds {} {} {}", name(), brief(result.block),
                      kStates.at(static_cast<size_t>(result.state)), result.reason);
   world_.observer.submission_ended(*this, result);
   results_[result.block] = result;
+  if (unconfirmed_.erase(result.block) > 0 && result.state == client::SubmitResult::State::saved)
+    world_.observer.count("blocks saved later");
 }
 
 }  // namespace tessera::sim

@@ -96,6 +96,7 @@ class ClientHost final : client::Listener, wire::Outbox {
   void on_status(client::Status status) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
+  void on_unconfirmed(const ledger::Hash& block) override;
   void on_exposed(const wire::Endpoint& address, const ledger::Hash& block) override;
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
   void on_header(const ledger::Entry& entry) override;
@@ -128,6 +129,7 @@ class ClientHost final : client::Listener, wire::Outbox {
   bool from_relay_ = false;  // the datagram that the client is reading
   std::optional<client::Status> status_;
   std::map<ledger::Hash, client::SubmitResult> results_;
+  std::set<ledger::Hash> unconfirmed_;
 
   // What survives a restart.
   client::Memory memory_;

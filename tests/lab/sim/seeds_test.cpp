@@ -17,15 +17,9 @@ constexpr uint64_t kSeedsPerBatch = 10;
 constexpr uint64_t kSeedsPerBatch = 100;
 #endif
 
-// A rare seed may show test-3, and which one does changes with any change of timing.
 void expect_promises_to_pools(uint64_t seed) {
-  for (const Violation& violation : run_seed(seed, {}, Family::pools).violations) {
-    const auto fail = [&] {
-      ADD_FAILURE() << violation << "\nTo see why: tessera-sim --pools --packets --seed " << seed;
-    };
-    const bool is_known = violation.what.find("a hidden address was unused") != std::string::npos;
-    is_known ? known_bug("test-3", fail) : fail();
-  }
+  for (const Violation& violation : run_seed(seed, {}, Family::pools).violations)
+    ADD_FAILURE() << violation << "\nTo see why: tessera-sim --pools --packets --seed " << seed;
 }
 
 class Seeds : public testing::TestWithParam<uint64_t> {};
@@ -210,12 +204,22 @@ TEST(Seed, ThatOnceFailedKeepsServersCalmWhileNoRelayIsInReach) {
 }
 
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
-  for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280})
-    EXPECT_THAT(run_seed(seed, {}, Family::pools).violations, testing::IsEmpty()) << seed;
+  for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280}) {
+    Outcome outcome = run_seed(seed, {}, Family::pools);
+    EXPECT_THAT(outcome.violations, testing::IsEmpty()) << seed;
+    EXPECT_EQ(outcome.tally["blocks saved later"], outcome.tally["blocks not confirmed at first"])
+        << seed;
+  }
 }
 
-TEST(Seed, ThatFailsTellsAHiddenPoolThatItsBlockIsSaved) {
-  expect_known_bug("test-3", Family::pools, {1011002617, 1011006641, 1011008757, 1012007341});
+// In two the block lies below a new pool's first tip. In the others one of only two relays lies.
+TEST(Seed, ThatOnceFailedTellsAHiddenPoolInTimeThatItsBlockIsNotConfirmed) {
+  for (const uint64_t seed : {583909250, 1011002617, 1011006641, 1011008757, 1012007341})
+    expect_promises_to_pools(seed);
+}
+
+TEST(Seed, ThatOnceFailedSendsALostBlockAgainFromAHiddenAddress) {
+  expect_promises_to_pools(1300007679);
 }
 
 TEST(Seed, ThatOnceWasLateOrNeverSavedKeepsEveryPromise) {

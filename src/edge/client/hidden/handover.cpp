@@ -186,6 +186,7 @@ void Handover::review(size_t index, const Client& client, const Client& own, Ins
       const auto is_above = [&](const ledger::Entry* end) { return descends(end, entry); };
       if (!named && std::ranges::none_of(ends, is_above)) continue;
       open.announcers.insert(relay.id);
+      open.vouched = std::max({open.vouched, heard_at, answered});
       const bool is_leaf = names_as_leaf(holdings, *open.block);
       open.recent |= open.is_new && is_leaf;
       // No relay prunes so near its tip.
@@ -264,7 +265,9 @@ std::set<wire::RelayId> Handover::unheard_by(const std::set<wire::RelayId>& rela
 }
 
 Instant Handover::lost_at(const Open& open) {
-  return open.lacked_since == kNever ? kNever : open.lacked_since + kLongPatience;
+  if (open.lacked_since == kNever) return kNever;
+  return std::max(open.lacked_since + kPatience,
+                  std::min(open.lacked_since, open.vouched) + kLongPatience);
 }
 
 Instant Handover::caught_up_at(const Open& open) {

@@ -27,7 +27,8 @@
 //   That ends once all relays in reach have lacked it for kLongPatience: they have less work, or
 //   name all their branches and it is on none. It also ends if for that long only one relay has
 //   stood for it, and another that has as much work lacks it. One with less work is offered it by
-//   any client that has it, so a hidden one shows nothing by doing that.
+//   any client that has it, so a hidden one shows nothing by doing that. A lack may be heard of
+//   late, so all of that wait but kPatience counts from when a relay last stood for the block.
 // If a block is out and kPatience brings no second holder, the pool is told that it is not
 // confirmed.
 //
@@ -119,6 +120,7 @@ class Handover {
     Instant way_found = kNever;          // since when a client that it has not tried has had one
     Instant word_due = kNever;           // of the public client's blind pushes
     Instant doubt_at = kNever;           // when the pool is told that it is out, and not confirmed
+    Instant vouched = submitted;         // when a relay last stood for it
     Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
     std::set<wire::RelayId> announcers;  // of it, or of a descendant
     std::vector<wire::RelayId> holders;
