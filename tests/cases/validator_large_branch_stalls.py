@@ -21,48 +21,33 @@ from kit.harness import (
     DIR,
     ROSTER,
     init,
-    known_bug,
     ready,
     relay,
-    sha2,
     start,
     until,
     verdict,
 )
-from kit.mock_node import MockNode
+from kit.mock_node import ForkingNode
 from kit.operators import height, save, status
 from kit.peer_node import PeerNode
 from kit.stores import padded
 
 
-class ForkingNode(MockNode):
-    def __init__(self, relay):
-        super().__init__(relay)
-        self.branches = {GENESIS.hash: self.chain}
-        self.will_crash = "--crash" in sys.argv
+class CrashingNode(ForkingNode):
+    will_crash = "--crash" in sys.argv
 
     def answer(self, method, params):
-        if method == "submitblock":
-            if self.will_crash and len(self.branches) == 2 * LENGTH - 20:
-                self.will_crash = False
-                for _ in range(3):
-                    self.branches.popitem()
-            header = bytes.fromhex(params[0][:160])
-            block, below = sha2(header)[::-1].hex(), self.branches.get(header[4:36][::-1].hex())
-            if below is None:
-                return "prev-blk-not-found", None
-            self.branches[block] = below + [block]
-            self.chain = max(self.chain, self.branches[block], key=len)
-            return None if block in self.chain else "inconclusive", None
-        if method == "getblockheader" and params[0] in self.branches:
-            return {"height": len(self.branches[params[0]]) - 1}, None
+        if method == "submitblock" and self.will_crash and len(self.branches) == 2 * LENGTH - 20:
+            self.will_crash = False
+            for _ in range(3):
+                self.branches.popitem()
         return super().answer(method, params)
 
 
 HUGE = "--huge" in sys.argv
 LENGTH = 40 if CONTROL else 285 if HUGE else 270
 init()
-nodes = [ForkingNode(i) for i in range(2)]
+nodes = [CrashingNode(i) for i in range(2)]
 relay(0)
 relay(1)
 assert ready(20)
@@ -89,8 +74,6 @@ for node in nodes:
     if "--late" in sys.argv:
         until(lambda: height(0) == LENGTH, 100)
 until(lambda: any(len(node.branches) > 1.95 * LENGTH for node in nodes), 120)
-if sys.argv[1:] == ["--huge"]:
-    known_bug("relay-693")
 verdict(
     until(lambda: height(0) == height(1) == LENGTH, 120),
     f"the nodes were shown {[len(node.branches) - LENGTH for node in nodes]} of {LENGTH} blocks",

@@ -13,6 +13,7 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "client/submit/submission.h"
 #include "client_cli/block_file.h"
 #include "client_cli/output.h"
 #include "client_cli/status.h"
@@ -22,14 +23,14 @@
 #include "runner/state.h"
 #include "runner/submit_window.h"
 #include "runner/worker.h"
+#include "wire/branch.h"
 
 namespace tessera::client_cli {
 namespace {
 
 using State = client::SubmitResult::State;
 
-// From when a relay or a neighbour has the block. A race's loser may be withheld, and never get a
-// verdict.
+// From when a relay or a neighbour has the block, which may wait for its parent or a validator.
 constexpr Duration kWaitForVerdict = 2s;
 
 using Relays = std::bitset<wire::kMaxRelays>;
@@ -46,6 +47,9 @@ struct Job {
   // Those that have given a receipt for it or an ancestor, and for it or a descendant.
   Relays hold_below;
   Relays hold_above;
+  // Files that build on it, but for those that were not judged; and who withheld those.
+  size_t hopeful_children = 0;
+  Relays withhold_above;
 };
 
 // Children that wait for a later file could fill the window. Otherwise the order stays.
@@ -71,8 +75,10 @@ std::vector<Job> parents_first(std::vector<Job> jobs) {
 void link_to_parents(std::vector<Job>& jobs) {
   std::map<ledger::Hash, Job*> earlier;
   for (Job& job : jobs) {
-    if (const auto parent = earlier.find(job.header.parent); parent != earlier.end())
+    if (const auto parent = earlier.find(job.header.parent); parent != earlier.end()) {
       job.parent = parent->second;
+      ++job.parent->hopeful_children;
+    }
     earlier.emplace(job.hash, &job);
   }
 }
@@ -198,10 +204,12 @@ class Batch : public client::Listener {
     const std::scoped_lock lock(mutex_);
     note_delivered(block);
   }
-  void on_withheld(const ledger::Hash& block, wire::RelayId /*relay*/) override {
+  void on_withheld(const ledger::Hash& block, wire::RelayId relay) override {
     const std::scoped_lock lock(mutex_);
+    if (!withholders_[block][relay]) progressed_ = monotonic_now();
+    withholders_[block][relay] = true;
     for (const ledger::Hash& each : window_.on_withheld(block)) runner_.withdraw(each);
-    if (!finished_) start_more();
+    go_on();
   }
   void on_held_alone(const ledger::Hash& block) override {
     const std::scoped_lock lock(mutex_);
@@ -259,8 +267,11 @@ class Batch : public client::Listener {
     }
     if (is_regular_file(job.path)) job.block.reset();
     window_.add(job.hash, job.bytes);
+    client::SubmitOptions options = submit_;
+    options.ends_branch = job.ends_branch;
     runner_.submit(
-        std::move(block), [this, &job](const auto& result) { ended(job, result); }, submit_);
+        std::move(block), [this, &job](const auto& result) { ended(job, result); },
+        std::move(options));
   }
 
   void start_more() {
@@ -288,7 +299,7 @@ class Batch : public client::Listener {
       if (job.parent != nullptr) job.parent->hold_above |= job.hold_above;
       const Relays holders = job.hold_below & job.hold_above;
       if (job.result || holders.count() < 2 || !at_a_relay_.contains(job.hash)) continue;
-      job.result = {.block = job.hash, .state = State::saved};
+      settle(job, {.block = job.hash, .state = State::saved});
       runner_.withdraw(job.hash);  // Or later blocks would wait behind its offers.
       for (wire::RelayId relay = 0; relay < wire::kMaxRelays; ++relay) {
         if (holders[relay]) job.result->receipts.push_back(relay);
@@ -296,22 +307,61 @@ class Batch : public client::Listener {
     }
   }
 
+  // Its room is free at once: the earlier files that it waits for may need that to start again.
+  void settle(Job& job, client::SubmitResult result) {
+    job.result = std::move(result);
+    window_.forget(job.hash);
+    if (job.result->state != State::not_judged || job.parent == nullptr) return;
+    job.parent->withhold_above |= withholders_[job.hash];
+    if (--job.parent->hopeful_children == 0) below_unjudged_.insert(job.parent);
+  }
+
+  // No file is left that could make these overtake. Of one that is set aside no more word will
+  // come.
+  void give_up_hopeless() {
+    const auto is_withheld = [&](const Job* job) {
+      return job->result || aside_.contains(job->hash) ||
+             (job->withhold_above & ~withholders_[job->hash]).none();
+    };
+    for (auto next = below_unjudged_.end();
+         (next = std::ranges::find_if(below_unjudged_, is_withheld)) != below_unjudged_.end();) {
+      Job& job = *below_unjudged_.extract(next).value();
+      if (job.result) continue;
+      settle(job, {job.hash, State::not_judged, {}, std::string(wire::kSideBranchReason)});
+      runner_.withdraw(job.hash);
+    }
+  }
+
+  // The relays cannot judge this block, and nothing else gets on. Files that are not under way
+  // would each take as long again.
+  bool is_stalled_at(const client::SubmitResult& result) const {
+    return result.receipts.empty() && result.reason != client::Submission::kGaveNoReceipt &&
+           monotonic_now() > progressed_ + submit_.timeout / 2 &&
+           (started_ < jobs_.size() || window_.blocks_aside() > 0);
+  }
+
   void ended(Job& job, const client::SubmitResult& result) {
     const std::scoped_lock lock(mutex_);
     if (job.result || finished_) return;
     if (window_.sets_aside(result)) {
       aside_.emplace(job.hash, &job);
-      return start_more();
+      return go_on();
     }
-    job.result = result;
-    window_.forget(job.hash);
+    settle(job, result);
     changed_.notify_all();
     for (const wire::RelayId relay : result.receipts)
       job.hold_below[relay] = job.hold_above[relay] = true;
-    if (result.state == State::saved) save_blocks_between_receipts();
+    if (result.state == State::saved) {
+      progressed_ = monotonic_now();
+      save_blocks_between_receipts();
+    }
+    go_on();
+  }
+
+  void go_on() {
+    give_up_hopeless();
     while (!finished_ && jobs_[reported_].result) {
       const Job& next = jobs_[reported_++];
-      window_.forget(next.hash);
       finished_ = !report(next) || reported_ == jobs_.size();
     }
     if (finished_) {
@@ -340,7 +390,7 @@ class Batch : public client::Listener {
                      ? "the relays hold later blocks, and seem to keep none so old"
                      : result.reason);
         exit_code_ = kExitNotSaved;
-        return delivered_.contains(job.hash);
+        return delivered_.contains(job.hash) && !is_stalled_at(result);
       case State::not_judged:
         log_line("{}: not judged {}: {}", name, job.hash.hex(), result.reason);
         exit_code_ = kExitNotSaved;
@@ -361,7 +411,10 @@ class Batch : public client::Listener {
   std::set<ledger::Hash> delivered_;  // to a relay or a neighbour
   std::set<ledger::Hash> at_a_relay_;
   std::set<ledger::Hash> contested_;
+  std::map<ledger::Hash, Relays> withholders_;
+  std::set<Job*> below_unjudged_;   // Those with no hopeful child.
   std::set<ledger::Hash> overdue_;  // Their verdicts are waited for no longer.
+  Instant progressed_ = kLongAgo;   // A block was saved, or shown to a validator.
   bool finished_ = false;
   int exit_code_ = 0;
   Output output_;

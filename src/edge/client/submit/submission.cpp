@@ -529,7 +529,7 @@ std::string Submission::progress_so_far() const {
   }
   if (!deferred_because_.empty()) return deferred_because_;
   if (!answered_) return "no relay answered";
-  return delivered() ? "a relay has it but gave no receipt" : "the upload did not finish";
+  return std::string(delivered() ? kGaveNoReceipt : "the upload did not finish");
 }
 
 // If the pushes ended that instant, whoever brought the news would know whose address it had

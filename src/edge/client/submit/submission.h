@@ -31,6 +31,9 @@ class Submission {
   using Route = TakerPath;
 
  public:
+  // The reason of a time-out where a relay has taken the block, and may have pruned it long ago.
+  static constexpr std::string_view kGaveNoReceipt = "a relay has it but gave no receipt";
+
   // What the other submissions mean for this one.
   struct Company {
     size_t count = 1;
