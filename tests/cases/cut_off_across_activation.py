@@ -3,7 +3,7 @@
 here.
 
 The relays ask validators. The ledger activates BIP 141 at height 6, before the roster's
-`witness_time` (regtest has none): blocks 1 to 5 have a commitment and no witnesses, later ones
+`witness_time` (which is left open): blocks 1 to 5 have a commitment and no witnesses, later ones
 have both. A cut-off `follow` is at height 5, and loses its one neighbour while 6 and 7 come.
 
 --restart: it is stopped at height 3 instead, and comes back at 7. --far: its neighbour is cut off
@@ -19,6 +19,7 @@ from kit import chain
 from kit.harness import (
     CONTROL,
     DIR,
+    NEVER,
     events,
     init,
     ready,
@@ -59,7 +60,7 @@ class Validator(MockNode):
         return super().answer(method, params)
 
 
-init()
+init(witness_time=NEVER)
 Validator(0)
 Validator(1)
 relay(0)

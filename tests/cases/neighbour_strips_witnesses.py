@@ -2,7 +2,7 @@
 """A neighbour must not be able to give a wrong block: the bytes must match the digests that a relay
 signed.
 
-On the regtest preset, a rogue neighbour passes on the relay's signed announcement, but describes
+With no `witness_time`, a rogue neighbour passes on the relay's signed announcement, but describes
 and serves the block without its witnesses. The client also has an honest neighbour, whose link
 is down for those seconds. With --control the rogue uses the true body. With --rival the block
 loses a race, so that no relay signs its size.
@@ -11,7 +11,7 @@ import sys
 import time
 
 from kit import chain
-from kit.harness import CONTROL, DIR, state, until, verdict
+from kit.harness import CONTROL, DIR, NEVER, state, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, Forger, cut, relays, stripped, tip_of, uncut
 from kit.wire import follow
@@ -19,7 +19,7 @@ from kit.wire import follow
 
 # Variant: --rival
 
-relays()
+relays(witness_time=NEVER)
 old = chain.empty_chain(110)
 submit_all(old)
 rogue = Forger(("127.0.9.1", 8405))

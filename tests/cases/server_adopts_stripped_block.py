@@ -13,6 +13,7 @@ from kit import chain
 from kit.harness import (
     CONTROL,
     DIR,
+    NEVER,
     ROSTER,
     init,
     ready,
@@ -27,7 +28,7 @@ from kit.harness import (
 )
 
 
-init()
+init(witness_time=NEVER)
 relay(0)
 relay(1)
 assert ready()

@@ -12,12 +12,12 @@ import time
 
 from kit import chain
 from kit.bridges import call, give, node, node_rpc, relay_status, save, start_bridge
-from kit.harness import DIR, ROSTER, init, output, ready, relay, until, verdict
+from kit.harness import DIR, NEVER, ROSTER, init, output, ready, relay, until, verdict
 from kit.pools import template, thread
 from kit.stratum import Miner, StratumServer
 
 PERIOD, SPACING = 20, 4
-init()
+init(witness_time=NEVER)
 ROSTER.write_text(
     ROSTER.read_text().replace(
         "[chain]", f"[chain]\nretarget_interval = {PERIOD}\nblock_interval_s = {SPACING}"

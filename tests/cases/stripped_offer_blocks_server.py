@@ -2,14 +2,14 @@
 """A rogue that has seen a new block must not be able to keep an honest server from carrying it to
 the relays.
 
-On the regtest preset, the rogue offers the server that block without its witnesses, a moment
+With no `witness_time`, the rogue offers the server that block without its witnesses, a moment
 before the submitter offers the true one. With --control the rogue offers the true body.
 """
 import select
 import time
 
 from kit import chain
-from kit.harness import CONTROL, state, submit, until, verdict
+from kit.harness import CONTROL, NEVER, state, submit, until, verdict
 from kit.meters import submit_all
 from kit.neighbours import RELAYS, cut, relays, send_ranges, stripped, tip_of
 from kit.wire import (
@@ -27,7 +27,7 @@ from kit.wire import (
 )
 
 
-relays()
+relays(witness_time=NEVER)
 old = chain.empty_chain(110)
 submit_all(old)
 follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")

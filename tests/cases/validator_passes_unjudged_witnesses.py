@@ -12,6 +12,7 @@ from kit.chain import COIN, Block, empty_chain, mine, spend
 from kit.harness import (
     CONTROL,
     DIR,
+    NEVER,
     ROSTER,
     init,
     output,
@@ -23,7 +24,7 @@ from kit.harness import (
     verdict,
 )
 
-init()
+init(witness_time=NEVER)
 for i in range(2):
     node(9000 + i)
     validate_by(i, 9000 + i)

@@ -37,7 +37,6 @@ ChainParams ChainParams::regtest() {
           .max_block_weight = 4'000'000,
           .pow_limit_bits = kBits,
           .block_interval_s = 600,
-          .witness_time = kNoWitnessTime,  // Nodes differ, and some wait for a vote.
           .first_reward = 50 * kCoin,
           .halving_interval = 150,
           .maturity = 100};

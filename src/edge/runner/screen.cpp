@@ -8,6 +8,12 @@ namespace tessera::runner {
 
 std::optional<std::string> screen(const ledger::ParsedBlock& parsed,
                                   const ledger::ChainParams& chain) {
+  if (parsed.fault == ledger::BodyFault::wrong_witness_commitment &&
+      ledger::parse_block(parsed.refused, {}, ledger::kNoWitnessTime).block) {
+    return fmt::format(
+        "{}: it has none; if it is from before BIP 141, raise the roster's witness_time",
+        to_string(parsed.fault));
+  }
   if (!parsed.block) return std::string(to_string(parsed.fault));
   const ledger::Block& block = *parsed.block;
   if (block.bytes().size() > chain.max_block_bytes) {

@@ -6,6 +6,7 @@ namespace tessera::sim {
 
 ledger::ChainParams simulated_chain() {
   ledger::ChainParams params = ledger::ChainParams::regtest();
+  params.witness_time = ledger::kNoWitnessTime;  // The harder case: a hash may have two bodies.
   params.name = "simulated";
   params.genesis.time = block_time(-25h);
   params.max_block_weight = 0;
