@@ -21,7 +21,15 @@ tip. Core has then validated the branch, and lists it as a `valid-fork`, or as `
 and found that of a branch which the node had validated earlier only the end counted. Now its ancestors do too.
 It costs the node two reorganisations for each race.
 
-**Still open** for bcoin and btcd, and for a branch with less work. These ways were weighed:
+**Otherwise it is "not judged".** bcoin and btcd cannot be made to validate a loser, nor Core one with less work. The submitter used to wait for its
+whole timeout. Now the end of a branch gets that result once every relay has withheld it or, for one of them, given a receipt; or 2 s after two
+have. Two are needed so that one liar cannot end an upload. `submit` then says the same of the ancestors that those relays withhold. Only the caller
+knows that no child is at hand, so it says so by `SubmitOptions::ends_branch`: ending the other blocks early would break a large branch.
+
+A losing branch of over 256 MiB can still take one timeout, if a relay lags and so misses blocks that were set aside. So do the ancestors of a
+loser that a bridge has from its node.
+
+These ways to a verdict were weighed:
 
 | Way | Why not |
 |---|---|
@@ -33,8 +41,10 @@ It costs the node two reorganisations for each race.
 
 ## Replaced blocks, after `floor_dir` is lost too
 
-**Still open.** Only the relay's own earlier word can stand in for its node. So its peers would have to keep a mirror of `validated-*`
+The block is then gone from that relay, whose status counts it as not judged while a peer offers it. `submit` says who still holds it.
+
+Only the relay's own earlier word can stand in for its node. So its peers would have to keep a mirror of `validated-*`
 under its key, of every recent block, since one may be replaced while it is down. That takes new mesh messages, a wait for them in
 readiness, and a way to revoke the mirror after a node has judged wrongly. It was designed that far, and not built.
 
-**Tests,** both expected to fail: `Cases.bcoin_withholds_race_loser`, and `Cases.validator_forgets_replaced_blocks` with `--whole-disk`.
+**Tests:** `Cases.bcoin_withholds_race_loser`, and `Cases.validator_forgets_replaced_blocks` with `--whole-disk`.
