@@ -11,7 +11,7 @@ import time
 from kit import chain
 from kit.bridges import node, validate_by
 from kit.chain import COIN, outputs, sized, u32, u64
-from kit.harness import CONTROL, DIR, init, ready, relay, sh, sha2, state, until, verdict
+from kit.harness import CONTROL, DIR, NEVER, init, ready, relay, sh, sha2, state, until, verdict
 from kit.meters import coinbase_block, submit_all
 from kit.neighbours import DESCRIPTION, DESCRIPTIONS, RELAYS, Forger, cut, tip_of, uncut
 from kit.wire import TO_CLIENT, follow
@@ -29,7 +29,7 @@ class AncestorForger(Forger):
         self.serve(self.ancestor, self.height - 1, sender, kind, payload)
 
 
-init()
+init(witness_time=NEVER)
 for i in range(2):
     node(9000 + i)
     validate_by(i, 9000 + i)

@@ -8,9 +8,9 @@ the node too. With --control the block has no commitment.
 """
 from kit.bridges import FIRST, call, node, node_rpc, relay_height, start_bridge, validate_by
 from kit.chain import COIN, mine, outputs, sized, u32, u64
-from kit.harness import CONTROL, DIR, init, ready, relay, sha2, until, verdict
+from kit.harness import CONTROL, DIR, NEVER, init, ready, relay, sha2, until, verdict
 
-init()
+init(witness_time=NEVER)
 for i in range(2):
     node(9000 + i)
     validate_by(i, 9000 + i)

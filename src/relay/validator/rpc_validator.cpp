@@ -236,8 +236,11 @@ Verdict RpcValidator::rejected(const ledger::Block& block, std::string_view reas
   const bool only_these =
       meaning == Meaning::witness_fault || block.lacks_witnesses() ||
       (meaning == Meaning::fault_in_bytes && block.witnesses_in_doubt(witness_time_));
+  const bool is_early =
+      reason.starts_with("unexpected-witness") && block.header().time >= witness_time_;
   return {only_these ? Kind::wrong_body : Kind::invalid,
-          "the validating node rejects it: " + printable(reason)};
+          "the validating node rejects it: " + printable(reason) +
+              (is_early ? "; if it is from before BIP 141, raise the roster's witness_time" : "")};
 }
 
 Verdict RpcValidator::compare_bytes(const ledger::Block& block) const {
