@@ -294,8 +294,14 @@ TEST(Chain, HoldsOnlyWhatAnExternalValidatorCallsValid) {
   EXPECT_FALSE(rig.chain->holds(child->hash()));
   EXPECT_THAT(rig.chain->accept(block), IsAccepted());
   EXPECT_THAT(rig.chain->accept(child), IsAccepted());
-  EXPECT_THAT(rig.chain->accept(rig.miner.mine({.flaw = Flaw::too_large}).block),
-              IsInvalid("size"));
+
+  const BlockPtr large = rig.miner.mine({.flaw = Flaw::too_large}).block;
+  const Outcome withheld = rig.chain->accept(large);
+  EXPECT_EQ(withheld.kind, Outcome::Kind::unavailable);
+  EXPECT_THAT(withheld.reason, testing::HasSubstr("max_block_bytes"));
+  validator->next = {Verdict::Kind::invalid, "bad-blk-length"};
+  EXPECT_THAT(rig.chain->accept(large), IsInvalid("bad-blk-length"));
+  EXPECT_FALSE(rig.chain->holds(large->hash()));
   EXPECT_TRUE(rig.reopen().load(block->hash()));
   EXPECT_THROW(Chain(rig.disk, rig.params), InputError);
 }
