@@ -13,6 +13,13 @@ std::string validator_table(const Node& node) {
                      node.settings().credentials_file.string());
 }
 
+// So that only the node can tell whether a block needs witnesses.
+ledger::ChainParams without_witness_time() {
+  ledger::ChainParams chain = kRegtest;
+  chain.witness_time = ledger::kNoWitnessTime;
+  return chain;
+}
+
 class NodeAsValidator : public Rig {
  protected:
   NodeAsValidator() { node.submit(miner.prefix()); }
@@ -76,7 +83,8 @@ TEST_F(NodeAsValidator, RelaysServeWhatItValidatedAndFollowItsReorganisation) {
 }
 
 TEST_F(NodeAsValidator, ABodyStrippedOfItsWitnessesDoesNotCondemnItsBlock) {
-  start_relays(validator_table(node));
+  create(2, validator_table(node), without_witness_time());
+  start_relays();
   ASSERT_THAT(submit_all(miner.prefix()), Succeeds());
   const miner::Mined whole = child_of(fork);
   Bytes stripped(whole.bytes.begin(), whole.bytes.begin() + whole.block->transactions()[0].offset);
@@ -91,7 +99,8 @@ TEST_F(NodeAsValidator, ABodyStrippedOfItsWitnessesDoesNotCondemnItsBlock) {
 
 TEST_F(Rig, BeforeSegwitACommitmentIsPlainDataAndTheBlockReachesClients) {
   const Node node;
-  start_relays(validator_table(node));
+  create(2, validator_table(node), without_witness_time());
+  start_relays();
   const Bytes block = miner::assemble(
       {.header = {.version = 4,
                   .parent = kRegtest.genesis.hash(),
