@@ -5,5 +5,5 @@
 - **Fix:** The preset has 0, as Bitcoin Core's regtest and the built-in rules do. `submit` and the bridge name the setting when a block lacks its
   witnesses, and a relay when its node expects none.
 - **Cost:** A roster needs the setting if blocks with a commitment are mined below bcoin's height 432, as from its templates. Without it the bridge
-  adds the nonce, and bcoin rejects the block. Fifteen tests about such blocks now set it, and so does the simulator.
+  adds the nonce, and bcoin rejects the block. Sixteen tests about such blocks now set it, and so does the simulator.
 - **Weighed:** Two relays' word on a block without witnesses. That would stop a client that reaches one relay.
