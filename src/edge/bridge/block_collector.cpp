@@ -43,7 +43,7 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
     if (rejected_.contains(hash)) return;
     last_listed_ = {hash, parent_work.value_or(ledger::Work{}) + ledger::work_of(header.bits)};
     node_work_ = std::max(node_work_, last_listed_->work);
-    want(hash, last_listed_->work);
+    if (hash != unjudged_ || &header != &headers.back()) want(hash, last_listed_->work);
   }
   more_to_list_ |= headers.size() == kMaxHeaders;
   const auto queued = [&](const ledger::Header& header) { return awaits(header.hash()); };
@@ -79,8 +79,10 @@ void BlockCollector::on_block(const ledger::BlockPtr& block, Instant now) {
   if (!queue_.take(*block, now)) return;
   const ledger::Hash& parent = block->header().parent;
   if (relays_.chain().find(parent) != nullptr) base_of_news_ = parent;
+  const bool has_later = more_to_list_ || (last_listed_ && last_listed_->hash != block->hash() &&
+                                           awaits(last_listed_->hash));
   // Out of step, no relay may ever confirm the block before, so waiting for that would be for ever.
-  relays_.submit(block, relays_.in_step(), scout_.branch());
+  relays_.submit(block, relays_.in_step(), {.branch = scout_.branch(), .ends_branch = !has_later});
 }
 
 const ledger::Entry* BlockCollector::base_of_news() const {
@@ -109,6 +111,10 @@ bool BlockCollector::on_submitted(const client::SubmitResult& result, Instant no
     rejected_[result.block] = now;
     if (last_listed_) tried_for_.push_back(last_listed_->hash);
   }
+  if (result.state == client::SubmitResult::State::not_judged) {
+    unjudged_ = result.block;
+    unjudged_at_ = now;
+  }
   if (relays_.chain().find(result.block) != nullptr) return true;
   // Relays leave a deep fork unjudged until they have seen it overtake their tip, so it must go on.
   if (!rejected_.contains(result.block) && work <= relays_.chain().tip().work) return true;
@@ -120,6 +126,7 @@ bool BlockCollector::on_submitted(const client::SubmitResult& result, Instant no
 void BlockCollector::advance(Instant now) {
   std::erase_if(rejected_,
                 [&](const auto& each) { return now - each.second > kRetryRejectedAfter; });
+  if (now > unjudged_at_ + kRetryUnjudgedAfter) unjudged_.reset();
   if (queue_.empty() && !more_to_list_ && !awaits_headers_) scout_.clear();
   if (!scout_.advance(relays_.chain().tip().work, now)) return;
   queue_.advance(now, [&](const ledger::Hash& block) {

@@ -18,6 +18,8 @@ class BlockCollector {
   static constexpr Duration kComparePeriod = 5s;
   // A rejection is final, but a relay's rules may be mended, so it is not remembered for ever.
   static constexpr Duration kRetryRejectedAfter = 10min;
+  // While the node's tip is a race's loser, and gets no child.
+  static constexpr Duration kRetryUnjudgedAfter = 1min;
 
   BlockCollector(NodePort& node, RelayPort& relays)
       : node_(node), relays_(relays), queue_(node, relays, Errand::news) {}
@@ -82,6 +84,8 @@ class BlockCollector {
   std::map<ledger::Hash, Instant> rejected_;
   // The ends of the branches that were last rejected. It outlasts a window of verdicts.
   boost::circular_buffer_space_optimized<ledger::Hash> tried_for_{2 * runner::kMaxLaneBlocks};
+  std::optional<ledger::Hash> unjudged_;
+  Instant unjudged_at_ = kLongAgo;
 };
 
 }  // namespace tessera::bridge

@@ -128,7 +128,7 @@ class Coordinator::Node : public RelayPort {
     return (errand == Errand::news ? coordinator_.submitted_ : coordinator_.refilled_).has_room();
   }
 
-  void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) override {
+  void submit(ledger::BlockPtr block, bool in_order, client::SubmitOptions options) override {
     const Quota::Share share = coordinator_.submitted_.take(block->bytes().size());
     const auto done = [&coordinator = coordinator_, id = id_, share](const auto& result) {
       bool is_last = true;
@@ -139,9 +139,8 @@ class Coordinator::Node : public RelayPort {
     // One that builds on a known block has nothing to wait for, least of all a withheld rival.
     if (!in_order || chain().find(block->header().parent) != nullptr)
       lane_ = ++coordinator_.last_id_;
-    const bool foreign = coordinator_.is_foreign(block->hash());
-    coordinator_.submit_in(lane_, std::move(block), Way::node, name, done,
-                           {.branch = std::move(branch), .foreign = foreign});
+    options.foreign = coordinator_.is_foreign(block->hash());
+    coordinator_.submit_in(lane_, std::move(block), Way::node, name, done, std::move(options));
   }
 
   void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
@@ -581,7 +580,8 @@ void Coordinator::update_in_step() {
 void Coordinator::submit(ledger::BlockPtr block, Duration timeout, const Done& done) {
   if (chain_.find(block->header().parent) != nullptr) pools_block_ = block->hash();
   pool_blocks_.on_given(block->header());
-  submit_in(++last_id_, std::move(block), Way::pool, "pool software", done, {.timeout = timeout});
+  submit_in(++last_id_, std::move(block), Way::pool, "pool software", done,
+            {.timeout = timeout, .ends_branch = true});
 }
 
 void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
@@ -609,7 +609,10 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
       spdlog::info("block {} from {} is saved after {} ms", result.block.hex(), source, took / 1ms);
     } else {
       spdlog::warn("block {} from {} is {}: {}", result.block.hex(), source,
-                   result.state == State::rejected ? "rejected" : "not confirmed", result.reason);
+                   result.state == State::rejected     ? "rejected"
+                   : result.state == State::not_judged ? "not judged"
+                                                       : "not confirmed",
+                   result.reason);
     }
     if (result.state == State::rejected) {
       own_blocks_.review(chain_);

@@ -58,7 +58,7 @@ class RelayPort {
   // All nodes together, gone ones too, may have only so much on its way to the relays.
   virtual bool has_room_to_submit(Errand errand) const = 0;
   // The result comes through Peer::on_submitted. `in_order`: after this node's earlier blocks.
-  virtual void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) = 0;
+  virtual void submit(ledger::BlockPtr block, bool in_order, client::SubmitOptions options) = 0;
   // For a block that is nobody's news. The result comes through Peer::on_refilled.
   virtual void refill(ledger::BlockPtr block, client::SubmitOptions options) = 0;
   // Ends either, as timed out.

@@ -29,8 +29,8 @@ struct Stage : NodePort, RelayPort {
   void refill(ledger::BlockPtr block, client::SubmitOptions options) override {
     refilled.emplace_back(std::move(block), std::move(options));
   }
-  void submit(ledger::BlockPtr block, bool in_order, client::BranchPtr branch) override {
-    branches.push_back(std::move(branch));
+  void submit(ledger::BlockPtr block, bool in_order, client::SubmitOptions options) override {
+    branches.push_back(std::move(options.branch));
     submitted.emplace_back(std::move(block), in_order);
   }
   void withdraw(const ledger::Hash& /*block*/) override {}
