@@ -40,13 +40,15 @@ std::optional<Lag::Tip> Lag::proven_tip(wire::RelayId peer, const wire::Holdings
   }
   const ledger::ChainParams& chain = context_.roster().chain;
   const ledger::Entry* parent = inventory_.tree().find(header.parent);
-  if (!ledger::has_claimed_work(header, hash, chain) || !has_real_work(header, parent))
+  if (!ledger::has_claimed_work(header, hash, chain)) return std::nullopt;
+  const bool cheap = !has_real_work(header, parent);
+  if (cheap && (parent != nullptr || chain.difficulty == ledger::Difficulty::bitcoin))
     return std::nullopt;
   if (parent != nullptr) {
     return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer};
   }
   // The headers between may be just what does not get through.
-  return Tip{holdings.work, holdings.height, header, peer};
+  return Tip{holdings.work, holdings.height, header, peer, cheap};
 }
 
 bool Lag::is_rejected(const Tip& tip) const {
@@ -154,7 +156,7 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   std::optional<Tip> in_doubt;
   for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
     if (++holders > heard / 2) return tip;
-    if (is_rejected(tip)) continue;
+    if (tip.cheap || is_rejected(tip)) continue;
     const bool early = is_early(tip.header, context_.block_clock);
     if (early ? is_kept_out_by_own_clock(tip, now) : is_out_of_reach(tip)) return tip;
     if (early && !is_timely_for(mesh_.peers().at(tip.holder), tip, now)) continue;
