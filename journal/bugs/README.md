@@ -90,7 +90,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-581](relay-581-deaf-resyncing-holder.md) | A deaf relay that had announced nothing made all clients stale |  |
 | [relay-606](relay-606-witness-dropped-by-budget.md) | A busy client's witness was dropped, so an emptied relay announced less |  |
 | [relay-624](relay-624-lost-monitor-address.md) | A relay ended for want of its monitor's address |  |
-| [relay-693](relay-693-huge-branch-stalls.md) | A branch of over 256 MiB sometimes stalls | yes |
+| [relay-693](relay-693-huge-branch-stalls.md) | A branch of over 256 MiB sometimes stalled, and `submit` outlasted its timeout |  |
 | [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` |  |
 | [relay-1601](relay-1601-nat-entry-keeps-relay-silent.md) | A relay that restarted behind a NAT stayed silent |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
@@ -104,7 +104,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-9](bridge-9-node-rpc-starves.md) | `--node-rpc` left its node without blocks |  |
 | [bridge-10](bridge-10-no-thread.md) | A passing limit on tasks ended the bridge |  |
 | [bridge-11](bridge-11-pruning-node-and-deep-forks.md) | With a validator, a pruning node stopped recovery, and a deep fork crawled |  |
-| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung | yes |
+| [bridge-12](bridge-12-words-and-privacy.md) | Unknown words condemned blocks, private transactions were marked public, and Java hung |  |
 | [bridge-13](bridge-13-loser-holds-lane.md) | A withheld race loser held its node's next block back |  |
 | [bridge-14](bridge-14-false-notfound.md) | A false `notfound` from the second time that the bridge reached back |  |
 | [bridge-20](bridge-20-refill-of-a-deep-fork.md) | A refill of a fork over 512 blocks deep took two minutes |  |
@@ -531,3 +531,8 @@ among the [known issues](../../docs/known-issues.md).
 | [test-200](test-200-pool-asks-for-what-is-pushed.md) | A pool asks for a block that is about to be pushed | yes |
 | [test-411](test-411-ports-clash.md) | Tests of whole programs shared their ports |  |
 | [test-781](test-781-shaped-lines-timed-the-disk.md) | Two cases on shaped lines timed the machine's disk |  |
+| [ledger-1300](ledger-1300-own-difficulty-refused.md) | Relays rejected blocks that their validators accept |  |
+| [ledger-1301](ledger-1301-validators-state-misread.md) | A validator that was behind, failing, or had found a fault was taken to hold a race's loser |  |
+| [ledger-1302](ledger-1302-regtest-witnesses-stripped.md) | On regtest, one lying relay could pass off a block without its witnesses |  |
+| [ledger-1303](ledger-1303-only-holder-believed.md) | A relay believed the only holder of a block about its witnesses |  |
+| [ledger-1304](ledger-1304-old-word-believed.md) | Nothing said that an old verdict or a removed key was still believed |  |
