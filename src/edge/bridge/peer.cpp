@@ -239,7 +239,9 @@ void Peer::on_side_block(const ledger::Entry& entry) {
 void Peer::advance(Instant now) {
   if (!ready_) shake_hands(now);
   if (!ready_) return;
-  if (held_ != relays_.services().truth()) {
+  // Bitcoin Core dials again only after a minute, so a gain waits for the end of a download.
+  const uint64_t truth = relays_.services().truth().value();
+  if (*held_ != truth && ((*held_ & ~truth) != 0 || !is_fetching(now))) {
     throw Hangup(
         "the relays hold other blocks than it was told, and it learns that by connecting again");
   }

@@ -672,6 +672,19 @@ TEST(Services, SoIsANodeThatIsTooFarBehindToFetchFromAPeerWithoutOldBlocks) {
   }
 }
 
+TEST_F(PeerTest, AGainOfBlocksInterruptsNoDownload) {
+  Stage stage;
+  stage.held.set_held(714, 1000);
+  stage.shake_hands();
+  stage.say("getdata", items_of(all.first(1)));
+  stage.held.set_held(713, 1000);
+  EXPECT_NO_THROW(stage.wait(1s));
+  stage.peer.on_block(all[0]);
+  stage.wait(0s);
+  EXPECT_EQ(stage.take("block").size(), 1);
+  EXPECT_THROW(stage.wait(6s), Hangup);
+}
+
 TEST(Peer, HangsUpWhenTheRelaysGainOrLoseTheRecentBlocks) {
   for (const auto& [before, after] : {std::pair{713U, 714U}, {714U, 713U}}) {
     Stage stage;
