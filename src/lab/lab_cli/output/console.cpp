@@ -72,6 +72,31 @@ void print_hosts(const check::Json& hosts) {
   }
 }
 
+// In a void run, only what its lag cannot explain.
+bool counts(const check::Verdict& verdict, const check::Violation& violation) {
+  return verdict.void_because.empty() || violation.promise == check::kCrash ||
+         (violation.wrong && !verdict.within_lag(violation));
+}
+
+std::string_view standing(const check::Verdict& verdict, int promise) {
+  const bool is_judged =
+      verdict.void_because.empty() ||
+      std::ranges::any_of(verdict.findings.violations, [&](const check::Violation& each) {
+        return each.promise == promise && counts(verdict, each);
+      });
+  return is_judged ? verdict.standing(promise) : "not judged";
+}
+
+void print_violations(const check::Verdict& verdict) {
+  size_t shown = 0;
+  for (const check::Violation& violation : verdict.findings.violations) {
+    if (!counts(verdict, violation)) continue;
+    if (shown++ == kViolationsShown) return say("    summary.json has more.");
+    say(fmt::format("{}  {} ({} times); first, {}", violation.promise_name(), violation.rule,
+                    grouped(violation.count), violation.example));
+  }
+}
+
 }  // namespace
 
 std::string grouped(uint64_t number) { return fmt::format("{}", fmt::group_digits(number)); }
@@ -111,7 +136,7 @@ std::vector<PromiseRow> promise_rows(const check::Verdict& verdict) {
       {"P8", "cut-off clients say stale within 5 s",
        summary["stale_wait_ms"] == 0 ? "none was cut off for 5 s" : ms(summary["stale_wait_ms"])}};
   for (size_t i = 0; i < rows.size(); ++i)
-    rows[i].standing = verdict.standing(static_cast<int>(i) + 1);
+    rows[i].standing = standing(verdict, static_cast<int>(i) + 1);
   return rows;
 }
 
@@ -188,8 +213,16 @@ std::string outcome(const check::Verdict& verdict) {
 }
 
 void print_verdict(const check::Verdict& verdict) {
-  print_time_went(verdict.summary);
+  const bool is_void = !verdict.void_because.empty();
+  if (is_void) {
+    say("\n" + outcome(verdict));
+    say("The lab did not carry out the scenario, so this run's times say nothing of Tessera.\n"
+        "It may need more processor time, or a smaller scenario.");
+  } else {
+    print_time_went(verdict.summary);
+  }
   if (verdict.summary.contains("hosts")) print_hosts(verdict.summary["hosts"]);
+  if (is_void) return print_violations(verdict);
   say(fmt::format("\n    {:<38}{}", "Promised", "Measured"));
   for (const PromiseRow& row : promise_rows(verdict)) {
     say(fmt::format("{}  {:<38}{:<32}{}", row.name, row.promised, row.measured, row.standing));
@@ -197,13 +230,7 @@ void print_verdict(const check::Verdict& verdict) {
   say("");
   for (const auto& [name, value] : figures(verdict)) say(fmt::format("    {:<38}{}", name, value));
   say("");
-  for (const check::Violation& violation :
-       std::span(verdict.findings.violations)
-           .first(std::min(verdict.findings.violations.size(), kViolationsShown))) {
-    say(fmt::format("{}  {} ({} times); first, {}", violation.promise_name(), violation.rule,
-                    grouped(violation.count), violation.example));
-  }
-  if (verdict.findings.violations.size() > kViolationsShown) say("    summary.json has more.");
+  print_violations(verdict);
   say(outcome(verdict));
 }
 
