@@ -52,7 +52,8 @@ require('http').createServer((request, response) => {
     const result = method in methods ? methods[method](...params) : count;
     response.end(JSON.stringify({result, error: null, id}), () => ends && link.destroy());
   });
-}).on('connection', () => ++count.connections).listen(8332, '10.9.0.2', () => console.log('up'));"""
+}).on('connection', () => console.log('connected', ++count.connections))
+  .listen(8332, '10.9.0.2', () => console.log('up'));"""
 URL = "http://10.9.0.2:8332"
 
 
@@ -72,8 +73,9 @@ if "--validator" in sys.argv:
         settings(i).write_text(f'{settings(i).read_text()}[validator]\nurl = "{URL}"\n')
         relay(i)
     assert ready()
-    done = save(empty_chain(300), timeout=10)
-    verdict(done.returncode == 0, done.stderr[-300:])
+    done = save(empty_chain(300), timeout=50)  # A used port is free again after 60 s.
+    made = output("node").count("connected")
+    verdict(done.returncode == 0 and made <= 20, f"{made} connections. {done.stderr[-300:]}")
 bridge("--node-rpc", URL)
 reads, payments = answers("getrawtransaction"), answers("sendtoaddress")
 lost = (reads + payments).count(None)
