@@ -16,8 +16,9 @@ set(heavy_cases
   regained_blocks_were_pruned scrub_stalls_on_lost_log slow_start_after_large_blocks
   validator_deep_reorg_crawls validator_large_branch_stalls validator_pruned_after_short_stop
   validator_pruned_node)
-# These have missed their times on a crowded machine, so CI too leaves them three cores.
-set(timed_cases catching_up_starves_new_tips ready_before_older_headers regained_blocks_were_pruned
+# These have missed their times on a crowded machine, or run the lab. CI too leaves them three cores.
+set(timed_cases catching_up_starves_new_tips lab_hosts_agree_with_one_host
+  lab_hosts_void_a_lost_run ready_before_older_headers regained_blocks_were_pruned
   shaper_other_rates_starves_tips validator_large_branch_stalls)
 
 function(tessera_case script variant)

@@ -50,8 +50,4 @@ inline void known_bug(std::string_view id, const Expectations& promised,
 #endif
 }
 
-inline void known_bug(std::string_view id, const Expectations& promised) {
-  known_bug_in_real_time(id, promised, [] {});
-}
-
 }  // namespace tessera
