@@ -1,4 +1,4 @@
-# A check of everything in a quarter of an hour
+# A quick check of everything
 
 ## The problem
 
@@ -33,10 +33,38 @@ checkout had. Depend mode hashes what the compiler really read. It also hashes e
 
 | Option | Why not |
 |---|---|
-| Running the sanitizers' tests beside the cases, at idle priority | Some have real timeouts, and a starved test fails for no fault of the code. Not tried. |
+| Running all the sanitizers' tests beside the cases, at idle priority | Some have real timeouts, and a starved test fails for no fault of the code. Not tried. |
 | One build for AddressSanitizer and the fuzzers | The fuzzers' instrumentation would slow every test. Not tried. |
 | A precompiled header | It saves a fifth of a cold build, and nothing of a warm one, which is the usual case. |
 
+## Side by side
+
+With 634 cases, CI took 23 minutes. Its three suites ran in turn, and each test reserved several times what it used.
+
+| Measured in real time, on three cores of a busy machine | Tests | Seconds | Processor seconds |
+|---|---|---|---|
+| The cases that are not heavy, eight at a time beside builds | 585 | 12,261 | 3,348 |
+| Tests of whole programs and of the bridge, about eight at a time | 306 | 970 | 278 |
+
+None failed at that density, which is above CI's. `scripts/run_side_by_side.py` now packs the tests of all three builds:
+
+| Change | Why |
+|---|---|
+| A test reserves 1.5 times the cores that it took on average, and at least half of what it asks for | So a set of cores is at most two thirds busy. A test that is not on record gets all that it asks for, as do the lab, the gate and the timed cases. |
+| The cases have one set of cores, and the other real-time tests another | About as many cases run at once as before, so their syncs meet no more others. |
+| Simulated tests run on all cores at idle priority | They take what the others leave, and waiting cannot change their result. |
+| The widest tests start first | ctest starts the first test that fits, so the lab's used to run last and leave cores idle. |
+| ThreadSanitizer skips a story that started no thread in the main build, as strace has just seen | No list is kept. The seeds all run, since a sanitizer's batches hold other seeds. |
+| The fuzzers run while the builds are written to the disk | No test starts until then, so no build holds up a sync. |
+
+The changes were not timed apart. `scripts/test` is as before, with a core for each case, since it must pass on a machine that is shared.
+
+| Option that lost | Why |
+|---|---|
+| Leaving all stories and seeds out of ThreadSanitizer, and failing one that starts a thread | Built. Four of a sample of 72 failed: a relay that prunes opens RocksDB, which has threads. |
+| Three light cases to a core | It had been tried, and two cases failed once each: [client-902](bugs/client-902-saved-blocks-still-offered.md) and [deadline-900](bugs/deadline-900-headers-behind-a-queue.md). |
+| The cases' files in memory | Their deadlines would no longer include a real sync. Not tried. |
+
 ## What is left
 
-ctest starts a wide test only when that many cores are free at once, so the lab's tests run last in each of the three suites, and leave cores idle.
+The lab's tests reserve eight cores each in three builds, which is a quarter of all that is reserved. The cases still have their fixed sleeps.

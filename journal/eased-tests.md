@@ -19,3 +19,20 @@ The following were restored by a model that had not written them. A model tester
 | 32bd2ece | Two timed cases of shaped lines keep their clients' blocks in memory. | A model tester found them as strict about shaped lines. It also found that this hid [client-692](bugs/client-692-tips-wait-for-old-files.md), which is fixed. |
 
 `GapsBehindAServer.AreToldBesideADeadRelay` and `Gaps.TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns` had 150 and 90 s. They have their first 40 again, by [client-1404](bugs/client-1404-dead-relay-holds-back-gap.md).
+
+## Changed checks that a later review listed
+
+A model that had written none of them read each.
+
+| Commit | What changed | Verdict |
+|---|---|---|
+| Many | A `known_bug` mark could not fail. | Each has an outer bound now, and in virtual time fails if its bug does not show. Two crowds of deadline-7 met their figures, and lost their marks. |
+| 8be38202 | All of `validator_large_branch_stalls --huge` was marked. | The mark is off, with relay-693. |
+| cc96822f | The checker lets a client be `fresh` without a block that every relay has lost. | Sound. By P8 nobody lacks such a block, and the excuse ends 5 s after a relay regains it. |
+| 5e0e1b70 | `bad_sector_in_read_only_floor_dir` makes the disk writable before it expects `ready`. | As strict. The minute must still pass on the read-only disk, and being ready there was itself [store-152](bugs/store-152-failed-floor-copy-counts.md). |
+| 2580e471 | The order's model followed the new rule for a first copy, and a test's debt went from half a block to one and a half. | The debt is sound, since a smaller one no longer costs a place. The model had no bound on a first copy at the very end of its share, and has one again. |
+| 6e8b2850 | `make_new` has the peers forget the relay. | Sound where a case needs a start from a snapshot, which a relay that they remember [must not make](bugs/operator-163-restored-key-jumps-to-snapshot.md). But `snapshot_start_misses_editions` is about a lost disk, so its old form runs again, as `--remembered`. |
+
+That model also checked a later change, d8215596, by which `scrub_stalls_on_lost_log` cuts all logs and not only the first. It loses as many bytes as before, and is as strict.
+
+`node_calls_use_up_ports --validator` gave its 300 blocks 10 s, which [timed the machine](bugs/client-901-timeout-runs-behind-others.md). It now gives 50 s, in which no used port is free again, and allows 20 connections where the ports allowed 200.

@@ -282,6 +282,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-1402](client-1402-unchanged-confirms-older-announcement.md) | A delayed announcement made a client `fresh` beside an isolated relay |  |
 | [client-1404](client-1404-dead-relay-holds-back-gap.md) | A dead relay held back a gap behind a server |  |
 | [client-1405](client-1405-lossy-budget-over-its-bound.md) | Beside overloaded relays, a node sent more than its bound |  |
+| [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout runs while it waits behind others | yes |
+| [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -516,6 +518,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-543](deadline-543-no-attestation-no-offer.md) | A block waited for an attestation before it went to any neighbour |  |
 | [deadline-580](deadline-580-promise-renewed-unasked.md) | A relay could hold a request for ever by repeating its promise |  |
 | [deadline-691](deadline-691-parallel-requests-blame-supplier.md) | One pause put the only working supplier half a minute behind |  |
+| [deadline-900](deadline-900-headers-behind-a-queue.md) | Headers that wait in a long queue are asked for again | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
