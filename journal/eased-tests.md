@@ -36,3 +36,13 @@ A model that had written none of them read each.
 That model also checked a later change, d8215596, by which `scrub_stalls_on_lost_log` cuts all logs and not only the first. It loses as many bytes as before, and is as strict.
 
 `node_calls_use_up_ports --validator` gave its 300 blocks 10 s, which [timed the machine](bugs/client-901-timeout-runs-behind-others.md). It now gives 50 s, in which no used port is free again, and allows 20 connections where the ports allowed 200.
+
+## Tests of the bridge's pool side that changed with their rule
+
+A model tester that had not written the change read each, and found it as strict for what is promised.
+
+| Test | What changed | Why |
+|---|---|---|
+| `NotifierTest.ALongRunThatHasWaitedForOneSync...` | It asked for every body of a burst, and was expected to fail. It asks for the tip, the order, and the right bytes for each count. | [bridge-409](bugs/bridge-409-rawblock-burst.md) |
+| `PoolServer.*` | Calls give the node's password. Without it only `submitblock` may pass, where 18 calls did. | [bridge-1100](bugs/bridge-1100-templates-for-anyone.md) |
+| `Services.ANodeThatRefused...` | A node that has not refused is told the truth at 280 behind, where it was 501. A new test checks every height. | [bridge-1105](bugs/bridge-1105-core-stays-behind-at-pruning-relays.md) |
