@@ -46,3 +46,18 @@ A model tester that had not written the change read each, and found it as strict
 | `NotifierTest.ALongRunThatHasWaitedForOneSync...` | It asked for every body of a burst, and was expected to fail. It asks for the tip, the order, and the right bytes for each count. | [bridge-409](bugs/bridge-409-rawblock-burst.md) |
 | `PoolServer.*` | Calls give the node's password. Without it only `submitblock` may pass, where 18 calls did. | [bridge-1100](bugs/bridge-1100-templates-for-anyone.md) |
 | `Services.ANodeThatRefused...` | A node that has not refused is told the truth at 280 behind, where it was 501. A new test checks every height. | [bridge-1105](bugs/bridge-1105-core-stays-behind-at-pruning-relays.md) |
+
+## Tests of guesses that were deleted
+
+These changed with [the rule on whose block it is](whose-block.md), and that on transactions. A model tester that had not written the changes checked the first five rows.
+
+| Test | It asked | Now |
+|---|---|---|
+| `Cases.shared_payee_exposes_hidden` | That payees decide | `hidden_exposed_by_foreign_block --same-payee` forbids exposure even for the pool's very payee. |
+| `own_block_waits_behind_foreign`, `hidden_kept_from_foreign_block` | That a block with the usual payee leaves, if only the node has it | It is given to `--rpc`. In the first, the bridge is then killed. Cases in which only the node is given a block have `--trust-node-blocks`. |
+| `pool_credited_with_foreign_blocks` | That such a block counts as mined | It counts as unknown. |
+| `report_credits_bridge_for_spare`, `Gains.OfSeveralNodes…` | `other_peer` beside a spare that took the block | Unknown, since the first node may have had it from the spare. |
+| `Bridge.APoolsBlockReaches…`, on bcoin | That a lone node's transactions go ahead | It gives `--send-all-transactions`. |
+| `candidates_outlive_mempool`, the soak, two tests of `PeerTest` | That the bridge asks as a peer | The same transactions come by RPC, or with the flag. |
+| `OneServer.IsNotShownToTheHijackerOfAPool` | What [cannot be had](hidden-6-limits.md), as an expected failure | It shows both sides of that limit. |
+| The seeds of `--pools` | `saved`, but any miss with an unused hidden address was excused as test-3 | `saved` or "not confirmed" within the same deadline. |

@@ -160,7 +160,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-602](bridge-602-no-notice-after-pool-gave-up.md) | A template that came after the pool had hung up counted as given |  |
 | [bridge-603](bridge-603-notice-precedes-subscribers.md) | The notice of a block that came during a restart reached no subscriber |  |
 | [bridge-604](bridge-604-wallet-call-at-lagging-spare.md) | A call that is not safe to repeat went to a lagging spare while the first node was busy |  |
-| [bridge-605](bridge-605-report-credits-bridge-for-spare.md) | The report called the bridge first although one node had the block before | yes |
+| [bridge-605](bridge-605-report-credits-bridge-for-spare.md) | The report called the bridge first although one node had the block before |  |
 | [bridge-1100](bridge-1100-templates-for-anyone.md) | Any local caller could read a pool's templates |  |
 | [bridge-1101](bridge-1101-notices-silent-in-cut.md) | Notices did not follow a node that was ahead of the relays |  |
 | [bridge-1102](bridge-1102-calls-disagree-with-notice.md) | After a notice, `getmininginfo` gave the old height |  |
@@ -170,6 +170,9 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-1106](bridge-1106-pruned-node-hangs-up.md) | The bridge asked a pruned node for old blocks, and lost it |  |
 | [bridge-1107](bridge-1107-unlike-core.md) | Two small differences from Bitcoin Core |  |
 | [bridge-1108](bridge-1108-heartbeats-end-a-subscription.md) | A ZeroMQ subscriber's heartbeats counted against it for good |  |
+| [bridge-1200](bridge-1200-blocks-only-peer.md) | A peer that takes no transactions made a pool's secrets public |  |
+| [bridge-1201](bridge-1201-private-mempool-leaves.md) | A pool's private transactions went to the relays' operators unasked |  |
+| [bridge-1202](bridge-1202-swallowed-payment.md) | The bridge made a node think that its user's payment had been sent |  |
 | [bridge-1603](bridge-1603-dead-first-address.md) | A node's dead first address added 2 s to every block |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
@@ -289,7 +292,7 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
 | [hidden-4](hidden-4-saved-by-old-announcements.md) | `saved` was said on two announcements of any age |  |
 | [hidden-5](hidden-5-stale-on-the-right-tip.md) | A pool was `stale` on the right tip |  |
-| [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours | yes |
+| [hidden-6](hidden-6-foreign-blocks-and-visible-neighbours.md) | Another's block exposes the hidden address, and a hijacker sees a pool's neighbours |  |
 | [hidden-7](hidden-7-named-neighbours-ignored.md) | A pool that named a neighbour still spoke to strangers |  |
 | [hidden-8](hidden-8-lost-race-exposes.md) | With an external validator, every lost race exposed the hidden address |  |
 | [hidden-9](hidden-9-stale-while-it-refetches.md) | A pool that lacked nothing was `stale` while its hidden address caught up |  |
@@ -313,8 +316,9 @@ among the [known issues](../../docs/known-issues.md).
 | [hidden-403](hidden-403-rejected-branch-exposes.md) | A branch that the relays had rejected exposed the hidden address |  |
 | [hidden-404](hidden-404-shared-payee-exposes.md) | Another's block that shared a minor payee exposed the hidden address |  |
 | [hidden-405](hidden-405-own-block-behind-foreign.md) | In a hijack, a pool's block waited a minute behind foreign ones |  |
-| [hidden-410](hidden-410-own-block-buried.md) | In a hijack, a pool's block in the midst of over 100 foreign ones is not seen | yes |
+| [hidden-410](hidden-410-own-block-buried.md) | In a hijack, a pool's block in the midst of over 100 foreign ones is not seen |  |
 | [hidden-540](hidden-540-restart-forgets-rejection.md) | After a restart, a rejected branch exposed the hidden address |  |
+| [hidden-1203](hidden-1203-lack-heard-late.md) | A block that the relays had lost left from the hidden address too late |  |
 | [neighbour-1](neighbour-1-unsigned-bytes.md) | Bytes that no relay stood for were passed down, stored or carried |  |
 | [neighbour-2](neighbour-2-only-the-quickest.md) | Only the quickest neighbours were watched |  |
 | [neighbour-3](neighbour-3-shadowed-announcements.md) | One relay's announcements hid the honest ones behind a server |  |
@@ -355,7 +359,7 @@ among the [known issues](../../docs/known-issues.md).
 | [neighbour-184](neighbour-184-nothing-older-than-a-week.md) | A server gave no block that was over a week old |  |
 | [neighbour-185](neighbour-185-days-total.md) | A restart inflated the day's total, and a clock's step reset it |  |
 | [neighbour-343](neighbour-343-new-block-by-height.md) | A carrier judged by height whether a block is new |  |
-| [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path | yes |
+| [neighbour-544](neighbour-544-lost-block-not-carried.md) | A block that the relays had lost could not be sent again over a one-way path |  |
 | [neighbour-690](neighbour-690-lost-datagrams-slow-a-stream.md) | Lost datagrams slowed the same client's stream |  |
 | [neighbour-1604](neighbour-1604-listed-at-temporary-address.md) | A volunteer asked to be listed at its temporary IPv6 address |  |
 | [neighbour-1605](neighbour-1605-revoked-relay-is-the-only-way.md) | A client whose only way is one-way misses that relay's new key | yes |
@@ -425,7 +429,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
 | [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |
 | [operator-412](operator-412-stranded-new-key-forgets.md) | A relay with a new key can forget that it has lost blocks |  |
-| [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard | yes |
+| [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard |  |
 | [operator-621](operator-621-drain-mutes-kept-clients.md) | A client that a draining site kept was shown as lost |  |
 | [operator-622](operator-622-listed-pool-leaves-lost-nodes.md) | Listing a pool's key raised an incident |  |
 | [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address | yes |
@@ -520,7 +524,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-691](deadline-691-parallel-requests-blame-supplier.md) | One pause put the only working supplier half a minute behind |  |
 | [deadline-900](deadline-900-headers-behind-a-queue.md) | Headers that wait in a long queue are asked for again | yes |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
-| [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 | yes |
+| [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 |  |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |
 | [test-5](test-5-failed-once.md) | Tests that failed once |  |
 | [test-6](test-6-cases-timed-by-the-wall-clock.md) | The cases timed their waits by the wall clock |  |
