@@ -61,3 +61,15 @@ These changed with [the rule on whose block it is](whose-block.md), and that on 
 | `candidates_outlive_mempool`, the soak, two tests of `PeerTest` | That the bridge asks as a peer | The same transactions come by RPC, or with the flag. |
 | `OneServer.IsNotShownToTheHijackerOfAPool` | What [cannot be had](hidden-6-limits.md), as an expected failure | It shows both sides of that limit. |
 | The seeds of `--pools` | `saved`, but any miss with an unused hidden address was excused as test-3 | `saved` or "not confirmed" within the same deadline. |
+
+## Tests of external validators
+
+A model tester that had not written the changes read each, and found it strict about the new answer. Of the last row it read a quarter.
+
+| Test | It asked | Now |
+|---|---|---|
+| `Cases.bcoin_withholds_race_loser`, `validator_forgets_replaced_blocks --whole-disk` | That such a block is saved, as expected failures | That it is [not judged](bugs/bridge-12-words-and-privacy.md), long before the timeout, and that its holders are named truly. |
+| `validator_pruned_only_holder --silent`, and two cases of pruning bcoins | That the only holder is believed | The block is withheld. With [`trust_only_holder`](bugs/ledger-1303-only-holder-believed.md) they ask what they did. |
+| `Chain.HoldsOnlyWhatAnExternalValidatorCallsValid` | That a block too large for the roster is invalid | It is never held, and invalid once the validator says so. |
+| `RpcValidatorTest.OnlyTheBlocksPlace…` | That `headers-only` is a side branch | The node is behind. |
+| Sixteen tests of blocks from before BIP 141 | | The same. They set [the former default](bugs/ledger-1302-regtest-witnesses-stripped.md) themselves. |

@@ -21,7 +21,7 @@ only lowers a price. It allows for the rounding of compact targets: `0x201fffff`
 ## What cheap headers buy
 
 For a 15th of a block, a liar steps down to the easiest target, and further headers are free. They have less work together than the next real block.
-The median time lets a branch grow by six headers for each second, so two hours ahead is 43,000 headers, or 8 MB. None of this was run.
+The median time lets a branch grow by six headers for each second, so two hours ahead is 43,000 headers, or 8 MB. These figures are arithmetic, and of the rows only the relay's tree has a test of cheap headers.
 
 | Where | What holds |
 |---|---|

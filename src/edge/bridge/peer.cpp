@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runner/screen.h"
+
 namespace tessera::bridge {
 namespace {
 
@@ -209,7 +211,8 @@ void Peer::on_body(Bytes bytes, Instant now) {
     return on_missing({{Item::kBlock, Reader(parsed.refused).get<ledger::Header>().hash()}}, now);
   }
   if (!parsed.block) {
-    throw Hangup(fmt::format("it sent a bad block: {}", to_string(parsed.fault)));
+    throw Hangup(
+        fmt::format("it sent a bad block: {}", runner::screen(parsed, relays_.params()).value()));
   }
   if (!refill_.on_block(parsed.block, now) || collector_.awaits(parsed.block->hash())) {
     collector_.on_block(parsed.block, now);

@@ -80,6 +80,30 @@ TEST_F(DeepForksTest, OnePoolsCheapHeadersNeitherGrowTheTreeNorPushOutAnothers) 
   EXPECT_FALSE(defers(branch.back(), {}));
 }
 
+TEST(DeepForks, HeadersThatHaveSteppedDownGrowTheTreeOnlyByAddingToItsBestWork) {
+  ledger::ChainParams params = ledger::ChainParams::regtest();
+  params.difficulty = ledger::Difficulty::validator;
+  params.genesis.bits = 0x2007ffff;  // 16 times the least work
+  store::MemoryDisk disk;
+  const store::Chain chain(disk, params);
+  Inventory inventory(chain);
+  DeepForks forks(inventory);
+  auto cheap_child_of = [&, tag = uint8_t{0}](const Header& parent) mutable {
+    Header child{4, parent.hash(), {{++tag}}, parent.time + 1, params.pow_limit_bits};
+    miner::solve(child);
+    return child;
+  };
+  const auto defers = [&](const Header& header) {
+    return forks.defers(header, header.hash(), {}, WallTime::max());
+  };
+  const Header first = cheap_child_of(params.genesis);
+  ASSERT_EQ(inventory.tree().add(first, WallTime::max()), ledger::HeaderVerdict::ok);
+  EXPECT_FALSE(defers(cheap_child_of(first)));
+  const size_t known = inventory.tree().size();
+  for (int sibling = 0; sibling < 100; ++sibling) EXPECT_TRUE(defers(cheap_child_of(first)));
+  EXPECT_EQ(inventory.tree().size(), known);
+}
+
 TEST_F(DeepForksTest, ALooseHeaderObeysTheRules) {
   const std::vector<Header> branch = branch_from(10, 3);
   for (const Header& header : branch) ASSERT_TRUE(defers(header));
