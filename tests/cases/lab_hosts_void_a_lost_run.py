@@ -45,6 +45,7 @@ said = [output(f"part-{part}") for part in range(3) if part != PART]
 verdict(
     all(code == 2 for part, (code, _) in ends.items() if part != PART or FAULT != "kill")
     and all("The run is void" in text and reason in text for text in said)
+    and not any("Promised" in text for text in said)  # That table would mean nothing.
     and (PART == 0 or any(reason in why for why in summary()["void"]))
     and until(lambda: not left_behind(), 20),
     (ends, left_behind()),
