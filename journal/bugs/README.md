@@ -93,6 +93,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-693](relay-693-huge-branch-stalls.md) | A branch of over 256 MiB sometimes stalled, and `submit` outlasted its timeout |  |
 | [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` |  |
 | [relay-1601](relay-1601-nat-entry-keeps-relay-silent.md) | A relay that restarted behind a NAT stayed silent |  |
+| [relay-1406](relay-1406-easy-blocks-hide-lag.md) | Far easier blocks hid that a relay was behind |  |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
