@@ -14,6 +14,7 @@
 - **Missed a third time:** Until a block came, that client could not know, so `drain` returned and the relay was stopped (`--stopped`). And two lost polls marked the next, so lossy clients made `drain` exit with 1 (`Cases.lossy_clients_hold_drain`). With two drains at once, the last relay of a node that was catching up said "Drained" in two runs of nine.
 - **The cause of all three:** Both sides guessed. The client did not know that the relay drained, and the relay took silence for a yes.
 - **Last fix:** The relay says that it drains. The client then asks each relay for a full datagram, and says in each poll whether it needs the draining one. The relay waits for whoever has not said no for 2 s, and names them by reason. It refuses to drain while a peer does (`Cases.second_drain_is_refused`). A client never counts a draining relay as a successor, so two drains are safe even where the mesh is split.
+- **Wrong guesses:** That a client which had asked to stay had gone once it was silent for 5.5 s. A model tester paused the fast path, and got "Drained". It is now waited for 30 s, and no time counts while the fast path is stalled. And that a drain should wait 5.5 s after the last client had said no: lossy clients then held it past 16 s in one run of ten.
 - **Rejected:** To say "Drained" only after a new block. That takes ten minutes on Bitcoin, and a small block proves nothing. It is still the rule for clients of 0.5.0, which can say no more.
 - **Cost:** A site's drain takes 9.5 s at least, where it took 7.5. Each client draws one full datagram from each relay.
 - **Limit:** A path that passes that datagram and no block is found only when a block comes. A single front's drain tries no path, since its clients keep their other relays.

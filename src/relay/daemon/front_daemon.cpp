@@ -35,6 +35,8 @@ class FrontDaemon {
       next = std::min(next, tend_link(now));
       shared_.front_send_failures = clients_.failures();
       shared_.front_pulse = now;
+      if (now > shared_.fast_pulse.load() + 2 * supervisor::kFastPulse)
+        shared_.fast.stalled_at = now;
 
       watched_ = {link_->watch(), {mailbox_.descriptor(), POLLIN}};
       for (const Input& input : inputs_)

@@ -133,6 +133,8 @@ struct State {
   enum class SendsAway : uint8_t { nobody, to_other_fronts, to_other_relays };
   std::atomic<SendsAway> sends_away{SendsAway::nobody};
   Holdouts holdouts;
+  // The fast path was then not reading polls, so their absence says nothing.
+  std::atomic<Instant> stalled_at{kLongAgo};
   // The cache has all that any other front had then.
   std::atomic<Instant> up_to_date_at{kNever};
   // From the slow path.

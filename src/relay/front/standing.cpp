@@ -25,9 +25,7 @@ void Standing::watch_clients(Instant now) {
   if (!draining()) left_ = {};
   if (!draining() || now < counted_at_ + feed::kVitalsPeriod) return;
   counted_at_ = now;
-  const auto [tally, last_poll] = fast.holdouts.count(block_passed_, now);
-  left_ = tally;
-  polled_at_ = std::max(polled_at_, last_poll);
+  left_ = fast.holdouts.count(block_passed_, now);
 }
 
 void Standing::advance(bool busy, Instant now) {
@@ -36,7 +34,8 @@ void Standing::advance(bool busy, Instant now) {
   watch_clients(now);
   // A crowd could keep it busy for ever.
   const Duration quiet = busy ? kLeavingTime + fastpath::kDeadline : kLeavingTime;
-  drained_ = draining() && now >= std::max(polled_at_, drains_since_) + quiet;
+  drained_ = draining() && left_.networks.empty() &&
+             now >= std::max({polled_at_, fast.stalled_at.load(), drains_since_}) + quiet;
 
   // After a restart of this process, what the last one decided stands until there is a lease.
   if (lease_.until == kLongAgo) return;

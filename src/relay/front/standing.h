@@ -9,8 +9,8 @@
 // 3. Likewise in its own drain, if another front serves. But it keeps those who find no way there:
 //    see fastpath/stayers.h.
 //
-// It serves requests and pushes all the while. It is drained once no client that it waits for has
-// polled for kLeavingTime. In a drain of the whole relay, those are fastpath::Holdouts.
+// It serves requests and pushes all the while. It is drained once no client has polled for
+// kLeavingTime. In a drain of the whole relay, it waits instead for the fastpath::Holdouts.
 #pragma once
 
 #include "feed/messages.h"

@@ -372,6 +372,10 @@ TEST_F(Feed, ASitesDrainWaitsForWhoeverHasNotSaidThatItNeedsNothing) {
   EXPECT_EQ(left(), (std::array<uint32_t, 4>{0, 0, 1, 0}));
   EXPECT_TRUE(is_drained_after({Need::only_relay, Need::none})) << "Its doubts never last.";
 
+  a->state.stalled_at = a->now;
+  run(1s);
+  EXPECT_FALSE(a->front.vitals(a->now).drained);
+
   // A client of 0.5.0 shows only by the next block whether another relay brings it any.
   EXPECT_FALSE(is_drained_after({Need::unsaid}));
   EXPECT_EQ(left(), (std::array<uint32_t, 4>{1, 0, 0, 0}));
