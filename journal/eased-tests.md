@@ -73,3 +73,12 @@ A model tester that had not written the changes read each, and found it strict a
 | `Chain.HoldsOnlyWhatAnExternalValidatorCallsValid` | That a block too large for the roster is invalid | It is never held, and invalid once the validator says so. |
 | `RpcValidatorTest.OnlyTheBlocksPlace…` | That `headers-only` is a side branch | The node is behind. |
 | Sixteen tests of blocks from before BIP 141 | | The same. They set [the former default](bugs/ledger-1302-regtest-witnesses-stripped.md) themselves. |
+
+## Tests of `drain`
+
+A model tester that had not written the change read both, and found them as strict.
+
+| Test | It asked | Now |
+|---|---|---|
+| `Feed.TheLastFrontThatServesIsNeverDrainedOfItsClients` | That a site is drained in 9 s while a client polls and says nothing | In 10 s, while it says that it needs nothing. One that says nothing [holds the drain](bugs/operator-400-site-drain-strands-clients.md), in a test of its own. |
+| `Cases.lossy_clients_hold_drain` | That `drain` returns, as an expected failure | That it says "Drained". |

@@ -425,7 +425,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-320](operator-320-stranded-refill-skips-blocks.md) | Emptying pruned relays in turn lost retained blocks |  |
 | [operator-321](operator-321-empty-peer-ends-past-check.md) | An empty peer's answer let a restored relay skip its blocks |  |
 | [operator-325](operator-325-two-new-relays-skip-snapshot.md) | Two new relays made each other replay the chain |  |
-| [operator-400](operator-400-site-drain-strands-clients.md) | Draining a whole site stranded clients that had no other relay | yes |
+| [operator-400](operator-400-site-drain-strands-clients.md) | Draining a whole site stranded clients that had no other relay |  |
 | [operator-406](operator-406-refill-counts-as-mining.md) | Old blocks that one relay fetched counted as newly mined at all |  |
 | [operator-407](operator-407-long-cut-hides-late-blocks.md) | A lone client's long cut counted as 32 late blocks at most |  |
 | [operator-408](operator-408-drain-raises-hijack-alerts.md) | A drained relay raised the alerts of a hijack |  |
@@ -433,12 +433,17 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-620](operator-620-pool-credited-with-foreign-blocks.md) | A pool was shown as the miner of blocks that its node had only heard |  |
 | [operator-621](operator-621-drain-mutes-kept-clients.md) | A client that a draining site kept was shown as lost |  |
 | [operator-622](operator-622-listed-pool-leaves-lost-nodes.md) | Listing a pool's key raised an incident |  |
-| [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address | yes |
+| [operator-623](operator-623-site-drain-withdraws-address.md) | A site's drain withdrew its shared address |  |
 | [operator-625](operator-625-replaced-signer-raises-quorum.md) | The steps for a stolen signer turned 2 of 3 into 3 of 3 |  |
 | [operator-626](operator-626-stdout-file-replaced.md) | `report --html /dev/stdout >> FILE` replaced the file |  |
 | [operator-700](operator-700-refill-advice-refused.md) | An emptied relay named no block, and refused the snapshot that it advised |  |
 | [operator-721](operator-721-slow-restart-ends-drain.md) | `drain` says "Drained" when the slow path restarts |  |
 | [operator-722](operator-722-front-faults-raise-no-alert.md) | A flood or a dying fast path at a further front raises no alert |  |
+| [operator-1500](operator-1500-exchange-hijack-unpins-mesh.md) | A route into the exchange's LAN ended every pinned session |  |
+| [operator-1501](operator-1501-dead-pinned-link.md) | A silent fault of the exchange's switch split the mesh for minutes |  |
+| [operator-1502](operator-1502-pins-cut-off-customers.md) | The pins took routes from a host's customers |  |
+| [operator-1503](operator-1503-incident-blames-wrong-prefixes.md) | An incident named only the clients' prefixes |  |
+| [operator-1504](operator-1504-report-forgets-silent-clients.md) | `report` left out long-silent clients without a word |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
