@@ -35,7 +35,7 @@ A model that had written none of them read each.
 
 That model also checked a later change, d8215596, by which `scrub_stalls_on_lost_log` cuts all logs and not only the first. It loses as many bytes as before, and is as strict.
 
-`node_calls_use_up_ports --validator` gave its 300 blocks 10 s, which [timed the machine](bugs/client-901-timeout-runs-behind-others.md). It now gives 50 s, in which no used port is free again, and allows 20 connections where the ports allowed 200.
+`node_calls_use_up_ports --validator` gave its 300 blocks 10 s, which [timed the machine](bugs/client-901-timeout-runs-behind-others.md). It now gives 50 s, in which no used port is free again, and allows 20 connections where the ports allowed 200. Another model checked it, and found it stricter about ports.
 
 ## Tests of the bridge's pool side that changed with their rule
 
