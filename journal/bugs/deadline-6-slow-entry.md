@@ -22,3 +22,8 @@ still come (`LostPeers.*`).
 **Test.** That test, which no longer counts as expected to fail.
 
 **Not all seeds hold.** At 88f8b515, two of seeds 100 to 131 of `tessera-sim --crowd slow-entry --port packets` fail. The slowest mesh took 2.06 s. They were not traced.
+
+**Seed 1, traced.** It failed at fc2b0e5e, which only moved some datagrams by 0.1 ms. The entry relay never learns that its port drops two thirds of what it sends its clients, and goes on so for seconds.
+A block that is submitted meanwhile finds the port full. Single datagrams mostly pass, but of each train of ten pieces none to three do, so the upload took 4.6 s.
+[Spacing short replies](deadline-6-spread-uploads.patch) where most is lost brought that to 0.9 s. It was not kept, since a later block then took 3.4 s to reach all relays.
+What is wanting is that a relay paces by what its clients receive.
