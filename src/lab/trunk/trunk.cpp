@@ -81,10 +81,16 @@ void Trunk::post(uint32_t to, ByteView message) {
   peer_of(to).link.queue(frame(kMessageDoor, message));
 }
 
-std::optional<Bytes> Trunk::await(uint32_t from) {
+std::optional<Bytes> Trunk::await(uint32_t from, Duration patience) {
   Peer& peer = peer_of(from);
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return failure_ ? ended_ : peer.gone || !peer.messages.empty(); });
+  const auto has_news = [&] { return failure_ ? ended_ : peer.gone || !peer.messages.empty(); };
+  if (!changed_.wait_for(lock, patience, has_news)) {
+    lock.unlock();
+    lose(peer, fmt::format("part {} waited {} s for its next step", part_, patience / 1s));
+    lock.lock();
+    changed_.wait(lock, has_news);
+  }
   if (failure_ || peer.messages.empty()) return std::nullopt;
   Bytes message = std::move(peer.messages.front());
   peer.messages.pop_front();

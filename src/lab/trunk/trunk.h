@@ -18,6 +18,8 @@ namespace tessera::trunk {
 
 // Several times the lag that makes a run void, so that a host that only lags is not taken for lost.
 inline constexpr Duration kLongestSilence = 8s;
+// Far more than one host needs beyond another to store the longest chain, or to judge a run.
+inline constexpr Duration kLongestStep = 1h;
 
 // Where one thread finds the frames for its doors.
 class Inbox {
@@ -60,8 +62,9 @@ class Trunk {
   Duration clock_ahead() const { return clock_ahead_.load(std::memory_order_relaxed); }
 
   // Messages to another part arrive in order. await() gives nothing if that part has gone.
+  // One that beats on but has said nothing within `patience`, as with a stalled disk, is lost too.
   void post(uint32_t to, ByteView message);
-  std::optional<Bytes> await(uint32_t from);
+  std::optional<Bytes> await(uint32_t from, Duration patience = kLongestStep);
 
   // It lasts as long as the trunk. Frames for a door that leads to none are dropped.
   Inbox& make_inbox();

@@ -19,7 +19,7 @@ Hosts hosts_in(std::string_view list) {
   return read_hosts(folder.write("hosts.toml", fmt::format("host = [{}]", list)));
 }
 
-TEST(Hosts, RelaysAndClientsAreDealtInTurn) {
+TEST(HostsFile, RelaysAndClientsAreDealtInTurn) {
   const Hosts hosts =
       hosts_in(R"({address = "a:1", plays = []}, {address = "b:1", plays = "relays"},
       {address = "b:2", plays = ["clients", "relays"]}, {address = "[::1]:3", plays = "clients"})");
@@ -29,7 +29,7 @@ TEST(Hosts, RelaysAndClientsAreDealtInTurn) {
   EXPECT_EQ(hosts.name(3), "part 3 ([::1]:3)");
 }
 
-TEST(Hosts, ABadFileIsRefusedWithItsReason) {
+TEST(HostsFile, ABadFileIsRefusedWithItsReason) {
   for (const auto& [list, reason] : std::initializer_list<std::pair<const char*, const char*>>{
            {"", "must play"},
            {R"({address = "a:1", plays = "relays"})", "must play"},

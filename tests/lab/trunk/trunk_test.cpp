@@ -90,6 +90,12 @@ TEST_F(TrunkTest, APartThatLeavesIsLostAndNobodyWaitsForIt) {
     EXPECT_THAT(failure_of(part), testing::StartsWith("part 2 (c:1) was lost"));
 }
 
+TEST_F(TrunkTest, APartThatBeatsButNeverTakesItsStepIsLost) {
+  EXPECT_EQ(trunks_[0]->await(1, 0s), std::nullopt);
+  for (uint32_t part = 0; part < kParts; ++part)
+    EXPECT_EQ(failure_of(part), "part 1 (b:1) was lost: part 0 waited 0 s for its next step");
+}
+
 TEST_F(TrunkTest, OnceTheResultsAreInAPartMayLeave) {
   for (std::optional<Trunk>& trunk : trunks_) trunk->relax();
   trunks_[2].reset();
