@@ -53,6 +53,12 @@ their times-to-all 188 and 189, 197 and 198, and 348 and 524.
 The trunks took 17 MB for 92 to 106 MB of datagrams at 200 nodes, and 51 MB for 487 MB at 300 nodes with blocks
 of 1.5 MB on four hosts. References and compression were not measured apart.
 
+Fifteen shipped scenarios, most of them cut to 60 nodes and blocks of 100 KB, ran once each on four hosts, three
+at a time: `clock`, `cut`, `fork`, `fronts`, `hidden-address`, `hijack`, `kill-all`, `kill-parts`, `mixture-1`, `partition`,
+`rebind`, `revoke`, `one-relay`, `uplinks` and `links`; and so did the floods `every-kind-spoofed`, `lanes-modest` and
+`newcomers`. None was void, and only `links` broke promises. It has no slack on four cores: run by itself, it took 4,999 ms on one
+host and 5,048 on four, which breaks P2. One run on 28 hosts, with 120 nodes, held every promise.
+
 ## What failed
 
 **A signed roster differed between hosts.** The keys follow from one shared secret, but a roster's first
