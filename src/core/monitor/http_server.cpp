@@ -8,6 +8,7 @@
 #include "base/warm_heap.h"
 #include "monitor/http_connection.h"
 #include "monitor/socket_address.h"
+#include "net/tcp.h"
 
 namespace tessera::monitor {
 namespace {
@@ -38,6 +39,7 @@ class Server::Impl {
         checked(fchmod(acceptor_.native_handle(), 0600), resolved.name);
       }
       acceptor_.bind(resolved.endpoint);
+      net::limit_segments_if_public(acceptor_.native_handle());
       acceptor_.listen();
     } catch (const boost::system::system_error& failure) {
       throw InputError("cannot listen on {}: {}", resolved.name, failure.code().message());

@@ -41,6 +41,14 @@ bool limit_segments(int socket) {
   return setsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &kSegmentBytes, sizeof kSegmentBytes) == 0;
 }
 
+void limit_segments_if_public(int listener) {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  if (getsockname(listener, &address.any, &size) == 0 && address.any.sa_family != AF_UNIX &&
+      !is_loopback(address.endpoint()))
+    limit_segments(listener);
+}
+
 ConnectRace::ConnectRace(std::vector<Ends> ends, Duration patience, Instant deadline)
     : ends_(std::move(ends)),
       patience_(patience),

@@ -12,6 +12,8 @@ namespace tessera::net {
 // learn a path's MTU only by ICMP, which firewalls drop, and then no full segment ever arrives.
 // Call it before connect() or listen(). False if it fails.
 bool limit_segments(int socket);
+// The same for the later connections of a bound socket, unless only this host can reach it.
+void limit_segments_if_public(int listener);
 
 class ConnectRace {
  public:

@@ -7,7 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/error.h"
-#include "net/udp.h"
+#include "net/tcp.h"
 
 namespace tessera::bridge {
 namespace {
@@ -34,6 +34,7 @@ Acceptor::Acceptor(asio::io_context& io, const wire::Endpoint& address, SocketHa
     throw InputError("cannot listen for nodes on {}: {}; choose another address with --listen",
                      to_string(address), error.code().message());
   }
+  net::limit_segments_if_public(acceptor_.native_handle());
   port_ = acceptor_.local_endpoint().port();
   accept();
 }

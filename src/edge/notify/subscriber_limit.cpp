@@ -10,6 +10,7 @@
 
 #include "base/files.h"
 #include "base/time.h"
+#include "net/tcp.h"
 
 namespace tessera::notify {
 namespace {
@@ -88,6 +89,7 @@ bool SubscriberLimit::on_event(ByteView part) {
   const auto event = in.get<uint16_t>();
   const auto descriptor = in.get<int>();
   if (event == ZMQ_EVENT_LISTENING) {
+    net::limit_segments_if_public(descriptor);
     const std::scoped_lock lock(mutex_);
     listening_on_ = local_name(descriptor);
   } else if (event == ZMQ_EVENT_DISCONNECTED) {
