@@ -342,7 +342,11 @@ std::vector<Commit> BlockLog::commit_run(std::span<const Validated> run) {
 }
 
 void BlockLog::write_state(ByteView state) {
-  prepare_to_write();
+  try {
+    prepare_to_write();
+  } catch (const DiskFull&) {
+    prepare_to_append();  // A relay is silent without its state. A new segment or index can wait.
+  }
   finish_group({RecordKind::status, encode_status(first_, intact(state))});
   state_ = intact(state);
 }

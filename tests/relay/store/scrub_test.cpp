@@ -206,6 +206,19 @@ TEST(Retention, FreesADiskThatIsSmallerThanALongLog) {
   EXPECT_GE(rig.chain->held().size(), 5);
 }
 
+TEST(FullDisk, TakesAStateThatFitsThoughTheLogIsDueToEnd) {
+  for (const uint64_t room : {100, 500}) {  // None for a new log, and none for the old one's index
+    Rig rig({.checkpoint_blocks = 1000});
+    const Hash tip = rig.grow(20);
+    rig.options.segment_bytes = 1000;
+    rig.reopen();
+    rig.disk.set_capacity(rig.disk.used() + room);
+    rig.chain->write_state(text("floor"));
+    EXPECT_EQ(rig.reopen().read_state().bytes, text("floor"));
+    EXPECT_TRUE(rig.chain->holds(tip));
+  }
+}
+
 TEST(Retention, ThatIsLoweredDoesNotWaitForTheImageOfTheFormerOne) {
   for (const bool full : {false, true}) {
     Rig rig(small_files());
