@@ -82,3 +82,14 @@ A model tester that had not written the change read both, and found them as stri
 |---|---|---|
 | `Feed.TheLastFrontThatServesIsNeverDrainedOfItsClients` | That a site is drained in 9 s while a client polls and says nothing | In 10 s, while it says that it needs nothing. One that says nothing [holds the drain](bugs/operator-400-site-drain-strands-clients.md), in a test of its own. |
 | `Cases.lossy_clients_hold_drain` | That `drain` returns, as an expected failure | That it says "Drained". |
+
+## Tests of freshness and the ordered stream
+
+A model tester that had not written the changes read each, and ran the case of stray heartbeats.
+
+| Test | It asked | Now | Its verdict |
+|---|---|---|---|
+| `Lagging.StrayHeartbeats…`, `Cases.stray_heartbeats_keep_client_fresh` | For `isolated`, as expected failures | That no client is `fresh` [without a block](bugs/relay-413-stray-heartbeats.md#what-matters), with `Sweep/LossySides.*` | As strict about what matters. At 50 and 90% loss the case lacked no block for long, so that variant has 80 and 90 since. |
+| `SeldomPolled.ARelaysBlockIsNotTaken…` | For `block_overdue` | For `claimed_by_one_relay` | As strict |
+| `CompleteWork.FollowsAChainBack…` | | The same. Its rival is announced, or it would not become the tip. | As strict |
+| `Cases.ordered_stream`, and the soak | That a kill repeats one line at most | That holds for a file, in `both_killed_skips_unread_lines --file`. For a pipe it was [what lost lines](bugs/client-1401-both-killed-skips-lines.md). | As strict about loss and order, and **eased** about repeats into a pipe. The soak has since been given a bound of 1,024. |

@@ -6,7 +6,7 @@ the percentages of their datagrams that do not reach relay 0. --both-ways: nor d
 them. --control: nothing is lost, and the client must stay `fresh`.
 """
 # Variant: LOSS=99,99 --both-ways
-# Variant: LOSS=50,90 --both-ways
+# Variant: LOSS=80,90 --both-ways
 import os
 import sys
 import threading

@@ -3,6 +3,8 @@ from checker.history import until_next, work_at
 from checker.rules import Rule
 from checker.timeline import lasting
 
+KEPT_LINES = 1024
+
 
 def check_truth(history, mesh, client):
     for line in client.of("tip", "block", "header", "announce", "connect", "disconnect"):
@@ -124,10 +126,11 @@ def check_order(history, mesh, client):
         for line in client.of("connect", "disconnect", run=run):
             stream.read(line, may_repeat)
             may_repeat = 0
-        # After a kill or a power cut the client cannot know what has left its pipe.
+        # After a kill the client cannot know what has left its pipe.
         kills = [line for line in history.of("down", client.who) if line["how"] == "SIGKILL"]
         killed = history.next_after(run["t"], kills) <= next_start
-        may_repeat = len(stream.told) if killed else max(may_repeat, 1)
+        cut = history.next_after(run["t"], history.of("power", client.who)) <= next_start
+        may_repeat = len(stream.told) if cut else max(may_repeat, KEPT_LINES if killed else 1)
     if stream.top != mesh.tip and not client.runs[-1]["old"]:
         text = f"its stream is at {history.name(stream.top)}"
         history.broke(Rule.END, {"who": client.who, "t": history.end}, text)
