@@ -50,8 +50,13 @@ With cores to spare the difference goes. At 60 nodes, blocks of 20 KB, a flood o
 host and eight ran side by side. Their medians were 54.7 and 56.5, 68.2 and 72.7, and 130.6 and 130.4 ms, and
 their times-to-all 188 and 189, 197 and 198, and 348 and 524.
 
-The trunks took 17 MB for 92 to 106 MB of datagrams at 200 nodes, and 51 MB for 487 MB at 300 nodes with blocks
-of 1.5 MB on four hosts. References and compression were not measured apart.
+The trunks took 17 to 18 MB for 92 to 110 MB of datagrams at 200 nodes, and 51 MB for 487 MB at 300 nodes with blocks
+of 1.5 MB on four hosts. In one run each at 200 nodes, 89 MB of datagrams took 16 MB with both means, 25 MB
+with compression alone, and 66 MB with references and next to no compression. So at that size most bytes are
+not the blocks'. References should gain more on many hosts, where each link would carry each block once.
+
+With 2,000 nodes, two relays and blocks of 50 KB, a host of 1,000 clients used 17 to 18 CPU-seconds and 24 Mbit/s
+at its peak. All four hosts used 53 s, where one used 44. Both runs were short of cores.
 
 Fifteen shipped scenarios, most of them cut to 60 nodes and blocks of 100 KB, ran once each on four hosts, three
 at a time: `clock`, `cut`, `fork`, `fronts`, `hidden-address`, `hijack`, `kill-all`, `kill-parts`, `mixture-1`, `partition`,
@@ -70,6 +75,10 @@ hands out the file. `lab_hosts_agree_with_one_host.py` found it.
 threads at niceness 10 were runnable and got no time to end, beside threads at -15 that woke every 0.5 ms.
 With the trunk at -5 and the mesh's inlets woken by an eventfd, it passed 10 of 10, and no fault was 0.1 s late.
 The two changes were not measured apart.
+
+**A model tester found three more.** With part 0's disk nearly full, `summary.json` said that all held though the
+report could not be written; it is now written last. A second part 0 outwaited the run and replaced its summary; the
+folder is now locked. A part that was started again during the meeting was never called again.
 
 ## Next
 

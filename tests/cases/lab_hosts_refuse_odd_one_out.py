@@ -1,9 +1,12 @@
 #!/usr/bin/python3
 """A host that is absent, or has another seed, scenario, build or file of hosts, makes the run void.
 
-Every part must end, and say which host it was and what was wrong with it.
+Every part must end, and say which host it was and what was wrong with it. A part 0 that is started
+twice is refused, and one that is started again while another waits is met again.
 """
-from kit.harness import BIN, DIR, verdict
+import subprocess
+
+from kit.harness import BIN, DIR, output, run, until, verdict
 from kit.lab_hosts import Hosts, left_behind, summary
 
 SMALL = "relays = 1\nnodes = 1\npools = 1\nblock = [{at_s = 0, bytes = 9000}]\n"
@@ -45,4 +48,24 @@ expect_of_all(
 )
 expect("part 2 (lab-2:7400) did not come within 2 s", usual=("--wait", 2))
 expect_of_all("part 2 (lab-2:7400) has another file of hosts", hosts="other/hosts.toml")
+
+
+def is_called():
+    sockets = subprocess.check_output([*hosts.there[0], "ss", "-Htn", "state", "established"])
+    return b":7400" in sockets
+
+
+hosts.parts.clear()
+hosts.start(0)
+hosts.start(1)
+assert until(is_called, 60)
+flags = "--hosts", DIR / "hosts.toml", "--part", 0, "--out", DIR / "out-0", "--wait", 1
+twin = run("tessera-lab", "run", DIR / "scenario.toml", *flags)
+if twin.returncode != 2 or "running already" not in twin.stderr:
+    wrong.append(twin)
+hosts.parts[0].kill()
+hosts.parts[0].wait()
+hosts.start(0)
+if not until(lambda: "Waiting" in output("part-0") and is_called(), 60):
+    wrong.append("part 1 did not call part 0 again")
 verdict(not wrong, wrong or "each run was void, with its reason")

@@ -1,5 +1,7 @@
 #include "lab_cli/run.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -140,11 +142,21 @@ int give_up(const scenario::Scenario& scenario, const RunOptions& options,
   return kExitBadInput;
 }
 
+// A second part 0 would wait in vain, and then put a void summary in place of the first's results.
+Descriptor reserve_results(const fs::path& out) {
+  Descriptor folder(
+      checked(open(out.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + out.string()));
+  if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    throw InputError("part 0 is running already, and writes its results to {}", out.string());
+  prepare_results(out);
+  return folder;
+}
+
 // The hosts meet before the sandbox is made, so their connections are its only way out.
 int play_part(const scenario::Scenario& scenario, const RunOptions& options) {
   const trunk::Hosts hosts = read_hosts(options.part);
   fs::create_directories(options.out);
-  if (options.part.number == 0) prepare_results(options.out);
+  const Descriptor lock = options.part.number == 0 ? reserve_results(options.out) : Descriptor();
   std::vector<Descriptor> sockets;
   try {
     sockets = meet_hosts(hosts, options.part, scenario);

@@ -120,21 +120,39 @@ class Meeting {
     throw InputError("part {} has another file of hosts than part {}", *odd_list_, own_.part);
   }
 
+  // Returns what went wrong, if anything.
+  std::optional<std::string> dial(uint32_t lower) {
+    std::string trouble = "its name has no address";
+    for (const net::SocketAddress& address : look_up(hosts_.addresses[lower])) {
+      Descriptor link = tcp_socket(address.any.sa_family);
+      limit_waits(link, kAttempt);
+      if (connect(link.get(), &address.any, address.size()) == 0 && greet(link)) {
+        links_[lower] = std::move(link);
+        return std::nullopt;
+      }
+      trouble = std::generic_category().message(errno == EINPROGRESS ? ETIMEDOUT : errno);
+    }
+    return trouble;
+  }
+
+  // A part may be started again while the others wait. Until then its old connection is kept, which
+  // may hold its answer.
+  void dial_again(uint32_t below) {
+    for (uint32_t lower = 0; lower < below; ++lower) {
+      pollfd ended{links_[lower].get(), POLLRDHUP, 0};
+      if (poll(&ended, 1, 0) > 0) dial(lower);
+    }
+  }
+
   void call(uint32_t lower) {
-    std::string trouble;
-    do {
-      trouble = "its name has no address";
-      for (const net::SocketAddress& address : look_up(hosts_.addresses[lower])) {
-        links_[lower] = tcp_socket(address.any.sa_family);
-        limit_waits(links_[lower], kAttempt);
-        if (connect(links_[lower].get(), &address.any, address.size()) == 0 && greet(links_[lower]))
-          return;
-        trouble = std::generic_category().message(errno == EINPROGRESS ? ETIMEDOUT : errno);
+    while (const std::optional<std::string> trouble = dial(lower)) {
+      if (left() <= 0s) {
+        give_up(fmt::format("{} did not come within {} s: {}", hosts_.name(lower), patience_ / 1s,
+                            *trouble));
       }
       std::this_thread::sleep_for(kRetryGap);
-    } while (left() > 0s);
-    give_up(fmt::format("{} did not come within {} s: {}", hosts_.name(lower), patience_ / 1s,
-                        trouble));
+      dial_again(lower);
+    }
   }
 
   std::vector<std::string> absent() const {
@@ -150,7 +168,9 @@ class Meeting {
     if (left() <= 0s)
       give_up(
           fmt::format("{} did not come within {} s", fmt::join(absent(), ", "), patience_ / 1s));
-    if (poll(&knock, 1, kRetryGap / 1ms) <= 0) return;
+    const bool knocks = poll(&knock, 1, kRetryGap / 1ms) > 0;
+    dial_again(own_.part);
+    if (!knocks) return;
     Descriptor link(accept4(door.get(), nullptr, nullptr, SOCK_CLOEXEC));
     const std::optional<Hello> hello = link.get() >= 0 ? hear(link, kAttempt) : std::nullopt;
     if (!hello || !greet(link)) return;

@@ -240,6 +240,12 @@ TEST_F(Lab, AHistoryCanBeJudgedAgain) {
   Command check{
       "tessera-lab", "check",        folder_ / "test.toml", folder_ / "first/history.jsonl",
       "--out",       folder_ / "out"};
+  // No summary may speak for results that could not be written.
+  std::filesystem::create_directories(folder_ / "out/report.html");
+  EXPECT_THAT(run(check), Exits(2, "report.html"));
+  EXPECT_FALSE(files().contains("summary.json"));
+  std::filesystem::remove(folder_ / "out/report.html");
+
   EXPECT_THAT(run(check), Exits(0, "Every promise held"));
   EXPECT_EQ(records({{"event", "have"}}).size(), 4U);
 

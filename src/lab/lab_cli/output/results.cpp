@@ -32,9 +32,10 @@ Outcome publish_results(const fs::path& out, const scenario::Plan& plan, check::
       std::async(std::launch::async, [&] { check::write_history(out / "history.jsonl", history); });
   check::Verdict verdict(plan, history, measured);
   if (operators != nullptr) verdict.summary["overview"] = operators->compare(verdict);
-  save_summary(out, verdict.summary);
   save_file(out / "report.html", bytes_of_text(render_report(verdict)));
   writing.get();
+  // Last, so that it never speaks for results that could not be written.
+  save_summary(out, verdict.summary);
   print_verdict(verdict);
   say(fmt::format("The report is {}", (out / "report.html").string()));
   if (!verdict.void_because.empty()) log_line("tessera-lab: {}", outcome(verdict));
@@ -43,6 +44,7 @@ Outcome publish_results(const fs::path& out, const scenario::Plan& plan, check::
 
 void publish_failure(const fs::path& out, const scenario::Scenario& scenario,
                      const std::string& reason) {
+  prepare_results(out);
   save_summary(out, {{"scenario", scenario.name},
                      {"seed", scenario.seed},
                      {"promises_held", false},
