@@ -93,3 +93,23 @@ A model tester that had not written the changes read each, and ran the case of s
 | `SeldomPolled.ARelaysBlockIsNotTaken…` | For `block_overdue` | For `claimed_by_one_relay` | As strict |
 | `CompleteWork.FollowsAChainBack…` | | The same. Its rival is announced, or it would not become the tip. | As strict |
 | `Cases.ordered_stream`, and the soak | That a kill repeats one line at most | That holds for a file, in `both_killed_skips_unread_lines --file`. For a pipe it was [what lost lines](bugs/client-1401-both-killed-skips-lines.md). | As strict about loss and order, and **eased** about repeats into a pipe. The soak has since been given a bound of 1,024. |
+
+## A second reading of the changes since 8be38202
+
+A model reviewer that had written none of them read these at 9ab6ce5f, and ran nothing. What it found weaker had not been restored then.
+
+| What | Verdict |
+|---|---|
+| P3's checker takes "not confirmed" | It excuses only the pool's not being told. P1's rules for the first relay, the mesh and a lost block do not read that word, so a block that misses a disk still fails. But it never asks why the pool cannot tell, and no test in `tests/lab/check/` covers it. |
+| `Seed.ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved`, and `--pools` seed 910000922 | **Eased** by that rule. They needed `saved` in time. The first now takes it at any time, and the second needs none. To restore them, count the deadlines that only "not confirmed" meets, and expect none. |
+| P8, the row of 8 s | **Weaker in words.** It counted from the loss of touch. It now counts from the last moment of *hearing*, which lasts 2 s longer. The checker still counts from the cut. "Within 8 s of the last echo by which…" would restore it. |
+| P8, the other changes | Sound. A client that has the block may now be `fresh` beside a relay that lacks it, which is true, and the last row then requires it. The rest adds duties or explains. |
+| `candidates_outlive_mempool` | The same limit, but **probably less load**. It stops sending after 90 s, and its recorded time rose from 53 to 114 s with the change to RPC. Nothing checks that the 1.2 GB went. It should send all, without that stop. |
+| The soak's flags | As strict, with the same traffic. But the new defaults run only in bridges with templates. |
+| Two tests of `PeerTest` | As strict, together with `Transactions.*`, which replace the tests of `AheadSender`. No unit test now shows that a transaction which a node sends unasked stays private. |
+| `OneServer.ServesAHijackedPool…` | Sound. The old expectation could not fail the test, and its pool has no hidden address, for which [the argument](hidden-6-limits.md) holds. It gains a check of delivery. |
+| The tests that set the former `witness_time`, and the simulator | As strict. They have the chain that they had. |
+| `Lab.AHistoryCanBeJudgedAgain` | As strict about judging again. `Cases.lab_hosts_*` replace the deleted commands. No test now gives `check` several histories, which it still takes. |
+| Marked cases with longer waits: `lossy_new_client_is_late`, `shaped_clients_slow_their_server`, `shaped_upload_is_late` | As strict. Each keeps its 5 s, and the wait serves its new outer bound. |
+| Cases that gained `--trust-node-blocks` or variants, or lost a mark | As strict. |
+| The rest of the checker, the simulator, the attacks, the crowds and the cases' kit | Nothing weaker was found. Of some unit tests and of the kit's `pools.py`, only the deleted lines were read. No existing scenario changed. |
