@@ -118,15 +118,14 @@ def share_out(cases: Lane, others: Lane, simulated: Lane, cores: list[int]) -> b
     """Gives each lane its cores. True if they can run side by side."""
     for lane in cases, others, simulated:
         lane.cores, lane.width = cores, max(len(cores) - 1, 1)
+    simulated.width = len(cores)
     if len(cores) < 2 * SMALLEST_SET:
-        simulated.width = len(cores)
         return False
     if cases.tests and others.tests:
         share = cases.core_seconds / (cases.core_seconds + others.core_seconds)
         count = min(max(round(share * len(cores)), SMALLEST_SET), len(cores) - SMALLEST_SET)
         cases.cores, others.cores = cores[:count], cores[count:]
         cases.width, others.width = count, len(cores) - count
-    simulated.width = len(cores) // 2
     return True
 
 
