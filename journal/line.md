@@ -7,7 +7,7 @@ queue that had just built up. One downlink had seven controllers, each tuned on 
 
 | Step | What | What goes | State |
 |---|---|---|---|
-| 1 | `transfer::Line`, at the receiver | `Bucket`, the backoff, the bulk loop, `would_collide`, the hurrying of lanes | On the branch `wip-line` |
+| 1 | `transfer::Line`, at the receiver | `Bucket`, the backoff, the bulk loop, `would_collide`, the hurrying of lanes | [A patch](line-step-1.patch) |
 | 2 | One queue of credit for all bulk | The small windows, `Questions`, `Egress`'s classes, `FullLinks`, the lanes' ceiling and `share_line` | |
 | 3 | Receivers count what arrived, and senders pace by that | `Uplink`, `UplinkProbe`, `LossMeter`, `RightOfWay`, `PathRace`, most of `Port` | |
 | 4 | One table of ways | Six detectors of a way that answers and carries nothing | |
@@ -46,12 +46,14 @@ Seeds 1,000,000 to 1,000,299, with 0.5.0's transport and then with step 1. Times
 
 It is not merged. Before it can be:
 
-1. `Crowds.AnEntryThatDropsPacketsBreaksNoPromise` must pass. It fails on the branch's last commit, and passed on some before.
-2. A model tester saw no block in 15 s behind the kernel's policer, at 800 packets a second with bursts of two, and at 2,000 with bursts of one. That was before the last rule below had its present form, and was not run again.
-3. The other crowds, the fixed seeds and the cases on shaped lines must be run on the last commit. Fresh seeds of each family have not been compared with 0.5.0's.
+1. `Crowds.AnEntryThatDropsPacketsBreaksNoPromise` must pass. It fails with the patch, and passed with some earlier forms of it.
+2. It can lock behind a policer that passes bursts of two. A model tester used the kernel's, at 800 packets a second and 40 ms: in 1 run of 8 all four blocks of 1.5 MB took 10.4 to 10.8 s and 4.8 copies,
+   and with 0.5.0 in none. At 400 a second, blocks took 6.2 and 8.1 s in 1 run of 3. The likely cause is that the policer's cut still counts as own loss; judge that by a reply's first one or two places.
+   With bursts of one, 0.5.0 had no block in 15 s in two runs, and the patch took 5.9 to 8.8 s.
+3. The other crowds, the fixed seeds and the cases on shaped lines must be run with the patch. Fresh seeds of each family have not been compared with 0.5.0's.
 4. Its three cases need ten runs each, and must be seen to fail without it. The bugs need their files, and the changelog its entry.
 
-The branch's `line.h` has the rules. The figures for each, in virtual time, are from when it was added, and some include other rules:
+The patch's `line.h` has the rules. The figures for each, in virtual time, are from when it was added, and some include other rules:
 
 | Rule | Without | With |
 |---|---|---|
