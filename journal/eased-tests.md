@@ -96,7 +96,7 @@ A model tester that had not written the changes read each, and ran the case of s
 
 ## A second reading of the changes since 8be38202
 
-A model reviewer that had written none of them read these at 9ab6ce5f, and ran nothing. What it found weaker had not been restored then.
+A model reviewer that had written none of them read these at 9ab6ce5f, and ran nothing. The three that it found weaker have been restored since: those seven seeds may not say "not confirmed" at all, P8 counts from the last echo, and the case sends everything.
 
 | What | Verdict |
 |---|---|

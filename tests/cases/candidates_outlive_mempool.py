@@ -74,14 +74,12 @@ for _ in range(0 if CONTROL else SMALL // 500):
     ordinary.announce([transaction(150) for _ in range(500)])
     time.sleep(0.05)
 time.sleep(1)
-before, sizes, end = [mb(pid) for pid in slow], [], time.monotonic() + 90
+before, sizes = [mb(pid) for pid in slow], []
 for batch in range(LARGE // 10):
     other.announce([transaction(390_000) for _ in range(10)])
     time.sleep(0.1)
     if batch % 50 == 49:
         sizes.append(max(mb(pid) - was for pid, was in zip(slow, before)))
-    if time.monotonic() > end:
-        break
 time.sleep(5)
 grown = max(mb(pid) - was for pid, was in zip(slow, before))
 # Private transactions are no candidates, and would prove nothing.

@@ -316,7 +316,7 @@ void ClientHost::on_unconfirmed(const ledger::Hash& block) {
 }
 
 void ClientHost::on_submitted(const client::SubmitResult& result) {
-  constexpr std::array kStates{"saved", "rejected", "timed out"};
+  constexpr std::array kStates{"saved", "rejected", "timed out", "not judged"};
   world_.trace.event("{} finds {} {} {}", name(), brief(result.block),
                      kStates.at(static_cast<size_t>(result.state)), result.reason);
   world_.observer.submission_ended(*this, result);

@@ -204,11 +204,11 @@ TEST(Seed, ThatOnceFailedKeepsServersCalmWhileNoRelayIsInReach) {
 }
 
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
-  for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280}) {
+  for (const uint64_t seed : {1019, 2092, 4082, 910869, 661001477, 661002280, 910000922}) {
     Outcome outcome = run_seed(seed, {}, Family::pools);
     EXPECT_THAT(outcome.violations, testing::IsEmpty()) << seed;
-    EXPECT_EQ(outcome.tally["blocks saved later"], outcome.tally["blocks not confirmed at first"])
-        << seed;
+    // That word would stand in for a `saved` that is late.
+    EXPECT_EQ(outcome.tally["blocks not confirmed at first"], 0) << seed;
   }
 }
 
