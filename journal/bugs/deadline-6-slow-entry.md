@@ -27,3 +27,16 @@ still come (`LostPeers.*`).
 A block that is submitted meanwhile finds the port full. Single datagrams mostly pass, but of each train of ten pieces none to three do, so the upload took 4.6 s.
 [Spacing short replies](deadline-6-spread-uploads.patch) where most is lost brought that to 0.9 s. It was not kept, since a later block then took 3.4 s to reach all relays.
 What is wanting is that a relay paces by what its clients receive.
+
+**A partial mend.** `RightOfWay` rested the port, and then let it go on at the rate at which it had overflowed. Starving peers now count as the heaviest of reports, and take the rate to the port's floor of one half.
+In virtual time, so many seeds broke a promise:
+
+| | Seeds 1 to 24, on which it was chosen | Seeds 100 to 147 |
+|---|---|---|
+| Before | 5 | 9 |
+| Down to the floor (kept) | 3 | 5 |
+| A lasting halving for each block | 1 | |
+| The same, only while askers report over 10% loss | 4 | |
+
+0.5.0 fails 4 of seeds 1 to 16, so the test's two seeds pass partly by luck, before and now. Askers report 2 to 4% at a port that drops half, since they say nothing of a reply that is lost whole.
+The lasting halving was not kept: peers that lie, or a mesh that is slow for another reason, could take the port down to a sixty-fourth. The bug stays open.

@@ -34,6 +34,7 @@ Instant RightOfWay::advance(const ledger::Work& own, Instant now) {
     since_ = now;
   }
   if (now < since_ + kPatience || port_.served_at() < since_) return kNever;
+  port_.set_rate(std::min(port_.rate(), port_.least_rate()));
   port_.reserve_until(now + kSlice);
   return now + kSlice / 2;
 }

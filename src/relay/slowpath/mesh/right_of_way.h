@@ -7,8 +7,9 @@
 //   - and those are neither gone nor merely validating it: they ask for bytes, or their heartbeats
 //     show that they have heard nothing since. That counts for one more kPatience.
 //
-// It ends with the block's deadline. So peers that lie cost the clients at most 1.5 s of
-// this one port for a block, and only while it is busy.
+// It ends with the block's deadline. The port then goes on from the least rate to which reports can
+// take it, or it would overflow again at once. So peers that lie cost the clients at most 1.5 s of
+// this one port for a block, and what lying askers can, and only while it is busy.
 #pragma once
 
 #include "slowpath/mesh/mesh.h"
