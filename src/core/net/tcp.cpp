@@ -76,7 +76,8 @@ void ConnectRace::begin(const Ends& ends) {
 
 std::optional<ConnectRace::Winner> ConnectRace::take_winner() {
   std::vector<epoll_event> ready(sockets_.size() + 1);
-  ready.resize(std::max(0, epoll_wait(events_.get(), ready.data(), std::ssize(ready), 0)));
+  const int count = epoll_wait(events_.get(), ready.data(), static_cast<int>(ready.size()), 0);
+  ready.resize(std::max(0, count));
   for (const epoll_event& event : ready) {
     const uint64_t index = event.data.u64;
     if (index == ends_.size()) continue;  // the timer
