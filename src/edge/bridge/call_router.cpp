@@ -226,9 +226,12 @@ asio::awaitable<CallRouter::Attempt> CallRouter::watch(Poll& poll) {
       if (first.index() != 0) continue;
       Attempt& made = std::get<0>(first);
       if (made.node == nullptr || !made.tip) co_return std::move(made);
-      // An id that is not known may be from before the bridge's start.
+      // An id that is not known may be from before the bridge's start. One that is too short to
+      // name a block says nothing of the caller's work, so the node has the word on it.
+      const std::string& id = poll.call.long_poll;
       if (!poll.may_open && poll.from.node == nullptr &&
-          made.response.body.find(fmt::format("{:?}", poll.call.long_poll)) != std::string::npos)
+          (id.size() < made.tip->hex().size() ||
+           made.response.body.find(fmt::format("{:?}", id)) != std::string::npos))
         poll.from = {"", made.node, *made.tip};
       if (made.node != poll.from.node || made.tip != poll.from.tip) co_return std::move(made);
       // It is the work that the caller has. A better node may be unable to make a template as yet.
