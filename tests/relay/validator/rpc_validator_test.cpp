@@ -33,6 +33,11 @@ class MockNode {
     const std::scoped_lock lock(mutex_);
     answers_[method] = std::move(answerer);
   }
+  // Before what its answers read is gone.
+  void stop_answering() {
+    const std::scoped_lock lock(mutex_);
+    answers_.clear();
+  }
   std::vector<monitor::Request> submissions() {
     const std::scoped_lock lock(mutex_);
     return submissions_;
@@ -62,6 +67,7 @@ class RpcValidatorTest : public testing::Test {
     node.answer("getblockheader", result({{"height", 1}, {"confirmations", -1}}));
     place("valid-headers");
   }
+  void TearDown() override { node.stop_answering(); }
   void place(std::string_view status, std::string_view parent_status = "valid-headers") {
     node.answer("getblockhash", result(status == "active" ? hash : ledger::Hash{}.hex()));
     node.answer("getchaintips",
@@ -120,9 +126,9 @@ TEST_F(RpcValidatorTest, TheNodesOwnFailureIsNoVerdict) {
 // Nodes give the same codes for a block that they lack, or have on a side branch.
 TEST_F(RpcValidatorTest, ANodeThatCannotReadAHeaderHasNotPlacedTheBlock) {
   for (const int code : {-1, -32603}) {
-    node.answer_by("getblockheader", [&](const json& params) {
-      return params[0] == hash ? error(code, "IO error: No space left on device")
-                               : result({{"height", 0}});
+    node.answer_by("getblockheader", [code, asked = hash](const json& params) {
+      return params[0] == asked ? error(code, "IO error: No space left on device")
+                                : result({{"height", 0}});
     });
     EXPECT_EQ(verdict_after(result("rejected: duplicate")).kind, Kind::unavailable) << code;
   }
