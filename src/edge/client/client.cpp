@@ -69,6 +69,13 @@ std::optional<transfer::Pieces> piece_in(ByteView datagram, Instant arrived) {
   return piece.bytes.size() == wire::kPieceBytes ? std::optional(piece) : std::nullopt;
 }
 
+// A request that stands for nobody: a repeat has crossed the reply, or the download has moved on. A
+// shorter wait may be a spare's, and is over before a withdrawal arrives.
+void withdraw_unwanted(const wire::RequestStatus& status, wire::Channel& channel) {
+  if (status.state == wire::RequestStatus::State::queued && status.wait_ms * 1ms > 100ms)
+    channel.send(wire::Request{.token = status.token});
+}
+
 }  // namespace
 
 class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
@@ -320,9 +327,8 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       [&](const wire::Notice& notice) {
         const bool changed = contact.on_notice(notice, now);
         forecast_.on_plain_notice(contact);
-        if (changed || (notice.data_follows && contact.announcement())) {
+        if (changed || (notice.data_follows && contact.announcement()))
           on_announced(index, {notice.data_follows ? source : nullptr, notice.tail_bytes}, now);
-        }
         if (&contact == subscriptions_.nearest()) await_no_push(contact, now);
       },
       [&](const wire::RecipeNotice& notice) {
@@ -353,10 +359,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
       },
       [&](const wire::RequestStatus& status) {
         if (fetcher_.on_status(status, now) || forecast_.on_status(status, now)) return;
-        // It stands for nobody: a repeat has crossed the reply, or the download has moved on. A
-        // shorter wait may be a spare's, and is over before a withdrawal arrives.
-        if (status.state == wire::RequestStatus::State::queued && status.wait_ms * 1ms > 100ms)
-          source->channel.send(wire::Request{.token = status.token});
+        withdraw_unwanted(status, source->channel);
       },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
       [&](const wire::Votes& votes) { anchoring_.on_votes(contact.id(), votes, now); },
@@ -382,8 +385,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         neighbours_.on_receipt(message.receipt, now);
       },
       [&](const wire::Validated& word) {
-        if (const auto valid =
-                wire::verify<wire::Validation>(word.validation, *context_.options.roster))
+        if (const auto valid = wire::verify<wire::Validation>(word.validation, *options_.roster))
           context_.listener.on_validated(valid->header);
       },
       [&](const wire::Draining& notice) {

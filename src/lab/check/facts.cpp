@@ -25,6 +25,11 @@ void note_have(const Record& have, BlockFacts& block) {
   if (have.arrival) block.arrivals[have.who] = &have;
 }
 
+bool releases(Record::Kind kind) {
+  using enum Record::Kind;
+  return kind == submit || kind == given || kind == held;
+}
+
 }  // namespace
 
 Duration ClientFacts::reached(const ledger::Work& work) const {
@@ -82,9 +87,7 @@ void Facts::note(const Record& record) {
   BlockFacts* block = found == index_.end() ? nullptr : &blocks[found->second];
   const auto client = [&]() -> ClientFacts& { return member(clients, record.who, "client"); };
   const auto earliest = [&](Duration& time) { time = std::min(time, record.at); };
-  const bool releases =
-      record.kind == Kind::submit || record.kind == Kind::given || record.kind == Kind::held;
-  if (block && releases && block->released == kForever) {
+  if (block && releases(record.kind) && block->released == kForever) {
     block->released = record.at;
     block->number = released_++;
   }
