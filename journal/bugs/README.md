@@ -94,6 +94,7 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-760](relay-760-stale-with-a-faint-relays-block.md) | A client that has a barely heard relay's block is `stale` |  |
 | [relay-1601](relay-1601-nat-entry-keeps-relay-silent.md) | A relay that restarted behind a NAT stayed silent |  |
 | [relay-1406](relay-1406-easy-blocks-hide-lag.md) | Far easier blocks hid that a relay was behind |  |
+| [relay-1609](relay-1609-huge-branch-waits.md) | A branch of over 256 MiB can wait for a validator that is down | yes |
 | [bridge-1](bridge-1-relays-never-refilled.md) | The relays never got a block that one relay had once shown the bridge |  |
 | [bridge-2](bridge-2-never-in-step.md) | The bridge was never in step, and kept its node's blocks back |  |
 | [bridge-3](bridge-3-reorg-below-root.md) | A reorganisation from below the oldest header never reached the relays |  |
@@ -175,6 +176,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-1201](bridge-1201-private-mempool-leaves.md) | A pool's private transactions went to the relays' operators unasked |  |
 | [bridge-1202](bridge-1202-swallowed-payment.md) | The bridge made a node think that its user's payment had been sent |  |
 | [bridge-1603](bridge-1603-dead-first-address.md) | A node's dead first address added 2 s to every block |  |
+| [bridge-1608](bridge-1608-withdrawn-password.md) | A withdrawn password still gets an empty instant template | yes |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -288,6 +290,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-1405](client-1405-lossy-budget-over-its-bound.md) | Beside overloaded relays, a node sent more than its bound |  |
 | [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout runs while it waits behind others | yes |
 | [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
+| [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` name the wrong cause | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -444,6 +447,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-1502](operator-1502-pins-cut-off-customers.md) | The pins took routes from a host's customers |  |
 | [operator-1503](operator-1503-incident-blames-wrong-prefixes.md) | An incident named only the clients' prefixes |  |
 | [operator-1504](operator-1504-report-forgets-silent-clients.md) | `report` left out long-silent clients without a word |  |
+| [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share can lie above its range | yes |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
