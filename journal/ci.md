@@ -68,3 +68,9 @@ The changes were not timed apart. `scripts/test` is as before, with a core for e
 ## What is left
 
 The lab's tests reserve eight cores each in three builds, which is a quarter of all that is reserved. The cases still have their fixed sleeps.
+
+## The dense schedule is off
+
+Its first run on a machine with no other work met a host that withheld 42% of the processor time. After 15 minutes only 141 of 731 cases had passed, and three that time a deep reorganisation had failed.
+They had passed beside other work half an hour before. The packing counts on whole cores, and a lane at idle priority still competes for the host's.
+So the lanes run in turn by default, with a core for each test as before, and `--dense` is the switch. Twelve minutes need a schedule that measures what it gets, as the demo does.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Runs the tests of several builds at once, packed by the processor time that each took before.
+"""Runs the tests of several builds, in three lanes that are each a ctest of their own.
 
-Three lanes run side by side, each a ctest of its own:
+They run in turn, and each test gets the cores that it asks for. With --dense they run side by side,
+packed by the processor time that each test took before:
 
   cases         on their own set of cores, where a light one counts as half a core
   real-time     all other tests that may have deadlines, on the other cores
@@ -52,6 +53,7 @@ class Test:
     command: list[str]
     properties: dict[str, Any]
     recorded: Duration | None
+    dense: bool = False
 
     @property
     def lane(self) -> str:
@@ -76,7 +78,8 @@ class Test:
     def slots(self) -> int:
         """A test that is not on record gets all that it asks for. No other gets under half."""
         asked = int(self.properties.get("PROCESSORS", 1))
-        if not self.recorded or FIXED_SHARES.intersection(self.properties["LABELS"]):
+        is_fixed = not self.dense or FIXED_SHARES.intersection(self.properties["LABELS"])
+        if not self.recorded or is_fixed:
             return asked * SLOTS_A_CORE
         needed = SLACK * self.recorded.processor_seconds / self.recorded.seconds
         return math.ceil(min(max(needed, asked / 2), max(asked, 2)) * SLOTS_A_CORE)
@@ -114,12 +117,12 @@ def list_tests(build: Path, choice: list[str], record: dict[str, Duration]) -> l
     return tests
 
 
-def share_out(cases: Lane, others: Lane, simulated: Lane, cores: list[int]) -> bool:
+def share_out(cases: Lane, others: Lane, simulated: Lane, cores: list[int], dense: bool) -> bool:
     """Gives each lane its cores. True if they can run side by side."""
     for lane in cases, others, simulated:
         lane.cores, lane.width = cores, max(len(cores) - 1, 1)
     simulated.width = len(cores)
-    if len(cores) < 2 * SMALLEST_SET:
+    if not dense or len(cores) < 2 * SMALLEST_SET:
         return False
     if cases.tests and others.tests:
         share = cases.core_seconds / (cases.core_seconds + others.core_seconds)
@@ -194,18 +197,21 @@ def main() -> int:
     parser.add_argument(
         "--work", required=True, type=lambda at: Path(at).resolve(), help="a folder to make"
     )
+    # It should save several minutes, but leaves no slack: cases failed when the host withheld two
+    # fifths of the processor time. Use it on cores that are the machine's own. See journal/ci.md.
+    parser.add_argument("--dense", action="store_true", help="run the lanes side by side")
     args, choice = parser.parse_known_args()
     args.work.mkdir(parents=True)
     record = durations.read()
     with ThreadPoolExecutor() as pool:
         listed = pool.map(lambda build: list_tests(build, choice, record), args.builds)
-        tests = [test for each in listed for test in each]
+        tests = [replace(test, dense=args.dense) for each in listed for test in each]
 
     cases, others, simulated = (
         Lane(name, [test for test in tests if test.lane == name])
         for name in ("cases", "real-time", "simulated")
     )
-    side_by_side = share_out(cases, others, simulated, sorted(os.sched_getaffinity(0)))
+    side_by_side = share_out(cases, others, simulated, sorted(os.sched_getaffinity(0)), args.dense)
     for lane in cases, others:
         expected = lane.core_seconds / lane.width
         print(f"{lane.name}: {len(lane.tests)} tests, planned for {expected:.0f} s", flush=True)
