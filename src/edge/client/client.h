@@ -161,6 +161,7 @@ struct Serving {
   std::optional<uint16_t> outside_port;
   // The most that leaves it from one midnight UTC to the next. The default is under 1 TB a month.
   double gb_per_day = 30;
+  Duration day_begins{};  // After midnight UTC. The lab moves it, to play any hour of a day.
 };
 
 struct Options {
@@ -281,6 +282,8 @@ struct ServingView {
   std::vector<wire::Endpoint> dependents;  // Their way to the relays is this client.
   uint64_t sent_bytes_today = 0;
   uint64_t budget_bytes = 0;  // for a day
+  // Of the clients that have a relay, those that it turns away so that the budget lasts.
+  uint8_t turned_away_percent = 0;
 };
 
 struct Counters : transfer::FetchCounters {
