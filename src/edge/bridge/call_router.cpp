@@ -41,6 +41,7 @@ CallRouter::CallRouter(const asio::any_io_executor& executor, RpcNodes& nodes, H
                        Herald herald, bool has_pool, Handlers handlers)
     : nodes_(nodes),
       handover_(std::move(handover)),
+      passwords_(executor, std::bind_front(&Handover::on_denied, &handover_)),
       herald_(std::move(herald)),
       has_pool_(has_pool),
       handlers_(std::move(handlers)),
@@ -92,6 +93,13 @@ std::optional<Response> CallRouter::lend(const PoolCall& call, const Caller& cal
   if (call.asks_for_tip || call.asks_for_height) {
     if (const auto tip = handover_.lend_tip(caller.id, now))
       return call.asks_for_tip ? call.result(tip->hash.hex()) : call.result(tip->height);
+  } else if (call.asks_for_hash_at) {
+    if (const auto tip = handover_.lend_tip(caller.id, now);
+        tip && tip->height == call.asks_for_hash_at)
+      return call.result(tip->hash.hex());
+  } else if (call.asks_for_info) {
+    if (const auto info = handover_.lend_info(caller.id, call.method, now))
+      return call.result(*info);
   } else if (call.template_terms) {
     if (const auto fields = handover_.lend_template(caller.id, *call.template_terms, now))
       return call.result(*fields);
@@ -163,6 +171,7 @@ asio::awaitable<CallRouter::Attempt> CallRouter::route(const PoolCall& call, con
   const std::string& text = call.long_poll.empty() ? call.for_node : call.without_poll;
   Attempt failure;  // The answer, if no node does better.
   for (;;) {
+    if (lend(call, caller)) co_await passwords_.confirm(caller.id);
     if (std::optional<Response> lent = lend(call, caller)) co_return Attempt{std::move(*lent)};
     if (must_wait(errand)) {
       co_await await_news();
@@ -199,10 +208,11 @@ bool CallRouter::may_be_over(const Poll& poll) {
          nodes_.is_outdone(*poll.from.node) || lend(poll.call, poll.caller);
 }
 
+// With no time limit it runs beside route(), which sees to a loan itself.
 asio::awaitable<void> CallRouter::await_change(const Poll& poll, Instant until) {
   const auto state = [&] { return std::pair(best_tip_, poll.from.node); };
-  for (const auto before = state();
-       state() == before && monotonic_now() < until && !lend(poll.call, poll.caller);)
+  for (const auto before = state(); state() == before && monotonic_now() < until &&
+                                    (until == kNever || !lend(poll.call, poll.caller));)
     co_await await_news();
 }
 
@@ -252,13 +262,35 @@ asio::awaitable<CallRouter::Attempt> CallRouter::long_poll(const PoolCall& call,
   co_return std::visit([](Attempt& made) { return std::move(made); }, first);
 }
 
+asio::awaitable<void> CallRouter::await_end_of_loan() {
+  while (handover_.lent()) co_await await_news();
+}
+
+// An answer about the old tip will do.
+asio::awaitable<void> CallRouter::ask_for_model(const PoolCall& call, const Caller& caller) {
+  using asio::experimental::awaitable_operators::operator||;
+  const auto first =
+      co_await (attempt(call, caller, nodes_.choose_only(), call.for_node) || await_end_of_loan());
+  if (first.index() == 0) learn_info(call, caller, std::get<0>(first));
+}
+
+void CallRouter::learn_info(const PoolCall& call, const Caller& caller, const Attempt& made) {
+  if (!call.asks_for_info || made.node == nullptr || !handover_.lends()) return;
+  if (std::optional<rpc::Answer> answer = rpc::parse_answer(made.response.body);
+      answer && !answer->error)
+    handover_.on_info(caller.id, call.method, std::move(answer->result));
+}
+
 void CallRouter::learn(const PoolCall& call, const Caller& caller, const Attempt& made) {
-  asio::post(news_.get_executor(), [this, terms = *call.template_terms, caller = caller.id, made] {
+  asio::post(news_.get_executor(), [this, terms = *call.template_terms, caller = caller.id,
+                                    authorization = caller.authorization, made] {
     const std::optional<NodeTemplate> read = read_template(made.response.body);
     if (!read) return;
     const TemplateHead& head = read->head;
     if (const auto id = head.fields.find("longpollid"); id != head.fields.end() && id->is_string())
       poll_ids_.push_front({id->get<std::string>(), made.node, head.parent});
+    if (authorization && handover_.lends())
+      passwords_.on_served(caller, *authorization, made.node->rpc);
     handover_.on_template(caller, terms, head, monotonic_now());
     reminder_.on_template({head.parent, head.height - 1});
     review();
@@ -266,10 +298,29 @@ void CallRouter::learn(const PoolCall& call, const Caller& caller, const Attempt
   });
 }
 
+asio::awaitable<bool> CallRouter::may_defer(const PoolCall& call, const Caller& caller) {
+  if (call.method != "preciousblock") co_return false;
+  co_await passwords_.confirm(caller.id);
+  co_return handover_.lend_tip(caller.id, monotonic_now()) && names(call, handover_.lent());
+}
+
+asio::awaitable<bool> CallRouter::await_loan(ledger::Hash block, Handover::Caller caller,
+                                             Instant until) {
+  while (handover_.lends() && monotonic_now() < until) {
+    if (handover_.awaits(block) && handover_.lend_tip(caller, monotonic_now()) &&
+        handover_.lent() == block)
+      co_return true;
+    co_await await_news();
+  }
+  co_return false;
+}
+
 asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Caller& caller) {
   // What was last seen may be from before a pause.
   if (handover_.is_waiting()) review();
   while (names(call, handover_.lent())) co_await await_news();
+  if (call.asks_for_info && !lend(call, caller) && handover_.lend_tip(caller.id, monotonic_now()))
+    co_await ask_for_model(call, caller);
   const Instant overdue = call.long_poll.empty() ? monotonic_now() + kLongestHold : kNever;
   Attempt made;
   if (!rpc::is_repeatable(call.method)) {
@@ -286,6 +337,7 @@ asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Caller&
   } else if (call.depends_on_tip && made.node != nullptr) {
     if (monotonic_now() > overdue) reminder_.on_overdue(made.tip.value_or(made.node->tip().hash));
     if (call.template_terms && made.tip) learn(call, caller, made);
+    learn_info(call, caller, made);
   }
   co_return std::move(made.response);
 }

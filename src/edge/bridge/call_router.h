@@ -13,6 +13,7 @@
 #pragma once
 
 #include "bridge/herald.h"
+#include "bridge/password_watch.h"
 #include "bridge/pool_call.h"
 
 namespace tessera::bridge {
@@ -33,6 +34,7 @@ class CallRouter {
   struct Caller {
     Handover::Caller id;
     Ask ask;
+    std::optional<std::string> authorization;  // Nothing if the bridge has checked the password.
   };
 
   // Without `has_pool`, no call will come.
@@ -49,6 +51,13 @@ class CallRouter {
 
   // There must be a node. Both arguments must outlast it.
   boost::asio::awaitable<monitor::Response> answer(const PoolCall& call, const Caller& caller);
+  // Whether the call only tells the node to prefer the lent tip. It may then be answered at once,
+  // and go to the node when the loan has ended.
+  boost::asio::awaitable<bool> may_defer(const PoolCall& call, const Caller& caller);
+  // Whether a call for work now gets it on this block, without waiting for a node. If the relays
+  // have yet to tell of the block, it waits for that.
+  boost::asio::awaitable<bool> await_loan(ledger::Hash block, Handover::Caller caller,
+                                          Instant until);
 
  private:
   // Where a template with this long poll id came from.
@@ -90,10 +99,14 @@ class CallRouter {
   boost::asio::awaitable<Attempt> keep_open(Poll& poll);
   boost::asio::awaitable<Attempt> watch(Poll& poll);
   boost::asio::awaitable<Attempt> long_poll(const PoolCall& call, const Caller& caller);
+  boost::asio::awaitable<void> await_end_of_loan();
+  boost::asio::awaitable<void> ask_for_model(const PoolCall& call, const Caller& caller);
+  void learn_info(const PoolCall& call, const Caller& caller, const Attempt& made);
   void learn(const PoolCall& call, const Caller& caller, const Attempt& made);
 
   RpcNodes& nodes_;
   Handover handover_;
+  PasswordWatch passwords_;
   Reminder reminder_;
   Herald herald_;
   const bool has_pool_;

@@ -170,6 +170,10 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
     const json& params = member(fields, "params");
     call.asks_for_tip = call.method == "getbestblockhash" && params.empty();
     call.asks_for_height = call.method == "getblockcount" && params.empty();
+    call.asks_for_info =
+        params.empty() && (call.method == "getmininginfo" || call.method == "getblockchaininfo");
+    if (call.method == "getblockhash" && params.size() == 1 && params.front().is_number_unsigned())
+      call.asks_for_hash_at = params.front();
     call.depends_on_tip = depends_on_tip(call.method);
     if (call.method == "getblocktemplate") read_template_terms(call, params);
     if (!call.long_poll.empty()) {

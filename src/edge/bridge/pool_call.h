@@ -52,6 +52,8 @@ struct PoolCall {
   std::optional<monitor::Response> refusal;
   bool asks_for_tip = false;     // for its hash alone
   bool asks_for_height = false;  // alone
+  bool asks_for_info = false;    // See tip_answers.h.
+  std::optional<ledger::Height> asks_for_hash_at;
   bool depends_on_tip = false;
   // Set if it asks for a template: all that the template depends on.
   std::optional<std::string> template_terms;

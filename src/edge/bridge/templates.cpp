@@ -114,11 +114,13 @@ std::string empty_commitment() {
 }  // namespace
 
 NewTip NewTip::of(const ledger::Entry& entry, const ledger::HeaderTree& tree) {
-  uint32_t least_time = tree.median_time(&entry) + 1;
+  const uint32_t median_time = tree.median_time(&entry);
+  uint32_t least_time = median_time + 1;
   const ledger::Height interval = tree.params().retarget_interval;
   if ((entry.height + 1) % (interval != 0 ? interval : kRegtestWindow) == 0)
     least_time = std::max(least_time + kMostTimeWarp, entry.header.time) - kMostTimeWarp;
-  return {entry.hash, entry.header, entry.height, entry.work, tree.next_bits(&entry), least_time};
+  return {entry.hash, entry.header, entry.height, entry.work, tree.next_bits(&entry),
+          least_time, median_time};
 }
 
 // The JSON parser would take 30 ms over a full template, so it is given only the head.

@@ -30,6 +30,7 @@ struct NewTip {
   ledger::Work work;
   uint32_t next_bits = 0;
   uint32_t least_time = 0;
+  uint32_t median_time = 0;
 
   static NewTip of(const ledger::Entry& entry, const ledger::HeaderTree& tree);
 };
