@@ -207,7 +207,7 @@ void Sockets::drain_into(client::JoinedClient& client) {
 void Sockets::drain_other(size_t index, const tcp::Take& take) {
   Local& local = locals_[index];
   const auto on_datagram = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
-    if (local.on_trial && local.trial.wins_by(from)) {
+    if (local.on_trial && local.trial.wins_by(from, arrived)) {
       outbox_.flush();
       std::swap(local.socket, local.other);
       local.on_trial = false;
