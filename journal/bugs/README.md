@@ -289,7 +289,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-1402](client-1402-unchanged-confirms-older-announcement.md) | A delayed announcement made a client `fresh` beside an isolated relay |  |
 | [client-1404](client-1404-dead-relay-holds-back-gap.md) | A dead relay held back a gap behind a server |  |
 | [client-1405](client-1405-lossy-budget-over-its-bound.md) | Beside overloaded relays, a node sent more than its bound |  |
-| [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout runs while it waits behind others | yes |
+| [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout ran while it waited behind others |  |
+| [client-2601](client-2601-liar-times-a-move.md) | A neighbour could move a client's port just as a block came |  |
 | [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
 | [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` name the wrong cause | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
@@ -449,6 +450,7 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-1503](operator-1503-incident-blames-wrong-prefixes.md) | An incident named only the clients' prefixes |  |
 | [operator-1504](operator-1504-report-forgets-silent-clients.md) | `report` left out long-silent clients without a word |  |
 | [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share can lie above its range | yes |
+| [operator-2600](operator-2600-pinned-pool-takes-relays-prefix.md) | A pinned neighbour could take a relay's prefix that lay inside its own |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |

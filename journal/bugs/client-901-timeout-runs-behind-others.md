@@ -1,4 +1,4 @@
-# client-901: a block's timeout runs while it waits behind others
+# client-901: a block's timeout ran while it waited behind others
 
 - **Found by:** `node_calls_use_up_ports --validator`, on a machine whose host withheld processor time.
 - **How it shows:** `submit` gives up on a run of blocks that the relays are saving steadily. Nothing is lost, and sending them again is safe.
