@@ -67,6 +67,9 @@ class Reporter : public client::Listener {
   void count_no_tips() { counts_tips_ = false; }
   void count_tip(const ledger::Work& work);
 
+  void set_observer(Observer& observer) { observer_ = &observer; }
+  Observer& observer() const { return *observer_; }
+
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back({std::move(call)}); }
@@ -120,6 +123,11 @@ class Reporter : public client::Listener {
     bool holds(Call::Of kind) const { return std::ranges::count(calls, kind, &Call::of) > 0; }
   };
 
+  template <class Member, class... Values>
+  void tell_both(Member call, const Values&... values) {
+    (observer_->*call)(values...);
+    (listener_.*call)(values...);
+  }
   void record(std::function<void(HeaderLog&)> write);
   bool is_stored(const ledger::Entry& tip) const;
   bool is_listener_done() const { return !listener_is_done_ || listener_is_done_(); }
@@ -147,6 +155,8 @@ class Reporter : public client::Listener {
   const std::function<void(std::string_view)> on_state_error_;
   const std::function<bool()> listener_is_done_;
   client::Listener& listener_;
+  Observer nobody_;
+  Observer* observer_ = &nobody_;
   Keeper* const keeper_;
   const Runner::Delivery delivery_;
   const Worker::Task on_failure_;

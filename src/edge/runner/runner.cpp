@@ -222,7 +222,7 @@ class Runner::Impl : public Reporter {
     if (at_once() && !options_.catch_up) return;
     tip_work_ = last_tip_->work;
     has_news_ = true;
-    if (guard_) guard_->note(*last_tip_);
+    guard_ ? guard_->note(*last_tip_) : soon([this, tip = last_tip_] { observer().on_tip(*tip); });
     repeat_tip(*std::exchange(last_tip_, nullptr), monotonic_now());
   }
 
@@ -308,7 +308,10 @@ class Runner::Impl : public Reporter {
   }
 
   void tell_stored(const ledger::Entry& tip) {
-    if (options_.on_tip_stored) with_tip(tip, [this, tip] { options_.on_tip_stored(tip); });
+    with_tip(tip, [this, tip] {
+      if (options_.on_tip_stored) options_.on_tip_stored(tip);
+      observer().on_tip(tip);
+    });
   }
 
   void show_tip(const ledger::Entry& tip) {
@@ -348,7 +351,10 @@ class Runner::Impl : public Reporter {
     if (std::exchange(hint_, snapshot_.hint).empty() && !hint_.empty()) log_line("hint: {}", hint_);
     for (const Trouble& trouble :
          troubles_.update({snapshot_.route, paths, snapshot_.serving, found}, now)) {
-      if (options_.on_trouble) soon([this, trouble] { options_.on_trouble(trouble); });
+      soon([this, trouble] {
+        observer().on_trouble(trouble);
+        if (options_.on_trouble) options_.on_trouble(trouble);
+      });
     }
     snapshot_.troubles = troubles_.told();
   }
@@ -513,6 +519,7 @@ Runner::Runner(Options options, client::Listener& listener, Delivery delivery) {
 
 Runner::~Runner() = default;
 
+void Runner::set_observer(Observer& observer) { impl_->set_observer(observer); }
 void Runner::run() { impl_->run(); }
 void Runner::stop() noexcept { impl_->stop(); }
 bool Runner::is_stopping() const { return impl_->is_stopping(); }
@@ -556,6 +563,10 @@ void Runner::send_ahead(std::vector<ledger::TxPtr> transactions, client::Audienc
 
 void Runner::reach_back() {
   impl_->post([impl = impl_.get()] { impl->client().reach_back(); });
+}
+
+void Runner::look_at_headers(std::function<void(const ledger::HeaderTree&)> look) {
+  impl_->post([impl = impl_.get(), look = std::move(look)] { look(impl->client().headers()); });
 }
 
 void Runner::set_troubles(std::vector<Trouble> troubles) {

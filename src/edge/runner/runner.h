@@ -45,6 +45,15 @@ class Keeper : public client::Listener {
   virtual Kept commit() = 0;
 };
 
+// A second listener, for a part of the program that only passes news on. It hears on_block,
+// on_unavailable, on_tip_announced, on_diagnosis, on_route, on_roster, on_announcement and
+// on_neighbours just before the listener does, and on_tip once no restart can tell of less work.
+// It must not block, or keep an entry.
+class Observer : public client::Listener {
+ public:
+  virtual void on_trouble(const Trouble& /*trouble*/) {}
+};
+
 struct Options {
   wire::RosterPtr roster;
   // Gives it anew, for reread_roster(). If it throws, that is logged, and the roster stays.
@@ -168,6 +177,8 @@ class Runner {
   Runner(Options options, client::Listener& listener, Delivery delivery = Delivery::after_disk);
   ~Runner();
 
+  // Only before run(), which it must outlast.
+  void set_observer(Observer& observer);
   // Returns after stop(), when all is on disk and delivered. Throws what the listener throws, and
   // if the disk fails. Call it once.
   void run();
@@ -197,6 +208,8 @@ class Runner {
   void fetch(const ledger::Hash& block, std::function<void()> if_unknown = {});
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
+  // Calls `look` on the receiving thread, which it must not hold up.
+  void look_at_headers(std::function<void(const ledger::HeaderTree&)> look);
   // What the runner's host finds wrong now, to be told like its own troubles.
   void set_troubles(std::vector<Trouble> troubles);
 

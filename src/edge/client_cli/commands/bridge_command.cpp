@@ -1,6 +1,7 @@
 // The flags of `tessera-client bridge`.
 #include "base/error.h"
 #include "bridge/bridge.h"
+#include "client_cli/api/api.h"
 #include "client_cli/commands/addresses.h"
 #include "client_cli/commands/command.h"
 #include "client_cli/signals.h"
@@ -140,11 +141,15 @@ class BridgeCommand : public ClientCommand {
           "have the pool software submit there, or give --trust-node-blocks");
     }
     bridge::Bridge bridge(std::move(client), bridge_);
-    const StatusSocket status(common_.state(), [&](const auto& give) {
+    const StatusSocket::Reporter report = [&](const auto& give) {
       bridge.summarise([&bridge, give](const bridge::Summary& summary) {
         give(status_report(bridge.runner().snapshot(), summary));
       });
-    });
+    };
+    const StatusSocket status(common_.state(), report);
+    std::optional<Api> api;
+    if (common_.api())
+      api.emplace(bridge.runner(), Api::Options{.address = *common_.api(), .report = report});
     const Signals signals(bridge.runner());
     bridge.run();
     return 0;

@@ -58,6 +58,11 @@ void CommonFlags::add_following_to(CLI::App& command) {
                   "Tells this client from others with its key, for the relays' operators")
       ->type_name("NAME")
       ->needs("--key");
+  command
+      .add_option_function<std::string>(
+          "--api", [this](const std::string& text) { api_ = tcp_address("--api", text); },
+          "Serve /events, /block/HASH and /status by HTTP here; a port alone means loopback")
+      ->type_name("ADDR");
   command.add_flag("--no-forecasts", no_forecasts_, "Fetch no transaction before its block exists");
   command
       .add_option("--hidden-bind", hidden_bind_,
