@@ -54,7 +54,7 @@ Context make_context(const Options& options, Egress& outbox, transfer::Assembler
           listener,
           entropy,
           stamps,
-          std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s),
+          std::make_shared<transfer::Line>(options.memory.downlink_bytes_per_s),
           now - options.randomness.back() * 4ms};
 }
 
@@ -704,7 +704,7 @@ Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   tracker_.advance(now, latest);
   next = std::min(next, anchoring_.advance(now, latest));
   if (fetches_blocks(now)) forecast_.pause(now);
-  context_.downlink->set_backlog(tracker_.backlog(now), now);
+  context_.downlink->set_bulk(tracker_.fetches_backlog(now));
   stripes_due_ = lanes_.receiver().advance(now);
   if (!fetcher_.jobs().empty()) doubt_relays(now);
   next = std::min(next, fetcher_.advance(now));

@@ -60,7 +60,7 @@
 //     Ask after a gap, while a relay is missing       Anchoring      6; more at first
 //
 // Pacers are not counted, since they only delay what an event or a timer above has called for:
-// Egress, Link, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
+// Egress, Line, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
 // TransactionSender, WordDesk, Pusher, and the waves of Watchers.
 #pragma once
 

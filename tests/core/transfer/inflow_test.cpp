@@ -57,7 +57,7 @@ class Inflows : public testing::Test {
   const uint32_t pieces = body.layout().pieces();
   Instant now{1h};
   Recorder outbox;
-  SourcePtr source = std::make_shared<Source>(Source{{&outbox}, std::make_shared<Link>()});
+  SourcePtr source = std::make_shared<Source>(Source{{&outbox}, std::make_shared<Line>()});
   Lanes lanes{source->link};
   Assembler assembler;
   FetchCounters counters;

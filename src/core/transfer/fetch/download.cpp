@@ -38,7 +38,7 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assemb
 }
 
 Download::~Download() {
-  for (Flight& flight : flights_) expect_at_most(flight, 0);
+  for (Flight& flight : flights_) settle(flight);
 }
 
 bool Download::in_doubt() const {

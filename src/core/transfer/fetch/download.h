@@ -34,7 +34,7 @@ class Download {
  public:
   enum class State : uint8_t { running, done, failed };
   // The links that an earlier download is waiting for.
-  using FullLinks = std::vector<const Link*>;
+  using FullLinks = std::vector<const Line*>;
 
   // `suppliers` must outlive it. An `urgent` one, of a new tip, spends bytes to save round trips.
   Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assembler& assembler,
@@ -128,7 +128,7 @@ class Download {
     Instant promised = kLongAgo;
     Instant deadline;
     Instant limit = kNever;  // Nothing moves the deadline past this.
-    Link::Train train;
+    Line::Train train;
 
     bool pushed() const { return is_push_token(token); }
     bool waits() const { return !pushed() && train.received == 0; }
@@ -139,6 +139,7 @@ class Download {
   void on_failure(const Assembly::Failure& failure, Instant now);
 
   void expect_at_most(Flight& flight, uint32_t bytes);
+  void settle(Flight& flight);
   void on_answer(Flight& flight, Duration wait, Instant arrived);
   void on_first_data(Flight& flight, Duration wait, Instant arrived);
   void on_promise(Flight& flight, Duration wait, Instant arrived);
@@ -151,7 +152,6 @@ class Download {
   bool is_needless(const Flight& flight, bool due) const;
   bool move_if_better(size_t index, Instant now);
   void withdraw(size_t index, Instant now);
-  bool would_collide(const Source& source, uint32_t bytes, Instant now) const;
   bool has_room(const Feed& feed, uint32_t bytes, Instant now) const;
   void send_spare(const Flight& flight, wire::Request request, Instant now);
   bool goes_twice(const Flight& flight) const;

@@ -34,8 +34,10 @@ constexpr uint32_t kMostSparedMend = 2;
 constexpr Duration kMendsPatience = 250ms;
 // Each range spoils a piece or two, and a block's repair data has about thirty.
 constexpr size_t kLeastScattered = 16;
-constexpr Duration kLinksQueue = 100ms;
 constexpr Duration kStreamsQueue = wire::kStreamLeeway / 3;
+// A hundred small blocks would spend the send budget on a source that is silent, or overflow a
+// neighbour's downlink.
+constexpr uint32_t kMostAtOnce = 8;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
 
 // Its silence is neither a cut nor a queue, and so no reason to ask less.
@@ -58,6 +60,7 @@ bool Download::move_if_better(size_t index, Instant now) {
       promised ? flight.promised - now - std::min(now - flight.acknowledged, kMostHaste) : wait,
       flight.promise_broken() ? now - flight.began : 0s);
   Feeds::Terms terms{now, last_progress_, futile_requests_};
+  terms.bytes = flight.bytes;
   // A promise has made its round trip. A request that moved just before its turn would be served
   // twice, and a few of those put its asker behind a crowd.
   const Duration staying = feeds_.cost_of(feed, terms) - source.expected_wait(now) + rest -
@@ -98,34 +101,15 @@ void Download::withdraw(size_t index, Instant now) {
   end_flight(index, now);
 }
 
-// Replies from far and near may meet in the link's queue, though their requests were spaced.
-bool Download::would_collide(const Source& source, uint32_t bytes, Instant now) const {
-  const Link& link = *source.link;
-  std::vector replies{std::pair(now + source.path.rtt(), bytes)};
-  for (const Flight& flight : flights_) {
-    const Instant comes = flight.sent + feeds_[flight.feed].source->path.rtt();
-    if (comes > now || !flight.waits())
-      replies.emplace_back(std::max(comes, now), flight.bytes_due);
-  }
-  std::ranges::sort(replies);
-  const Duration queue = std::max(kLinksQueue, 2 * link.time_for(bytes));
-  Instant free_at = now;
-  return std::ranges::any_of(replies, [&](const auto& reply) {
-    free_at = std::max(free_at, reply.first) + link.time_for(reply.second);
-    return free_at > reply.first + queue;
-  });
-}
-
 // When everyone wants the block, more in flight only lengthens the relays' queues, and commits
 // bytes to a relay before its load is known. But a node with no choice needs more of that port than
 // the others, and they leave it only for a queue that they can see.
 bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   const Source& source = *feed.source;
-  const Link& link = *source.link;
-  const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.path.rtt();
+  const Line& link = *source.link;
+  const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.present_rtt();
   if (!link.has_room(bytes, rtt, source.expected_wait(now))) return false;
-  if (link.in_flight() == 0 || suppliers_.first_in_line) return true;
-  if (source.neighbour) return !urgent_ || !would_collide(source, bytes, now);
+  if (link.in_flight() == 0 || suppliers_.first_in_line || source.neighbour) return true;
   // Each node keeps as much standing, so that all have the same rate whatever their lines and
   // distances. Otherwise the slowest lines would be left with the most, and the ports idle.
   if (const Duration queue = feeds_.queue_at(feed, now);
@@ -236,6 +220,7 @@ void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
   flight.datagrams = count_datagrams(flight.ranges);
   for (const Range& range : flight.ranges) flight.bytes += range.size();
   flight.bytes_due = flight.bytes;
+  ++feed.source->requests;
   feed.source->bytes_due += flight.bytes;
   flight.train = feed.source->link->on_request(flight.bytes, now);
   flight.lost = std::min(std::exchange(feed.lost, 0), flight.datagrams);
@@ -267,17 +252,17 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     // When one relay has a queue, another may have as long a one, or few clients near it. Each
     // receiver guesses differently, so some go and see, and an even herd does not move at once.
     const Duration wait = suppliers_.first_in_line ? 0s : feeds_.last_wait().value_or(0s);
-    const Feeds::Choice best =
-        feeds_.choose({now, last_progress_, futile_requests_, now - kReportLife,
-                       std::min(wait, kLongestGuess), true, in_backlog()});
+    const Feeds::Choice best = feeds_.choose({now, last_progress_, futile_requests_,
+                                              now - kReportLife, std::min(wait, kLongestGuess),
+                                              true, in_backlog(), nullptr, unasked_.bytes()});
     const auto bound = std::ranges::find_if(feeds_, [&](const Feed& each) {
       return each.source->usable && (failed_checks_ > 0 ? sole_ == each.id : each.lost > 0);
     });
     Feed* const feed = bound != feeds_.end() ? &*bound : best.feed;
     if (feed == nullptr) return best.next_ready;
     const Source& source = *feed->source;
-    Link& link = *source.link;
-    link.turn_to(&source);
+    Line& link = *source.link;
+    link.turn_to(&source, now);
     // A neighbour that has claimed a new tip has as good as answered. So has a very far relay.
     const bool sure = urgent_ && !in_doubt() &&
                       (source.neighbour ? link.measured_rate() > 0 : source.path.is_very_far());
@@ -285,9 +270,11 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     // A backlog's window is small, and one lying or dead source would fill it.
     const bool barren = link.in_bulk() && source.backoff.failing && !source.delivers(now);
     if (barren && asked > 0) return kNever;
+    const bool silent = !source.delivers(now) && !source.is_busy(now) && !link.is_lossy();
+    if (!urgent_ && source.requests >= kMostAtOnce && (silent || (source.neighbour && asked == 0)))
+      return kNever;
 
-    uint32_t bytes =
-        source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes();
+    uint32_t bytes = source.is_narrow() ? link.request_bytes(source.rate()) : link.request_bytes();
     if (feed != best.feed && !sole_) bytes = std::min(bytes, feed->lost * wire::kPieceBytes);
     // The reply to the second of two requests soon shows the loss of the first.
     if (untried && asked < 2) bytes = std::min(bytes, wire::kMaxRequestBytes / 2);
@@ -307,7 +294,11 @@ Instant Download::request_more(Instant now, FullLinks& full) {
       if (flights_.empty()) excuse(now);
       return kNever;
     }
-    const Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
+    Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
+    // An offerer that has just refused one block would refuse the others too.
+    if (source.channel.to_client && asked == 0 && !source.delivers(now) &&
+        source.sent_data < source.reported)
+      ready = std::max(ready, source.reported + std::min(source.wait / 3, kReportLife));
     if (ready > now) return ready;
     start_flight(*feed, bytes, now);
     if (barren) expect_at_most(flights_.back(), 0);

@@ -136,7 +136,7 @@ void Inflow::end(Flow& flow, Instant now) {
   Parent& parent = *flow.sender->parent;
   parent.strikes = 0;
   parent.source->delivered = now;
-  parent.source->link->on_slowed_train(flow.train, 0, now);
+  parent.source->link->on_slowed_train(flow.train, 0);
   expect_stripe_by(now);
 }
 
@@ -196,8 +196,12 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   flow.begun = std::min(flow.begun, arrived);
   flow.heard = arrived;
   // Only its first train shows the line's rate.
-  if (flow.passed < wire::kTrainPieces && flow.passed <= train_pieces(flow.kbit))
+  if (flow.passed < wire::kTrainPieces && flow.passed <= train_pieces(flow.kbit)) {
+    flow.train.note_order(layout().pieces() - offset / kPieceBytes, arrived);
     source.link->on_datagram(flow.train, arrived);
+  } else {
+    source.link->on_arrival(arrived);
+  }
 
   if (outcome == ignored && flow.pieces >= layout().data_pieces) end(flow, arrived);
   if (outcome == wrong) {
@@ -212,7 +216,6 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   } else if (outcome == checked) {
     end(flow, arrived);
     cargo_->early.at(stripe) = decoder_->stripe(stripe);
-    hurry(arrived);
   } else if (outcome == whole) {
     end(flow, arrived);
     cargo_->whole = decoder_->object();
@@ -231,7 +234,7 @@ bool Inflow::on_data(const Pieces& pieces, bool known_address) {
     return false;
   flow->sender->parent->source->sent_data = pieces.last;
   // Requests beside the lanes get what those leave of the line.
-  if (Link& link = *flow->sender->source->link;
+  if (Line& link = *flow->sender->source->link;
       layout().object_bytes > kLargeBytes && open() && link.in_flight() > 0)
     link.on_overhead(pieces.count() * kPieceBytes, pieces.first);
   // So long a loss may be of a flood.
@@ -421,16 +424,6 @@ void Inflow::set_rate(Flow& flow, uint32_t kbit, Instant now) {
   flow.sender->parent->source->channel.send(ask);
 }
 
-// Lanes begin up to half a second apart, so the last ones would leave most of a slow line idle.
-void Inflow::hurry(Instant now) {
-  const auto awaited = std::ranges::count(flows_, State::awaited, &Flow::state);
-  for (Flow& flow : flows_) {
-    if (flow.state != State::awaited) continue;
-    const auto kbit = static_cast<uint32_t>(line_kbit() / awaited);
-    if (kbit / 2 >= flow.kbit && lasts(flow)) set_rate(flow, kbit, now);
-  }
-}
-
 // A quarter too much fills a line's queue in 300 ms.
 void Inflow::share_line(uint32_t all_kbit, Instant now) {
   const uint32_t own_kbit = running_kbit(now);
@@ -463,7 +456,8 @@ Instant Inflow::advance(bool wanted, Instant now) {
   if (open() && layout().needed > 1 && is_flooded()) {
     double pieces = 0;
     for (const Flow& flow : flows_) pieces += flow.pieces;
-    lanes_.on_flood(pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst));
+    const double came = pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst);
+    lanes_.on_flood(came, now);
     close(now);
   }
   if (open() && !wanted) return kNever;

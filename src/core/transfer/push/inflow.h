@@ -10,8 +10,7 @@
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
 //    parent could have begun: twice at most.
 // 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
-// 5. The share of the line that a stripe leaves when it is done goes to the others, unless another
-//    object's stripes take it. Where all that run would overflow the line, each is slowed.
+// 5. Where the stripes of all objects would overflow the line, each is slowed.
 #pragma once
 
 #include "transfer/coding/object_decoder.h"
@@ -85,7 +84,7 @@ class Inflow {
     uint32_t passed = 0;       // that have been sent, as far as those show
     uint8_t left = UINT8_MAX;  // to be sent
     uint8_t repeats = 0;
-    Link::Train train{};
+    Line::Train train{};
 
     uint16_t heavy_loss() const;
   };
@@ -116,7 +115,6 @@ class Inflow {
   uint32_t line_kbit() const;
   bool lasts(const Flow& flow) const;
   void set_rate(Flow& flow, uint32_t kbit, Instant now);
-  void hurry(Instant now);
   bool is_flooded() const;
   void time_streams(Instant now);
 

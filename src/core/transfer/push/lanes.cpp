@@ -81,7 +81,8 @@ void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
   parent->unanswered = 0;
 }
 
-void Lanes::on_flood(double bytes_per_s) {
+void Lanes::on_flood(double bytes_per_s, Instant now) {
+  line_->on_flood(bytes_per_s, now);
   ceiling_ = std::min(bytes_per_s, kbit_to_bytes_per_s(terms_.line_kbit) / 2);
 }
 

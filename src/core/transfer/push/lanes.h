@@ -70,13 +70,13 @@ class Lanes {
   // It pushes no object that would take the line longer. Requests adapt to a line as they go.
   static constexpr Duration kLongestObject = 2s;
 
-  explicit Lanes(std::shared_ptr<Link> line) : line_(std::move(line)) {}
+  explicit Lanes(std::shared_ptr<Line> line) : line_(std::move(line)) {}
 
   // Call it about once a second. While they are `busy`, the lanes stay as they are.
   void review(const Needs& needs, bool busy, Instant now);
   void on_held(const Source& from, const wire::LanesHeld& held);
   // Most lanes have lost heavily, while so much came.
-  void on_flood(double bytes_per_s);
+  void on_flood(double bytes_per_s, Instant now);
 
   const wire::LaneTerms& terms() const { return terms_; }
   // With all who were parents or may become ones.
@@ -103,7 +103,7 @@ class Lanes {
   void update_terms(const Needs& needs);
   void tell(Parent& parent, Instant now);
 
-  std::shared_ptr<Link> line_;
+  std::shared_ptr<Line> line_;
   std::vector<ParentPtr> parents_;
   std::array<Choice, wire::kLanes> lanes_;
   wire::LaneTerms terms_;

@@ -199,7 +199,7 @@ size_t Pusher::send_train(Push& push, Instant now) {
   const double ports_burst =
       setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
   const auto pieces = static_cast<uint32_t>(
-      std::min<double>(train_pieces(push.kbit), std::max<double>(ports_burst, Link::kLeastTrain)));
+      std::min<double>(train_pieces(push.kbit), std::max<double>(ports_burst, Line::kLeastTrain)));
   *load = {push.bytes, push.rest.take_front(pieces * kPieceBytes, SIZE_MAX)};
   Packer packer({.token = token}, *push.bytes, load->second, push.rest.bytes() / kPieceBytes);
   const uint32_t datagrams = train.add(packer);

@@ -132,8 +132,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   const ledger::Entry& best_tip() const { return *best_tip_; }
   // Whether the download of a new tip began lately, and has not ended.
   bool fetching_tip(Instant now) const;
-  // Of the blocks that were missed too.
-  Link::Backlog backlog(Instant now) const;
+  // Blocks that were missed, and no new one.
+  bool fetches_backlog(Instant now) const;
   // Something changed that may let more be fetched.
   void poke() { due_ = kLongAgo; }
 
@@ -212,7 +212,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;
   CatchUpWindow window_{all_sides_};
-  Link::Train answer_;
+  Line::Train answer_;
   HolderId answerer_ = 0;
   wire::Cursor next_page_;  // of that answer
   Instant full_slice_at_ = kLongAgo;

@@ -38,7 +38,7 @@ struct Context {
   Listener& listener;
   wire::Entropy entropy;
   wire::Stamps stamps;
-  std::shared_ptr<transfer::Link> downlink;
+  std::shared_ptr<transfer::Line> downlink;
   Instant beat;  // a moment in the past, of this client's own choosing
   // A poll is about to leave by a path that works. It is for upkeep that must not grow old.
   std::function<void(const Contact&, transfer::Source&, wire::WaitingRiders&, Instant)> before_poll;

@@ -170,7 +170,7 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   if (!offerer.source) {
     offerer.name = name_of(sender, channel);
     offerer.source = std::make_shared<transfer::Source>(
-        transfer::Source{channel, std::make_shared<transfer::Link>()});
+        transfer::Source{channel, std::make_shared<transfer::Line>()});
   }
   offerer.source->channel.session = channel.session;
   // It answers to the address that asks, and may have lost its way to the one that it used first.

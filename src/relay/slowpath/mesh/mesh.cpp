@@ -63,7 +63,7 @@ void Mesh::reload() {
     if (!peer.source) {
       peer.source = std::make_shared<transfer::Source>(transfer::Source{
           .channel = {.outbox = &meter_, .counter = static_cast<uint32_t>(context_.random())},
-          .link = std::make_shared<transfer::Link>(kAssumedRate)});
+          .link = std::make_shared<transfer::Line>(kAssumedRate)});
     }
     wire::Channel& channel = peer.channel();
     if (!peer.paths.empty() && std::ranges::find(peer.paths, channel.path) == peer.paths.end()) {

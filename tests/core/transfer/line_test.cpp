@@ -1,4 +1,4 @@
-#include "transfer/fetch/window.h"
+#include "transfer/fetch/line.h"
 
 #include <gtest/gtest.h>
 
@@ -6,28 +6,28 @@ namespace tessera::transfer {
 namespace {
 
 // The kernel gives all datagrams of a train one time of arrival. Sealed trains are one shorter.
-TEST(Link, APauseAtTheSenderIsChargedToTheBurstBeforeIt) {
+TEST(Line, APauseAtTheSenderIsChargedToTheBurstBeforeIt) {
   const double cap = mbit_to_bytes_per_s(3);
-  Link link(cap / 2);
+  Line link(cap / 2);
   for (Instant at{}; at < Instant() + 1s; at += 100ms) {
-    Link::Train reply;
+    Line::Train reply;
     const Instant end = at + from_seconds(8 * wire::kPieceBytes / cap);
     for (uint32_t position = 0; position < 12; ++position)
       link.on_datagram(reply, position < 8 ? at : end, position);
-    link.on_slowed_train(reply, 12, end);
+    link.on_slowed_train(reply, 12);
   }
   EXPECT_GE(link.measured_rate(), cap);
 }
 
-TEST(Link, DoesNotTakeThePauseBetweenTwoTrainsForItsRate) {
+TEST(Line, DoesNotTakeThePauseBetweenTwoTrainsForItsRate) {
   for (const uint32_t length : {wire::kTrainPieces, wire::kTrainPieces - 1}) {
-    Link link;
-    Link::Train reply;
+    Line link;
+    Line::Train reply;
     const uint32_t datagrams = 2 * wire::kTrainPieces;
     for (uint32_t position = 0; position < datagrams; ++position) {
       link.on_datagram(reply, Instant() + (position / length) * 300us, position);
     }
-    link.on_train_ended(reply, datagrams, Instant() + 1ms);
+    link.on_train_ended(reply, datagrams);
     EXPECT_GE(link.measured_rate(), length * wire::kPieceBytes / to_seconds(300us)) << length;
   }
 }
