@@ -17,7 +17,6 @@
 #include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "slowpath/mesh/lookout.h"
-#include "slowpath/mesh/right_of_way.h"
 #include "slowpath/mesh/roster_watch.h"
 #include "wire/dispatch.h"
 #include "wire/drain.h"
@@ -161,7 +160,6 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::SendQueue to_peers_{context_.port, {}};  // It waits for nothing else on the port.
   Mesh mesh_{context_, inventory_, tracker_};
-  RightOfWay right_of_way_{mesh_, context_.port};
   Detours detours_{context_, mesh_};
   Resync resync_;
   Forecast forecast_{context_, mempool_};
@@ -418,7 +416,6 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       [&](const wire::Testimony& testimony) { resync_.on_testimony(peer, testimony, now); });
   if (restarting) return "";
   if (by_detour || peer.paths.empty()) return "unexpected";
-  if (sealed->type() == Type::request) peer.requested = now;
   if (fetches(sealed->type())) peer.fetched = now;
   const bool taken =
       from_anyone(*sealed, *sender, peer.channel(), now) ||
@@ -503,7 +500,6 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));
   next = std::min({next, to_peers_.advance(now), mesh_.advance(now)});
   context_.fronts.set_peers_heard(mesh_.peers_heard());
-  next = std::min(next, right_of_way_.advance(inventory_.tip().work, now));
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   audit_.advance(resync_.done(), floor_.trusted(), older_, now);
   rejected_.advance(now);
