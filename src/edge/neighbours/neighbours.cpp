@@ -318,7 +318,7 @@ void Neighbours::review(uint64_t turn, Instant now) {
   lines_.review(now);
   // Attestations show that any other Have has been lost.
   if (Neighbour* guide = chain_.guide(); guide != nullptr && news_.awaits_any(now))
-    neighbourhood_.poll_within(*guide, 2 * kPollingRest);
+    neighbourhood_.poll_within(*guide, kPollingRest);
   if (const wire::AskSizes doubts = bodies_.take_doubts(); !doubts.blocks.empty()) {
     for (transfer::Source* way : ways_to_words(now)) way->channel.send(doubts);
   }

@@ -92,7 +92,9 @@ void Line::update_rate() {
       static_cast<uint32_t>(rate() < peak_ ? std::min(pieces, burst) : pieces) * wire::kPieceBytes;
 }
 
-double Line::passing() const { return 1 - std::min(starts_.lost / std::max(starts_.sent, 1.0), kMostOwnLoss); }
+double Line::passing() const {
+  return 1 - std::min(starts_.lost / std::max(starts_.sent, 1.0), kMostOwnLoss);
+}
 
 // If chance loses a share p, then p of the datagrams that come follow a hole.
 bool Line::is_lossy() const {

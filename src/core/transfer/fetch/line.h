@@ -91,10 +91,10 @@ class Line {
     uint64_t count_at_last = 0;
     uint32_t received = 0;
     uint32_t next_place = 0;
-    uint32_t holes = 0;                // runs of datagrams that were passed over
-    uint32_t timed = 0;                // of those
-    uint32_t burst = 0;                // that is timed
-    uint32_t start = 0;                // a bit for each of its first places that came
+    uint32_t holes = 0;  // runs of datagrams that were passed over
+    uint32_t timed = 0;  // of those
+    uint32_t burst = 0;  // that is timed
+    uint32_t start = 0;  // a bit for each of its first places that came
     // The first to come, and the furthest so far, by how many they had behind them.
     struct Mark {
       uint32_t left = UINT32_MAX;
