@@ -556,3 +556,6 @@ among the [known issues](../../docs/known-issues.md).
 | [ledger-1302](ledger-1302-regtest-witnesses-stripped.md) | On regtest, one lying relay could pass off a block without its witnesses |  |
 | [ledger-1303](ledger-1303-only-holder-believed.md) | A relay believed the only holder of a block about its witnesses |  |
 | [ledger-1304](ledger-1304-old-word-believed.md) | Nothing said that an old verdict or a removed key was still believed |  |
+| [deadline-1900](deadline-1900-poor-lines.md) | Throttled paths, reordering and growing queues made blocks late |  |
+| [relay-1901](relay-1901-behind-ends-unmended.md) | A relay stopped being behind though it still lacked the block |  |
+| [neighbour-1902](neighbour-1902-second-word-late.md) | A lost second word cost a hijacked pool its `saved` |  |

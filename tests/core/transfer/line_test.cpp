@@ -19,6 +19,17 @@ TEST(Line, APauseAtTheSenderIsChargedToTheBurstBeforeIt) {
   EXPECT_GE(link.measured_rate(), cap);
 }
 
+// Now and then it has earned one more before the reply is over.
+TEST(Line, DoesNotTakeAPolicersCutForItsOwnLoss) {
+  Line line;
+  for (Instant at{}; at < Instant() + 1s; at += 10ms) {
+    Line::Train reply;
+    for (const uint32_t position : {0, 1, 7}) line.on_datagram(reply, at, position);
+    line.on_train_ended(reply, 8);
+  }
+  EXPECT_EQ(line.passing(), 1);
+}
+
 TEST(Line, DoesNotTakeThePauseBetweenTwoTrainsForItsRate) {
   for (const uint32_t length : {wire::kTrainPieces, wire::kTrainPieces - 1}) {
     Line link;

@@ -297,8 +297,10 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
     // An offerer that has just refused one block would refuse the others too.
     if (source.channel.to_client && asked == 0 && !source.delivers(now) &&
-        source.sent_data < source.reported)
+        source.sent_data < source.reported) {
+      if (source.requests > 0) return kNever;
       ready = std::max(ready, source.reported + std::min(source.wait / 3, kReportLife));
+    }
     if (ready > now) return ready;
     start_flight(*feed, bytes, now);
     if (barren) expect_at_most(flights_.back(), 0);
