@@ -559,3 +559,4 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-1900](deadline-1900-poor-lines.md) | Throttled paths, reordering and growing queues made blocks late |  |
 | [relay-1901](relay-1901-behind-ends-unmended.md) | A relay stopped being behind though it still lacked the block |  |
 | [neighbour-1902](neighbour-1902-second-word-late.md) | A lost second word cost a hijacked pool its `saved` |  |
+| [store-2700](store-2700-pruning-cost-more-than-it-freed.md) | Pruning took more disk than keeping everything |  |
