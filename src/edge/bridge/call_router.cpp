@@ -16,6 +16,7 @@ namespace {
 
 namespace asio = boost::asio;
 using monitor::Response;
+using nlohmann::json;
 
 // No error is longer, and a result may be far too long to parse in passing.
 constexpr size_t kMostErrorBytes = 1024;
@@ -38,10 +39,11 @@ bool names(const PoolCall& call, const std::optional<ledger::Hash>& tip) {
 }  // namespace
 
 CallRouter::CallRouter(const asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
-                       Herald herald, bool has_pool, Handlers handlers)
+                       TemplateFiller filler, Herald herald, bool has_pool, Handlers handlers)
     : nodes_(nodes),
       handover_(std::move(handover)),
       passwords_(executor, std::bind_front(&Handover::on_denied, &handover_)),
+      filler_(std::move(filler)),
       herald_(std::move(herald)),
       has_pool_(has_pool),
       handlers_(std::move(handlers)),
@@ -58,8 +60,9 @@ void CallRouter::on_tip(const NewTip& tip, bool noticed) {
   review();
 }
 
-void CallRouter::on_own_block(const ledger::Header& header) {
-  handover_.on_own_block(header);
+void CallRouter::on_own_block(const ledger::BlockPtr& block) {
+  handover_.on_own_block(block->header());
+  filler_.on_own_block(block);
   review();
 }
 
@@ -88,23 +91,21 @@ void CallRouter::update(Errand& errand) const {
     errand.tried.clear();
 }
 
-std::optional<Response> CallRouter::lend(const PoolCall& call, const Caller& caller) {
+std::optional<json> CallRouter::lend(const PoolCall& call, const Caller& caller) {
   const Instant now = monotonic_now();
-  if (call.asks_for_tip || call.asks_for_height) {
-    if (const auto tip = handover_.lend_tip(caller.id, now))
-      return call.asks_for_tip ? call.result(tip->hash.hex()) : call.result(tip->height);
-  } else if (call.asks_for_hash_at) {
-    if (const auto tip = handover_.lend_tip(caller.id, now);
-        tip && tip->height == call.asks_for_hash_at)
-      return call.result(tip->hash.hex());
-  } else if (call.asks_for_info) {
-    if (const auto info = handover_.lend_info(caller.id, call.method, now))
-      return call.result(*info);
-  } else if (call.template_terms) {
-    if (const auto fields = handover_.lend_template(caller.id, *call.template_terms, now))
-      return call.result(*fields);
-  }
-  return std::nullopt;
+  if (call.template_terms) return handover_.lend_template(caller.id, *call.template_terms, now);
+  if (call.asks_for_info) return handover_.lend_info(caller.id, call.method, now);
+  if (!call.asks_for_tip && !call.asks_for_height && !call.asks_for_hash_at) return std::nullopt;
+  const std::optional<NodeTip> tip = handover_.lend_tip(caller.id, now);
+  if (!tip || tip->height != call.asks_for_hash_at.value_or(tip->height)) return std::nullopt;
+  return std::optional<json>(std::in_place,
+                             call.asks_for_height ? json(tip->height) : json(tip->hash.hex()));
+}
+
+// One node's password must not open another's mempool.
+const NodeRpc& CallRouter::source_for(const Caller& caller) {
+  const NodeRpc* own = passwords_.node_of(caller.id);
+  return own != nullptr ? *own : nodes_.choose_only().rpc;
 }
 
 bool CallRouter::must_wait(Errand& errand) const {
@@ -118,6 +119,25 @@ bool CallRouter::must_wait(Errand& errand) const {
 // If it is the caller who has cancelled, the next co_await throws.
 asio::awaitable<void> CallRouter::await_news() {
   co_await news_.async_wait(asio::as_tuple(asio::use_awaitable));
+}
+
+asio::awaitable<std::optional<Response>> CallRouter::answer_on_loan(const PoolCall& call,
+                                                                    const Caller& caller) {
+  if (!lend(call, caller)) co_return std::nullopt;
+  const Instant until = monotonic_now() + kTimeForBody;
+  co_await passwords_.confirm(caller.id);
+  std::optional<json> result = lend(call, caller);
+  if (!call.template_terms) co_return result ? std::optional(call.result(*result)) : std::nullopt;
+  for (; result && monotonic_now() < until &&
+         filler_.awaits_body(source_for(caller), handover_.lent_tip());
+       result = lend(call, caller))
+    co_await await_news();
+  if (!result) co_return std::nullopt;
+  const NewTip& tip = handover_.lent_tip();
+  const ledger::Amount reward = result->at("coinbasevalue");
+  auto [text, fees] = filler_.fill(std::move(*result), source_for(caller), tip, call.opening());
+  handlers_.on_lent({tip.hash, *call.template_terms, reward, fees});
+  co_return PoolCall::closed(std::move(text));
 }
 
 // A long call for anything but work would start anew with each block, so it stays while it can.
@@ -171,8 +191,8 @@ asio::awaitable<CallRouter::Attempt> CallRouter::route(const PoolCall& call, con
   const std::string& text = call.long_poll.empty() ? call.for_node : call.without_poll;
   Attempt failure;  // The answer, if no node does better.
   for (;;) {
-    if (lend(call, caller)) co_await passwords_.confirm(caller.id);
-    if (std::optional<Response> lent = lend(call, caller)) co_return Attempt{std::move(*lent)};
+    std::optional<Response> lent = co_await answer_on_loan(call, caller);
+    if (lent) co_return Attempt{std::move(*lent)};
     if (must_wait(errand)) {
       co_await await_news();
       continue;

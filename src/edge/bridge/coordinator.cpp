@@ -247,9 +247,11 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
           {[this] { router_.review(); },
            [this](const ledger::Hash& block, bool by_all) { router_.on_refused(block, by_all); }}),
       router_(io.get_executor(), rpc_nodes_, Handover(chain_, params(), options.instant_templates),
+              TemplateFiller(chain_, params()),
               Herald(io.get_executor(), rpc_nodes_, chain_, params().witness_time, notifier_),
               options.rpc.has_value(),
               {[this] { return runner_.snapshot().status == client::Status::fresh; },
+               std::bind_front(&FeeAccount::on_lent, &fees_),
                std::bind_front(&Coordinator::on_loan_ended, this),
                std::bind_front(&Coordinator::on_template, this)}),
       collector_(io.get_executor(), rpc_nodes_, chain_, params().witness_time,
@@ -269,6 +271,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
              }),
       gains_(client.state) {
   if (options.rpc && !rpc_nodes_.empty()) notifier_.follow_nodes();
+  if (instant_templates_) read_mempools(options.node_rpc);
   if (const auto stored = runner_.stored_tip()) {
     notifier_.set_stored_tip(*stored);
     router_.on_restart();
@@ -386,6 +389,7 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
   note_new_tip(entry);  // It may have come by another way than an announcement.
   asio::post(io_, [this, block, &entry, now = monotonic_now(), way = way_of_last_block()] {
     const bool is_new = chain_.add_block(block, entry);
+    if (instant_templates_) router_.review();
     const bool is_side = is_new && entry.work <= chain_.tip().work;
     if (is_new || entry.work > chain_.tip().work)
       arrivals_.on_validated(entry, way, now, wall_now(), status_.has_value());

@@ -11,6 +11,7 @@
 #include "bridge/compare_peer.h"
 #include "bridge/connections.h"
 #include "bridge/gain_log.h"
+#include "bridge/mempool_reader.h"
 #include "bridge/peer.h"
 #include "bridge/pool_blocks.h"
 #include "bridge/quota.h"
@@ -82,6 +83,7 @@ class Coordinator : private client::Listener {
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
   const ledger::Entry* settled_relays_tip() const;
   bool submit_from_rpc(ledger::BlockPtr block, bool foreign);
+  void read_mempools(const std::vector<rpc::NodeAccess>& nodes);
   void on_template(const NodeTemplate& passed);
   void on_loan_ended(const Handover::EndedLoan& loan);
   boost::asio::awaitable<void> record_loan(Handover::EndedLoan loan);
@@ -168,8 +170,10 @@ class Coordinator : private client::Listener {
   TransactionReader reader_;
   AheadSender ahead_;
   GainLog gains_;
+  FeeAccount fees_{io_.get_executor(), rpc_nodes_, gains_};
   boost::circular_buffer<ledger::Hash> recorded_{Arrivals::kKept};
   std::optional<ComparePeer> compare_peer_;
+  std::optional<MempoolReader> mempools_;
 };
 
 }  // namespace tessera::bridge

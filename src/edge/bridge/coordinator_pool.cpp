@@ -76,7 +76,17 @@ void Coordinator::on_tip_announced(const ledger::Entry& entry) {
   notifier_.on_tip_announced(entry);
 }
 
+void Coordinator::read_mempools(const std::vector<rpc::NodeAccess>& nodes) {
+  mempools_.emplace(nodes, params(), [this](size_t node, std::shared_ptr<const Candidates> read) {
+    boost::asio::post(io_, [this, node, read = std::move(read)] {
+      router_.filler().on_read(std::next(rpc_nodes_.begin(), static_cast<ptrdiff_t>(node))->rpc,
+                               read);
+    });
+  });
+}
+
 void Coordinator::on_template(const NodeTemplate& passed) {
+  fees_.on_template(passed.head);
   std::vector<ledger::TxPtr> transactions = passed.take_unseen(seen_);
   if (transactions.empty()) return;
   runner_.add_transactions(transactions, kTemplatesSource);
@@ -137,6 +147,7 @@ boost::asio::awaitable<void> Coordinator::find_rpcs_of_peers() {
 }
 
 void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {
+  fees_.on_loan_ended(loan.tip.hash);
   co_spawn(io_, record_loan(loan), boost::asio::detached);
 }
 

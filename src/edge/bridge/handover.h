@@ -76,6 +76,8 @@ class Handover {
   std::optional<nlohmann::json> lend_info(const Caller& caller, const std::string& method,
                                           Instant now);
   std::optional<ledger::Hash> lent() const;
+  // There must be a loan.
+  const NewTip& lent_tip() const { return lent_.value().tip; }
 
  private:
   struct Awaited {

@@ -52,6 +52,11 @@ void PasswordWatch::on_served(const Caller& caller, const std::string& authoriza
   co_spawn(executor_, watch(caller, watched_[caller]), asio::detached);
 }
 
+const NodeRpc* PasswordWatch::node_of(const Caller& caller) const {
+  const auto watched = watched_.find(caller);
+  return watched != watched_.end() ? watched->second->node : nullptr;
+}
+
 void PasswordWatch::withdraw(Caller caller) {
   watched_.erase(caller);
   on_withdrawn_(caller);

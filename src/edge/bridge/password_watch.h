@@ -28,6 +28,8 @@ class PasswordWatch {
 
   // The node has given this caller a template.
   void on_served(const Caller& caller, const std::string& authorization, NodeRpc& node);
+  // Null if the caller is not watched.
+  const NodeRpc* node_of(const Caller& caller) const;
   // Returns when the node has had its say, or has been silent for kPatience.
   boost::asio::awaitable<void> confirm(Caller caller);
 

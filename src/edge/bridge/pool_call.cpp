@@ -53,12 +53,6 @@ std::string text_of(const json& value) {
   return value.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-// Null if there is none.
-const json& member(const json& object, const char* key) {
-  static const json kNone;
-  return object.contains(key) ? object[key] : kNone;
-}
-
 std::optional<std::string_view> block_text(const json& call) {
   const json& params = member(call, "params");
   const json& hex = params.is_array() && !params.empty() ? params[0] : member(params, "hexdata");
@@ -213,9 +207,15 @@ monitor::Response PoolCall::answer(const BlockStanding& standing) const {
 }
 
 monitor::Response PoolCall::result(const json& value) const {
-  return to_response(
-      200, fmt::format(R"({{{},"id":{},"result":{}}})", version_2 ? kVersion2 : R"("error":null)",
-                       id, text_of(value)));
+  return closed(opening() + text_of(value));
+}
+
+std::string PoolCall::opening() const {
+  return fmt::format(R"({{{},"id":{},"result":)", version_2 ? kVersion2 : R"("error":null)", id);
+}
+
+monitor::Response PoolCall::closed(std::string text) {
+  return to_response(200, std::move(text += '}'));
 }
 
 monitor::Response PoolCall::error(RpcError code, std::string_view message) const {

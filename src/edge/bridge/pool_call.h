@@ -64,6 +64,9 @@ struct PoolCall {
   bool asks_for_work() const { return asks_for_tip || template_terms; }
   monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(const nlohmann::json& value) const;
+  // For a long result, which is written only once: what precedes it, and the answer from both.
+  std::string opening() const;
+  static monitor::Response closed(std::string text);
   monitor::Response error(RpcError code, std::string_view message) const;
 };
 

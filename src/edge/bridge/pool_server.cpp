@@ -182,7 +182,7 @@ void PoolServer::make_room(std::list<ExchangePtr>& waiting, size_t bytes) {
 
 void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
   const ledger::Hash& hash = call.block->hash();
-  coordinator_.router().on_own_block(call.block->header());
+  coordinator_.router().on_own_block(call.block);
   standing.is_duplicate =
       coordinator_.chain().find(hash) != nullptr || std::ranges::count(succeeded_, hash) > 0;
   const Instant until = monotonic_now() + kOfferTime;

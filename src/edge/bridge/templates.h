@@ -64,6 +64,9 @@ std::optional<ledger::Hash> glimpse_hash(std::string_view answer, std::string_vi
 // No node takes it for its own tip, so a long poll with it that reaches one ends at once.
 std::string long_poll_id(const ledger::Hash& tip);
 
+// A template's `default_witness_commitment`. The first of `wtxids` stands for the coinbase.
+std::string commitment_script(std::vector<ledger::Hash> wtxids);
+
 struct EmptyTemplate {
   nlohmann::json fields;   // Null if it cannot be sure of them.
   std::string_view doubt;  // Why not.
