@@ -25,6 +25,9 @@ constexpr Duration kAnswerTime = 10s;
 constexpr size_t kMostAsked = 4000;
 // Some leave the mempool while they are read.
 constexpr size_t kFewLacking = 100;
+// An operator may change what a transaction is worth. So many a round are asked about again.
+constexpr size_t kMostRankedAgain = 100;
+constexpr Duration kRankLife = 5s;
 constexpr Duration kRetryPeriod = 1s;
 
 struct Known {
@@ -32,6 +35,7 @@ struct Known {
   uint64_t virtual_size = 0;
   std::optional<Amount> stated_fee;
   std::optional<Amount> fee = stated_fee;
+  Instant ranked = monotonic_now();
   ledger::TxPtr transaction;
   CandidatePtr candidate;
 
@@ -73,8 +77,10 @@ class Mirror {
 
  private:
   asio::awaitable<void> move_to(Hash tip);
+  void warn_once(std::string_view calls);
   void take_list(std::string_view list);
   asio::awaitable<void> rank_new();
+  asio::awaitable<void> rank_again();
   std::vector<Hash> choose();
   asio::awaitable<void> fetch(const std::vector<Hash>& chosen);
   asio::awaitable<void> work_out_fees(const std::vector<Hash>& chosen);
@@ -103,6 +109,12 @@ asio::awaitable<void> Mirror::move_to(Hash tip) {
   for (auto& [txid, known] : known_) known.fee = known.stated_fee;
 }
 
+void Mirror::warn_once(std::string_view calls) {
+  if (std::exchange(has_warned_, true)) return;
+  spdlog::warn("instant templates lack transactions: the node at {} does not answer {}",
+               rpc_.name(), calls);
+}
+
 void Mirror::take_list(std::string_view list) {
   listed_.clear();
   for (const std::string_view part : rpc::parts_of(list)) {
@@ -123,6 +135,28 @@ asio::awaitable<void> Mirror::rank_new() {
       known_[txids[i]] = std::move(*known);
       has_learnt_ = true;
     }
+  }
+}
+
+asio::awaitable<void> Mirror::rank_again() {
+  std::vector<std::pair<Instant, Hash>> old;
+  const Instant now = monotonic_now();
+  for (const auto& [txid, known] : known_) {
+    if (known.candidate && now - known.ranked >= kRankLife) old.emplace_back(known.ranked, txid);
+  }
+  std::vector<Hash> txids(std::min(old.size(), kMostRankedAgain));
+  std::ranges::nth_element(old, old.begin() + std::ssize(txids));
+  for (size_t i = 0; i < txids.size(); ++i) txids[i] = old[i].second;
+  const std::vector<json> entries =
+      co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kAnswerTime);
+  for (size_t i = 0; i < txids.size(); ++i) {
+    Known& known = known_.at(txids[i]);
+    known.ranked = now;
+    const std::optional<Known> anew = read_entry(entries[i]);
+    if (!anew || anew->worth == known.worth) continue;
+    known.worth = anew->worth;
+    known.candidate = nullptr;
+    is_whole_ = false;
   }
 }
 
@@ -218,6 +252,7 @@ asio::awaitable<void> Mirror::work_out_fees(const std::vector<Hash>& chosen) {
 }
 
 asio::awaitable<Duration> Mirror::read_round() {
+  co_await rank_again();
   const std::optional<Hash> tip = co_await rpc_.best_block(kAnswerTime);
   if (!tip) co_return kRetryPeriod;
   const std::string answer = co_await rpc_.answer_to("getrawmempool", "", kAnswerTime);
@@ -225,10 +260,7 @@ asio::awaitable<Duration> Mirror::read_round() {
   const std::optional<Hash> tip_after = co_await rpc_.best_block(kAnswerTime);
   if (tip_after != tip) co_return MempoolReader::kPeriod;
   if (!list.starts_with('[')) {
-    if (!std::exchange(has_warned_, true)) {
-      spdlog::warn("the node at {} does not answer getrawmempool, so instant templates are empty",
-                   rpc_.name());
-    }
+    warn_once("getrawmempool");
     co_return kRetryPeriod;
   }
   const auto rest = [&] { return MempoolReader::kRestPerTransaction * std::ssize(listed_); };
@@ -253,7 +285,9 @@ asio::awaitable<Duration> Mirror::read_round() {
   is_whole_ = lacking == 0 && !has_learnt_;
   on_read_(std::make_shared<Candidates>(tip_, listed_, std::move(candidates)));
   if (lacking < kFewLacking) co_return std::max(rest(), MempoolReader::kPeriod);
-  co_return has_learnt_ ? rest() : std::max(rest(), kRetryPeriod);
+  if (has_learnt_) co_return rest();
+  warn_once("getmempoolentry, getrawtransaction or gettxout");
+  co_return std::max(rest(), kRetryPeriod);
 }
 
 asio::awaitable<void> keep_reading(std::unique_ptr<Mirror> mirror) {
