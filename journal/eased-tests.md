@@ -47,7 +47,7 @@ A model tester that had not written the change read each, and found it as strict
 | `PoolServer.*` | Calls give the node's password. Without it only `submitblock` may pass, where 18 calls did. | [bridge-1100](bugs/bridge-1100-templates-for-anyone.md) |
 | `Services.ANodeThatRefused...` | A node that has not refused is told the truth at 280 behind, where it was 501. A new test checks every height. | [bridge-1105](bugs/bridge-1105-core-stays-behind-at-pruning-relays.md) |
 
-`rawblock_leaves_pool_on_old_tip --slow --instant-templates` required that `getmininginfo` outwait the loan. It now requires the lent height of all four calls, then the old height once the loan is called off, and then the new one again after a further notice.
+`rawblock_leaves_pool_on_old_tip --slow --instant-templates` required that `getmininginfo` outwait the loan. It now requires the lent height of all four calls, then the old height once the loan is called off, and then the new one again after a further notice. A model tester read it, and found it as strict.
 
 ## Tests of guesses that were deleted
 
