@@ -95,7 +95,7 @@ class World:
         """Some of the mempool's small transactions, and conflicts with others."""
         txs, coins = [], set(self.tip.coins)
         for tx in self.mempool():
-            if tx.weight > 4000 or any(coin.lock.script == COSTLY for coin in tx.spends):
+            if tx.weight > 4000 or b"\xae" * 100 in tx.raw:
                 continue
             if (draw := random.random()) < 0.5 and coins.issuperset(tx.spends):
                 txs.append(tx if draw < 0.3 else self.make([random.choice(tx.spends)]))
