@@ -19,7 +19,7 @@ struct LentTemplate {
 class FeeAccount {
  public:
   // If the pool has not asked the node for a template by then, the bridge does.
-  static constexpr Duration kPoolsTurn = 1s;
+  static constexpr Duration kPoolsTurn = 250ms;
 
   FeeAccount(boost::asio::any_io_executor executor, RpcNodes& nodes, GainLog& gains)
       : executor_(std::move(executor)), nodes_(nodes), gains_(gains) {}
