@@ -27,6 +27,7 @@ struct PlaceCommand {
   Names required;
   Names excluded;
   Names allowed;
+  bool pinned = false;
   Threat threat;
   Output run() const;
 };
@@ -85,6 +86,7 @@ struct CapacityCommand {
 struct RoutersCommand {
   std::string sites;
   std::string out;
+  std::optional<std::string> roster;
   Output run() const;
 };
 

@@ -77,6 +77,8 @@ void add_options(CLI::App& app, PlaceCommand& command) {
   add_ases(app, "--require", command.required, "Hosts that must be used");
   add_ases(app, "--exclude", command.excluded, "Hosts that must not be used");
   add_ases(app, "--only", command.allowed, "Choose among these hosts only");
+  app.add_flag("--pinned", command.pinned,
+               "Allow hosts with customers, which must then pin the routes: see `routers`");
   add_threat(app, command.threat);
 }
 
@@ -147,6 +149,8 @@ void add_options(CLI::App& app, RoutersCommand& command) {
   app.add_option("--sites", command.sites, "A CSV file: role, asn, prefix, router[, peers_with]")
       ->required();
   app.add_option("--out", command.out, "The folder to write to")->required();
+  app.add_option("--roster", command.roster,
+                 "Check the sheet against this roster, and also write roas.json");
 }
 
 template <class Command>

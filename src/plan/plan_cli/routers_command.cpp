@@ -9,8 +9,10 @@
 #include <fmt/ranges.h>
 
 #include "base/save_file.h"
+#include "config/roster_file.h"
 #include "plan_cli/commands.h"
 #include "plan_cli/front_routes.h"
+#include "plan_cli/roster_check.h"
 
 namespace tessera::plan {
 namespace {
@@ -143,6 +145,9 @@ Output RoutersCommand::run() const {
   std::set<Asn> asns;
   for (const RouterSite& site : all) asns.insert(site.asn);
 
+  std::vector<std::string> notes;
+  if (roster) notes = check_against(all, *config::load_roster(*roster));
+
   std::filesystem::create_directories(out);
   Output output{{{"files", Json::array()}}};
   Table table{{"File", "Own prefixes", "Pins the routes to"}};
@@ -176,6 +181,14 @@ Output RoutersCommand::run() const {
     }
   }
   output.text = render(table) + "\nEach file starts with the steps to install it.\n";
+  if (!roster) return output;
+  const auto path = std::filesystem::path(out) / "roas.json";
+  save_file(path, bytes_of_text(roas_of(all, wall_now()).dump(2) + "\n"));
+  output.json.update({{"roas", path.string()}, {"notes", notes}});
+  output.text += fmt::format(
+      "The sheet has every address of the roster. Have each prefix's holder sign its ROA in {}.\n",
+      path.string());
+  for (const std::string& note : notes) output.text += fmt::format("Note: {}.\n", note);
   return output;
 }
 
