@@ -32,6 +32,17 @@ groups:
         annotations:
           summary: The relay does not hear relay {{ $labels.peer }}.
 
+      # A restart forgets the fewest hops, so they are remembered here for a day. Silence it for a
+      # way that is not pinned. If a longer way is to stay, also restart the relay.
+      - alert: TesseraPinDown
+        expr: tessera_relay_peer_hops > min_over_time(tessera_relay_peer_fewest_hops[1d])
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The way from relay {{ $labels.peer }} at {{ $labels.from }} has grown longer. If it was
+            pinned, that session is down, and the mesh is open to a hijack.
+
       - alert: TesseraFrontLost
         expr: tessera_relay_front_heard{front!=""} == 0
         for: 2m

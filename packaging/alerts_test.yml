@@ -190,6 +190,20 @@ tests:
           - {labels: '{alertname="TesseraPortFilling"}', value: 1}
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
 
+  - name: The pin to relay 1 fails in minute 10 and returns in minute 30. The relay restarts meanwhile.
+    interval: 1m
+    input_series:
+      - {series: 'tessera_relay_peer_hops{peer="1"}', values: 2x9 5x19 2x10}
+      - {series: 'tessera_relay_peer_fewest_hops{peer="1"}', values: 2x19 5x9 2x10}
+      - {series: 'tessera_relay_peer_hops{peer="2"}', values: 7x40}
+      - {series: 'tessera_relay_peer_fewest_hops{peer="2"}', values: 7x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m35s, exp_samples: []}
+      - expr: count by (alertname, peer) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{labels: '{alertname="TesseraPinDown", peer="1"}', value: 1}]
+      - {expr: ALERTS, eval_time: 31m, exp_samples: []}
+
   - name: A further front's troubles
     interval: 1m
     input_series:

@@ -138,6 +138,13 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
     gauge("peer_same_roster", "1 if the peer has this relay's roster.",
           peer["roster"] == status["roster"]["digest"], labels);
   }
+  for (const Status& way : status.value("mesh_ways", Status::array())) {
+    const monitor::Metrics::Labels labels{
+        {"peer", way["peer"].dump()}, {"from", way["from"]}, {"to", way["to"]}};
+    gauge("peer_hops", "Routers on the way from the peer.", way["hops"], labels);
+    gauge("peer_fewest_hops", "The fewest of those since the relay started.", way["fewest_hops"],
+          labels);
+  }
   add_pools(metrics, status["pools"]);
   add_fronts(metrics, status["fronts"]);
   add_network(metrics, status);
