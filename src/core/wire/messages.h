@@ -45,12 +45,21 @@ struct Welcome {
 
 // Following.
 
+// Why a client needs the relay that it polls, in case that drains: see drain.h.
+enum class Need : uint32_t {
+  unsaid,      // Any unknown value means the same.
+  only_relay,  // No other serves it.
+  blocks,      // Another answers its polls, but is not seen to bring it blocks.
+  none,
+};
+
 struct Poll {
   static constexpr Type kType = Type::poll;
   uint64_t nonce = 0;
-  uint64_t edition = 0;       // of the announcement that the client has from this relay
+  Need need = Need::unsaid;
+  uint32_t edition = 0;       // of the announcement that the client has from this relay
   ledger::Work heard_work{};  // the most that it has heard from this relay
-  TESSERA_FIELDS(nonce, edition, heard_work)
+  TESSERA_FIELDS(nonce, need, edition, heard_work)
 };
 
 // A slow path refreshes its announcement once a period. When that is past due, it may have stopped.
@@ -256,13 +265,21 @@ inline constexpr uint32_t kMaxRequestBytes = 4 * kTrainPieces * kPieceBytes;
 
 // Submitting.
 
+// Whose block a pool offers. It decides the pool's share of the mining power.
+enum class Claim : uint8_t {
+  mined,
+  unknown,    // It is news from the pool's node, which does not say who mined it.
+  passed_on,  // It is nobody's news, or is carried for a neighbour.
+};
+
 struct Offer {
   static constexpr Type kType = Type::offer;
   BlockInfo info;
   uint64_t nonce = 0;  // for receipts; 0 asks for none
   bool data_follows = false;
   uint16_t rtt_ms = 0;  // as the client has measured it, which a relay cannot before it must ask
-  TESSERA_FIELDS(info, nonce, data_follows, rtt_ms)
+  std::optional<Claim> claim{};  // only from a pool to a relay
+  TESSERA_FIELDS(info, nonce, data_follows, rtt_ms, claim)
 };
 
 struct OfferStatus {

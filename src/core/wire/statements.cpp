@@ -8,6 +8,7 @@
 #include "wire/checkpoint.h"
 #include "wire/extent.h"
 #include "wire/manifest.h"
+#include "wire/survey.h"
 #include "wire/validated.h"
 
 namespace tessera::wire {
@@ -78,6 +79,12 @@ std::optional<Receipt> peek_answer(ByteView signed_receipt) {
   return peek<Receipt>(signed_receipt);
 }
 
+template Bytes sign(const Life&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Life> peek(ByteView);
+template bool signed_by<Life>(ByteView, const ledger::ChainParams&, const PublicKey&);
+template Bytes sign(const Finding&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Finding> peek(ByteView);
+template std::optional<Finding> verify(ByteView, const Roster&);
 template Bytes sign(const Withholding&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Withholding> peek(ByteView);
 template std::optional<Withholding> verify(ByteView, const Roster&);

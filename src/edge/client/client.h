@@ -22,7 +22,7 @@
 #include "wire/channel.h"
 #include "wire/endpoint.h"
 #include "wire/statements.h"
-#include "wire/unclaimed.h"
+#include "wire/survey.h"
 
 namespace tessera::client {
 
@@ -43,6 +43,8 @@ struct SubmitResult {
   std::vector<wire::RelayId> receipts;
   std::string reason;
 };
+
+struct Risk;
 
 // Called from inside receive() and advance(). A callback must not call the client. JoinedClient and
 // runner::Reporter pass each one on.
@@ -109,6 +111,8 @@ class Listener {
   virtual void on_first_debt() {}
   // Only from a runner with a state, before all else: the most work that it has had as its tip.
   virtual void on_resumed(const ledger::Work& /*work*/) {}
+  // Only from a runner: see client/risk.h.
+  virtual void on_risk(const Risk& /*risk*/) {}
   // The header tree was replaced by one with another root: one near the tip, or an older one.
   // Earlier entries stay valid, but are not linked to later ones. `tip` is the present tip's new
   // entry, or `root` if that is not in the new tree. on_header is not called for what the tree
@@ -263,6 +267,14 @@ struct KeptRun {
   Instant heard;
 };
 
+// The mining power that the relays do not hear. No one relay can raise or lower it.
+struct DarkMining {
+  Instant as_of;  // The relays signed for it after this.
+  wire::Unheard unheard{};
+
+  uint8_t percent() const { return unheard.back(); }
+};
+
 struct NeighbourView {
   wire::Endpoint address{};
   bool answers = false;
@@ -388,6 +400,12 @@ class Client {
   // By then the network tells of this submitted block, if blind pushes have got it out. kNever
   // until they begin.
   Instant word_due(const ledger::Hash& block) const;
+  // Nothing while too few relays have lately said it, or two disagree.
+  std::optional<DarkMining> dark_mining(Instant now) const;
+  // The relays' newest findings, and when the client asked for them.
+  std::pair<std::span<const wire::Finding>, Instant> findings() const;
+  // Whether these findings show that a blind push of this pool's would reach no relay.
+  bool is_denied_by(std::span<const wire::Finding> findings, Instant asked, Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;

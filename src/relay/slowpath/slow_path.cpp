@@ -21,7 +21,6 @@
 #include "wire/dispatch.h"
 #include "wire/drain.h"
 #include "wire/recent_seals.h"
-#include "wire/unclaimed.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -323,8 +322,8 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
       wire::dispatch(
           *sealed,
           [&](const wire::Offer& offer) {
-            if (pool) pools_.on_offer(sender->member, offer.info.header.hash(), claim_of(offer));
-            intake_.on_client_offer(*sender, channel, wire::without_mark(offer), now);
+            if (pool) pools_.on_offer(sender->member, offer.info.header.hash(), offer.claim.value_or(wire::Claim::unknown));
+            intake_.on_client_offer(*sender, channel, offer, now);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& /*terms*/) {

@@ -43,7 +43,7 @@ TEST(SipHash, AgreesWithLibsodiumAtEveryLength) {
 }
 
 TEST(Sealing, AnyChangedBitIsNoticed) {
-  const Bytes datagram = sealed(Poll{1, 2});
+  const Bytes datagram = sealed(Poll{.nonce = 1, .edition = 2});
   ASSERT_TRUE(Sealed::split(datagram)->authentic(kSession.secret));
   for (size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
     Bytes changed = datagram;

@@ -22,11 +22,7 @@ void carry(feed::Line& from, feed::Line& to, size_t most = SIZE_MAX) {
   to.in.append(from.out.take(std::min(from.out.size(), most)));
 }
 
-wire::Poll saying(wire::Need need) {
-  wire::Poll poll;
-  say(need, poll);
-  return poll;
-}
+wire::Poll saying(wire::Need need) { return {.need = need}; }
 
 struct Machine : Rig {
   explicit Machine(Duration uptime) {

@@ -551,12 +551,12 @@ wire::Poll Contact::poll_for(size_t path, uint64_t nonce) const {
   wire::Poll message = poll_with(nonce);
   if (context_.options.roster->relays.size() == 1) {
     // A drain would wait for good.
-    if (need_ != wire::Need::unsaid) say(wire::Need::none, message);
+    if (need_ != wire::Need::unsaid) message.need = wire::Need::none;
   } else if (need_ != wire::Need::unsaid) {
-    say(need_, message);
+    message.need = need_;
   } else if (polling_[path].unanswered > 0 && (!another_serves_ || lacks_a_block_)) {
     // It may drain without a word, as in 0.5.0. At the first try no other relay may be heard yet.
-    say(another_serves_ ? wire::Need::blocks : wire::Need::only_relay, message);
+    message.need = another_serves_ ? wire::Need::blocks : wire::Need::only_relay;
   }
   return message;
 }

@@ -153,7 +153,7 @@ class Contact {
   ByteView signed_announcement() const { return highest_; }
   // Every poll is made here, so that none can be answered with less work than was heard.
   wire::Poll poll_with(uint64_t nonce) const {
-    return {nonce, announcement_ && !asks_age_ ? announcement_->edition : 0, heard_work_};
+    return {.nonce = nonce, .edition = announcement_ && !asks_age_ ? announcement_->edition : 0, .heard_work = heard_work_};
   }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
