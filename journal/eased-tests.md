@@ -115,3 +115,10 @@ A model reviewer that had written none of them read these at 9ab6ce5f, and ran n
 | Marked cases with longer waits: `lossy_new_client_is_late`, `shaped_clients_slow_their_server`, `shaped_upload_is_late` | As strict. Each keeps its 5 s, and the wait serves its new outer bound. |
 | Cases that gained `--trust-node-blocks` or variants, or lost a mark | As strict. |
 | The rest of the checker, the simulator, the attacks, the crowds and the cases' kit | Nothing weaker was found. Of some unit tests and of the kit's `pools.py`, only the deleted lines were read. No existing scenario changed. |
+
+## With the surveys
+
+| What | Change |
+|---|---|
+| `Economy.ANodePollsCoveredRelaysLessUntilTheMeshSplits` | It counted every datagram but neighbour lists as a poll's reply. Surveys are now counted apart, with a bound of their own. The bounds on replies are the same. |
+| `Refill.NorWithoutTheTipOfPeersThatItNoLongerHears` | It withheld a block only on the mesh, and passed if the pool's offer of it, at a random 2 to 5 s, came late. The relay now hears no client. |

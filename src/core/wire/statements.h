@@ -57,7 +57,8 @@ struct Announcement {
   uint32_t port_mbit = 0;  // clients spread themselves in proportion
   bool crowded = false;    // It has far more clients than planned, or a strained port.
   Holdings holdings;
-  TESSERA_FIELDS(relay, seq, tip_since_ms, edition, time_ms, heard, roster_size, port_mbit, crowded, holdings)
+  TESSERA_FIELDS(relay, seq, tip_since_ms, edition, time_ms, heard, roster_size, port_mbit, crowded,
+                 holdings)
 
   Duration tip_age() const { return (static_cast<uint32_t>(time_ms) - tip_since_ms) * 1ms; }
   bool hears_half() const { return 2 * std::popcount(heard) >= roster_size; }

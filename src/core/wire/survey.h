@@ -71,7 +71,8 @@ using SignedFinding =
     std::array<uint8_t, sizeof(RelayId) + sizeof(Nonce) + sizeof(Finding::heard) + sizeof(Unheard) +
                             sizeof(Finding::silent) + sizeof(Signature)>;
 
-// Only that relay and that pool can tell it from a random number. No datagram is as short as a root.
+// Only that relay and that pool can tell it from a random number. No datagram is as short as a
+// root.
 inline uint32_t silence_mark(const Secret& pools_session, const Nonce& root) {
   return static_cast<uint32_t>(siphash(pools_session, root));
 }
@@ -87,6 +88,8 @@ struct AskSurvey {
 
 struct Survey {
   static constexpr Type kType = Type::survey;
+  static constexpr size_t kLongestBranch =
+      (kMaxPayload - 3 * sizeof(SignedFinding)) / sizeof(Nonce) - 2;
   Nonce nonce{};
   Branch branch;  // from `nonce` to the findings' root
   // Of different relays. The median of three lies between two honest ones.

@@ -13,7 +13,7 @@ namespace tessera::wire {
 
 inline constexpr std::array kRiderTypes{
     Type::subscribe, Type::forecast, Type::ask_next_roster, Type::ask_neighbours, Type::hold_lanes,
-    Type::report, Type::call, Type::alive, Type::ask_survey};
+    Type::report,    Type::call,     Type::alive,           Type::ask_survey};
 // Of all riders together. One that finds no room goes in a datagram of its own.
 inline constexpr size_t kMostRiderBytes = 256;
 

@@ -11,6 +11,7 @@
 #include "client/egress.h"
 #include "client/forecast_follower.h"
 #include "client/freshness.h"
+#include "client/life_signs.h"
 #include "client/neighbour_side.h"
 #include "client/relays/relay_list.h"
 #include "client/relays/subscriptions.h"
@@ -99,6 +100,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  void add_riders(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
+                  Instant now);
   void doubt_relays(Instant now);
   void update_budget(Instant now);
   Instant advance_all(Instant now, WallTime wall);
@@ -216,6 +219,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   NeighbourSide neighbours_;
   LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
   SelfReport self_report_;
+  LifeSigns life_signs_;
 };
 
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -234,9 +238,21 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, lanes_, contacts_due_},
                   now),
-      self_report_(context_, progress_, freshness_, now) {
+      self_report_(context_, progress_, freshness_, now),
+      life_signs_(context_, contacts_, neighbours_, now) {
   require_a_way(*options_.roster);
+  context_.before_poll = std::bind_front(&Impl::add_riders, this);
   relay_list_.follow_roster(now);
+}
+
+void Client::Impl::add_riders(const Contact& contact, transfer::Source& path,
+                              wire::WaitingRiders& riders, Instant now) {
+  self_report_.ride(contact, path, riders, now);
+  if (!options_.follow || contact.best_source(now) != &path || contact.carrier_of(path)) return;
+  life_signs_.ride(contact, path, riders, now);
+  if (!contact.serves() || !contact.takes_upkeep(now)) return;
+  if (const auto ask = neighbours_.all().surveyor().take_rider(now); ask && !riders.add(*ask))
+    path.channel.send(*ask);
 }
 
 void Client::Impl::require_a_way(const wire::Roster& roster) const {
@@ -643,6 +659,7 @@ void Client::Impl::review(Instant now) {
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   self_report_.review(route_watch_.route(), contacts_, neighbours_.all().chain(), now);
+  life_signs_.review(!submitter_.idle(), now);
   neighbours_.review(turn_++, now);
 }
 
@@ -698,6 +715,7 @@ Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
   egress_.on_replies(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
+  life_signs_.set_time(now, wall);
   Instant next = advance_uplink(now);
   if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
   const WallTime latest = wall + neighbours::kMostClockLag;
@@ -767,6 +785,7 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 void Client::leave(Instant now) {
   impl_->egress_.set_time(now);
   impl_->self_report_.leave(impl_->contacts_, impl_->neighbours_.all().chain(), now);
+  impl_->life_signs_.leave(now);
 }
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
@@ -877,6 +896,15 @@ std::set<wire::RelayId> Client::sated_relays(const ledger::Hash& block, Instant 
 }
 bool Client::is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const {
   return impl_->submitter_.is_answered_by(block, relay, now);
+}
+
+std::optional<DarkMining> Client::dark_mining(Instant now) const {
+  const auto found = impl_->neighbours_.all().surveyor().conclusion(now);
+  return found ? std::optional(DarkMining{found->asked, found->unheard}) : std::nullopt;
+}
+bool Client::is_known_silent(const Client& asker, Instant now) const {
+  const auto& [findings, asked] = asker.impl_->neighbours_.all().surveyor().findings();
+  return impl_->life_signs_.is_denied_by(findings, asked, now);
 }
 
 std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }

@@ -39,8 +39,9 @@ constexpr double kLeftByRequests = 8;
 constexpr double kLeftByUpkeep = 12;
 
 double left_by(Type type) {
-  constexpr std::array kUpkeep{Type::hello,    Type::ask_neighbours,  Type::enlist,
-                               Type::forecast, Type::ask_next_roster, wire::HoldLanes::kType};
+  constexpr std::array kUpkeep{Type::hello,     Type::ask_neighbours,  Type::enlist,
+                               Type::forecast,  Type::ask_next_roster, wire::HoldLanes::kType,
+                               Type::ask_survey};
   constexpr std::array kRequests{Type::request, Type::archive_request, Type::subscribe};
   if (std::ranges::count(kUpkeep, type) > 0) return kLeftByUpkeep;
   if (std::ranges::count(kRequests, type) > 0) return kLeftByRequests;
@@ -116,7 +117,7 @@ Instant Egress::takes_request_at() const {
 bool Egress::is_question(ByteView datagram) {
   constexpr std::array kAnswers{Type::data,           Type::greeting, Type::upload,
                                 Type::request_status, Type::filler,   Type::marked_tx_data,
-                                Type::ask_stripe,     Type::witness};
+                                Type::ask_stripe,     Type::witness,  Type::alive};
   const std::optional<Type> type = wire::type_of(datagram);
   return type && (datagram[1] & wire::kToClient) == 0 && std::ranges::count(kAnswers, *type) == 0;
 }

@@ -15,7 +15,8 @@
 //    And a regular poll, of which each path has one in a period, leaves even if there is no token:
 //    a relay that has lost its disk may need this client's witness, which answers its silence.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
-//    carries for others, which its Carrier rations, or an AskStripe: an Inflow bounds those.
+//    carries for others, which its Carrier rations, or an AskStripe, which an Inflow bounds, or
+//    a sign of life, of which each way has one in a review.
 //
 // Invariant: over any time, the questions sent are at most the depth and two, plus the rate for
 // that time, plus the answers taken in it and the credit that was left from before, plus the

@@ -23,9 +23,7 @@ SelfReport::SelfReport(Context& context, const Progress& progress, const Freshne
       freshness_(freshness),
       tag_(secret_for("tag", context.options)),
       leap_ds_(secret_for("leap", context.options) % kLongestLeapDs),
-      started_(now) {
-  context.before_poll = std::bind_front(&SelfReport::ride, this);
-}
+      started_(now) {}
 
 // It then waits for the next poll or review.
 Duration SelfReport::period() const {

@@ -37,6 +37,8 @@ class SelfReport {
   // That holds too for one that is claimed only later, though it may have come back meanwhile.
   void on_unclaimed(const ledger::Hash& block, Instant now) { unclaimed_.push_back({block, now}); }
   void on_claimed(const ledger::Hash& block);
+  void ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
+            Instant now);
   void review(std::optional<Route> route, const std::deque<Contact>& contacts,
               const neighbours::Chain& chain, Instant now);
   // Its silence from now on is no loss.
@@ -46,8 +48,6 @@ class SelfReport {
  private:
   Duration period() const;
   std::optional<wire::Call> call(const std::deque<Contact>& contacts, Instant now) const;
-  void ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
-            Instant now);
   // `rtt` is that of the way to the relay.
   wire::Report report(wire::Report::Route route, const wire::Session& session, Duration rtt,
                       Instant now) const;

@@ -48,6 +48,8 @@
 //     Renew the subscriptions                         Subscriptions  kReviewsPerRenewal
 //     Ask for the next roster                         RosterWatch    3; 1 with no relay in reach
 //     Report by a detour                              SelfReport     7; 4 for a pool
+//     Give a sign of life by detours, or blindly      LifeSigns      1
+//     Ask for a survey, if no poll takes that         Surveyor       2
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
 //     Poll the guide while news is open               Neighbours     3

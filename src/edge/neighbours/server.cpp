@@ -22,9 +22,9 @@ Ration ration_for(wire::Type question) {
 
 }  // namespace
 
-Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysUp ways_up,
-               const Bodies& bodies, const wire::Endpoint& address, double mbit, DailyBudget budget,
-               PassUp pass_up)
+Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, Surveyor& surveyor,
+               WaysUp ways_up, const Bodies& bodies, const wire::Endpoint& address, double mbit,
+               DailyBudget budget, PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
       stock(setup),
       backorders(setup, stock, port.budget().limit()),
@@ -35,7 +35,8 @@ Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysU
       words(setup, port, stock, bodies, std::move(ways_up)),
       setup_(setup),
       chain_(chain),
-      roll_(roll) {}
+      roll_(roll),
+      surveyor_(surveyor) {}
 
 std::vector<wire::Endpoint> Server::dependents(Instant now) const {
   std::vector<wire::Endpoint> addresses = watchers.dependents(now);
@@ -63,6 +64,9 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
       [&](const wire::AskAttestation& ask) {
         port.budget().on_cut_off(wire::network_of(path.remote), arrived);
         chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
+      },
+      [&](const wire::AskSurvey& ask) {
+        surveyor_.on_ask(*channel, ask, port.cap().rate(), arrived);
       },
       [&](const wire::AskExtents& ask) {
         const double quarter = port.cap().rate() / 4 * to_seconds(transfer::RollCall::kGap);

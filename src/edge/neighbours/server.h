@@ -8,6 +8,7 @@
 #include "neighbours/depository.h"
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
+#include "neighbours/surveyor.h"
 #include "neighbours/watchers.h"
 #include "neighbours/word_desk.h"
 #include "transfer/push/pusher.h"
@@ -18,9 +19,9 @@ namespace tessera::neighbours {
 
 class Server final : transfer::Pusher::Owner {
  public:
-  Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysUp ways_up,
-         const Bodies& bodies, const wire::Endpoint& address, double mbit, DailyBudget budget,
-         PassUp pass_up);
+  Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, Surveyor& surveyor,
+         WaysUp ways_up, const Bodies& bodies, const wire::Endpoint& address, double mbit,
+         DailyBudget budget, PassUp pass_up);
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -62,6 +63,7 @@ class Server final : transfer::Pusher::Owner {
   const Setup& setup_;
   Chain& chain_;
   transfer::RollCall& roll_;
+  Surveyor& surveyor_;
   Carrier carrier_{setup_, port};
   Depository depository_{port, offers};
 };

@@ -41,6 +41,7 @@ void Overview::set_roster(wire::RosterPtr roster) {
   roster_ = std::move(roster);
   witnesses_.set_roster(*roster_);
   blame_.set_roster(roster_);
+  mining_.set_roster(*roster_);
   pools_.clear();
   for (const wire::RosterPool& pool : roster_->pools) pools_[mark_of(pool.name)] = pool.name;
   std::vector<uint64_t> dismissed;
@@ -143,6 +144,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
 }
 
 void Overview::merge(const Record& record) {
+  if (!std::exchange(has_merged_, true)) mining_.adopt(record.miners.value);
   incidents_.merge(record);
   blocks_.merge(record.history, record.now);
   set_roster(roster_);
@@ -186,6 +188,7 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
     return record;
   }
   record.history = blocks_.history();
+  record.miners.value = mining_.miners();
   record.clients.reserve(census_.size());
   for (const Client& client : census_.clients()) {
     if (!answers_for(client)) continue;

@@ -269,6 +269,20 @@ struct Vanished {
   TESSERA_FIELDS(tag, heard)
 };
 
+// A pool, as mining.h knows it.
+struct Miner {
+  enum class State : uint8_t { heard, dark, left };
+  std::string pool;
+  State state = State::heard;
+  Instant heard;
+  uint32_t mined = 0;
+  uint32_t seen = 0;    // blocks of anyone's
+  int64_t life_ms = 0;  // of its latest sign of life
+  Instant life_at;      // when that was made
+
+  TESSERA_FIELDS(pool, state, heard, mined, seen, life_ms, life_at)
+};
+
 struct Record {
   Instant now;
   int64_t wall_ms = 0;  // the same moment
@@ -279,10 +293,11 @@ struct Record {
   std::deque<Incident> incidents;  // the oldest first
   History history;
   Added<std::vector<Vanished>> vanished;
+  Added<std::vector<Miner>> miners;
 
   int64_t wall_ms_at(Instant time) const { return wall_ms + (time - now) / 1ms; }
 
-  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished)
+  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished, miners)
 };
 
 // Above what the fullest tables take.

@@ -10,6 +10,7 @@
 #include "slowpath/clients/pool_watch.h"
 #include "slowpath/clients/roster_census.h"
 #include "slowpath/clients/small_blocks.h"
+#include "slowpath/clients/survey_desk.h"
 #include "slowpath/forecast/transaction_intake.h"
 #include "slowpath/intake/body_votes.h"
 #include "slowpath/intake/early_checks.h"
@@ -196,6 +197,8 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   RosterWatch roster_watch_{context_, mesh_};
   RosterCensus census_{context_.roster(), context_.limits.subscribers};
   Lookout lookout_;
+  LifeDesk lives_{context_, mesh_, lookout_.overview().mining()};
+  SurveyDesk surveys_{context_, mesh_, lookout_.overview().mining(), lives_};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -311,6 +314,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
   if (is_costly_repeat(*sealed, path)) return "repeated";
   const bool carried = delivery.voucher.has_value();
   if (pool && sender->proven) pools_.on_heard(sender->member, carried, now);
+  if (pool && lives_.from_pool(*sealed, *sender, carried, now)) return "";
 
   wire::Channel channel{.outbox = &context_.fronts,
                         .path = path,
@@ -322,7 +326,9 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
       wire::dispatch(
           *sealed,
           [&](const wire::Offer& offer) {
-            if (pool) pools_.on_offer(sender->member, offer.info.header.hash(), offer.claim.value_or(wire::Claim::unknown));
+            if (pool)
+              pools_.on_offer(sender->member, offer.info.header.hash(),
+                              offer.claim.value_or(wire::Claim::unknown));
             intake_.on_client_offer(*sender, channel, offer, now);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
@@ -360,6 +366,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::AskExtents& ask) { extents_.on_ask(channel, ask, now); },
+          [&](const wire::AskSurvey& ask) { surveys_.on_ask(channel, ask, now); },
           [&](const wire::AskSizes& ask) {
             receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
           },
@@ -438,6 +445,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::Votes& votes) { certifier_.on_votes(peer, votes); },
           [&](const wire::AskExtents& ask) { extents_.on_ask(peer, ask); },
           [&](const wire::SignedExtent& answer) { extents_.on_answer(answer); },
+          [&](const wire::AskSurvey& ask) { surveys_.on_ask(peer, ask, now); },
+          [&](const wire::Survey& answer) { surveys_.on_answer(peer, answer); },
+          [&](const wire::Lives& lives) { lives_.on_lives(lives, now); },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) {
             Mesh::read_clock(peer, notice, now);
@@ -508,6 +518,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   listing_.advance(now);
   next = std::min(next, attester_.advance(now));
   next = std::min(next, extents_.advance(now));
+  next = std::min(next, lives_.advance(announcer_.hears_half(), now));
+  next = std::min(next, surveys_.advance(lookout_.knows_the_past(now), now));
   const feed::Vitals fronts = context_.fronts.total(now);
   if (!fronts.strained && !fronts.pushing && !quarantine_.validating())
     next = std::min(next, forecast_.advance(fronts.followers, now));
@@ -542,6 +554,7 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   roster_watch_.reload();
   census_.reload(context_.roster());
   lookout_.overview().set_roster(context_.identity.roster);
+  lives_.reload();
   announcer_.on_reload();
 }
 

@@ -280,6 +280,15 @@ void JoinedClient::share_start() {
   }
 }
 
+std::optional<DarkMining> JoinedClient::dark_mining(Instant now) const {
+  std::optional<DarkMining> newest;
+  for (const auto& member : members_) {
+    const std::optional<DarkMining> its = member->client->dark_mining(now);
+    if (its && (!newest || its->as_of > newest->as_of)) newest = its;
+  }
+  return newest;
+}
+
 Memory JoinedClient::memory() const {
   Memory memory = own().memory();
   if (chain_) chain_->progress().save(memory);

@@ -58,6 +58,7 @@ class Contact {
   // taken away an address or a key in use, so that the contact must be made anew.
   bool follow(const wire::RosterRelay& relay);
   const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
+  std::span<const wire::Path> routes() const { return routes_; }
   size_t addresses() const { return routes_.size(); }
   // The path on which the relay answers best; null if it answers on none.
   transfer::Source* best_source(Instant now) const;
@@ -153,7 +154,9 @@ class Contact {
   ByteView signed_announcement() const { return highest_; }
   // Every poll is made here, so that none can be answered with less work than was heard.
   wire::Poll poll_with(uint64_t nonce) const {
-    return {.nonce = nonce, .edition = announcement_ && !asks_age_ ? announcement_->edition : 0, .heard_work = heard_work_};
+    return {.nonce = nonce,
+            .edition = announcement_ && !asks_age_ ? announcement_->edition : 0,
+            .heard_work = heard_work_};
   }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }

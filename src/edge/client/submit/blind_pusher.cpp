@@ -184,7 +184,8 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   ++record.pushes_;
 
   const auto begin = [&](wire::Channel& channel, Duration rtt, std::optional<wire::Claim> claim) {
-    const wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt), .claim = claim};
+    const wire::Offer offer{
+        .info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt), .claim = claim};
     push_.emplace(Push{&record, way.key, former, goes_ahead, rate,
                        push_behind(offer, is_tiny(info), channel, plan)});
   };

@@ -33,7 +33,8 @@ class BlindPusher {
   // What has been sent of one block.
   class Record {
    public:
-    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel, std::optional<wire::Claim> claim)
+    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel,
+           std::optional<wire::Claim> claim)
         : block_(std::move(block)), novel_(std::move(novel)), claim_(claim) {}
 
     // kNever until its first push to a relay.

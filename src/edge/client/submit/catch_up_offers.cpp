@@ -1,6 +1,5 @@
 #include "client/submit/catch_up_offers.h"
 
-
 namespace tessera::client {
 namespace {
 

@@ -12,7 +12,8 @@ namespace {
 using State = wire::OfferStatus::State;
 
 // A hidden address has no key, and must look like any node.
-std::optional<wire::Claim> claim_of(const Context& context, const SubmitOptions& options, bool carried) {
+std::optional<wire::Claim> claim_of(const Context& context, const SubmitOptions& options,
+                                    bool carried) {
   if (!context.options.pool_key) return std::nullopt;
   return carried ? wire::Claim::passed_on : options.claim;
 }

@@ -112,6 +112,8 @@ Json summary_of(const Overview& overview, Instant now) {
       {"incident_nodes", json_of(struck_nodes, Route::neighbours)},
       {"incident_mining", json_of(struck_ppm, Route::neighbours, 1e6)},
       {"incident_ases", ases},
+      {"dark_mining_percent", overview.mining().unheard(now).back()},
+      {"dark_pools", overview.mining().dark_pools(now)},
       {"waits",
        {{"bounds_s", bounds},
         {"relay", json_of(overview.blocks().totals().relays)},

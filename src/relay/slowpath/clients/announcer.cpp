@@ -1,6 +1,5 @@
 #include "slowpath/clients/announcer.h"
 
-
 namespace tessera::slowpath {
 namespace {
 

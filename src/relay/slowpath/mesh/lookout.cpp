@@ -12,6 +12,7 @@ constexpr uint32_t kRenewalsWithoutReport = 2;
 constexpr Duration kLoadMemory = 1min;
 // A peer that was not heard for so long may have seen blocks and clients that this relay has not.
 constexpr Duration kAway = wire::kReportPeriod;
+constexpr Duration kFirstFetch = 10s;  // Of the largest record.
 constexpr Duration kSecondFetch = 2 * overview::kSilence;
 // A fetch takes 14 Mbit/s, or a twentieth of the port.
 constexpr Duration kLeastPause = 20ms;
@@ -42,6 +43,10 @@ Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
                 [this](const overview::News& news) { tell_peers(news); }),
       started_(now),
       keep_at_(now + kLeastKeepPeriod) {}
+
+bool Lookout::knows_the_past(Instant now) const {
+  return overview_.has_merged() || mesh_.peers().empty() || now >= started_ + kFirstFetch;
+}
 
 // A client of an earlier release sends no reports, and shows itself by its renewals. One that only
 // changes its relays has no such rhythm. A carrier may pass renewals and drop reports.
@@ -166,6 +171,7 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overvi
                           Instant now) {
   // A new or emptied relay fetches the chain's past, which would push the news out of every log.
   if (entry.height + wire::kForkWindow < height_at_start_.value_or(0)) return;
+  overview_.mining().on_block(origin.pool, now);
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
