@@ -84,7 +84,8 @@ class Peer {
   void warn_if_stranded(Instant now);
   void on_inventory(const std::vector<Item>& items);
   void on_missing(const std::vector<Item>& items, Instant now);
-  void on_compact_block(ByteView payload);
+  void on_compact_block(CompactBlock block, Instant now);
+  void on_block_transactions(ByteView payload, Instant now);
   void on_headers(std::vector<ledger::Header> headers);
   void on_body(Bytes bytes, Instant now);
   void note_held(const ledger::Hash& block, bool just_now);
