@@ -70,9 +70,9 @@ class BridgeCommand : public ClientCommand {
         ->needs("--node-rpc");
     flags_
         .add_flag("--instant-templates", bridge_.instant_templates,
-                  "Give pool software an empty template on a new tip until the node has its own. "
-                  "This saves the node's time to validate, but the pool mines on a relay's word "
-                  "meanwhile, and for no fees")
+                  "Give pool software a template on a new tip, filled from the node's mempool, "
+                  "until the node has its own. This saves the node's time to validate, but the "
+                  "pool mines on a relay's word meanwhile")
         ->needs("--rpc", "--node-rpc");
     flags_
         .add_flag_function(
@@ -151,6 +151,7 @@ class BridgeCommand : public ClientCommand {
     if (common_.api())
       api.emplace(bridge.runner(), Api::Options{.address = *common_.api(), .report = report});
     const Signals signals(bridge.runner());
+    const Watchdog watchdog(std::bind_front(&bridge::Bridge::probe, &bridge));
     bridge.run();
     return 0;
   }
