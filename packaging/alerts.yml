@@ -205,6 +205,16 @@ groups:
             Pools with up to {{ $value | humanizePercentage }} of the mining power are not heard directly.
             Look for a route hijack.
 
+      # A few busy servers are no shortage, since their clients turn to others.
+      - alert: TesseraVolunteersShort
+        expr: tessera_relay_volunteers_turn_away_ratio > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Volunteers' daily budgets cannot cover the network. They turn away
+            {{ $value | humanizePercentage }} of the clients that have a relay, so blocks are slower.
+
       - alert: TesseraDiskFilling
         expr: predict_linear(tessera_relay_disk_free_bytes[6h], 2 * 86400) < 0 or tessera_relay_disk_free_bytes < 1e9
         for: 5m

@@ -56,6 +56,16 @@ tests:
           - {labels: '{alertname="TesseraRostersDiffer"}', value: 1}
           - {labels: '{alertname="TesseraSendsFailing"}', value: 1}
 
+  # A few servers are busy for 30 minutes, and then most are short of their budgets.
+  - interval: 1m
+    input_series:
+      - {series: tessera_relay_volunteers_turn_away_ratio, values: 0.1x30 0.6x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TesseraVolunteersShort"}', eval_time: 29m35s, exp_samples: []}
+      - expr: count(ALERTS{alertname="TesseraVolunteersShort",alertstate="firing"})
+        eval_time: 45m
+        exp_samples: [{labels: '{}', value: 1}]
+
   # Relay a is upgraded in minute 30, and one scrape finds it down. Its nodes stay with b and c.
   # In minute 70 a hijack takes a third of the nodes from all three.
   - interval: 1m

@@ -26,6 +26,10 @@ void write_neighbour_metrics(const runner::Snapshot& client, monitor::Metrics& m
                 "Sent from the serving port since midnight UTC", client.serving->sent_bytes_today);
   metrics.gauge("tessera_bridge_serving_budget_bytes", "The most that it sends in a day",
                 client.serving->budget_bytes);
+  metrics.gauge(
+      "tessera_bridge_turned_away_ratio",
+      "Of the clients that have a relay, those that get no blocks so that the budget lasts",
+      client.serving->turned_away_percent / 100.0);
   metrics.counter("tessera_bridge_served_bytes_total", "Sent from the serving port",
                   client.serving->sent_bytes);
   metrics.counter("tessera_bridge_carried_blocks_total",

@@ -77,7 +77,10 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
     port.port = options.serve->outside_port.value_or(port.port);
     neighbours_.serve(port, options.serve->mbit,
                       {static_cast<uint64_t>(options.serve->gb_per_day * 1e9),
-                       {options.memory.served_day, options.memory.served_bytes}});
+                       {options.memory.served_day, options.memory.served_bytes},
+                       Reader(ledger::sha256({options.randomness, bytes_of_text("budget")}).bytes)
+                           .get<uint64_t>(),
+                       options.serve->day_begins});
     // It answers for all of its stock that it has received it, and passes such offers on.
     neighbours::Server* server = neighbours_.server();
     parts.uploads.set_reserve(
@@ -451,7 +454,8 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
                      .carried_blocks = server->offers.carried(),
                      .dependents = server->dependents(now),
                      .sent_bytes_today = server->port.budget().spent(),
-                     .budget_bytes = server->port.budget().limit()};
+                     .budget_bytes = server->port.budget().limit(),
+                     .turned_away_percent = server->port.budget().turned_away_percent()};
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {

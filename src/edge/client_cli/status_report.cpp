@@ -227,6 +227,7 @@ Json status_report(const runner::Snapshot& snapshot) {
                          {"carried_blocks", serving->carried_blocks},
                          {"sent_bytes_today", serving->sent_bytes_today},
                          {"budget_bytes", serving->budget_bytes},
+                         {"turned_away_percent", serving->turned_away_percent},
                          {"dependents", Json::array()}};
     for (const wire::Endpoint& address : serving->dependents)
       report["serving"]["dependents"].push_back(wire::to_string(address));
@@ -298,6 +299,8 @@ std::string as_text(const Json& report) {
     page.field("carried", serving->at("carried_blocks"), " block(s) toward the relays", 2);
     page.field("sent today", serving->at("sent_bytes_today"), " bytes", 2);
     page.field("daily budget", serving->at("budget_bytes"), " bytes", 2);
+    if (const Json away = serving->value("turned_away_percent", Json(0)); away != 0)
+      page.field("so that it lasts, turns away", away, "% of the clients that have a relay", 2);
     const Json& dependents = serving->at("dependents");
     page.field("the way to the relays for", dependents.size(), " client(s)", 2);
     for (const Json& address : dependents) page.field("client", address, "", 4);

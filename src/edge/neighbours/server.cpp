@@ -31,7 +31,7 @@ Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, Surve
       requests(setup, port, stock),
       watchers(setup, port, stock, requests),
       offers(setup, stock, bodies, std::move(pass_up)),
-      enlister(setup, address, mbit),
+      enlister(setup, address, mbit, port.budget()),
       words(setup, port, stock, bodies, std::move(ways_up)),
       setup_(setup),
       chain_(chain),

@@ -32,6 +32,12 @@ client::Options options_of(const SharedState& shared, ClientId id,
                           .memory = spec.knows_prefix ? shared.memory() : client::Memory{}};
   if (spec.serves_mbit)
     options.serve = {static_cast<uint16_t>(spec.addresses.size()), *spec.serves_mbit};
+  if (options.serve && spec.day) {
+    const auto began = shared.setup.venue->wall() - spec.day->gone;
+    options.memory.served_day = std::chrono::floor<std::chrono::days>(began);
+    options.memory.served_bytes = spec.day->served_bytes;
+    options.serve->day_begins = began - options.memory.served_day;
+  }
   return options;
 }
 

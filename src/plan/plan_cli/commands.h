@@ -4,6 +4,7 @@
 #include "plan_cli/inputs.h"
 #include "plan_cli/threat.h"
 #include "routing/synthetic.h"
+#include "transfer/push/daily_need.h"
 
 namespace tessera::plan {
 
@@ -79,6 +80,7 @@ struct CapacityCommand {
   double ipv6_percent = 0;
   double serving_percent = 0;
   double serve_mbit = 200;
+  double serve_gb_per_day = transfer::kUsualGbPerDay;
   bool no_forecasts = false;
   Output run() const;
 };

@@ -141,6 +141,8 @@ void add_options(CLI::App& app, CapacityCommand& command) {
                  "Clients that serve their neighbours")
       ->check(kPercent);
   app.add_option("--serve-mbit", command.serve_mbit, "The rate of each")->check(kPositive);
+  app.add_option("--serve-gb-per-day", command.serve_gb_per_day, "The daily budget of each")
+      ->check(kPositive);
   app.add_flag("--no-forecasts", command.no_forecasts,
                "Expect clients to fetch what they lack only after the block");
 }

@@ -114,6 +114,10 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
   gauge("block_interval_seconds", "The chain's mean interval.", status["block_interval_s"]);
   gauge("mempool_transactions", "Transactions sent ahead.", status["mempool_transactions"]);
   gauge("listed_servers", "Serving clients in the directory.", status["listed_servers"]);
+  gauge(
+      "volunteers_turn_away_ratio",
+      "Of the clients that have a relay, those that servers turn away so that their budgets last.",
+      status["volunteers_turn_away_percent"].get<double>() / 100);
   gauge("quarantined_blocks", "Blocks not yet validated.", status["quarantined_blocks"]);
   gauge("seniors", "Nodes that are served before any newcomer.", status["seniors"]);
   gauge("crowded", "1 if its port or its polls were lately at their limit.", status["crowded"]);

@@ -107,7 +107,8 @@ void Directory::set_map(std::shared_ptr<const AsMap> map) {
   for (const auto& [network, servers] : networks_) enter(network);
 }
 
-bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now) {
+bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now,
+                    uint8_t turned_away_percent) {
   const Network network = network_of(port);
   if (size_ == most_servers_ && !networks_.contains(network)) return false;
   std::vector<Server>& servers = networks_[network];
@@ -129,8 +130,18 @@ bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, I
   mbit = std::min(mbit, kMostMbit);
   total_mbit_ = total_mbit_ - std::exchange(server->mbit, mbit) + mbit;
   server->owner = owner;
+  server->turned_away_percent = std::min<uint8_t>(turned_away_percent, 100);
   server->expires = now + wire::kListingLife;
   return true;
+}
+
+double Directory::turned_away_percent() const {
+  double mean = 0;
+  for (const auto& [network, servers] : networks_) {
+    for (const Server& server : servers)
+      mean += server.turned_away_percent / static_cast<double>(servers.size() * networks_.size());
+  }
+  return mean;
 }
 
 template <class Predicate>

@@ -29,7 +29,8 @@ class Directory {
 
   // Lists the port, or renews it, for wire::kListingLife. `owner` is the id of its client.
   // False if there is no room.
-  bool add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now);
+  bool add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now,
+           uint8_t turned_away_percent = 0);
   // Call about once a second.
   void sweep(Instant now);
 
@@ -40,12 +41,15 @@ class Directory {
   size_t size() const { return size_; }
   // What all the servers offer, by their own word.
   uint64_t total_mbit() const { return total_mbit_; }
+  // The mean over networks, so that no one of them counts for more. It walks all servers.
+  double turned_away_percent() const;
 
  private:
   struct Server {
     wire::Endpoint port{};
     uint64_t owner = 0;
     uint32_t mbit = 0;
+    uint8_t turned_away_percent = 0;
     Instant listed;
     Instant expires;
   };

@@ -584,6 +584,7 @@ Report SlowPath::Impl::report(Instant now) const {
                 .seniors = fronts.seniors,
                 .limits = load_.limits(),
                 .listed_servers = listing_.servers(),
+                .turned_away_percent = listing_.turned_away_percent(),
                 .mempool_transactions = mempool_.size(),
                 .quarantined_blocks = quarantine_.size(),
                 .unjudged_blocks = quarantine_.unjudged(),

@@ -193,6 +193,7 @@ struct Report {
   bool crowded = false;
   std::vector<Limit> limits;
   size_t listed_servers = 0;
+  double turned_away_percent = 0;  // by those, so that their budgets last
   size_t mempool_transactions = 0;
   size_t quarantined_blocks = 0;
   size_t unjudged_blocks = 0;  // of those: side blocks that the external validator would not judge

@@ -345,6 +345,23 @@ TEST_F(Plan, CapacityExpectsMeasuredRunsWithinAQuarter) {
   }
 }
 
+TEST_F(Plan, CapacityCountsTheVolunteersDailyBudgets) {
+  const std::string network =
+      "capacity --clients 71000 --block-bytes 4000000 --known-tx-percent 62 --serving-percent 11";
+  const Json usual = json(network);
+  EXPECT_EQ(usual["budgets_suffice"], false);
+  EXPECT_EQ(usual["by_relays_up"][0]["meets_deadline"], false);
+  const double needed = usual["serve_gb_per_day_needed"];
+  const auto with = [&](double gb) {
+    return json(fmt::format("{} --serve-gb-per-day {}", network, gb));
+  };
+  EXPECT_EQ(with(needed)["budgets_suffice"], true);
+  EXPECT_EQ(with(needed)["by_relays_up"][0]["meets_deadline"], true);
+  EXPECT_EQ(with(needed - 0.2)["budgets_suffice"], false);
+  EXPECT_EQ(json("capacity --known-tx-percent 86 --serving-percent 30")["budgets_suffice"], true);
+  EXPECT_EQ(json("capacity")["budgets_suffice"], nullptr);
+}
+
 TEST_F(Plan, FrontsShareTheLoadOfTheirRelay) {
   const auto wide =
       json("capacity --port-mbit 4000 --port-packets-per-s 200000")["by_relays_up"][0];
