@@ -3,7 +3,6 @@
 #include <bit>
 #include <cmath>
 
-#include "transfer/push/daily_need.h"
 #include "wire/channel.h"
 
 namespace tessera::neighbours {
@@ -19,6 +18,8 @@ constexpr uint64_t kLeastStep = 1024;
 constexpr double kLeastLead = 32e6;
 // Of the lead. From here to all of it, ever more networks are turned away.
 constexpr double kFreeLead = 0.5;
+// A client is served if any of about so many welcomes it. journal/daily-budgets.md has the fit.
+constexpr double kServersTried = 24;
 
 double lead_at(double pace) {
   return std::max(pace * to_seconds(transfer::kBudgetLead), kLeastLead);
@@ -28,7 +29,8 @@ double lead_at(double pace) {
 
 uint64_t DailyBudget::spent_after(Duration time, uint64_t limit, double asked) {
   const double pace = transfer::even_pace(static_cast<double>(limit));
-  const double ahead = asked > pace ? lead_at(pace) * std::lerp(1, kFreeLead, pace / asked) : 0;
+  const double welcome = 1 - std::pow(1 - std::min(pace / asked, 1.0), 1 / kServersTried);
+  const double ahead = asked > pace ? lead_at(pace) * std::lerp(1, kFreeLead, welcome) : 0;
   return static_cast<uint64_t>(std::min(asked * to_seconds(time), pace * to_seconds(time) + ahead));
 }
 
@@ -83,7 +85,8 @@ uint8_t DailyBudget::turned_away_percent() const {
 bool DailyBudget::has_data_for(wire::Network network, double promised, Instant now) const {
   if (const double away = turned_away(promised); away > 0 && !is_cut_off(network, now)) {
     const auto place = static_cast<uint32_t>(wire::siphash({order_, 0}, bytes_of(network)));
-    if (std::ldexp(place, -32) < away) return false;
+    const double greed = calm_.of(network, now) / (kFreeLead * lead_at(pace()));
+    if (std::ldexp(place, -32) * (1 - greed) < away) return false;
   }
   const double free = static_cast<double>(left()) - promised;
   return data_.of(network, kLongAgo) < kMostOfWhatIsLeft * free;
@@ -94,7 +97,10 @@ bool DailyBudget::spend(Use use, wire::Network network, size_t bytes, Instant no
   if (left() == 0 || (use == Use::other && other_.of(network, kLongAgo) >= most)) return false;
   if (use != Use::unproven)
     (use == Use::data ? data_ : other_).charge(network, static_cast<double>(bytes), kLongAgo);
-  if (use == Use::data && !is_cut_off(network, now)) ahead_ += static_cast<double>(bytes);
+  if (use == Use::data && !is_cut_off(network, now)) {
+    ahead_ += static_cast<double>(bytes);
+    calm_.charge(network, static_cast<double>(bytes), now);
+  }
   spent_.bytes += bytes;
   return true;
 }

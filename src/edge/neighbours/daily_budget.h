@@ -12,13 +12,14 @@
 // 6. That first half lasts until midnight. What is left of it sets an even pace. As the server runs
 //    ahead of that, it turns networks away one by one, in an order of its own, and serves the
 //    others in full. So a shortage slows every hour alike, and the servers turn away different
-//    ones.
+//    ones. A network that has lately had much comes early, so one alone turns no other away.
 //
-// The day's total survives a restart, and tells how far ahead the server is. The networks' shares
-// start anew.
+// The day's total survives a restart. The server then counts as ahead by what it has sent beyond an
+// even pace since midnight, and the networks' shares start anew.
 #pragma once
 
 #include "neighbours/usage.h"
+#include "transfer/push/daily_need.h"
 
 namespace tessera::neighbours {
 
@@ -76,6 +77,7 @@ class DailyBudget {
   Spending latest_;   // of the days that it has left. A clock that was behind may come back to it.
   Usage data_{kNoFading};
   Usage other_{kNoFading};
+  Usage calm_{transfer::kBudgetLead};
   Usage cut_off_{30s};
 };
 

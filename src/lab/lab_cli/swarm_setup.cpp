@@ -23,18 +23,21 @@ bool replays(const scenario::Event& event) {
 
 // The bytes a second that each server is asked for, in a day of the scenario's blocks.
 double pace_needed(const scenario::Plan& plan) {
-  double known = 0;
-  for (const scenario::PlannedClient& client : plan.clients) known += client.known_tx_percent / 100;
-  double lacking = 0;
-  for (const scenario::PlannedBlock& block : plan.blocks) {
-    const double seen = 1 - block.transactions.unseen_percent / 100;
-    lacking += static_cast<double>(block.bytes) / static_cast<double>(plan.blocks.size()) *
-               (static_cast<double>(plan.clients.size()) - known * seen);
-  }
-  const auto* series = std::get_if<scenario::BlockSeries>(&plan.scenario.blocks);
+  const auto clients = static_cast<double>(plan.clients.size());
   const auto servers = std::ranges::count_if(plan.clients, &scenario::PlannedClient::serves);
-  return transfer::pace_needed(lacking, to_seconds(series ? series->interval : kUsualInterval),
-                               static_cast<double>(std::max<ptrdiff_t>(servers, 1)));
+  const auto* series = std::get_if<scenario::BlockSeries>(&plan.scenario.blocks);
+  const double seconds = to_seconds(series ? series->interval : kUsualInterval) *
+                         static_cast<double>(plan.blocks.size());
+  double known = 0;
+  for (const scenario::PlannedClient& client : plan.clients)
+    known += client.known_tx_percent / 100 / clients;
+  double pace = 0;
+  for (const scenario::PlannedBlock& block : plan.blocks) {
+    pace += transfer::pace_needed(static_cast<double>(block.bytes) / seconds,
+                                  known * (1 - block.transactions.unseen_percent / 100),
+                                  clients / static_cast<double>(std::max<ptrdiff_t>(servers, 1)));
+  }
+  return pace;
 }
 
 swarm::DaySoFar day_so_far(double percent, double pace) {

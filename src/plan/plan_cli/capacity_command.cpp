@@ -32,10 +32,10 @@ constexpr double kNoticesPerBlock = 3;
 // To a peer and from it, every 150 ms.
 constexpr double kHeartbeatsPerSecond = 2 / 0.15;
 constexpr uint64_t kLargestCrowd = uint64_t{1} << 50;
-// For the expected time. A sketch has 8 bytes for a transaction of 370. Ports are nine tenths
+// For the expected time. Ports are nine tenths
 // useful in a herd. The last client has a home line, and waits for the way in, a request and a
 // repair.
-constexpr double kSketchPercent = 2.2;
+constexpr double kSketchPercent = 100 * transfer::kHeadPart;
 constexpr double kUsefulPart = 0.9;
 constexpr double kHomeLineMbit = 50;
 constexpr double kRoundTripsSeconds = 3 * 0.16;
@@ -103,7 +103,8 @@ class Ports {
     if (servers > 0) {
       gb_per_day_needed =
           command.serve_gb_per_day / pace *
-          transfer::pace_needed(command.clients * lacking, command.interval_s, servers);
+          transfer::pace_needed(whole / command.interval_s, command.known_tx_percent / 100,
+                                command.clients / servers);
     }
     mbit = {.clients = static_cast<double>(command.clients),
             .deadline_s = command.deadline_s,

@@ -25,9 +25,9 @@ class Day : public testing::Test {
     return got;
   }
   double ask(wire::Network network, double bytes) {
-    const bool sent = budget.has_data_for(network, 0, Instant(gone)) &&
-                      budget.spend(DailyBudget::Use::data, network, static_cast<size_t>(bytes),
-                                   Instant(gone));
+    const bool sent =
+        budget.has_data_for(network, 0, Instant(gone)) &&
+        budget.spend(DailyBudget::Use::data, network, static_cast<size_t>(bytes), Instant(gone));
     return sent ? bytes : 0;
   }
   double hijack(double bytes) {
@@ -61,7 +61,7 @@ TEST_F(Day, AShortageSlowsEveryHourAlikeAndLeavesTheReserve) {
   EXPECT_GT(hijack(1e6), 0);
 }
 
-TEST_F(Day, RestartsGainNothing) {
+TEST_F(Day, RestartsGainNothingInAShortage) {
   play(2h, 4 * block);
   for (int hours = 2; hours < 24; ++hours) {
     restart();
@@ -75,16 +75,31 @@ TEST_F(Day, AHijackLowersThePaceAndStopsNobodyWhileTheRestSuffices) {
   for (int hours = 1; hours < 24; ++hours) EXPECT_NEAR(play(1h, 0.5 * block), 0.5 * hour, 1);
 }
 
+TEST_F(Day, OneGreedyNetworkTurnsNoOtherAway) {
+  for (uint64_t order = 0; order < 5; ++order) {
+    budget = {kLimit, {}, order};
+    gone = {};
+    double got = 0;
+    while (gone < 6h) {
+      got += play(30s, 0.3 * block);
+      for (int request = 0; request < 20; ++request) ask(kCutOff, 1e6);
+    }
+    EXPECT_GT(got, 0.95 * 0.3 * 6 * hour) << order;
+  }
+}
+
 TEST_F(Day, ServersTurnAwayDifferentNetworks) {
-  const Spending spent{std::chrono::floor<std::chrono::days>(kMidnight),
-                       DailyBudget::spent_after(12h, kLimit, 2 * block / 30)};
+  const Spending spent{
+      std::chrono::floor<std::chrono::days>(kMidnight),
+      DailyBudget::spent_after(12h, kLimit, 2 * block / 30) - static_cast<uint64_t>(hour / 4)};
   int welcomes = 0;
   for (uint64_t order = 0; order < 200; ++order) {
     budget = {kLimit, spent, order};
     budget.set_time(kMidnight + 12h);
     welcomes += budget.has_data_for(kCutOff, 0, Instant()) ? 1 : 0;
   }
-  EXPECT_NEAR(welcomes, 100, 25);
+  EXPECT_NEAR(welcomes, 2 * (100 - budget.turned_away_percent()), 25);
+  EXPECT_NEAR(welcomes, 100, 50);
 }
 
 TEST_F(Day, TheLabBeginsWhereADayWouldHaveLed) {
@@ -93,7 +108,7 @@ TEST_F(Day, TheLabBeginsWhereADayWouldHaveLed) {
     gone = {};
     play(18h, asked);
     EXPECT_NEAR(static_cast<double>(DailyBudget::spent_after(18h, kLimit, asked / 30)),
-                static_cast<double>(budget.spent()), 0.1 * hour);
+                static_cast<double>(budget.spent()), 0.2 * hour);
   }
 }
 

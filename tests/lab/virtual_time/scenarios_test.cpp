@@ -162,7 +162,7 @@ TEST_F(VirtualLab, LateInADayServersKeepTheirReserveAndTellOfAShortage) {
   ASSERT_EQ(late(30), 0);
   EXPECT_EQ(metric(0, "volunteers_turn_away_ratio"), 0);
   ASSERT_EQ(late(2), 0);
-  EXPECT_NEAR(metric(0, "volunteers_turn_away_ratio"), 0.75, 0.1);
+  EXPECT_GT(metric(0, "volunteers_turn_away_ratio"), 0.9);
   EXPECT_EQ(summary()["reach_percent"], 100);
 }
 

@@ -1,6 +1,8 @@
 // The arithmetic of volunteers' daily budgets, which servers, the planner and the lab share.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace tessera::transfer {
@@ -17,10 +19,13 @@ inline double even_pace(double bytes_per_day) {
   return bytes_per_day * kCalmPart / to_seconds(24h + kBudgetLead);
 }
 
-// The bytes a second that each server is asked for, if all clients together lack so much of each
-// block. They are sent 1.4 times that, with framing, spare stripes and the blocks' heads.
-inline double pace_needed(double lacking_bytes, double interval_s, double servers) {
-  return 1.4 * lacking_bytes / interval_s / servers;
+// A head or sketch has 8 bytes for a transaction of 370.
+inline constexpr double kHeadPart = 0.022;
+
+// The bytes a second that each server is asked for, if clients have the `known` part of each block.
+// With framing and spare stripes they are sent 1.4 times its head and the rest.
+inline double pace_needed(double block_bytes_per_s, double known, double clients_per_server) {
+  return 1.4 * block_bytes_per_s * std::min(1 - known + kHeadPart, 1.0) * clients_per_server;
 }
 
 }  // namespace tessera::transfer
