@@ -102,6 +102,17 @@ hosts lost most in both runs. So 48 hosts each ran four busy and four waking pro
 eight for the relays, 21 for the clients and one to lead. Those still lost 1 to 193 s in the first run, 3 to 254 in the second and 4 to 514 in the
 third. There it was a relay's host, and the worst block was the calm one. The swarms' lag at p99 was 117, 42 and 201 ms.
 
+**The answer so far:** the worst block was 18%, 26% and 186% slower than in virtual time, with the same code and seeds. The last is the relay's host that got a third of its time.
+
+| Seed | Virtual: each block's time-to-all | Pool delay | Medians of the attacked blocks, virtual | Real |
+|---|---|---|---|---|
+| 7401 | 377 **1180** 790 870 965 915 798 815 | 140 | 162 to 277 | 305 to 478 |
+| 7402 | 273 **980** 861 908 745 926 792 872 | 143 | 149 to 262 | 267 to 451 |
+| 7403 | 195 877 745 934 858 898 903 **985** | 134 | 167 to 353 | 380 to 547 |
+
+The medians are later by 50 ms in a calm block, and by 120 to 290 in an attacked one, so the difference is no matter of a few stalls alone. All of a host's clients
+work within the same 0.2 s, when it peaks, and four in five of them are stranded. More hosts for the clients would tell whether that is the cause.
+
 A host of 683 clients peaked at 4.8 to 6.4 cores. The flooded relay's peaked at 6.8 to 7.3, and the others at 3.6 to 6.6. In the first full run, no trunk passed 560 Mbit/s.
 
 ## Next
