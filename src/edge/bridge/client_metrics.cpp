@@ -49,6 +49,27 @@ void write_standing_metrics(const runner::Snapshot& client, monitor::Metrics& me
   }
 }
 
+void write_risk_metrics(const client::Risk& risk, monitor::Metrics& metrics) {
+  metrics.gauge("tessera_bridge_safe_height", "Confirmations count up to this height",
+                risk.safe_height);
+  for (const auto hold : client::Risk::kHolds) {
+    metrics.gauge("tessera_bridge_hold", "1 for why the safe height stands still",
+                  risk.hold == hold, {{"reason", std::string(to_string(hold))}});
+  }
+  if (risk.dark_mining_percent) {
+    metrics.gauge("tessera_bridge_dark_mining_percent",
+                  "Of the mining power, what the relays do not hear; absent while unknown",
+                  *risk.dark_mining_percent);
+  }
+  const client::Risk::Rival rival = risk.rival.value_or(client::Risk::Rival{});
+  metrics.gauge("tessera_bridge_rival_length", "The blocks of a close rival branch, or 0",
+                rival.length);
+  if (!risk.rival) return;
+  metrics.gauge("tessera_bridge_rival_fork_height", "Of the last block that it shares",
+                rival.fork_height);
+  metrics.gauge("tessera_bridge_rival_behind", "The blocks that it is behind", rival.behind);
+}
+
 }  // namespace
 
 void write_client_metrics(const runner::Snapshot& client, monitor::Metrics& metrics) {
@@ -75,6 +96,7 @@ void write_client_metrics(const runner::Snapshot& client, monitor::Metrics& metr
   }
   write_neighbour_metrics(client, metrics);
   write_standing_metrics(client, metrics);
+  write_risk_metrics(client.risk.value_or(client::Risk{}), metrics);
   metrics.counter("tessera_bridge_received_bytes_total", "All from relays and other clients",
                   client.traffic.received_bytes);
   metrics.counter("tessera_bridge_sent_bytes_total", "All to relays and other clients",

@@ -60,6 +60,7 @@ class Coordinator : private client::Listener {
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
   void on_unavailable(const ledger::Entry& entry) override;
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
+  void on_risk(const client::Risk& risk) override { notifier_.on_risk(risk); }
   void on_unconfirmed(const ledger::Hash& block) override;
   void on_held_alone(const ledger::Hash& block) override;
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override;

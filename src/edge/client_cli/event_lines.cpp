@@ -33,6 +33,13 @@ void EventLines::on_diagnosis(const client::Diagnosis& diagnosis) {
   print(line);
 }
 
+void EventLines::on_risk(const client::Risk& risk) {
+  Line line{{"event", "risk"}};
+  line.update(to_json(risk));
+  line["hash"] = tip_hash();
+  print(line);
+}
+
 void EventLines::on_roster(const wire::RosterPtr& roster) {
   print({{"event", "roster"}, {"serial", roster->serial()}});
 }

@@ -25,6 +25,7 @@ class EventLines : public runner::Observer {
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
+  void on_risk(const client::Risk& risk) override;
   void on_roster(const wire::RosterPtr& roster) override;
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble) override;

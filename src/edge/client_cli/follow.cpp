@@ -58,6 +58,11 @@ class Printer : public EventLines {
     notifier_.on_diagnosis(diagnosis);
   }
 
+  void on_risk(const client::Risk& risk) override {
+    EventLines::on_risk(risk);
+    notifier_.on_risk(risk);
+  }
+
   void on_status(client::Status status) override { notifier_.on_status(status); }
 
   void on_route(client::Route route) override {

@@ -153,6 +153,10 @@ void Reporter::on_diagnosis(const client::Diagnosis& diagnosis) {
     batch_.keeps.emplace_back([this, diagnosis = diagnosis] { keeper_->on_diagnosis(diagnosis); });
 }
 
+void Reporter::on_risk(const client::Risk& risk) {
+  soon([this, risk] { tell_both(&Listener::on_risk, risk); });
+}
+
 void Reporter::on_route(client::Route route) {
   soon([this, route] { tell_both(&Listener::on_route, route); });
 }

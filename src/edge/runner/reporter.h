@@ -35,6 +35,7 @@ class Reporter : public client::Listener {
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
+  void on_risk(const client::Risk& risk) override;
   void on_route(client::Route route) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
@@ -78,6 +79,10 @@ class Reporter : public client::Listener {
     batch_.calls.push_back({std::move(call), Call::Of::tip, tip.work});
   }
   void soon(Worker::Task call);
+  // On the disk's thread, with the next batch. Only with a state.
+  void write_soon(Worker::Task write) {
+    record([write = std::move(write)](HeaderLog& /*log*/) { write(); });
+  }
   void remember(client::Memory memory) { batch_.memory = {std::move(memory), debts_}; }
 
   void renew_diagnosis(const client::Diagnosis& diagnosis) { status_.renew(diagnosis); }

@@ -7,6 +7,7 @@
 #include "base/warm_heap.h"
 #include "runner/hidden_addresses.h"
 #include "runner/reporter.h"
+#include "runner/risk_file.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
 #include "runner/tip_guard.h"
@@ -125,6 +126,7 @@ class Runner::Impl : public Reporter {
     const std::scoped_lock lock(mutex_);
     Snapshot snapshot = snapshot_;
     add_status(snapshot);
+    snapshot.risk = risk_;
     snapshot.tip = stored_tip_.hash;
     snapshot.height = stored_tip_.height;
     snapshot.work = stored_tip_.work;
@@ -253,6 +255,7 @@ class Runner::Impl : public Reporter {
     if (monotonic_now() >= housekeeping_due_) keep_house();
     if (has_news_) take_snapshot();  // Before the listener hears of it.
     if (const auto diagnosis = client_.diagnosis()) renew_diagnosis(*diagnosis);
+    review_risk();
     tell_stored_tips();
     flush(monotonic_now());
     for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
@@ -287,6 +290,27 @@ class Runner::Impl : public Reporter {
       for (const auto& hidden : hidden_) hidden->keep_house();
     }
     take_snapshot();
+  }
+
+  // A fall goes ahead of the disk, and so of the lines of the tip that has caused it.
+  void review_risk() {
+    if (!options_.follow) return;
+    const Instant now = monotonic_now();
+    const ledger::Entry& tip = client_.tip();
+    const std::optional<client::Diagnosis> users = status().at(now);
+    const client::RiskWatch::Memory before = risk_watch_.memory();
+    const std::optional<client::Risk> risk = risk_watch_.update(
+        {client_.headers(), tip, users ? std::optional(users->status) : std::nullopt,
+         status().has_told_chain(tip.work), client_.dark_mining(now)},
+        now);
+    if (risk_file_ && risk_watch_.memory() != before)
+      write_soon([this, memory = risk_watch_.memory()] { risk_file_->write(memory); });
+    if (risk == risk_) return;
+    {
+      const std::scoped_lock lock(mutex_);
+      risk_ = risk;
+    }
+    on_risk(risk.value());
   }
 
   void tell_later_tips() {
@@ -494,6 +518,11 @@ class Runner::Impl : public Reporter {
   ledger::Work tip_work_;  // as told in this run
   std::optional<TipGuard> guard_;
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
+  const std::unique_ptr<RiskFile> risk_file_ =
+      state_ && options_.follow ? std::make_unique<RiskFile>(options_.state) : nullptr;
+  client::RiskWatch risk_watch_{options_.risk,
+                                risk_file_ ? risk_file_->stored() : client::RiskWatch::Memory{}};
+  std::optional<client::Risk> risk_;
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;
   std::string_view hint_;

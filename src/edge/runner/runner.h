@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "client/risk.h"
 #include "runner/troubles.h"
 #include "tcp/options.h"
 #include "transfer/mempool.h"
@@ -46,7 +47,7 @@ class Keeper : public client::Listener {
 };
 
 // A second listener, for a part of the program that only passes news on. It hears on_block,
-// on_unavailable, on_tip_announced, on_diagnosis, on_route, on_roster, on_announcement and
+// on_unavailable, on_tip_announced, on_diagnosis, on_risk, on_route, on_roster, on_announcement and
 // on_neighbours just before the listener does, and on_tip once no restart can tell of less work.
 // It must not block, or keep an entry.
 class Observer : public client::Listener {
@@ -114,6 +115,7 @@ struct Options {
   // Only with Delivery::at_once: it follows each on_tip, once no restart can tell of less work. The
   // entry is valid only during the call, and may not be linked to its ancestors.
   std::function<void(const ledger::Entry&)> on_tip_stored;
+  client::Risk::Limits risk;
 };
 
 // Every datagram of every socket, with its IP and UDP headers.
@@ -154,6 +156,7 @@ struct Snapshot {
   std::optional<size_t> tcp_clients;  // if it serves by TCP
   // What to do if nothing answers at all. Otherwise empty.
   std::string_view hint;
+  std::optional<client::Risk> risk;  // Nothing in the first moments.
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().

@@ -144,6 +144,9 @@ void Facts::note(const Record& record) {
       earliest(hidden[{record.who, record.seq}].exposed);
       left_hidden[record.block].insert(record.seq);
       break;
+    case Kind::hold:
+      holders[record.reason].insert(record.who);
+      break;
     case Kind::neighbour_traffic:
       neighbour_bytes += record.amount;
       break;

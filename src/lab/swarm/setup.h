@@ -118,6 +118,7 @@ struct Record {
     hidden_neighbours,  // as `neighbours`, for the hidden address number `seq`
     left_hidden,        // client, seq, block
     exposed,            // client, reason
+    hold,               // client, reason: as client::Risk has it
   };
   Kind kind = Kind::have;
   Instant at;  // read when it happened

@@ -116,6 +116,15 @@ TEST_F(Feed, OnlyMoreWorkUndoesAReadersBlock) {
               ElementsAre("disconnect 2", "disconnect 1", "connect 1", "connect 2", "connect 3"));
 }
 
+TEST_F(Feed, AReaderOnAnotherBranchIsToldOfNoSafeHeightAboveTheFork) {
+  const Entry* fork = grow(genesis, 1);
+  tip(grow(fork, 2));
+  feed.add_risk({{"event", "risk"}, {"safe_height", 3}});
+  EXPECT_THAT(call(grow(fork, 1)->hash).lines,
+              ElementsAre("risk 1", "disconnect 2", "connect 2", "connect 3", "risk 3"));
+  EXPECT_THAT(call(grow(fork, 2)->hash).lines, testing::Each("risk 1"));
+}
+
 TEST_F(Feed, AStalledReaderDelaysNobodyMissesNoBlockAndIsToldThatItLostLines) {
   const Entry* top = grow(genesis, 1);
   tip(top);

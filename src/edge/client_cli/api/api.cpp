@@ -81,6 +81,7 @@ class Api::Impl final : public EventLines {
 
   void print(const Line& line) override {
     const std::string kind = line.at("event");
+    if (kind == "risk") return server_.post([this, line] { feed_.add_risk(line); });
     const bool stands = kind != "block" && kind != "header" && kind != "announce";
     // By their names, a new reader gets the tip first.
     const std::string name = kind == "tip" ? "" : kind == "trouble" ? trouble_ : kind;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "wire/nonce_tree.h"
 
 namespace tessera::client_cli {
@@ -59,6 +57,7 @@ void EventFeed::begin(Reader& reader) const {
   reader.first.clear();
   if (tip_) reader.first.emplace_back(*tip_);
   for (const auto& [name, line] : standing_) reader.first.emplace_back(line);
+  if (risk_) reader.first.emplace_back(risk_);
 }
 
 void EventFeed::add_tip(const Link& tip) {
@@ -67,6 +66,10 @@ void EventFeed::add_tip(const Link& tip) {
 }
 
 void EventFeed::add_line(std::string line) { append(std::move(line)); }
+
+void EventFeed::add_risk(nlohmann::ordered_json line) {
+  append(risk_ = std::make_shared<nlohmann::ordered_json>(std::move(line)));
+}
 
 void EventFeed::set_standing(const std::string& name, std::optional<std::string> line) {
   line ? void(standing_[name] = std::move(*line)) : void(standing_.erase(name));
@@ -93,6 +96,11 @@ void EventFeed::add_step(Reader& reader, const Step& step) const {
   reader.text += event(
       reader.top, line_of(step, reader.first_seq + reader.steps, reader.steps == 0, host_.wall()));
   ++reader.steps;
+}
+
+void EventFeed::tell_risk(Reader& reader, nlohmann::ordered_json line) {
+  if (reader.fork && line.at("safe_height") > *reader.fork) line["safe_height"] = *reader.fork;
+  reader.text += event(reader.top, line.dump());
 }
 
 void EventFeed::drive(uint64_t id) {
@@ -126,7 +134,9 @@ void EventFeed::gather(uint64_t id, Reader& reader) {
     }
     if (item == nullptr) return;
     reader.is_placed = true;
-    if (tip == nullptr) reader.text += event(reader.top, std::get<std::string>(*item));
+    if (const auto* line = std::get_if<std::string>(item)) reader.text += event(reader.top, *line);
+    if (const auto* risk = std::get_if<RiskLine>(item)) tell_risk(reader, **risk);
+    if (tip != nullptr) reader.fork.reset();
     if (tip != nullptr && reader.top != tip->hash) add_step(reader, {Step::Kind::connect, *tip});
     take_item(reader);
   }
@@ -145,7 +155,10 @@ void EventFeed::on_path(uint64_t id, const ChainPath& path) {
   }
   reader.is_placed = true;
   reader.waits_since = kNever;
+  reader.fork = path.fork;
+  if (path.fork && risk_) tell_risk(reader, *risk_);
   for (const Step& step : path.steps) add_step(reader, step);
+  if (!path.steps.empty()) reader.fork.reset();
   const Link* tip = std::get_if<Link>(next_item(reader));
   if (path.is_whole && tip != nullptr && tip->hash == reader.sought) take_item(reader);
   resume(id);

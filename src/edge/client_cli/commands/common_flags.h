@@ -36,6 +36,7 @@ class CommonFlags {
   bool no_forecasts_ = false;
   std::optional<std::string> proxy_;
   bool follows_ = false;
+  client::Risk::Limits risk_;
   std::optional<wire::Endpoint> api_;
   std::optional<std::string> serve_;
   std::optional<std::string> serve_tcp_;
