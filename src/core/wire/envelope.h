@@ -78,6 +78,7 @@ enum class Type : uint8_t {
   ask_sizes = 0x78,
   sizes = 0x79,
   page_push = 0x6e,
+  signed_pages = 0x66,
   hold_lanes = 0x74,
   lanes_held = 0x75,
   stripe_follows = 0x76,

@@ -39,7 +39,13 @@ struct Follow {
   Wish wish = Wish::stop;
   PageRange held;
   uint16_t rtt_ms = 0;  // The farthest are pushed a block first.
-  TESSERA_FIELDS(wish, held, rtt_ms)
+  // If they are there, its lists come as SignedPages. A serving port takes none without.
+  struct Terms {
+    uint32_t recipe_bytes = 0;  // of transactions that a neighbour's recipe may include
+    TESSERA_FIELDS(recipe_bytes)
+  };
+  std::optional<Terms> terms{};
+  TESSERA_FIELDS(wish, held, rtt_ms, terms)
 };
 
 struct PageList {

@@ -9,6 +9,7 @@
 #include "wire/extent.h"
 #include "wire/manifest.h"
 #include "wire/survey.h"
+#include "wire/signed_pages.h"
 #include "wire/validated.h"
 
 namespace tessera::wire {
@@ -99,6 +100,8 @@ template std::optional<Manifest> peek(ByteView);
 template std::optional<Manifest> verify(ByteView, const Roster&);
 template Bytes sign(const Validation&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Validation> verify(ByteView, const Roster&);
+template Bytes sign(const Pagination&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Pagination> verify(ByteView, const Roster&);
 template Bytes sign(const Catalogue&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Catalogue> peek(ByteView);
 template std::optional<Catalogue> verify(ByteView, const Roster&);

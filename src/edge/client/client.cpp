@@ -9,7 +9,7 @@
 #include "client/chain/unsurpassed.h"
 #include "client/diagnoser.h"
 #include "client/egress.h"
-#include "client/forecast_follower.h"
+#include "client/forecast/forecast_side.h"
 #include "client/freshness.h"
 #include "client/life_signs.h"
 #include "client/neighbour_side.h"
@@ -138,7 +138,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
           (subscriptions_.adrift(now) || neighbours_.hops(now) != 0)) {
         egress_.on_replies(kRequestsPerTip);
         // Its pages have stopped, and a neighbour's sketch would cost a round trip to show that.
-        context_.assembler.stock().expect_nothing();
+        if (!forecast_.follower().upstream().parent) context_.assembler.stock().expect_nothing();
       }
       context_.listener.on_tip_announced(entry);
     }
@@ -192,7 +192,6 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
                        std::bind_front(&Impl::on_tree_replaced, this)};
   Subscriptions subscriptions_;
-  ForecastFollower forecast_{context_};
   UplinkProbe uplink_;
   Uploads uploads_;
   CatchUpOffers catch_up_offers_;
@@ -218,6 +217,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool found_a_relay_ = false;
   NeighbourSide neighbours_;
   LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
+  ForecastSide forecast_{{context_, subscriptions_, fetcher_, tracker_, neighbours_.all()}};
   SelfReport self_report_;
   LifeSigns life_signs_;
 };
@@ -300,7 +300,9 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
   }
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed || !sealed->to_client()) return false;
-  if (neighbours_.may_arrive_by(path) && neighbours_.from_neighbour(*sealed, arrived)) return true;
+  if (neighbours_.may_arrive_by(path) &&
+      (forecast_.from_neighbour(*sealed, arrived) || neighbours_.from_neighbour(*sealed, arrived)))
+    return true;
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
     return receive_sealed(i, path, *sealed, arrived);
@@ -312,8 +314,11 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
-  if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
-  if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
+  ForecastFollower& pages = forecast_.follower();
+  if (!neighbours_.may_arrive_by(path) &&
+      (fetcher_.is_neighbours(header.token) || pages.is_neighbours(header.token)))
+    return false;
+  if (fetcher_.on_data(payload, arrived) || pages.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
     contacts_due_ = kLongAgo;
@@ -326,6 +331,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
   const transfer::SourcePtr& source = contact.source_for(path);
   if (neighbours_.from_relay(contact.id(), *source, sealed, now)) return true;
   if (lanes_.receive(*source, sealed, now)) return true;
+  if (forecast_.from_relay(contact, *source, sealed, now)) return true;
   if (roster_watch_.receive(contact.id(), source->channel, sealed)) return true;
   return wire::dispatch(
       sealed,
@@ -365,16 +371,8 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         if (said && std::ranges::count(said->holdings.sides, notice.info.header.hash()) > 0)
           tracker_.on_manifest(contact.id(), notice.info, source, now, notice.recipe_bytes);
       },
-      [&](const wire::PageList& list) {
-        subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
-        forecast_.on_list(contact, *source, list, now);
-      },
-      [&](const wire::PagePush& push) {
-        subscriptions_.on_wave(contact.id(), push.list.wave_ms * 1ms);
-        forecast_.on_push(contact, *source, push, now);
-      },
       [&](const wire::RequestStatus& status) {
-        if (fetcher_.on_status(status, now) || forecast_.on_status(status, now)) return;
+        if (fetcher_.on_status(status, now) || forecast_.follower().on_status(status, now)) return;
         withdraw_unwanted(status, source->channel);
       },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
@@ -524,6 +522,7 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   if (wants(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
   if (job.urgent) lanes_.receiver().on_download_ended(download, neighbours_.hops(now) != 0);
+  if (job.urgent) forecast_.on_download_ended(download, now);
   take_block(download.block(), entry, now);
 }
 
@@ -654,8 +653,8 @@ void Client::Impl::review(Instant now) {
                freshness_.disowned_until() != kNever) {
       neighbours_.all().call_roll();
     }
-    lanes_.review(turn_, subscriptions_.nearest(), forecast_.holds_pages(), neighbours_.hops(now),
-                  now);
+    lanes_.review(turn_, subscriptions_.nearest(), forecast_.follower().holds_pages(),
+                  neighbours_.hops(now), now);
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   self_report_.review(route_watch_.route(), contacts_, neighbours_.all().chain(), now);
@@ -712,7 +711,7 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
 }
 
 Instant Client::Impl::advance_all(Instant now, WallTime wall) {
-  const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
+  const uint64_t answers = fetcher_.counters().answers + forecast_.follower().counters().answers;
   egress_.on_replies(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
   life_signs_.set_time(now, wall);
@@ -721,7 +720,7 @@ Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   const WallTime latest = wall + neighbours::kMostClockLag;
   tracker_.advance(now, latest);
   next = std::min(next, anchoring_.advance(now, latest));
-  if (fetches_blocks(now)) forecast_.pause(now);
+  if (fetches_blocks(now)) forecast_.follower().pause(now);
   context_.downlink->set_bulk(tracker_.fetches_backlog(now));
   stripes_due_ = lanes_.receiver().advance(now);
   if (!fetcher_.jobs().empty()) doubt_relays(now);
@@ -740,7 +739,7 @@ Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   next = std::min(next, neighbours_.advance(now, wall));
   uploads_.meter(now);
   if (options_.forecasts) {
-    next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_blocks(now), now));
+    next = std::min(next, forecast_.advance(fetches_blocks(now), now));
   }
   // Reviews ride on polls, so that an idle client wakes for nothing else.
   if (review_at_ <= now + kReviewDelay) next = std::min(next, review_at_);
@@ -915,7 +914,7 @@ std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbou
 
 Counters Client::counters() const {
   Counters counters{impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
-                    impl_->forecast_.counters().data_bytes};
+                    impl_->forecast_.follower().counters().data_bytes};
   const transfer::FetchCounters& pushed = impl_->lanes_.receiver().counters();
   counters.data_bytes += pushed.data_bytes;
   counters.neighbour_bytes += pushed.neighbour_bytes;

@@ -59,6 +59,9 @@ class Listener {
   // A relay tells a pool that it has validated this block, and is storing it: see wire/validated.h.
   // Nothing of the header is checked, and it may be old news.
   virtual void on_validated(const ledger::Header& /*header*/) {}
+  // A page of a relay's forecast, by whatever way it came. All its transactions but the first are
+  // public and expected soon, on that relay's word. Several pages may have the same one.
+  virtual void on_page(const ledger::BlockPtr& /*page*/) {}
   // The tip moved to a held block with strictly more work. Its ancestors normally come first; when
   // they take over two seconds, the tip goes ahead.
   virtual void on_tip(const ledger::Entry& /*entry*/) {}

@@ -9,7 +9,8 @@
 //                                                             or to confirm the end of a gap
 //  2  hello         Admission         hello, join             kHelloRetry, or urgent, or in doubt
 //  3  review        Client            all upkeep; see below   kReviewPeriod, with the next poll
-//  4  follow        ForecastFollower  follow, page requests   kFollowPeriod; kFollowRetry, doubling
+//  4  follow        ForecastFollower  follow, page requests   kFollowPeriod, or 2 s at a neighbour;
+//                                                             kFollowRetry, doubling
 //  5  first offer   Submission        offer, upload           kHeadStart, kOfferWidening, or the
 //                                                             end of another taker's lease
 //  6  offer         Submission        offer                   Retry, up to kHeadStart or twice that
@@ -78,6 +79,7 @@ inline constexpr Duration kReviewDelay = 50ms;
 inline constexpr uint64_t kReviewsPerRenewal = 9;
 
 inline constexpr Duration kFollowPeriod = wire::kSubscriptionLife / 4;
+inline constexpr Duration kNeighbourFollowPeriod = 2s;
 inline constexpr Duration kFollowRetry = 250ms;
 // While more pages are on their way, those that have come share a report.
 inline constexpr Duration kReportDelay = 200ms;

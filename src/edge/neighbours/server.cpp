@@ -10,6 +10,8 @@ namespace {
 
 // With a branch of a dozen hashes, and framing.
 constexpr double kExtentBytes = 450;
+// While stripes are being pushed, which takes about this long.
+constexpr Duration kPagesPutOff = 300ms;
 
 Ration ration_for(wire::Type question) {
   using enum wire::Type;
@@ -33,6 +35,7 @@ Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, Surve
       offers(setup, stock, bodies, std::move(pass_up)),
       enlister(setup, address, mbit, port.budget()),
       words(setup, port, stock, bodies, std::move(ways_up)),
+      pages(setup, port, stock, bodies, requests, pusher),
       setup_(setup),
       chain_(chain),
       roll_(roll),
@@ -91,11 +94,8 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
            stock.holds_at_or_above(entry);
   };
   return wire::dispatch(
-      sealed,
-      [&](const wire::Request& request) {
-        backorders.on_requested(request.block);
-        requests.on_request(channel, request, now);
-      },
+      sealed, [&](const wire::Request& request) { on_request(channel, request, now); },
+      [&](const wire::Follow& follow) { pages.on_follow(channel, follow, now); },
       [&](const wire::Watch& watch) {
         watchers.on_watch(channel, watch, sealed.envelope.pass == wire::kWantsWays, now);
       },
@@ -128,6 +128,16 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
+}
+
+void Server::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
+  const transfer::PreparedBlockPtr page = request.withdraws() ? nullptr : pages.find(request.block);
+  if (page && !pusher.idle()) {
+    return channel.send(wire::RequestStatus{request.token, wire::RequestStatus::State::busy,
+                                            wire::to_wire_ms(kPagesPutOff)});
+  }
+  backorders.on_requested(request.block);
+  requests.on_request(channel, request, page, now);
 }
 
 void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
@@ -166,7 +176,9 @@ Instant Server::advance(Instant now, WallTime wall) {
   port.budget().set_time(wall);
   carrier_.on_running(now);
   Instant next = offers.advance(now, wall + kMostClockLag);
-  // A head goes before the word of its block, which would make its receiver ask for the sketch.
+  // A recipe or a head goes before the word of its block, which would make its receiver ask for the
+  // sketch.
+  pages.advance(now);
   push(now);
   next = std::min({next, watchers.advance(now), backorders.advance(now, wall), words.advance(now)});
   return std::min(next, requests.advance(now));

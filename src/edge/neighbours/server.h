@@ -9,6 +9,7 @@
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
 #include "neighbours/surveyor.h"
+#include "neighbours/page_desk.h"
 #include "neighbours/watchers.h"
 #include "neighbours/word_desk.h"
 #include "transfer/push/pusher.h"
@@ -48,6 +49,7 @@ class Server final : transfer::Pusher::Owner {
   Offers offers;
   Enlister enlister;
   WordDesk words;
+  PageDesk pages;
 
  private:
   bool may_push(const wire::Channel& to, Instant now) const override {
@@ -58,6 +60,7 @@ class Server final : transfer::Pusher::Owner {
     requests.uplink().on_pushed(wire::network_of(to.path.remote), datagrams, now);
   }
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
+  void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
   void send_chain(wire::Channel& channel, const wire::GetChain& request);
 
   const Setup& setup_;

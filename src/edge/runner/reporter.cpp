@@ -192,6 +192,13 @@ void Reporter::on_unconfirmed(const ledger::Hash& block) {
   soon([this, block] { listener_.on_unconfirmed(block); });
 }
 
+// A listener that has fallen behind misses the pages that the client has dropped meanwhile.
+void Reporter::on_page(const ledger::BlockPtr& page) {
+  soon([this, kept = std::weak_ptr(page)] {
+    if (const ledger::BlockPtr held = kept.lock()) listener_.on_page(held);
+  });
+}
+
 void Reporter::on_held_alone(const ledger::Hash& block) {
   soon([this, block] { listener_.on_held_alone(block); });
 }

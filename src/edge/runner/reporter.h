@@ -31,6 +31,7 @@ class Reporter : public client::Listener {
   ~Reporter() override;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_page(const ledger::BlockPtr& page) override;
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;

@@ -1,5 +1,7 @@
 #include "transfer/fetch/assembly.h"
 
+#include "transfer/coding/page.h"
+
 namespace tessera::transfer {
 namespace {
 
@@ -164,7 +166,8 @@ std::optional<Assembly::Failure> Assembly::advance() {
     return fail(check_segments());
   }
   const Segments doubtful = written_by_strangers();
-  if (doubtful == 0) return std::nullopt;
+  // A page has no digests.
+  if (doubtful == 0 || is_page(info_.header)) return std::nullopt;
   const Segments bad = check_segments();
   return (bad & doubtful) != 0 ? std::optional(fail(bad)) : std::nullopt;
 }

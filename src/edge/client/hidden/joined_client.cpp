@@ -109,6 +109,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   void on_validated(const ledger::Header& header) override {
     joined_.listener_.on_validated(header);
   }
+  void on_page(const ledger::BlockPtr& page) override { joined_.listener_.on_page(page); }
   void on_held_alone(const ledger::Hash& block) override { joined_.listener_.on_held_alone(block); }
   void on_contested(const ledger::Hash& block) override { joined_.listener_.on_contested(block); }
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override {
