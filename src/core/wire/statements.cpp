@@ -8,8 +8,8 @@
 #include "wire/checkpoint.h"
 #include "wire/extent.h"
 #include "wire/manifest.h"
-#include "wire/survey.h"
 #include "wire/signed_pages.h"
+#include "wire/survey.h"
 #include "wire/validated.h"
 
 namespace tessera::wire {
