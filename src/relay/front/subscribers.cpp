@@ -28,6 +28,9 @@ constexpr Duration kLongestWave = 150ms;
 // By then a node's first relay has told it, unless that one has failed. A node that hears from its
 // second relay first asks for what is about to be pushed to it.
 constexpr Duration kBackupDelay = 250ms;
+// By then enough servers have a stripe to feed the others. Pools that were pushed nothing would
+// hold the busiest port for half a second before that.
+constexpr Duration kLanesFirst = 350ms;
 // A recipe with 2% of a block, its repair data and its notices.
 constexpr size_t kTypicalPushDatagrams = 32;
 
@@ -227,7 +230,9 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
     news_->plans.emplace(std::move(*tip), told.get(), forecast_);
   }
   tell_pools(herd, now);
-  if (herd) news_->plans.reset();
+  if (!herd) return;
+  news_->plans.reset();
+  context_.fast.lanes_first_until = now + kLanesFirst;
 }
 
 // A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes

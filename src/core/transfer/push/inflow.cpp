@@ -11,6 +11,7 @@ using wire::kPieceBytes;
 constexpr uint8_t kMostRepeats = 2;
 // Parents that are equally well fed begin within this of each other.
 constexpr Duration kLeastGain = 100ms;
+constexpr ptrdiff_t kBegunAtTurn = wire::kLanes / 2 + 1;
 // An overflowing queue loses more than a third of so many. A poor line loses less.
 constexpr uint32_t kLeastFloodedPieces = 16;
 
@@ -41,7 +42,8 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
       decoder_(std::make_unique<ObjectDecoder>(assembler, cargo_->manifest, cargo_->object)),
       began_(now),
       lane_kbit_(lane_kbit(lanes.terms(), {.rank = 1}, layout())),
-      lane_time_(time_for(layout().pieces(), lane_kbit_)) {
+      lane_time_(time_for(layout().pieces(), lane_kbit_)),
+      heard_(now) {
   for (const ParentPtr& parent : lanes_.parents()) {
     if (parent->told_at != kLongAgo || layout().needed > 1)
       senders_.push_back({parent, load_of(*parent, cargo_->manifest)});
@@ -68,6 +70,13 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
   if (layout().needed > 1) expect_stripe_by(now);
 }
 
+// Before its turn little has come, and questions that bring nothing must not hold up its download.
+Instant Inflow::stalls_at() const {
+  if (!open()) return kLongAgo;
+  return has_turn_ ? stalls_at_
+                   : std::min(stalls_at_, heard_ + kPatience + std::max(load_, kPatience));
+}
+
 uint64_t Inflow::token_of(const Flow& flow, const wire::Session& session) const {
   return stripe_token(session, cargo_->manifest, cargo_->object, stripe_of(flow));
 }
@@ -78,6 +87,24 @@ void Inflow::await(Flow& flow, const Flow& as) {
   const Parent& parent = *flow.sender->parent;
   flow.token = token_of(flow, parent.source->channel.session);
   flow.first_token = flow.asked ? flow.token : token_of(flow, parent.former_session());
+}
+
+void Inflow::note_begun(Flow& flow, Instant now) {
+  if (std::exchange(flow.begun, std::min(flow.begun, now)) != kNever) return;
+  const auto has_begun = [](const Flow& each) {
+    return each.state != State::free && each.begun != kNever;
+  };
+  if (layout().needed < wire::kLanes || std::ranges::count_if(flows_, has_begun) < kBegunAtTurn)
+    return;
+  for (Flow& each : flows_) {
+    if (!has_turn_) each.expected = std::min(each.expected, now + kLeastGain);
+    if (!has_begun(each) || each.asked) continue;
+    Sender& sender = *each.sender;
+    if (sender.source->neighbour && sender.free_at != kNever)
+      sender.free_at = std::min(sender.free_at, now);
+  }
+  has_turn_ = true;
+  due_ = kLongAgo;
 }
 
 // A single stripe is quicker asked for than waited for.
@@ -100,7 +127,7 @@ void Inflow::note_holder(Sender& sender, Instant now) {
           : std::min<Duration>(kPatience + sender.load, layout().needed * sender.load);
   sender.free_at = std::max(sender.free_at, now + sender.load + handicap);
   for (Flow& flow : flows_) {
-    if (flow.sender == &sender)
+    if (flow.sender == &sender && !has_turn_)
       flow.expected = std::max(now + sender.load, flow.told + sender.parent->source->path.rtt());
   }
   due_ = kLongAgo;
@@ -126,7 +153,7 @@ bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& foll
   if (welcome && open()) await(flow, {.sender = sender, .kbit = lane_kbit_});
   if (flow.sender != sender || flow.state == State::free) return false;
   if (flow.begun == kNever) expect_stripe_by(now);
-  flow.begun = std::min(flow.begun, now);
+  note_begun(flow, now);
   due_ = kLongAgo;
   return true;
 }
@@ -193,8 +220,8 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   }
   ++flow.pieces;
   flow.passed = std::max(flow.passed, offset / kPieceBytes + 1);
-  flow.begun = std::min(flow.begun, arrived);
-  flow.heard = arrived;
+  note_begun(flow, arrived);
+  heard_ = flow.heard = arrived;
   // Only its first train shows the line's rate.
   if (flow.passed < wire::kTrainPieces && flow.passed <= train_pieces(flow.kbit)) {
     flow.train.note_order(layout().pieces() - offset / kPieceBytes, arrived);
@@ -216,6 +243,7 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   } else if (outcome == checked) {
     end(flow, arrived);
     cargo_->early.at(stripe) = decoder_->stripe(stripe);
+    hurry(arrived);
   } else if (outcome == whole) {
     end(flow, arrived);
     cargo_->whole = decoder_->object();
@@ -328,9 +356,9 @@ Instant Inflow::ask_for_more(Instant now) {
   std::ranges::transform(flows_, ends.begin(), [&](const Flow& flow) { return end_of(flow, now); });
   wire::List<Flow*, wire::kCodedStripes> called;
   Instant bar = kLongAgo;  // What ends by then is good enough.
-  // Nobody knows its turn within a parent's load. And where all is slow, as on a full line, each
-  // question makes it slower.
-  const Duration gain = std::max(kLeastGain, load_ / 2) + kLeastGain * asked_ / 4;
+  // Until its turn, that may be anywhere in a parent's load. And where all is slow, as on a full
+  // line, each question makes it slower.
+  const Duration gain = std::max(kLeastGain, has_turn_ ? 0s : load_ / 2) + kLeastGain * asked_ / 4;
   const auto is_good = [&](Instant its) { return its <= bar; };
   // A question brings one stripe to spare, unless uplinks are full or all would come from one.
   while (asked_ < 2 * wire::kCodedStripes) {
@@ -424,6 +452,16 @@ void Inflow::set_rate(Flow& flow, uint32_t kbit, Instant now) {
   flow.sender->parent->source->channel.send(ask);
 }
 
+// Lanes begin up to half a second apart, so the last ones would leave most of a slow line idle.
+void Inflow::hurry(Instant now) {
+  const auto awaited = std::ranges::count(flows_, State::awaited, &Flow::state);
+  for (Flow& flow : flows_) {
+    if (flow.state != State::awaited) continue;
+    const auto kbit = static_cast<uint32_t>(line_kbit() / awaited);
+    if (kbit / 2 >= flow.kbit && lasts(flow)) set_rate(flow, kbit, now);
+  }
+}
+
 // A quarter too much fills a line's queue in 300 ms.
 void Inflow::share_line(uint32_t all_kbit, Instant now) {
   const uint32_t own_kbit = running_kbit(now);
@@ -446,7 +484,13 @@ bool Inflow::is_flooded() const {
 }
 
 void Inflow::postpone(Duration time) {
+  if (!has_turn_) return excuse(time);
   stalls_at_ += time;
+}
+
+void Inflow::excuse(Duration time) {
+  stalls_at_ += time;
+  heard_ += time;
   for (Flow& flow : flows_) flow.expected += time;
 }
 
@@ -464,7 +508,7 @@ Instant Inflow::advance(bool wanted, Instant now) {
   due_ = kNever;
   if (open() && layout().needed > 1) {
     due_ = ask_for_more(now);
-    if (asked_ > 0) stop_surplus(now);
+    stop_surplus(now);
   }
   for (Flow& flow : flows_) {
     if (flow.state != State::awaited) continue;

@@ -2,7 +2,9 @@
 // or *done*. All that it decides follows from when each awaited stripe should end.
 //
 // 1. A stripe should end at the pace that it has kept so far. One that is overdue should take twice
-//    as long again. So silence and a trickle need no rule of their own.
+//    as long again. So silence and a trickle need no rule of their own. Parents serve their holders
+//    in the same order, so once most lanes have begun it is this client's *turn*: the others are
+//    then due, and those who have begun are free for more.
 // 2. Further stripes are asked for when that should make the object whole clearly sooner. They are
 //    asked of those that should begin soonest: one that holds the object once it has served
 //    its lanes, a relay or any other that has sent some after kPatience more, and none before the
@@ -10,7 +12,8 @@
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
 //    parent could have begun: twice at most.
 // 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
-// 5. Where the stripes of all objects would overflow the line, each is slowed.
+// 5. The share of the line that a stripe leaves when it is done goes to the others, unless another
+//    object's stripes take it. Where all that run would overflow the line, each is slowed.
 #pragma once
 
 #include "transfer/coding/object_decoder.h"
@@ -42,6 +45,8 @@ class Inflow {
   Instant advance(bool wanted, Instant now);
   // In place of advance(): its lanes have been busy with an earlier object for this long.
   void postpone(Duration time);
+  // This host has not run for so long, which counts against no parent.
+  void excuse(Duration time);
   // Of the stripes that are coming now.
   uint32_t running_kbit(Instant now) const;
   // Call it before either of the above, with the sum of that over all Inflows.
@@ -52,7 +57,7 @@ class Inflow {
   const CargoPtr& cargo() const { return cargo_; }
   bool open() const { return decoder_ != nullptr; }
   // It has stalled unless another stripe is done by then.
-  Instant stalls_at() const { return open() ? stalls_at_ : kLongAgo; }
+  Instant stalls_at() const;
   // Whether the cargo has grown since the last call.
   bool take_growth() { return std::exchange(grown_, false); }
   Instant began() const { return began_; }
@@ -98,6 +103,7 @@ class Inflow {
   Sender* sender_at(const Source& source);
   void note_holder(Sender& sender, Instant now);
   void await(Flow& flow, const Flow& as);
+  void note_begun(Flow& flow, Instant now);
   void expect_stripe_by(Instant begins);
   void take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arrived);
   void end(Flow& flow, Instant now);
@@ -115,6 +121,7 @@ class Inflow {
   uint32_t line_kbit() const;
   bool lasts(const Flow& flow) const;
   void set_rate(Flow& flow, uint32_t kbit, Instant now);
+  void hurry(Instant now);
   bool is_flooded() const;
   void time_streams(Instant now);
 
@@ -129,6 +136,8 @@ class Inflow {
   Duration load_{};           // of the average parent
   Instant stalls_at_ = kLongAgo;
   Instant due_ = kLongAgo;
+  Instant heard_;  // its last new piece
+  bool has_turn_ = false;
   bool grown_ = false;
   uint32_t asked_ = 0;           // stripes
   std::vector<Sender> senders_;  // It never grows, since flows point into it.

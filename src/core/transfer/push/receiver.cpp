@@ -255,13 +255,12 @@ Instant Receiver::advance(Instant now) {
   uint32_t kbit = 0;
   for (const Entry& entry : entries_) kbit += entry.inflow.running_kbit(now);
   for (Entry& entry : entries_) entry.inflow.share_line(kbit, now);
-  // Time in which this host did not run counts against no parent. More questions would slow it
-  // further.
+  // More questions would slow a late host further.
   const Duration late = now - std::min(now, due_);
   Instant next = kNever;
   for (Entry& entry : entries_) {
     if (late > Transmission::kBurst && entry.inflow.began() <= before && !entry.waits)
-      entry.inflow.postpone(late);
+      entry.inflow.excuse(late);
     const auto is_ahead = [&](const Entry& other) {
       const Cargo& its = *other.inflow.cargo();
       return now < other.inflow.stalls_at() && its.layout.needed > 1 &&

@@ -469,7 +469,10 @@ void Intake::on_small_block(uint32_t peer, const Hash& hash, const ledger::Parse
                   {.kind = SenderKind::peer, .name = sender, .described = true}, now);
 }
 
-void Intake::on_accepted(const Arrival& arrival, Instant now) {
+void Intake::on_accepted(Arrival& arrival, Instant now) {
+  const transfer::PreparedBlock& prepared = *arrival.prepared;
+  if (const auto split = splits_.better_than(prepared.split(), *prepared.block()))
+    arrival.objects = transfer::code_objects(prepared, split->ranges(*prepared.block()));
   const auto found = std::ranges::find(unforwarded_, arrival.prepared->hash(), &Unforwarded::first);
   if (found == unforwarded_.end()) return;
   forward(arrival, found->second, now);

@@ -1,0 +1,82 @@
+# Spare lanes, the order of sending, and a narrower head
+
+## The problem
+
+`whole-network` took 6.0 s in virtual time, with a pool delay of 878 ms, and broke P2. A trace of every lane message at a twentieth showed four causes.
+
+| Cause | What the trace showed |
+|---|---|
+| A server waits for the last of eight parents. | The busiest relay sent servers' stripes until 0.9 to 2.4 s, and others were idle after 0.5. Servers' uplinks were half idle meanwhile. |
+| The head is far larger than what anyone lacks. | It had 1.3 to 2.0 MB, where the relays lacked 1.1 to 1.2. A miner names all that it has not seen as public, and its mempool may lag by 2 s. |
+| A dead lane is waited for as long as a live one might take. | That is a parent's whole load, 0.5 s, and for the second of two blocks also the time that the first took. |
+| The second of two blocks starts from nothing. | Its lanes to servers stood behind the first block's lanes to leaves. |
+
+## The roofline
+
+At full size, for one block with a head of 1.2 MB. These are worked out, and not measured.
+
+| Stage | Bytes | Through | ms |
+|---|---|---|---|
+| Upload, mesh and validation | | | 200 to 330 |
+| A stripe for each server | 1.2 GB | Six ports evenly; the busiest, with half of the clients | 160; 490 |
+| Heads for servers, and a hop | 9 GB | 7,100 honest uplinks, or 265 GB/s | 35 + 100 |
+| Heads and bodies for leaves | 115 GB | The same | 430 |
+| A body on the slowest line | 4.3 MB | 50 Mbit/s | 690 |
+
+The last two overlap. So a block cannot take under about 1.3 s, and the second of two not under 2.0.
+
+## The design
+
+| Question | Chosen | Why |
+|---|---|---|
+| How do the two queues overlap? | A server holds a lane for each of the 16 stripes, and stops the rest when eight have come. | It has the head when half of its parents have a stripe, whichever those are. It then makes its own stripe, which speeds up others, and stops its lane at the relay. |
+| Who goes first at a server? | Servers, of any block. Then narrow lines, wide ones, and the rest. | Narrow lines need longest and take little of the port. All large pools have wide lines, and so have a seventh of the nodes, so the place shows nothing. |
+| When is a lane late? | 100 ms after most of the others have begun | Parents serve their holders in the same order. |
+| Which split stands? | The relay's own, if a large one of the miner's adds over 128 KB | One relay nearly always has the body first, and its peers take its split. If two choose at once, each relay changes to the least that it has heard of when the block is valid. |
+| Pools or stripes first? | Pushes to the fastest pools, and small requests. Then 350 ms of stripes, and then pools' other requests. | The roster does not say a pool's hash power. Its line stands in for that. |
+
+## What each change gained
+
+All figures are of virtual time, in ms, and each is one run. The scenario is `whole-network` with a 35th of its clients and ports, no flood or rivals, one lasting hijack,
+and blocks at 0, 2.2, 8.5, 13 and 13.175 s. That strands 38 to 64% of the clients, against 17% at full size. From seed 102 on, the mesh had a port of its own at full speed:
+otherwise it takes 0.4 s of a small port for each block. Compare rows only within a seed.
+
+| Seed | Change | Median of the last three blocks | Time-to-all | Pool delay | KB from neighbours |
+|---|---|---|---|---|---|
+| 101 | None | 1,929; 2,398; 2,874 | 4,013 | 1,154 | 2,188 |
+| | Spares, and servers first | 1,754; 2,071; 2,413 | 3,335 | 1,081 | 2,288 |
+| 102 | None. One block had no head. | 1,610; 2,039; 2,489 | 4,361 | 1,253 | 2,737 |
+| | Spares, servers first, and stripes before pools' large requests | 1,429; 1,559; 1,791 | 3,315 | 936 | 2,388 |
+| | Also late lanes, wide lines first, and keeping the head after wrong bytes | 1,360; 1,534; 1,761 | 2,684 | 824 | 2,448 |
+| | Also the relay's own split, and a first question before lanes | 1,076; 1,215; 1,478 | 2,618 | 802 | 2,066 |
+| | The same with the miner's split | 1,333; 1,504; 1,779 | 3,059 | 830 | 2,464 |
+| 103 | All that was kept | 1,125; 1,362; 1,521 | 2,627 | 720 | 2,259 |
+| | Without stripes before pools' large requests | 1,294; 1,701; 1,866 | 3,057 | 696 | 2,287 |
+| | Without giving a finished stripe's rate to the others | 1,124; 1,374; 1,555 | 2,804 | 735 | 2,254 |
+
+In seed 102's ten blocks that were traced for it, only one relay chose a split.
+
+| At an eighth, seed 103 | Each block's last client | Pool delay | KB from neighbours | Sends |
+|---|---|---|---|---|
+| `world-herd` before | 992; 1,041; 940; 935 | 266 | 1,590 | 73 |
+| After | 990; 988; 908; 986 | 264 | 1,779 | 86 |
+| `world-attack` before | 211; 916; 866; 721 | 118 | 260 | 178 |
+| With a first form of these changes | 210; 1,092; 860; 860 | 117 | 205 | 178 |
+
+**`world-herd` gains next to nothing, and costs 12% more bytes.** Its relays have a block after 260 to 410 ms, and a home line needs 250 for it. Its last clients wait for one parent's own stripe, and have no room for a spare.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Wide lines before narrow ones | `world-herd`, where most lines are wide, took 1,310 against 1,042. |
+| A client's first question goes before other clients' lanes | 3,059 against 2,684 |
+| A spare for every leaf | The same medians, and 55 KB more. A wide leaf keeps one. Three gave a pool delay of 717 against 729 with none. |
+| Thirteen lanes for a server | Medians of 1,132, 1,371 and 1,593, against 1,106, 1,314 and 1,540 |
+| Each lane that begins puts off the others, and a stripe that has begun passes the queue ([patch](spare-lanes-sliding.patch)) | 2,734 against 2,627, and 24 KB less |
+| The miner counts what is on its forecast's pages as public | One head fell from 1.46 to 1.25 MB. A stranded miner has no pages. |
+| Passing on a stripe's pieces as they come | Not built. A server's stripe takes 14 ms, so it waits in the relay's queue and not for its own end. |
+
+## `Directory::sample`
+
+It took 21 to 25 µs of real time among 7,875 servers, and takes 8 to 10, with the same lists. Its rings are sorted arrays that point to the servers, and drawing a host allocates nothing.
