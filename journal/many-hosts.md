@@ -124,3 +124,8 @@ A host of 683 clients peaked at 4.8 to 6.4 cores. The flooded relay's peaked at 
 4. `whole-network` needs a relay's fronts on hosts of their own, and so feeds on the trunk, if one host cannot
    play a relay. With 121 hosts a frame may wait 12 ms for its turn to be written (`kWriteGap`).
 5. Plain client processes with real datagrams between machines, and a relay's power cut, are no part of this.
+
+## Plain processes
+
+**The question:** the lab's links have no real MTU, socket buffers or kernel work for each packet, and its relays never lose power. Do a few hundred plain clients
+get every block in time over real datagrams of 1,500 bytes, while most are cut off from the relays and a relay's power fails?
