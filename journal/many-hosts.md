@@ -129,3 +129,15 @@ A host of 683 clients peaked at 4.8 to 6.4 cores. The flooded relay's peaked at 
 
 **The question:** the lab's links have no real MTU, socket buffers or kernel work for each packet, and its relays never lose power. Do a few hundred plain clients
 get every block in time over real datagrams of 1,500 bytes, while most are cut off from the relays and a relay's power fails?
+
+Yes, in one run of 82a8bae5 with [even budgets](daily-budgets.md), on 15 virtual machines with an MTU of 1,500 and 2 ms between them. Four ran a relay each at `uplink_mbit = 200`. Ten ran 30
+`follow --state` processes each, of which 16 served at 100 Mbit/s; a directory lists no more for one /24. The last ran `submit` as a pool, for a block of 950 KB every 4 s that no client had any of.
+Times are from the start of `submit` to each client's `tip` line, by wall clocks that agree within tens of ms.
+
+| While | Blocks | `saved`, s | Last of the 300, s |
+|---|---|---|---|
+| All reach the relays | 14 | 0.09 to 0.16 | 1.7 to 2.0 |
+| The pool and 210 clients, with 7 servers, are cut off from them for 70 s | 17 | 0.55 to 0.73 | 2.6 to 3.2 |
+
+A relay lost its power 27 s into the cut, just as a block came, and was started 15 s later. That block was the slowest. Every client had every block in order, and the relay signed receipts again
+4 s after its start. There were 80 spells of `stale`, of 2.2 s at most, five of them with [a wrong reason](bugs/client-2701-queue-taken-for-lost-datagrams.md).

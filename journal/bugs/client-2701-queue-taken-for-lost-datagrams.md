@@ -1,0 +1,6 @@
+# client-2701: a queue at a server is taken for lost large datagrams
+
+- **Found by:** A run of [plain processes on separate machines](../many-hosts.md#plain-processes).
+- **How it showed:** Of 80 short spells of `stale` behind busy servers, five gave the reason `small_datagrams_only`, though the lines passed all sizes. Three gave `claimed_by_one_relay` for a block that all relays held.
+- **Cause,** by reading: `Diagnoser` says the first whenever a request has lately timed out and no data has come for a while, which a cut or a long queue also causes.
+- **Open.** It has no test.
