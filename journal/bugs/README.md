@@ -560,3 +560,5 @@ among the [known issues](../../docs/known-issues.md).
 | [relay-1901](relay-1901-behind-ends-unmended.md) | A relay stopped being behind though it still lacked the block |  |
 | [neighbour-1902](neighbour-1902-second-word-late.md) | A lost second word cost a hijacked pool its `saved` |  |
 | [store-2700](store-2700-pruning-cost-more-than-it-freed.md) | Pruning took more disk than keeping everything |  |
+| [deadline-2000](deadline-2000-search-starves-requests.md) | The search at a hijack's onset held up its first block |  |
+| [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |

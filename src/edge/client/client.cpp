@@ -134,9 +134,9 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     const ledger::Work& floor = progress_.record().values().floor;
     if (entry.work > std::max({announced_work_, progress_.tip().work, floor})) {
       announced_work_ = entry.work;
+      if (neighbours_.has_any()) egress_.on_replies(kRequestsPerTip);
       if ((neighbours_.all().neighbourhood().answering() > 0 || neighbours_.one_way()) &&
           (subscriptions_.adrift(now) || neighbours_.hops(now) != 0)) {
-        egress_.on_replies(kRequestsPerTip);
         // Its pages have stopped, and a neighbour's sketch would cost a round trip to show that.
         if (!forecast_.follower().upstream().parent) context_.assembler.stock().expect_nothing();
       }
@@ -529,7 +529,6 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 // A hijack takes many relays at once, and the far ones are the last to be missed. One that
 // drops only blocks misses none, and each download of a long run would have to find that out.
 void Client::Impl::doubt_relays(Instant now) {
-  const bool has_neighbours = neighbours_.all().neighbourhood().answering() > 0;
   const bool is_late = neighbours_.lacks_a_block_for_long(now);
   const Contact* lost = nullptr;
   for (const Contact& contact : contacts_) {
@@ -539,10 +538,12 @@ void Client::Impl::doubt_relays(Instant now) {
   }
   for (const Contact& contact : contacts_) {
     for (const transfer::SourcePtr& source : contact.sources()) {
+      // A carrier is found only after the cut.
       const bool cut = lost != nullptr && !contact.outlived(*lost) &&
+                       (!contact.carrier_of(*source) || contact.failing(now)) &&
                        source->delivered <= lost->last_answered() + kPollPeriod;
       const bool barren = is_late && !source->delivers(now) && !source->is_busy(now);
-      source->doubted = has_neighbours && (cut || barren);
+      source->doubted = neighbours_.has_any() && (cut || barren);
     }
   }
 }

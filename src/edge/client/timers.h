@@ -19,7 +19,7 @@
 //  9  transactions  GossipSender      a list of ids           after 10 ms; 50 ms doubling to 1.6 s
 // 10  handover      Handover          a hidden line's offer   once for each line, after 1 s or more
 // 11  request       Download          request, withdrawal     the path's timeout, then Retry; or
-//                                                             when a push is overdue
+//                                                             when a push or a reply is overdue
 // 12  rest          Download          request                 20 ms doubling, or a third of the
 //                                                             wait, after a supplier's refusal
 // 13  describe      BlockTable        describe                Retry, to ever more holders

@@ -116,12 +116,22 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
     const double best = terms.bytes / best_rate(now, from_seconds(rest) > kWorthTrying);
     cost += from_seconds(std::max(rest - kRoughness * best, 0.0));
   }
+  const auto has_sent_data = [&](const Feed& each) {
+    return each.source->neighbour && each.source->sent_data >= started_ && each.push_token == 0;
+  };
+  const auto has_failed = [&](const Feed& each) { return each.source->backoff.failed >= started_; };
   const bool spares_relays = in_herd || terms.futile > 0;
   if (source.neighbour ? !spares_relays : terms.futile == 0) cost += source.handicap;
   if (source.doubted || (!source.neighbour && spares_relays && a_neighbour_holds()))
     cost += kGrudge / 2;
+  // A hijack leaves many that are heard and not reached, and each would cost a timeout.
+  if (source.sent_data < started_ && std::ranges::any_of(feeds_, has_sent_data) &&
+      std::ranges::any_of(feeds_, has_failed))
+    cost += kWorthTrying;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);
+  // One of its stripes may have shown that since the download began.
+  if (source.lied && feed.state != State::lied) cost += kGrudge;
   const Instant denied = feed.state == State::unknown ? feed.denied : kLongAgo;
   // A try that comes to nothing costs a round trip, and a moment before the next.
   if (feed.state == State::unknown && (denied != kLongAgo || now < started_ + kMeshSpread))

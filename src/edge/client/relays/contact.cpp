@@ -327,8 +327,9 @@ bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, I
 void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& reply) {
   const Polling& polling = polling_[path];
   if (OneWay* one_way = polling.one_way) {
-    const bool was_carried = one_way->carrier().has_value();
-    if (one_way->on_answer(reply.nonce) != was_carried) subscribed_on_ = nullptr;
+    const std::optional<wire::Path> former = one_way->carrier();
+    if (one_way->on_answer(reply.nonce) != former.has_value()) subscribed_on_ = nullptr;
+    if (one_way->carrier() != former) sources_[path]->path.on_new_route();
     wire::Channel& channel = sources_[path]->channel;
     if (reply.state == wire::PollReply::State::unproven) {
       one_way->doubt_voucher();
@@ -675,7 +676,8 @@ Instant Contact::advance_polls(const Company& company, Instant now) {
                            best_source(now) == nullptr;
   if (std::exchange(dispensable_, dispensable) != dispensable) due_ = kLongAgo;
   if (now >= due_) update_steady();
-  const bool needed = need_ == wire::Need::only_relay || need_ == wire::Need::blocks;
+  const bool needed = need_ == wire::Need::only_relay || need_ == wire::Need::blocks ||
+                      now < carried_ + kPollPeriod;
   const bool covered = !needed && (dispensable || (near != nullptr && covered_by(*near)));
   if (covered_ && !covered && near != nullptr && !near->steady_) {
     // The client may need another relay, and those that it seldom polls may be gone too.
@@ -744,6 +746,11 @@ void Contact::poll_unless_polled_since(Instant sent, Instant now) {
     polling.poll_at = now;
     due_ = std::min(due_, now);
   }
+}
+
+bool Contact::carry_toward(Instant now) {
+  carried_ = now;
+  return covered_;
 }
 
 void Contact::on_other_found(Instant now) {

@@ -147,6 +147,8 @@ class Contact {
   bool serves_directly() const { return serves_directly_; }
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
+  // Another's datagram goes by it, so for a poll period no relay covers it. True if one did.
+  bool carry_toward(Instant now);
   // If it is out of reach and seldom polled, it is polled at once.
   void on_other_found(Instant now);
 
@@ -246,6 +248,7 @@ class Contact {
   bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
   bool dispensable_ = false;  // It is out of reach, and the whole mesh covers it.
+  Instant carried_ = kLongAgo;
   Instant cookie_came_ = kLongAgo;
   Instant sign_of_life_ = kLongAgo;  // a cookie, a welcome or a pass
   uint32_t futile_polls_ = 0;        // after such a sign, and since the last full answer

@@ -1,0 +1,48 @@
+# A hijack's last clients: hedges, the onset, and liars
+
+Figures are of virtual time, one run each, with `real-graph+hidden+no-renting` and no flood. Blocks from hidden addresses are left out.
+"An eighth" is 1,794 clients. The last client of one run moves by hundreds of ms with any change, so the tables also count late deliveries.
+
+## The problem
+
+All but a few clients had each block within 0.9 s. Traces of those few showed these causes.
+
+| Cause | Seen as | Change |
+|---|---|---|
+| A search for neighbours had spent the send budget. | Requests left 400 ms apart. | Each new tip brings four tokens, and a request may borrow every eighth token of a search. |
+| A client that heard no neighbour doubted no relay. | It asked three dead relays in turn, though a fourth had just sent the sketch: 1,783 ms. | Relays are doubted whether or not neighbours answer. |
+| Carriers were tried only once polls and attestations were overdue. | A block at a hijack's onset waited 0.9 to 1.9 s for a path that worked all along. | A new tip whose requests reach nobody starts the search. |
+| A carried path kept the round trip and the losses of the direct one. | The window was a quarter of what it needed, and dead relays seemed better. | A change of carrier starts the estimate anew. |
+| A carried path counted as doubted. | Its requests moved, and were served twice. | It is doubted only when it fails. |
+| A reply lost its end, or a request was lost. | The line idled for 250 ms. | `hedges.cpp` |
+| Replies from far and near overflowed the line. | The last reply and its repair data were cut. | `would_collide` is back. `Line` paces requests and not arrivals. |
+| A lane was granted in mid-download. | Requests stopped for 700 ms. | One that has a quarter of the body waits for no first stripe. |
+| Neighbours that were heard and not reached were tried in turn. | One that had just sent data came after them. | After a failure, those that have sent data go first. |
+| One wrong byte voided all that was in flight, and the sketch. | The whole body came again, as stripes. | Only the suspects' bytes are void. |
+
+## The hedge
+
+A hedge gives a request up without withdrawing it. Its ranges are then asked for like any others, so the line's credit covers them, no byte is in two requests, and nothing new is tracked.
+An earlier trial sent untracked copies, and overflowed a line. Spares and second copies are still cheaper for what they cover, so the three share one file but are not one rule.
+
+| Deliveries over 600 / 700 / 900 ms; the last | Seed 8104 | Seed 8105 |
+|---|---|---|
+| 3ab5f293, an eighth, the hijack's first two blocks | The last: 1,783 | 19 / 5 / 1; 1,138 |
+| With `Line`, the tip's tokens and the doubts | 7 / 4 / 0; 805 | 24 / 7 / 1; 1,639 |
+| And hedges, far requests twice, the early search | 4 / 3 / 0; 805 | 22 / 6 / 1; 1,501 |
+| And `would_collide`, the loans, a carrier's own estimate | 4 / 2 / 0; 743 | 18 / 3 / 1; 1,063 |
+
+So the hedge by itself gains little at this size. The last client of seed 8105 has a mempool that the hijack has starved, and two neighbours, 211 and 262 ms away. It fetches the sketch and then the whole body.
+
+| By itself | Without | With |
+|---|---|---|
+| The early search, in `Onset.AnUnansweredRequest*` | 0.92, 1.86, 1.91, 1.77 s | Under 0.7 s |
+| Three servers in ten corrupt, seed 8301: 3ab5f293 against all of the above | 58 / 35 / 9; 1,198 | 34 / 20 / 6; 1,160 |
+| The same, seed 8302: no longer turning to stripes after a liar | 128 / 76 / 23; 1,511 | 81 / 44 / 17; 1,511 |
+
+The last row is of home lines. On a fast line with a large block, stripes may be the better way past several liars. That was not measured.
+
+## Warm paths
+
+A carrier cannot be chosen beforehand, since the hijack decides which works. Vouchers were already kept ready. What was slow was the decision to use them, and the carriers' own knowledge:
+[deadline-53](bugs/deadline-53-stale-while-carriers-learn.md).
