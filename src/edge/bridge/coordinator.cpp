@@ -264,6 +264,10 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                 if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
                   node->second->take(std::move(transaction), wanted.announced);
               }),
+      forecast_(io.get_executor(), rpcs_of(rpc_nodes_),
+                {std::bind_front(&TransactionReader::has_read, &reader_),
+                 [this] { return count_nodes(&Peer::takes_transactions) > 0; },
+                 [this](auto good) { drive_all([&](Peer& peer) { peer.offer(good); }); }}),
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_), send_all_transactions_,
              [this](AheadSender::Transactions transactions, client::Audience audience) {
                for (const ledger::TxPtr& each : transactions) seen_.add(each->wtxid());
@@ -319,9 +323,11 @@ void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action)
   try {
     Peer& peer = *found->second->peer;
     const bool was_ready = peer.ready();
+    const bool took_transactions = peer.takes_transactions();
     if (action) action(peer);
     peer.advance(monotonic_now());
     had_node_ |= peer.is_node();
+    if (peer.takes_transactions() && !took_transactions) forecast_.on_node_connected();
     if (peer.ready() && !was_ready) {
       found->second->log_connection();
       find_rpcs_at_ = kLongAgo;

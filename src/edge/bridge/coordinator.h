@@ -10,6 +10,7 @@
 #include "bridge/call_router.h"
 #include "bridge/compare_peer.h"
 #include "bridge/connections.h"
+#include "bridge/forecast_screen.h"
 #include "bridge/gain_log.h"
 #include "bridge/mempool_reader.h"
 #include "bridge/peer.h"
@@ -52,6 +53,7 @@ class Coordinator : private client::Listener {
   class Node;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_page(const ledger::BlockPtr& page) override;
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
@@ -169,6 +171,7 @@ class Coordinator : private client::Listener {
   std::set<const NodeRpc*> rpcs_of_peers_;
   Instant find_rpcs_at_ = kLongAgo;
   TransactionReader reader_;
+  ForecastScreen forecast_;
   AheadSender ahead_;
   GainLog gains_;
   FeeAccount fees_{io_.get_executor(), rpc_nodes_, gains_};

@@ -76,6 +76,10 @@ void Coordinator::on_tip_announced(const ledger::Entry& entry) {
   notifier_.on_tip_announced(entry);
 }
 
+void Coordinator::on_page(const ledger::BlockPtr& page) {
+  boost::asio::post(io_, [this, page] { forecast_.on_page(page); });
+}
+
 void Coordinator::read_mempools(const std::vector<rpc::NodeAccess>& nodes) {
   mempools_.emplace(nodes, params(), [this](size_t node, std::shared_ptr<const Candidates> read) {
     boost::asio::post(io_, [this, node, read = std::move(read)] {

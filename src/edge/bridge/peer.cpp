@@ -53,7 +53,7 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now) {
   if (command == "pong") return sender_.on_pong(Reader(payload).get<uint64_t>(), now);
   if (command == "getheaders") return on_locator(locator(), true, now);
   if (command == "getblocks") return on_locator(locator(), false, now);
-  if (command == "getdata") return sender_.on_getdata(items(), now);
+  if (command == "getdata") return sender_.on_getdata(offers_.on_getdata(items()), now);
   if (command == "inv") return on_inventory(items());
   if (command == "notfound") return on_missing(items(), now);
   if (command == "tx") return transactions_.on_transaction(std::move(payload), now);

@@ -115,6 +115,39 @@ TEST_F(PeerTest, ACompactBlockIsAskedForWholeIfItsTransactionsDoNotCome) {
   EXPECT_EQ(submitted.size(), 1);
 }
 
+TEST_F(PeerTest, ANodeGetsEachTransactionThatItWasOfferedOnceAndNoOther) {
+  const ledger::BlockPtr block = miner.mine({.bytes = 5000}).block;
+  const auto transaction = [&](size_t i) {
+    const ByteView bytes = block->bytes(block->transactions().at(i));
+    return ledger::parse_transaction({bytes.begin(), bytes.end()});
+  };
+  const ledger::TxPtr offered = transaction(1);
+  const ledger::TxPtr secret = transaction(2);
+  say("headers", headers_of({}));
+  say("tx", secret->bytes());
+  peer.offer({&offered, 1});
+  EXPECT_THAT(take("inv"),
+              ElementsAre(encode(std::vector<Item>{{Item::kTransaction, offered->txid()}})));
+
+  const Item stripped{Item::kTransaction, offered->txid()};
+  const Item whole{Item::kTransaction | Item::kWithWitnesses, offered->txid()};
+  const Item other{whole.type, secret->txid()};
+  say("getdata", encode(std::vector{stripped, whole, whole, other}));
+  EXPECT_THAT(take("tx"), ElementsAre(testing::ElementsAreArray(offered->bytes())));
+  EXPECT_THAT(take("notfound"), ElementsAre(encode(std::vector{stripped, whole, other})));
+
+  Stage blocks_only;
+  blocks_only.say("version", encode(Version{.services = Version::kServesWitnesses,
+                                            .nonce = 2,
+                                            .height = 1,
+                                            .wants_transactions = false},
+                                    {}));
+  blocks_only.say("verack");
+  blocks_only.peer.offer({&offered, 1});
+  EXPECT_TRUE(blocks_only.peer.is_node());
+  EXPECT_THAT(blocks_only.take("inv"), IsEmpty());
+}
+
 TEST_F(PeerTest, ACompactBlockWithOnlyACoinbaseNeedsNoRequest) {
   relays_have(all.first(5));
   const Bytes compact = encode_compact(*all[5], 7);
