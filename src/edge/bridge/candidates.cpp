@@ -104,7 +104,7 @@ Candidate::Candidate(ledger::TxPtr accepted, ledger::Amount true_fee, ledger::Am
 
 Candidates::Candidates(const ledger::Hash& tip, const Txids& listed,
                        std::vector<CandidatePtr> known)
-    : tip_(tip) {
+    : tip_(tip), text_bytes_(kRestBytes) {
   for (const CandidatePtr& candidate : best_first(std::move(known))) add(candidate, listed);
 }
 
@@ -123,6 +123,7 @@ void Candidates::add(const CandidatePtr& candidate, const Txids& listed) {
   by_txid_[candidate->transaction->txid()] = index;
   for (const ledger::TxInput& input : candidate->fields.inputs) by_coin_[input.spends] = index;
   entries_.push_back(std::move(entry));
+  text_bytes_ += candidate->text.size() + kTailBytes;
 }
 
 void Candidates::strike_out(const ledger::Block& block, std::vector<Place>& places) const {
@@ -142,7 +143,7 @@ void Candidates::strike_out(const ledger::Block& block, std::vector<Place>& plac
 }
 
 Candidates::Filling Candidates::fill(std::span<const ledger::BlockPtr> blocks, const Terms& terms,
-                                     std::string_view opening) const {
+                                     std::string opening) const {
   std::vector<Place> places(entries_.size(), kOpen);
   for (const ledger::BlockPtr& block : blocks) strike_out(*block, places);
 
@@ -163,8 +164,8 @@ Candidates::Filling Candidates::fill(std::span<const ledger::BlockPtr> blocks, c
   }
 
   std::string& text = filling.text;
+  text = std::move(opening);
   text.reserve(reserve);
-  text = opening;
   for (size_t i = 0; i < entries_.size(); ++i) {
     if (places[i] <= kOpen) continue;
     const Candidate& candidate = *entries_[i].candidate;

@@ -64,9 +64,11 @@ class Candidates {
 
   const ledger::Hash& tip() const { return tip_; }
   size_t size() const { return entries_.size(); }
+  // Of a template with all of them.
+  size_t text_bytes() const { return text_bytes_; }
   // `blocks` are tip() and each of its descendants up to the new block's parent, in any order.
   Filling fill(std::span<const ledger::BlockPtr> blocks, const Terms& terms,
-               std::string_view opening = "") const;
+               std::string opening) const;
 
  private:
   struct Entry {
@@ -83,6 +85,7 @@ class Candidates {
   void strike_out(const ledger::Block& block, std::vector<Place>& places) const;
 
   ledger::Hash tip_;
+  size_t text_bytes_;
   std::vector<Entry> entries_;  // The best first, but parents before their children.
   boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> by_txid_;
   boost::unordered_flat_map<ledger::OutPoint, uint32_t, ledger::ByOutPoint> by_coin_;

@@ -26,7 +26,7 @@ constexpr size_t kMostAsked = 4000;
 // Some leave the mempool while they are read.
 constexpr size_t kFewLacking = 100;
 // An operator may change what a transaction is worth. So many a round are asked about again.
-constexpr size_t kMostRankedAgain = 100;
+constexpr size_t kMostRankedAgain = 50;
 constexpr Duration kRankLife = 5s;
 constexpr Duration kRetryPeriod = 1s;
 

@@ -24,8 +24,8 @@ namespace tessera::bridge {
 
 class MempoolReader {
  public:
-  // What comes in the last period before a block is missed: at a low demand, 5% of the next fees.
-  static constexpr Duration kPeriod = 200ms;
+  // What comes in the last period before a block is missed: at a low demand, 2% of the next fees.
+  static constexpr Duration kPeriod = 100ms;
   // The pause is at least this for each transaction listed, which is about ten times what it costs.
   static constexpr Duration kRestPerTransaction = 10us;
   // The new block takes one, and the next may come before the next round.

@@ -7,6 +7,8 @@ using nlohmann::json;
 
 // BIP 141 multiplied the limits by this.
 constexpr uint64_t kWitnessScale = 4;
+// Two digits, and a share of the hashes and numbers that go with each transaction.
+constexpr size_t kTextPerByte = 3;
 
 }  // namespace
 
@@ -14,8 +16,11 @@ constexpr uint64_t kWitnessScale = 4;
 // has spends of transactions that are neither there nor on its chain.
 void TemplateFiller::on_read(const NodeRpc& node, std::shared_ptr<const Candidates> candidates) {
   const ledger::Entry* entry = chain_.find(candidates->tip());
-  if (entry == nullptr || entry->work >= chain_.tip().work)
-    candidates_[&node] = std::move(candidates);
+  if (entry != nullptr && entry->work < chain_.tip().work) return;
+  const size_t most = kTextPerByte * most_.bytes;
+  if (const size_t bytes = std::min(candidates->text_bytes(), most); paper_.size() < bytes)
+    paper_ = std::string(std::min(2 * bytes, most), ' ');
+  candidates_[&node] = std::move(candidates);
 }
 
 size_t TemplateFiller::transactions() const {
@@ -66,13 +71,13 @@ Candidates::Terms TemplateFiller::terms_of(const json& fields, const NewTip& tip
 }
 
 TemplateFiller::Filled TemplateFiller::fill(json fields, const NodeRpc& node, const NewTip& tip,
-                                            std::string_view opening) const {
+                                            std::string_view opening) {
   const auto read = candidates_.find(&node);
   const auto blocks =
       read != candidates_.end() ? blocks_since(*read->second, tip.hash) : std::nullopt;
-  const std::string start = std::string(opening) + R"({"transactions":[)";
-  Candidates::Filling filling{.wtxids = {ledger::Hash{}}, .text = start};
-  if (blocks) filling = read->second->fill(*blocks, terms_of(fields, tip), start);
+  Candidates::Filling filling{.wtxids = {ledger::Hash{}}, .text = std::exchange(paper_, {})};
+  filling.text.assign(opening).append(R"({"transactions":[)");
+  if (blocks) filling = read->second->fill(*blocks, terms_of(fields, tip), std::move(filling.text));
   fields.erase("transactions");
   fields["coinbasevalue"] = fields["coinbasevalue"].get<ledger::Amount>() + filling.fees;
   if (fields.contains("default_witness_commitment"))

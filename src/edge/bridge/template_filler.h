@@ -38,7 +38,7 @@ class TemplateFiller {
   bool awaits_body(const NodeRpc& node, const NewTip& tip) const;
   // `fields` are from empty_template().
   Filled fill(nlohmann::json fields, const NodeRpc& node, const NewTip& tip,
-              std::string_view opening) const;
+              std::string_view opening);
   size_t transactions() const;
 
  private:
@@ -52,6 +52,8 @@ class TemplateFiller {
   const Room most_;  // by the roster
   std::map<const NodeRpc*, std::shared_ptr<const Candidates>> candidates_;
   boost::circular_buffer<ledger::BlockPtr> own_{2};
+  // Memory for the next template's text. To touch it then would cost 1 ms a megabyte.
+  std::string paper_;
 };
 
 }  // namespace tessera::bridge

@@ -11,8 +11,10 @@ import http.client
 import json
 import multiprocessing
 import random
+import signal
 import statistics
 import time
+from base64 import b64encode
 
 from kit.bridges import call, give, node, node_rpc, save, start_bridge
 from kit.free_coins import Block, Coin, Lock, Tx, funded_chain, mine
@@ -50,13 +52,13 @@ def fees_of(job):
 def measure_fees():
     start_relays()
     node(9100)
-    held, blocks = HeldNode(9101, 9100), funded_chain(10_000)
+    held, blocks = HeldNode(9101, 9100), funded_chain(20_000)
     give(9100, blocks)
     assert save(blocks).returncode == 0
     start_bridge(
         "--key", DIR / "net/pool.key", "--rpc", 8404, *node_rpc(9101), "--instant-templates"
     )
-    tip, waiting, sums = blocks[-1], {}, [0, 0]
+    tip, waiting, sums = blocks[-1], {}, [0] * 4
     free, traffic = list(tip.coins), random.Random(ASKED.seed + 1)
 
     def send(scale=1.0):
@@ -82,18 +84,23 @@ def measure_fees():
         seen = [tx for tx, came in waiting.copy().items() if came < seen_by]
         tip = mine(tip, sorted(seen, key=lambda tx: -tx.fee)[:CAPACITY])
         held.may_validate.clear()
+        known = {tx.id for tx in waiting.copy()}
         thread(save, [tip])
         assert until(lambda: call(8404, "getbestblockhash") == tip.hash, 10)
-        sums[0] += fees_of(template(8404))
+        sums[0] += fees_of(instant := template(8404))
         time.sleep(NODE_S)
         held.may_validate.set()
         assert until(lambda: call(9100, "getbestblockhash") == tip.hash, 10)
         assert until(lambda: "height" in template(9100), 10)
-        sums[1] += fees_of(template(9100))
+        job = template(9100)
+        sums[1] += fees_of(job)
+        sums[2] += sum(tx["fee"] for tx in job["transactions"] if tx["txid"] in known)
+        sums[3] += sum(tx["fee"] for tx in instant["transactions"] if tx["txid"] in known)
         for tx in tip.txs:
             del waiting[tx]
             free.extend(tx.coins)
     print(f"demand {ASKED.demand}: {sums[0] / sums[1]:.1%} of the fees, over {ASKED.blocks} blocks")
+    print(f"of those that had come when the rival was found: {sums[3] / sums[2]:.1%}")
 
 
 class ListingNode(MiningNode):
@@ -101,7 +108,7 @@ class ListingNode(MiningNode):
 
     def __init__(self, port, is_listing):
         super().__init__(port)
-        self.is_listing, self.mempool = is_listing, {}
+        self.is_listing, self.mempool, self.read = is_listing, {}, set()
 
     def template(self, terms):
         return {**super().template(terms), "sizelimit": ASKED.bytes, "weightlimit": 16_000_000}
@@ -112,19 +119,22 @@ class ListingNode(MiningNode):
         if method == "getmempoolentry":
             return {"vsize": 250, "fees": {"base": self.mempool[params[0]].fee / 10**8}}, None
         if method == "getrawtransaction":
+            self.read.add(params[0])
             return self.mempool[params[0]].raw.hex(), None
         return super().answer(method, params)
 
 
 def time_poll(port, pipe):
     """In a process of its own, which nothing else holds up."""
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     notices, buffer = {}, memoryview(bytearray(b"x" * 20_000_000))
     subscribe(port + 1, lambda _, body: notices.setdefault(body[:32].hex(), time.monotonic()))
     while True:
         terms = {**TERMS, "longpollid": pipe.recv()}
         link = http.client.HTTPConnection("127.0.0.1", port)
+        body = json.dumps({"id": 1, "method": "getblocktemplate", "params": [terms]})
         link.request(
-            "POST", "/", json.dumps({"id": 1, "method": "getblocktemplate", "params": [terms]})
+            "POST", "/", body, {"Authorization": "Basic " + b64encode(b"x:secret").decode()}
         )
         size, done = link.getresponse().readinto(buffer), time.monotonic()
         time.sleep(0.5)
@@ -156,13 +166,14 @@ def measure_delay():
             stand_in.txs, stand_in.mempool = txs[:count], {tx.id: tx for tx in txs}
             template(port)
             stand_in.may_validate.clear()
-        time.sleep(1)
+        assert until(lambda: pools[0][1].read.issuperset(tx.id for tx in txs), 120)
         assert until(lambda: metric("127.0.0.1:8503", "template_candidates") == len(txs), 120)
         port, _, pipe, times = pools[turn % 2]
         pipe.send(tip.hash)
         time.sleep(1)
         tip, txs = mine(tip, txs[:count]), txs[count:]
         assert save([tip]).returncode == 0
+        assert pipe.poll(20)
         times.append(pipe.recv())
         for _, stand_in, _, _ in pools:
             stand_in.may_validate.set()
