@@ -3,20 +3,20 @@
 blocks, the node must have 80% of the fees that a connected pool's could mine next. It gets no
 transaction that the other pools keep private.
 
-With FORGED=1 the relays take the pools' word, and one in five of the first has a bad signature. bcoin bans a
-peer for one. With JUDGED=1 the node answers `testmempoolaccept`, and not `gettxout`.
+With FORGED=1 the relays take the pools' word, and some transactions have a bad signature or pay out
+too much. None of those may be offered. With JUDGED=1 the node answers `testmempoolaccept`, and
+not `gettxout`.
 """
 # Variant: FORGED=1
 # Variant: FORGED=1 JUDGED=1
 import os
 import random
-import time
 
 from kit import chain, neighbours
 from kit.bridges import call, give, node, node_rpc, save, start_bridge
 from kit.harness import DIR, init, output, ready, relay, state, until, verdict
 from kit.held_node import HeldNode
-from kit.mempool_node import STRANGER, MempoolNode
+from kit.mempool_node import STRANGER, MempoolNode, metric
 from kit.mock_node import ForkingNode
 from kit.wire import follow
 
@@ -49,12 +49,13 @@ def judge(method, params, result):
     return None if method == "gettxout" else result
 
 
+node(9100, 8403)
+give(9100, blocks)
 if JUDGED:
     HeldNode(9101, 9100).change = judge
 flags = "--key", DIR / "net/pool.key", "--bind", "127.0.2.1", "--neighbour", "127.0.1.1:8405"
-start_bridge(*flags, *node_rpc(9101 if JUDGED else 9100))
-node(9100, 8403)
-give(9100, blocks)
+start_bridge(*flags, "--metrics", 8406, *node_rpc(9101 if JUDGED else 9100))
+assert until(lambda: "is connected" in output("bridge"), 30)
 neighbours.cut("127.0.2.1", neighbours.RELAYS)
 assert until(lambda: "route: neighbours" in output("bridge"), 20)
 
@@ -64,12 +65,10 @@ def draw(with_forged):
     made = []
     for i in range(int(DEMAND * CAPACITY)):
         coin, fee = made[-1].coin(0) if i % 4 == 1 else coins.pop(), random.randrange(500, 9000)
-        made.append(
-            chain.spend(
-                [coin], [coin[2] - fee], bad_signature=with_forged and i % 20 in (2, 3, 6, 7)
-            )
-        )
-        if with_forged and i % 20 in (2, 3, 6, 7):
+        is_forged = with_forged and i % 20 in (2, 3, 6, 7)
+        value = coin[2] + (fee if is_forged and i % 2 else -fee)
+        made.append(chain.spend([coin], [value], bad_signature=is_forged and i % 2 == 0))
+        if is_forged:
             forged.add(made[-1].raw)
         else:
             waiting[made[-1].txid] = made[-1], coin[0]
@@ -106,9 +105,11 @@ for turn in range(6):
     tip = chain.mine(tip, [waiting.pop(txid)[0] for txid in best_of(waiting)])
     assert save([tip]).returncode == 0
     assert until(lambda: call(9100, "getbestblockhash") == tip.hash, 20)
+offered = metric("127.0.0.1:8406", "transactions_offered")
 verdict(
     min(shares) >= 0.8
+    and offered <= len(fees)
     and "is disconnected" not in output("bridge")
     and secret.txid[::-1].hex() not in call(9100, "getrawmempool"),
-    f"the node had these shares of the fees: {shares}",
+    f"the node had these shares of the fees: {shares}; offered {offered} of {len(fees)} valid",
 )

@@ -1,8 +1,8 @@
 """What instant templates are worth.
 
   fees   Their share of the fees in bcoin's next template. Transactions of 1 KB come at --demand
-         times the capacity, with lognormal fees. Blocks come three times as fast as on a chain of
-         30 s, and so the rival's template is up to 5/3 s old, and the node takes 0.1 s.
+         times the capacity, with lognormal fees. The rival's template is up to a sixth of an
+         interval old, and bcoin is held up for a hundredth, besides its own time.
   delay  From the notice of a rival's block until a long poll has the last byte of a template, with
          a stand-in node. The two kinds take turns: one bridge is given no mempool.
 """
@@ -22,7 +22,7 @@ from kit.harness import DIR, init, ready, relay, until
 from kit.held_node import HeldNode
 from kit.mempool_node import metric
 from kit.mock_node import ForkingNode
-from kit.pools import TERMS, MiningNode, subscribe, template, thread
+from kit.pools import TERMS, MiningNode, background, subscribe, template, thread
 
 flags = argparse.ArgumentParser(
     description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -31,9 +31,11 @@ flags.add_argument("what", choices=["fees", "delay"])
 flags.add_argument("--blocks", type=int, default=20)
 flags.add_argument("--demand", type=float, default=0.8)
 flags.add_argument("--bytes", type=int, default=1_500_000, help="of a block, for the delay")
+flags.add_argument("--interval", type=float, default=30, help="seconds, on average")
 flags.add_argument("--seed", type=int, default=1)
 ASKED = flags.parse_args()
-INTERVAL_S, RIVALS_AGE_S, NODE_S, CAPACITY = 10, 5 / 3, 0.1, 990
+INTERVAL_S, CAPACITY = ASKED.interval, 990
+RIVALS_AGE_S, NODE_S = INTERVAL_S / 6, INTERVAL_S / 100
 random.seed(ASKED.seed)
 
 
@@ -76,7 +78,7 @@ def measure_fees():
 
     for _ in range(3 * CAPACITY if ASKED.demand > 1 else 0):
         send(0.3)
-    thread(keep_sending)
+    background(keep_sending)
     for _ in range(ASKED.blocks):
         template(8404)
         time.sleep(gap := random.expovariate(1 / INTERVAL_S))
