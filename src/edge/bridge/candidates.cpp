@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "base/hex.h"
 
 namespace tessera::bridge {
@@ -63,9 +65,9 @@ std::vector<CandidatePtr> best_first(std::vector<CandidatePtr> known) {
     }
     each.rate = std::min(own_rate, each.worth / each.weight);
   }
-  for (auto i = order.rbegin(); i != order.rend(); ++i) {
-    for (const size_t parent : all[*i].parents)
-      all[parent].rate = std::max(all[parent].rate, all[*i].rate);
+  for (const size_t i : std::views::reverse(order)) {
+    for (const size_t parent : all[i].parents)
+      all[parent].rate = std::max(all[parent].rate, all[i].rate);
   }
   std::ranges::stable_sort(order, std::greater{}, [&](size_t i) { return all[i].rate; });
   std::vector<CandidatePtr> sorted;
