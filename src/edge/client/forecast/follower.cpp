@@ -11,6 +11,9 @@ using wire::SignedPages;
 using Wish = wire::Follow::Wish;
 
 constexpr size_t kPagesAtOnce = 8;
+// Behind such a queue it has one. More would come no sooner, and a relay's table of requests has
+// places for two of each client.
+constexpr Duration kLongQueue = 400ms;
 // Pages wait behind all other work. To ask a busy relay again would only make it busier.
 constexpr Duration kLeeway = 100ms;
 // A neighbour that brings no byte of a page for this long is left, though it may only be busy.
@@ -98,6 +101,7 @@ bool ForecastFollower::take_list(const SignedPages& pages, Instant now) {
     if (transfer::plausible(info, context_.options.roster->chain) &&
         info.body_bytes <= 2 * wire::kPageBytes) {
       wanted_.emplace(number, Wanted{info, info.header.hash()});
+      page_bytes_ += info.body_bytes;
     }
   }
   if (desk_ != nullptr) desk_->on_list(list, pages.seal);
@@ -164,7 +168,6 @@ void ForecastFollower::on_download_ended(const transfer::Fetcher::Job& job, Inst
     context_.listener.on_page(download.block());
     return true;
   });
-  page_bytes_ += download.info().body_bytes;
   lacks_most_ = !context_.assembler.knows_transactions() ||
                 2 * download.novel().bytes() > download.info().body_bytes;
   got_on_ = now;
@@ -189,6 +192,7 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
   source_->channel = {path.channel.outbox, path.channel.path,       path.channel.session, false,
                       path.channel.pass,   source_->channel.counter};
   source_->usable = path.usable;
+  const size_t at_once = source_->wait > kLongQueue ? 1 : kPagesAtOnce;
   Instant next = kNever;
   size_t left = 0;
   do {
@@ -198,7 +202,7 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
           wanted_, [&](const auto& entry) { return entry.second.hash == job.download->hash(); });
     });
     for (auto& [number, page] : wanted_) {
-      if (failed_ || fetcher_.jobs().size() >= std::min(kPagesAtOnce, left)) break;
+      if (failed_ || fetcher_.jobs().size() >= std::min(at_once, left)) break;
       const uint64_t token =
           page.slices.empty() ? 0 : transfer::push_token(path.channel.session, page.hash);
       fetcher_.fetch_from_relay(page.info, page.hash, source_, {.push_token = token}, false, now);

@@ -49,7 +49,7 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   bool caught_up() const { return caught_up_; }
   // Its upstream is a neighbour that has refused, is silent or stalls, or has sent what is false.
   bool parent_fails(Instant now) const;
-  // The size of all the pages that have come since the last call.
+  // The size of all the pages that it has come to want since the last call.
   size_t take_page_bytes() { return std::exchange(page_bytes_, 0); }
   const transfer::FetchCounters& counters() const { return fetcher_.counters(); }
 

@@ -3,7 +3,8 @@
 //
 // 1. With a mempool it gains from a block that comes as a recipe. Any other takes the same round
 //    trips with pages as without. With none it also gains if pages give a quarter of the block.
-// 2. A block counts only if pages of a quarter of its size have come since the last.
+// 2. A block counts only if pages of a quarter of its size were listed since the last. One that
+//    cannot fetch them in time so makes way for others.
 // 3. After kMisses in a row it rests for some blocks, and then has one more try. The rest doubles
 //    each time, since a try costs a whole forecast. A gain begins that anew.
 #pragma once
