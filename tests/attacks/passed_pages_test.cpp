@@ -181,6 +181,34 @@ TEST_F(PassedPages, LeaveALargeHeadToTheLanes) {
   for (const Packet& packet : *seen) EXPECT_FALSE(sealed_message<wire::PassedRecipe>(packet));
 }
 
+TEST_F(PassedPages, GoOnAtTheOnlyServerAfterBlocksThatNoForecastHad) {
+  const auto hijack = separate(only(node.host()), relays() | only(servers[1]->host()));
+  for (int round = 0; round < 6; ++round) publish(foretell(0, 6s));
+  const Block& block = foretell();
+  EXPECT_GT(page_bytes(), kBytes * 9 / 10);
+  EXPECT_LT(deliver(block).bytes, kBytes) << "Its lanes have turned to bodies, and are stopped.";
+}
+
+TEST_F(PassedPages, ComeFromAServerThatHadPausedItsForecast) {
+  for (uint32_t variant = 1; variant <= 2; ++variant) {
+    const ledger::Hash parent = node.client().tip().hash;
+    make_public(miner::loose_transactions(
+        *mine({.parent = parent, .bytes = kBytes, .variant = 2 * variant}).block));
+    world.run_for(4s);
+    publish(mine({.parent = parent, .bytes = kBytes, .variant = 2 * variant + 1}));
+  }
+  ClientHost& late = world.add_client();
+  late.name_neighbour(*servers[0]);
+  const auto hijack = separate(only(late.host()), relays() | only(servers[1]->host()));
+  const size_t pages = servers[0]->pages().size();
+  make_public(miner::loose_transactions(
+      *mine({.parent = node.client().tip().hash, .bytes = kBytes, .variant = 9}).block));
+  world.run_for(4s);
+  ASSERT_EQ(servers[0]->pages().size(), pages);
+  late.start();
+  EXPECT_TRUE(world.run_until([&] { return !late.pages().empty(); }, 10s));
+}
+
 TEST_F(PassedPages, EndWhenTheRelaysAreBack) {
   Interference hijack = strand(only(node.host()));
   expect_one_push(foretell());

@@ -99,6 +99,7 @@ void PageDesk::on_follow(wire::Channel& channel, const wire::Follow& follow, Ins
     if (!stops) channel.send(SignedPages{.hops = SignedPages::kTooManyHops});
     return;
   }
+  asked_at_ = now;
   const auto known = std::ranges::find_if(followers_, is_sender);
   const bool is_new = known == followers_.end();
   if (is_new && followers_.full() &&

@@ -42,8 +42,9 @@ class PageDesk {
   void advance(Instant now);
 
   // Then advance() is due.
-  bool has_news() const { return followers() > 0 && (told_ != held_ || told_hops_ != hops_); }
-  size_t followers() const { return followers_.size(); }
+  bool has_news() const { return followers_.size() > 0 && (told_ != held_ || told_hops_ != hops_); }
+  // Someone follows it, or has lately tried to and may try again.
+  bool is_wanted(Instant now) const { return now < asked_at_ + 4 * wire::kNeighbourFollowLife; }
 
  private:
   struct Page {
@@ -74,6 +75,7 @@ class PageDesk {
   Requests& requests_;
   transfer::Pusher& pusher_;
   Places<Follower> followers_{kMostFollowers};
+  Instant asked_at_ = kLongAgo;
 
   wire::RelayId relay_ = 0;
   wire::PageRange current_;

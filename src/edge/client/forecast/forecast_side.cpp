@@ -9,6 +9,8 @@ namespace {
 
 // A neighbour that has been followed for this long should have brought the next block's pages.
 constexpr Duration kParentsTrial = 5s;
+// A smaller block is one push with pages or without.
+constexpr uint32_t kLeastJudgedBytes = 64'000;
 
 }  // namespace
 
@@ -88,11 +90,12 @@ void ForecastSide::on_plain_notice(const Contact& from) {
 void ForecastSide::on_download_ended(const transfer::Download& download, Instant now) {
   using enum ForecastGain::Outcome;
   const uint32_t bytes = download.info().body_bytes;
-  if (download.info().sketch_bytes == 0) return;
+  if (download.info().sketch_bytes == 0 || bytes < kLeastJudgedBytes) return;
   const bool paid = transfer::worth_referring(follower_.take_page_bytes(), bytes);
   const bool lacked_most = !transfer::worth_referring(bytes - download.novel().bytes(), bytes);
   const bool gained = download.followed_recipe() ||
                       (!lacked_most && !parts_.context.assembler.knows_transactions());
+  if (const auto& parent = follower_.upstream().parent; parent && gained) parents_.on_gain(*parent);
   gain_.on_block(gained ? gain : paid ? miss : unpaid);
   parent_was_useless_ = (lacked_most || !(gained || paid)) && now >= changed_at_ + kParentsTrial;
 }
@@ -109,13 +112,15 @@ bool ForecastSide::hears(const Contact* relay, Instant now) {
 ForecastFollower::Upstream ForecastSide::choose(Instant now) {
   Contact* relay = parts_.subscriptions.nearest();
   const bool is_pool = parts_.context.options.pool_key.has_value();
-  const bool is_followed = desk() != nullptr && desk()->followers() > 0;
+  const bool is_followed = desk() != nullptr && desk()->is_wanted(now);
   if (gain_.rests() && !is_pool && !is_followed) return {};
   if (!hears(relay, now)) {
     if (const auto& parent = follower_.upstream().parent) {
-      if (!follower_.parent_fails(now) && !std::exchange(parent_was_useless_, false))
-        return {.parent = parent};
+      const bool fails = follower_.parent_fails(now);
+      if (!fails && !std::exchange(parent_was_useless_, false)) return {.parent = parent};
       parents_.on_failure(*parent, now);
+      // The block may have been one that no forecast had.
+      if (!fails && !parents_.best(now)) return {.parent = parent};
     }
     if (auto parent = parents_.best(now)) return {.parent = std::move(parent)};
   }

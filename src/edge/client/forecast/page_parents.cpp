@@ -9,7 +9,7 @@ constexpr Duration kHop = 75ms;
 constexpr Duration kServersHop = 400ms;
 // A hijack's onset fails many that have found a way soon after. It doubles with each failure.
 constexpr Duration kFirstRest = 1s;
-constexpr uint32_t kMostDoublings = 6;
+constexpr uint32_t kMostDoublings = 3;
 
 // By its own word, and 3 if it knows of no way.
 uint32_t hops_of(const neighbours::Neighbour& neighbour) {
@@ -44,8 +44,8 @@ PageParents::NeighbourPtr PageParents::best(Instant now) const {
 
 void PageParents::on_failure(const neighbours::Neighbour& parent, Instant now) {
   const uint32_t times = failure_of(parent).times;
-  failures_[parent.holder()] = {parent.address(), now + kFirstRest * (1 << times),
-                                std::min(times + 1, kMostDoublings)};
+  failures_[parent.holder()] = {
+      parent.address(), now + kFirstRest * (1 << std::min(times, kMostDoublings)), times + 1};
 }
 
 }  // namespace tessera::client

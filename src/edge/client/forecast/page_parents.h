@@ -21,6 +21,7 @@ class PageParents {
   NeighbourPtr best(Instant now) const;
   // It has refused, been silent, or sent what is false.
   void on_failure(const neighbours::Neighbour& parent, Instant now);
+  void on_gain(const neighbours::Neighbour& parent) { failures_.erase(parent.holder()); }
 
  private:
   struct Failure {
