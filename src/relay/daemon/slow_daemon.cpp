@@ -87,8 +87,12 @@ class SlowDaemon {
     chain_.begin_closing();
     host_.stop_workers();
     if (!logic_) return;
-    host_.write_overview(to_bytes(
-        logic_->overview().record(overview::Overview::Part::all, monotonic_now(), wall_now())));
+    using Memo = slowpath::Host::Memo;
+    if (config_.roster->serial() > 0)
+      host_.write_last(Memo::clients, logic_->clients_record(monotonic_now()));
+    host_.write_last(Memo::overview,
+                     to_bytes(logic_->overview().record(overview::Overview::Part::all,
+                                                        monotonic_now(), wall_now())));
   }
 
   // Returns the exit code.

@@ -9,6 +9,7 @@
 #include "slowpath/clients/listing.h"
 #include "slowpath/clients/pool_watch.h"
 #include "slowpath/clients/roster_census.h"
+#include "slowpath/clients/roster_push.h"
 #include "slowpath/clients/small_blocks.h"
 #include "slowpath/clients/survey_desk.h"
 #include "slowpath/forecast/transaction_intake.h"
@@ -90,6 +91,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
   const ledger::HeaderTree& tree() const { return inventory_.tree(); }
   Listing& listing() { return listing_; }
+  const RosterPush& roster_push() const { return roster_push_; }
   Lookout& lookout() { return lookout_; }
   void count_drop(std::string_view reason) {
     if (!reason.empty()) ++drops_[reason];
@@ -196,6 +198,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Certifier certifier_{context_, inventory_, mesh_};
   RosterWatch roster_watch_{context_, mesh_};
   RosterCensus census_{context_.roster(), context_.limits.subscribers};
+  RosterPush roster_push_;
   Lookout lookout_;
   LifeDesk lives_{context_, mesh_, lookout_.overview().mining()};
   SurveyDesk surveys_{context_, mesh_, lookout_.overview().mining(), lives_};
@@ -212,6 +215,7 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
       inventory_(context_.chain),
       resync_(context_, inventory_, mesh_, detours_, floor_, now),
       pools_(context_, now),
+      roster_push_(context_, now),
       lookout_(context_, mesh_, now),
       last_advance_(now),
       tip_moved_(now) {
@@ -349,8 +353,9 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
             headers_.answer(channel, context_.roster(), ask, now);
           },
           [&](const wire::AskNextRoster& ask) {
-            if (census_.on_ask(channel, ask, now))
-              headers_.answer(channel, context_.roster(), ask.next(), now);
+            if (!census_.on_ask(channel, ask, now)) return;
+            roster_push_.on_ask(channel, ask.held_serial, now);
+            headers_.answer(channel, context_.roster(), ask.next(), now);
           },
           [&](const wire::AskCheckpoint& ask) {
             headers_.answer(channel, certifier_.certificate(), ask, now);
@@ -529,6 +534,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   if (resync_.done()) next = std::min(next, older_.advance(mesh_.heard_mask(), now));
   roster_watch_.advance(now);
   census_.advance(now);
+  next = std::min(next, roster_push_.advance(now));
   load_.advance({context_.fronts.most_nodes(now), listing_.servers()}, now);
   next = std::min(
       next, lookout_.advance(vitals(fronts), fronts.pushing || quarantine_.validating(), now));
@@ -626,6 +632,7 @@ void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
 }
 
 overview::Overview& SlowPath::overview() const { return impl_->lookout().overview(); }
+Bytes SlowPath::clients_record(Instant now) const { return impl_->roster_push().record(now); }
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
 std::optional<ledger::Height> SlowPath::height_on_best_chain(const Hash& block) const {
   return impl_->height_on_best_chain(block);

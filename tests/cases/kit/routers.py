@@ -181,6 +181,9 @@ def start_relays(hosts, networks=(), pools=()):
         )
     for pool in pools:
         edit(ROSTER, "add-pool", "--pool", pool, "--key", keygen(DIR / f"{pool}.key"))
-    for i, host in enumerate(hosts):
+    started = [
         host.start(f"relay-{i}", "tessera-relay", "run", "--config", settings(i))
+        for i, host in enumerate(hosts)
+    ]
     assert ready(20, len(hosts))
+    return started

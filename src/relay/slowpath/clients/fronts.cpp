@@ -233,6 +233,10 @@ std::optional<fastpath::Sender> Fronts::open(const wire::Sealed& sealed,
   return sender;
 }
 
+bool Fronts::has(const wire::Path& path) const {
+  return path.local / kLocalsPerFront < std::ssize(fronts_);
+}
+
 void Fronts::send_train(const wire::Path& path, ByteView train, size_t stride) {
   feed::Send message{path, static_cast<uint32_t>(stride), train};
   message.path.local %= kLocalsPerFront;

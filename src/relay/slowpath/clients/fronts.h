@@ -49,6 +49,8 @@ class Fronts final : public wire::Outbox {
   std::optional<fastpath::Sender> open(const wire::Sealed& sealed, const wire::Delivery& delivery,
                                        const feed::Datagram& passed) const;
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  // Whether the path's front is still listed.
+  bool has(const wire::Path& path) const;
   // Sends what can wait, as far as there is room.
   Instant advance(Instant now);
 
