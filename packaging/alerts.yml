@@ -168,7 +168,7 @@ groups:
       # A pool offers its blocks only to the nearest relays, and some miners have no key.
       - record: pool:tessera_mining:least_blocks
         expr: max by (job, pool) (increase(tessera_relay_pool_blocks_total[6h]))
-      # The alerts go by the most that it may have mined.
+      # The alerts go by an estimate, which adds the blocks that its node brought first.
       - record: pool:tessera_mining:blocks
         expr: >
           pool:tessera_mining:least_blocks
@@ -202,7 +202,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: >-
-            Pools with up to {{ $value | humanizePercentage }} of the mining power are not heard directly.
+            Pools with about {{ $value | humanizePercentage }} of the mining power are not heard directly.
             Look for a route hijack.
 
       # A few busy servers are no shortage, since their clients turn to others.

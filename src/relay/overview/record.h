@@ -23,18 +23,23 @@ struct Added {
   T value{};
 };
 
-// Of the mining power, in parts per million. Alerts go by `ppm`, the most that it may be.
+// Of the mining power, in parts per million. Alerts go by `ppm`, which is an estimate.
 struct Share {
   uint32_t ppm = 0;
-  Added<uint32_t> unknown_ppm;  // the part that may be other miners'
+  Added<uint32_t> unknown_ppm;    // the part that may be other miners'
+  Added<uint32_t> unclaimed_ppm;  // all that no pool claims, and so may be this one's
 
   uint32_t least_ppm() const { return ppm - std::min(ppm, unknown_ppm.value); }
+  uint32_t most_ppm() const {
+    return std::max(ppm, std::min(least_ppm() + unclaimed_ppm.value, 1'000'000U));
+  }
   void add(const Share& other) {
     ppm += other.ppm;
     unknown_ppm.value += other.unknown_ppm.value;
+    unclaimed_ppm.value = std::max(unclaimed_ppm.value, other.unclaimed_ppm.value);
   }
 
-  TESSERA_FIELDS(ppm, unknown_ppm)
+  TESSERA_FIELDS(ppm, unknown_ppm, unclaimed_ppm)
 };
 
 // The best first. The first three are wire::Report's.
@@ -271,7 +276,7 @@ struct Vanished {
 
 // A pool, as mining.h knows it.
 struct Miner {
-  enum class State : uint8_t { heard, dark, left };
+  enum class State : uint8_t { heard, dark, left, only_submits };
   std::string pool;
   State state = State::heard;
   Instant heard;

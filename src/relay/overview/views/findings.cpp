@@ -100,6 +100,7 @@ Json incident_of(const Record& record, const Incident& incident) {
                      {"site", site.name},
                      {"mining_percent", percent_of(site.mining.ppm)},
                      {"least_mining_percent", percent_of(site.mining.least_ppm())},
+                     {"most_mining_percent", percent_of(site.mining.most_ppm())},
                      {"route", to_string(site.route)}});
     sites.back().update(place_of(site.prefix));
   }
@@ -122,12 +123,15 @@ Json incident_of(const Record& record, const Incident& incident) {
           {"nodes", extent.nodes},
           {"mining_percent", percent_of(extent.mining.ppm)},
           {"least_mining_percent", percent_of(extent.mining.least_ppm())},
+          {"most_mining_percent", percent_of(extent.mining.most_ppm())},
           {"worst_nodes", incident.worst.nodes},
           {"worst_mining_percent", percent_of(incident.worst.mining.ppm)},
           {"least_worst_mining_percent", percent_of(incident.worst.mining.least_ppm())},
+          {"most_worst_mining_percent", percent_of(incident.worst.mining.most_ppm())},
           {"silent_nodes", extent.silent_nodes},
           {"silent_mining_percent", percent_of(extent.silent_mining.ppm)},
           {"least_silent_mining_percent", percent_of(extent.silent_mining.least_ppm())},
+          {"most_silent_mining_percent", percent_of(extent.silent_mining.most_ppm())},
           {"cause", to_string(causes.cause)},
           {"clients_of_unknown_cause", causes.unknown},
           {"relay_prefixes", std::move(relay_prefixes)},
