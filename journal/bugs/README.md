@@ -292,7 +292,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout ran while it waited behind others |  |
 | [client-2601](client-2601-liar-times-a-move.md) | A neighbour could move a client's port just as a block came |  |
 | [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
-| [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` name the wrong cause | yes |
+| [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` named the wrong cause |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -449,7 +449,9 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-1502](operator-1502-pins-cut-off-customers.md) | The pins took routes from a host's customers |  |
 | [operator-1503](operator-1503-incident-blames-wrong-prefixes.md) | An incident named only the clients' prefixes |  |
 | [operator-1504](operator-1504-report-forgets-silent-clients.md) | `report` left out long-silent clients without a word |  |
-| [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share can lie above its range | yes |
+| [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share could lie above its range |  |
+| [operator-2300](operator-2300-first-dark-share.md) | The first dark share could be hidden, and erred low |  |
+| [deadline-2301](deadline-2301-lossy-line-returns.md) | A lossy line that came back was found by one relay's polls alone |  |
 | [operator-2600](operator-2600-pinned-pool-takes-relays-prefix.md) | A pinned neighbour could take a relay's prefix that lay inside its own |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |

@@ -14,6 +14,7 @@ class DarkMining : public Story {
 
   void SetUp() override {
     Story::SetUp();
+    world.run_for(1s);
     for (ClientHost* miner : {&pool, &large, &large, &large}) {
       const Block& block = mine();
       miner->submit(block);
@@ -88,6 +89,15 @@ TEST_F(DarkMining, ACutShowsInTheFirstStepWithinSeconds) {
   EXPECT_TRUE(world.run_until([&] { return unheard().front() == 75; }, 5500ms));
 }
 
+TEST_F(DarkMining, ItIsRenewedEveryTwoSecondsAndCostsANodeNoDatagram) {
+  const Recording sent = record(world, only(node.host()), relays());
+  const auto is_old = [&] {
+    return node.joined().dark_mining(node.clock.now()).value().as_of + 3s < node.clock.now();
+  };
+  EXPECT_FALSE(world.run_until(is_old, 30s));
+  for (const Packet& packet : *sent) EXPECT_NE(wire::type_of(packet.bytes), wire::Type::ask_survey);
+}
+
 TEST_F(DarkMining, ItComesThroughANeighbour) {
   const auto stranded = strand(node);
   EXPECT_TRUE(stays(0, 20s));
@@ -98,7 +108,7 @@ TEST_F(DarkMining, ItComesThroughANeighbour) {
 
 TEST_F(DarkMining, ItIsUnknownToAClientThatIsCutOff) {
   const auto cut = cut_off(node);
-  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 10s));
+  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 16s));
 }
 
 TEST_F(DarkMining, APoolThatReachesOnlyANeighbourOrOneRelayIsNotDark) {
@@ -114,6 +124,23 @@ TEST_F(DarkMining, NorIsOneThatCrashesAndStartsAgain) {
   large.set_skew(-1h);
   large.start();
   EXPECT_TRUE(stays(0, 40s));
+}
+
+TEST_F(DarkMining, APoolWhosePollsPassIsDarkIfItGetsNoBlocks) {
+  const auto filter = apply({block_bodies(relays() | only(server.host()), only(large.host()))});
+  pool.submit(mine());
+  EXPECT_TRUE(becomes_dark(60, 30s)) << "it has three of five blocks";
+}
+
+TEST_F(DarkMining, OrIfItsOwnDoNotGetOut) {
+  auto filter = apply({block_bodies(only(large.host()), relays() | only(server.host()))});
+  const Block& lost = mine();
+  large.submit(lost);
+  EXPECT_TRUE(becomes_dark(75, 30s));
+  EXPECT_TRUE(stays(75, 90s)) << "the block has timed out meanwhile";
+  filter.lift();
+  large.submit(lost);
+  EXPECT_TRUE(becomes_dark(0, 6s));
 }
 
 TEST_F(DarkMining, ItOutlastsRestartsOfEveryRelayAndTheLossOfEachDisk) {
@@ -165,7 +192,7 @@ TEST_F(DarkMining, NorByRepeatingOldOnes) {
   });
   world.run_for(5s);
   const auto cut = cut_off(large);
-  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 10s));
+  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 16s));
   EXPECT_FALSE(world.run_until([&] { return dark().has_value(); }, 30s));
 }
 

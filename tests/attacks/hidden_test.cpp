@@ -84,6 +84,9 @@ TEST_F(Hidden, ItsReportsDoNotShowThatItStartedWithThePool) {
 
 TEST_F(Hidden, ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce) {
   const auto cut = hijack();
+  const auto no_surveys = apply({{others(), lines(), Harm::none, [](Packet& packet) {
+                                    return wire::type_of(packet.bytes) != wire::Type::survey;
+                                  }}});
   world.run_for(6s);
   const Block& first = mine();
   EXPECT_FALSE(saves(first, 950ms));

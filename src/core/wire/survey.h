@@ -13,16 +13,18 @@ namespace tessera::wire {
 struct Life {
   static constexpr uint8_t kKind = 0x6f;
   enum class State : uint8_t {
-    served,   // It has a way to the relays and back.
-    deaf,     // It has none, and sends this wherever it would push a block blindly.
+    served,   // It gets the relays' blocks, and they get its own.
+    cut_off,  // It does not, though this may get through.
     leaving,  // It stops on purpose.
   };
   int64_t time_ms = 0;  // its wall clock, but never less than before in one run
   State state = State::served;
+  uint32_t run = 0;  // tells apart the programs that share a key
 
-  TESSERA_FIELDS(time_ms, state)
+  TESSERA_FIELDS(time_ms, state, run)
 };
-using SignedLife = std::array<uint8_t, sizeof(Life::time_ms) + 1 + sizeof(Signature)>;
+using SignedLife =
+    std::array<uint8_t, sizeof(Life::time_ms) + 1 + sizeof(Life::run) + sizeof(Signature)>;
 
 // Sealed, from a pool to a relay. It needs no pass, draws no answer, and may ride on a poll.
 struct Alive {
@@ -42,7 +44,7 @@ struct Lives {
 
     TESSERA_FIELDS(pool, life)
   };
-  List<Passed, 14> lives;
+  List<Passed, 13> lives;
 
   TESSERA_FIELDS(lives)
 };

@@ -38,6 +38,9 @@ constexpr uint64_t kRequestsPerTip = 4;
 // While the answers change nothing. They still outlast that.
 constexpr uint64_t kReviewsPerRollCall = 4;
 
+// A pool that is large enough to matter has another block by then, which tries the way again.
+constexpr Duration kFailureMemory = 1h;
+
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
@@ -173,6 +176,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
     anchoring_.on_page(id, page);
   }
+  void on_refused(ledger::HeaderVerdict verdict) override { diagnoser_.on_refused(verdict); }
   void on_tree_replaced(ledger::HeaderTree old, Instant now);
   void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
@@ -186,7 +190,6 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Progress progress_;
   Freshness freshness_;
   transfer::Fetcher fetcher_;
-  Diagnoser diagnoser_{context_, contacts_, tree_, freshness_, fetcher_.counters()};
   RouteWatch route_watch_;
   transfer::Tracker tracker_;
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
@@ -218,6 +221,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   NeighbourSide neighbours_;
   LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
   ForecastSide forecast_{{context_, subscriptions_, fetcher_, tracker_, neighbours_.all()}};
+  Diagnoser diagnoser_{context_,           contacts_, tree_, freshness_, neighbours_.all().chain(),
+                       fetcher_.counters()};
   SelfReport self_report_;
   LifeSigns life_signs_;
 };
@@ -250,8 +255,10 @@ void Client::Impl::add_riders(const Contact& contact, transfer::Source& path,
   self_report_.ride(contact, path, riders, now);
   if (!options_.follow || contact.best_source(now) != &path || contact.carrier_of(path)) return;
   life_signs_.ride(contact, path, riders, now);
-  if (!contact.serves() || !contact.takes_upkeep(now)) return;
-  if (const auto ask = neighbours_.all().surveyor().take_rider(now); ask && !riders.add(*ask))
+  if (!contact.hears_half() || !contact.takes_upkeep(now)) return;
+  if (const auto ask =
+          neighbours_.all().surveyor().take_rider(contact.announcement()->crowded, now);
+      ask && !riders.add(*ask))
     path.channel.send(*ask);
 }
 
@@ -344,6 +351,9 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         const bool was_usable = source->usable;
         if (contact.on_poll_reply(sealed, reply, now)) on_polled_news(index, now);
         if (source->usable && !was_usable) on_relay_found(now);
+        if (reply.state == wire::PollReply::State::unproven && contact.mended() == now) {
+          for (Contact& other : contacts_) other.on_line_back(now);
+        }
         contacts_due_ = kLongAgo;
       },
       [&](const wire::Notice& notice) {
@@ -659,7 +669,8 @@ void Client::Impl::review(Instant now) {
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   self_report_.review(route_watch_.route(), contacts_, neighbours_.all().chain(), now);
-  life_signs_.review(!submitter_.idle(), now);
+  const bool uploads_fail = submitter_.stuck(now) || now < submitter_.failed_at() + kFailureMemory;
+  life_signs_.review({!submitter_.idle(), uploads_fail || diagnoser_.says_blocks_fail()}, now);
   neighbours_.review(turn_++, now);
 }
 

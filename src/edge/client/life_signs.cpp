@@ -46,7 +46,7 @@ const wire::SignedLife& LifeSigns::sign(State state, Instant now) {
   if (std::exchange(state_, state) == state && now < signed_ + kSignLife) return last_;
   signed_ = std::max(now, signed_ + 1ms);
   passers_ = 0;
-  const wire::Life life{(signed_.time_since_epoch() + clock_) / 1ms, state};
+  const wire::Life life{(signed_.time_since_epoch() + clock_) / 1ms, state, run_};
   copy_bytes(wire::sign(life, context_.options.roster->chain, context_.options.pool_key.value()),
              last_);
   return last_;
@@ -63,9 +63,9 @@ uint64_t LifeSigns::out_of_reach(Instant now) const {
 void LifeSigns::ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
                      Instant now) {
   if (!speaks() || !takes_signs(contact)) return;
-  wire::Alive alive{sign(State::served, now)};
+  wire::Alive alive{sign(standing_, now)};
   if (passers_++ < kPassers) alive.pass_to = out_of_reach(now);
-  if (!riders.add(alive)) path.channel.send(alive);
+  if (!neighbours_.all().surveyor().is_known() || !riders.add(alive)) path.channel.send(alive);
 }
 
 // Without a carrier, to each of its addresses.
@@ -118,22 +118,23 @@ void LifeSigns::send_blindly(const wire::SignedLife& life) const {
   }
 }
 
-void LifeSigns::review(bool submits, Instant now) {
+void LifeSigns::review(const Blocks& blocks, Instant now) {
   if (!speaks()) return;
+  standing_ = blocks.are_stuck ? State::cut_off : State::served;
   const Instant answered = std::max(started_, neighbours_.last_answered());
   if (answered > first_round_) first_round_ = second_round_ = kNever;
   if (now < sent_ + kReviewPeriod) return;
   // An attestation's way may be long.
   const Duration patience = neighbours_.hops(now) > 0 ? wire::kWordLife : kDeafAfter;
   if (now >= answered + patience) {
-    if (submits) return;
+    if (blocks.are_submitted) return;
     if (now >= sent_ + wire::kSilentAfter) first_round_ = second_round_ = kNever;
-    send_blindly(sign(State::deaf, now));
+    send_blindly(sign(State::cut_off, now));
     if (first_round_ != kNever) second_round_ = std::min(second_round_, now);
     first_round_ = std::min(first_round_, now);
     sent_ = now;
   } else if (std::ranges::none_of(contacts_, [&](auto& each) { return is_direct(each, now); })) {
-    send_by_detours(sign(State::served, now), now);
+    send_by_detours(sign(standing_, now), now);
     sent_ = now;
   }
 }

@@ -8,6 +8,8 @@
 //    push a block blindly: to each address of each relay, and to each relay by each neighbour. If
 //    the relays still find it silent, no such push would get out. Every pool does that, so it tells
 //    nothing of a hidden address. A block that is being pushed has those ways to itself.
+// 4. A hijacker may pass polls and drop blocks. So a pool that is answered says that it is cut off
+//    all the same, while it lacks a block or cannot get one out.
 #pragma once
 
 #include "client/neighbour_side.h"
@@ -18,13 +20,21 @@ class LifeSigns {
  public:
   LifeSigns(Context& context, const std::deque<Contact>& contacts, const NeighbourSide& neighbours,
             Instant now)
-      : context_(context), contacts_(contacts), neighbours_(neighbours), started_(now) {}
+      : context_(context),
+        contacts_(contacts),
+        neighbours_(neighbours),
+        started_(now),
+        run_(Reader(ledger::sha256({context.options.randomness, bytes_of_text("run")}).bytes)
+                 .get<uint32_t>()) {}
 
   void set_time(Instant now, WallTime wall);
   void ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
             Instant now);
-  // `submits`: a block is under way.
-  void review(bool submits, Instant now);
+  struct Blocks {
+    bool are_submitted = false;
+    bool are_stuck = false;  // either way
+  };
+  void review(const Blocks& blocks, Instant now);
   void leave(Instant now);
 
   // Two relays that hear all their peers have found this pool silent, after rule 3 had had its
@@ -44,7 +54,9 @@ class LifeSigns {
   const std::deque<Contact>& contacts_;
   const NeighbourSide& neighbours_;
   Instant started_;
-  Duration clock_{};  // what it signs as the time, less the monotonic clock
+  uint32_t run_;
+  wire::Life::State standing_{};  // by rule 4
+  Duration clock_{};              // what it signs as the time, less the monotonic clock
   wire::Life::State state_{};
   wire::SignedLife last_{};
   Instant signed_ = kLongAgo;

@@ -80,6 +80,7 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
     request->best = merit;
     request->batch.answer(attested.attestation, attested.branch, hops);
   }
+  behind_[attestation->relay] = merit.vouches ? kLongAgo : request->sent;
   if (!merit.vouches) return std::nullopt;
   setup_.host.on_attested(*attestation, request->sent, arrived);
   if (attestation->work < request->work) lagged_[attestation->relay] = arrived;

@@ -54,19 +54,18 @@ std::optional<Surveyor::Conclusion> Surveyor::conclusion(Instant now) const {
 
 void Surveyor::begin_round(Instant now) {
   const bool in_vain = asked_ != kLongAgo && !(conclusion_ && conclusion_->asked >= asked_);
-  if (in_vain) {
-    if (asked_ < doubts_until_) ++second_way_;
-    const bool recurs = now < std::exchange(missed_, now) + kLife;
-    doubts_until_ = std::max(doubts_until_, now + (recurs ? kDoubt : kPeriod));
-  }
+  in_vain_ = in_vain ? in_vain_ + 1 : 0;
+  if (in_vain && asked_ < doubts_until_) ++second_way_;
+  if (in_vain_ >= 2) doubts_until_ = now + kDoubt;
   asked_ = now;
   roll_.call();
 }
 
-std::optional<wire::AskSurvey> Surveyor::take_rider(Instant now) {
-  if (now < asked_ + kPeriod) return std::nullopt;
+std::optional<wire::AskSurvey> Surveyor::take_rider(bool crowded, Instant now) {
+  crowded_ = crowded;
+  if (!is_known() || now < round_at()) return std::nullopt;
   begin_round(now);
-  return now < doubts_until_ ? std::nullopt : roll_.take_question<wire::AskSurvey>(now);
+  return doubts(now) ? std::nullopt : roll_.take_question<wire::AskSurvey>(now);
 }
 
 // The likeliest first.
@@ -82,8 +81,9 @@ std::vector<transfer::Source*> Surveyor::ways(bool direct, Instant now) const {
 }
 
 Instant Surveyor::advance(bool asks, bool direct, Instant now) {
-  const bool rides = direct && asked_ != kLongAgo;
-  const bool is_due = asks && now >= asked_ + kPeriod + (rides ? kWaitForAPoll : 0s);
+  crowded_ &= direct;
+  const bool rides = direct && is_known();
+  const bool is_due = asks && now >= round_at() + (rides ? kWaitForAPoll : 0s);
   if (!is_due && now < roll_.due()) return roll_.due();
   // Without a way that is known to work, a question would only add to the search for one.
   const std::vector<transfer::Source*> all =
@@ -91,7 +91,7 @@ Instant Surveyor::advance(bool asks, bool direct, Instant now) {
   if (is_due && !all.empty()) begin_round(now);
   if (const auto question = roll_.take_question<wire::AskSurvey>(now); question && !all.empty()) {
     all.front()->channel.send(*question);
-    if (now < doubts_until_ && all.size() > 1)
+    if (doubts(now) && all.size() > 1)
       all[1 + second_way_ % (all.size() - 1)]->channel.send(*question);
   }
   return roll_.due();

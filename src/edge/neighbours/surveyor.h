@@ -5,8 +5,11 @@
 //    does not stand out. With a relay in reach the question rides on a poll.
 // 2. A survey is *conclusive* if no one relay can have moved it: three relays have signed, or two
 //    that agree. One is enough only if the roster has no other, or one other that is out of reach.
-// 3. A relay or a neighbour can only withhold it. So after a question in vain the next also goes by
-//    a second way, and all do for a while if that recurs. A second way that has not helped is left.
+// 3. A relay or a neighbour can only withhold it. So after two questions in vain, each also goes by
+//    a second way for a while. A second way that has not helped is left.
+// 4. Blocks need the packets more. While one is being fetched, or the relay is crowded, the period
+// is
+//    kBusyPeriod, and a second way is taken only when nothing is known any more.
 #pragma once
 
 #include "neighbours/chain.h"
@@ -18,8 +21,9 @@ class Surveyor {
  public:
   // Every second poll.
   static constexpr Duration kPeriod = 1700ms;
-  // With 20 s until a pool is dark, no client takes it for heard 30 s after a cut.
-  static constexpr Duration kLife = 9s;
+  // With 20 s until a pool is dark, a client still knows that within 30 s.
+  static constexpr Duration kBusyPeriod = 6700ms;
+  static constexpr Duration kLife = 2 * kBusyPeriod + 2s;
 
   struct Conclusion {
     Instant asked;
@@ -34,10 +38,12 @@ class Surveyor {
               Instant now);
   void on_survey(const wire::Survey& survey);
   // A question for a poll that is about to go straight to a relay.
-  std::optional<wire::AskSurvey> take_rider(Instant now);
+  std::optional<wire::AskSurvey> take_rider(bool crowded, Instant now);
   // `asks`: the client wants the answers itself.
   Instant advance(bool asks, bool direct, Instant now);
 
+  // Some relay has answered. One that does not know surveys drops a poll on which they ride.
+  bool is_known() const { return !findings_.all.empty(); }
   // The newest, while it lasts.
   std::optional<Conclusion> conclusion(Instant now) const;
   // The newest, conclusive or not.
@@ -45,6 +51,9 @@ class Surveyor {
 
  private:
   std::optional<wire::Unheard> conclude(std::span<const wire::Finding> findings, Instant now) const;
+  bool is_busy() const { return crowded_ || !setup_.fetcher.jobs().empty(); }
+  Instant round_at() const { return asked_ + (is_busy() ? kBusyPeriod : kPeriod); }
+  bool doubts(Instant now) const { return now < doubts_until_ && !(is_busy() && conclusion(now)); }
   void begin_round(Instant now);
   std::vector<transfer::Source*> ways(bool direct, Instant now) const;
 
@@ -55,7 +64,8 @@ class Surveyor {
   transfer::RollCall::Findings findings_;
   std::optional<Conclusion> conclusion_;
   Instant asked_ = kLongAgo;
-  Instant missed_ = kLongAgo;
+  uint32_t in_vain_ = 0;  // rounds in a row
+  bool crowded_ = false;  // the relay that was last polled
   uint32_t second_way_ = 0;
   Instant doubts_until_ = kLongAgo;
 };

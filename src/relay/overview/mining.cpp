@@ -10,8 +10,12 @@ using State = Miner::State;
 
 constexpr Duration kDark = wire::kUnheardFor.back();
 constexpr uint32_t kDay = BlockLog::kRecent;
-// What was under way when a pool left has arrived by then.
-constexpr Duration kStragglers = 2s;
+// A pool that gives no signs of life subscribes more often than this.
+constexpr Duration kRenewal = wire::kUnheardFor.end()[-2];
+// A claim that comes later is not the miner's.
+constexpr Duration kLateClaim = 1s;
+constexpr size_t kMostRuns = 64;
+constexpr double kLargePools = 0.05;
 // A pool that was heard so lately needs no signature checked.
 constexpr Duration kJustHeard = 500ms;
 // A pool offers a block's descendants to one relay only. So a block that follows a pool's this
@@ -21,7 +25,7 @@ constexpr Duration kRun = 300ms;
 constexpr double kWorthAWrite = 0.01;
 
 bool counts(const Miner& miner, Instant now) {
-  return miner.state != State::left && now < miner.heard + kGone;
+  return (miner.state == State::heard || miner.state == State::dark) && now < miner.heard + kGone;
 }
 
 // By rule 4. A hundredth more makes up for any pool's slow clock.
@@ -45,8 +49,7 @@ Mining::Entry& Mining::entry_of(const std::string& pool, Instant now) {
   const auto [found, is_new] = entries_.try_emplace(pool);
   if (is_new) {
     const auto seen = static_cast<uint32_t>(std::min<uint64_t>(blocks_, kDay));
-    found->second = {{.pool = pool, .heard = now - wire::kUnheardFor.end()[-2], .seen = seen},
-                     blocks_};
+    found->second = {{.pool = pool, .heard = now - kRenewal, .seen = seen}, blocks_};
   }
   return found->second;
 }
@@ -58,7 +61,7 @@ void Mining::set(Entry& entry, State state) {
 
 void Mining::count_blocks(Entry& entry, bool watched) {
   const uint64_t blocks = blocks_ - std::exchange(entry.counted, blocks_);
-  if (watched || entry.state == State::left) entry.seen += static_cast<uint32_t>(blocks);
+  if (watched || entry.state == State::only_submits) entry.seen += static_cast<uint32_t>(blocks);
   while (entry.seen >= 2 * kDay) {
     entry.mined /= 2;
     entry.seen /= 2;
@@ -72,9 +75,8 @@ void Mining::hear(Entry& entry, bool direct, Instant at) {
   set(entry, State::heard);
 }
 
-void Mining::on_heard(const std::string& pool, bool carried, Instant now) {
-  Entry& entry = entry_of(pool, now);
-  if (entry.state != State::left || now >= entry.heard + kStragglers) hear(entry, !carried, now);
+void Mining::on_subscribed(const std::string& pool, Way way, Instant now) {
+  if (Entry& entry = entry_of(pool, now); entry.life_ms == 0) hear(entry, way == Way::direct, now);
 }
 
 bool Mining::is_news(const std::string& pool, const wire::Life& life, Instant now) const {
@@ -84,35 +86,71 @@ bool Mining::is_news(const std::string& pool, const wire::Life& life, Instant no
           (life.state == wire::Life::State::leaving || now >= found->second.heard + kJustHeard));
 }
 
-void Mining::on_life(const std::string& pool, const wire::Life& life, bool proven, Instant now) {
-  if (life.state == wire::Life::State::deaf || (!proven && !is_news(pool, life, now))) return;
+// Notes the run. One that had fallen silent before this began has been replaced by it.
+bool Mining::is_last_run(Entry& entry, const wire::Life& life, Instant now) {
+  if (entry.runs.size() == kMostRuns && !entry.runs.contains(life.run))
+    entry.runs.erase(
+        std::ranges::min_element(entry.runs, {}, [](auto& each) { return each.second.last; }));
+  Run& run = entry.runs.try_emplace(life.run, Run{now, now}).first->second;
+  run.last = life.state == wire::Life::State::leaving ? kLongAgo : now;
+  return std::ranges::none_of(std::views::values(entry.runs), [&](const Run& other) {
+    return other.last > std::max(run.first, now - kLeave);
+  });
+}
+
+void Mining::on_life(const std::string& pool, const wire::Life& life, Way way, Instant now) {
+  const bool proven = way != Way::signed_only;
+  if (!proven && !is_news(pool, life, now)) return;
   Entry& entry = entry_of(pool, now);
+  const auto run = entry.runs.find(life.run);
+  if (run != entry.runs.end() && run->second.last == kLongAgo) return;  // It was overtaken.
   entry.life_at = proven ? now : made_at(entry, life, now);
   entry.life_ms = life.time_ms;
   if (now >= entry.life_at + kDark) return;
-  if (life.state == wire::Life::State::leaving) {
+  const bool is_last = is_last_run(entry, life, now);
+  if (life.state == wire::Life::State::served)
+    return hear(entry, way == Way::direct, entry.life_at);
+  if (entry.state == State::dark) return;
+  if (life.state == wire::Life::State::cut_off) {
+    if (entry.state != State::heard) entry.heard = now - kRenewal;
+    set(entry, State::heard);
+  } else if (is_last) {
     entry.heard = now;
     set(entry, State::left);
-  } else if (!proven) {
-    hear(entry, false, entry.life_at);
   }
 }
 
-void Mining::on_block(const std::string& pool, Instant now) {
-  if (!pool.empty() || now >= last_block_ + kRun) last_pool_ = pool;
-  last_block_ = now;
-  if (!listed_.contains(last_pool_)) {
-    blocks_ += blocks_ > 0 ? 1 : 0;
-    return;
-  }
-  const bool only_submits = !entries_.contains(last_pool_) && !stated_.contains(last_pool_);
-  Entry& entry = entry_of(last_pool_, now);
-  if (only_submits) entry.state = State::left;
+void Mining::credit(Recent& recent, const std::string& pool, Instant now) {
+  if (const auto former = entries_.find(recent.pool); former != entries_.end())
+    former->second.mined -= std::min(former->second.mined, 1U);
+  recent.pool.clear();
+  const bool only_submits = !entries_.contains(pool) && !stated_.contains(pool);
+  Entry& entry = entry_of(pool, now);
+  if (only_submits) entry.state = State::only_submits;
   const bool watched = entry.is_watched(now);
-  ++blocks_;
-  entry.mined += watched || entry.state == State::left ? 1 : 0;
-  if (entry.state == State::left || pool.empty()) return count_blocks(entry, watched);
-  hear(entry, watched, now);
+  if (watched || entry.state == State::only_submits) {
+    ++entry.mined;
+    recent.pool = pool;
+  }
+  count_blocks(entry, watched);
+  if (recent.offered && counts(entry, now)) hear(entry, watched, now);
+}
+
+void Mining::on_block(const ledger::Hash& block, const std::string& pool, Instant now) {
+  const bool in_run = pool.empty() && !recent_.empty() && now < recent_.front().at + kRun;
+  const std::string source = in_run ? recent_.front().pool : pool;
+  recent_.push_front({.block = block, .at = now, .offered = !pool.empty()});
+  if (blocks_ > 0 || listed_.contains(source)) ++blocks_;
+  if (listed_.contains(source)) credit(recent_.front(), source, now);
+}
+
+void Mining::on_claim(const ledger::Hash& block, const std::string& pool, Instant now) {
+  const auto recent = std::ranges::find(recent_, block, &Recent::block);
+  if (recent == recent_.end() || now >= recent->at + kLateClaim ||
+      std::exchange(recent->offered, true))
+    return;
+  blocks_ = std::max<uint64_t>(blocks_, 1);
+  credit(*recent, pool, now);
 }
 
 void Mining::review(Instant listening_since, Instant now) {
@@ -120,8 +158,9 @@ void Mining::review(Instant listening_since, Instant now) {
     if (listed_.contains(pool)) entry_of(pool, now);
   }
   for (Entry& entry : std::views::values(entries_)) {
-    if (entry.state == State::heard && std::max(entry.heard, listening_since) <= now - kDark)
-      set(entry, State::dark);
+    const bool is_missed =
+        entry.state == State::heard || (entry.state == State::left && now >= entry.heard + kLeave);
+    if (is_missed && std::max(entry.heard, listening_since) <= now - kDark) set(entry, State::dark);
   }
 }
 
@@ -144,7 +183,8 @@ wire::Unheard Mining::unheard(Instant now) const {
     const double share = share_of(pool);
     for (size_t step = 0; step < shares.size(); ++step) {
       const Duration age = wire::kUnheardFor.at(step);
-      if (dark || (age < kDark && now >= entry.heard + age)) shares.at(step) += share;
+      if (dark || (age < kDark && now >= entry.heard + (entry.life_ms != 0 ? age : kRenewal)))
+        shares.at(step) += share;
     }
   }
   wire::Unheard percent;
@@ -152,6 +192,16 @@ wire::Unheard Mining::unheard(Instant now) const {
     return static_cast<uint8_t>(std::ceil(std::min(100 * share - 1e-6, 100.0)));
   });
   return percent;
+}
+
+bool Mining::is_unsure(Instant listening_since, Instant now) const {
+  if (listening_since <= now - kDark) return false;
+  double share = 0;
+  for (const auto& [pool, entry] : entries_) {
+    if (entry.state == State::heard && entry.life_ms != 0 && now >= entry.heard + kDark)
+      share += share_of(pool);
+  }
+  return share >= kLargePools;
 }
 
 std::vector<std::string> Mining::dark_pools(Instant now) const {

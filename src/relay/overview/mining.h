@@ -7,14 +7,16 @@
 //    are alike until there are as many blocks as pools.
 // 2. A pool is *dark* once this relay has listened for it in vain for wire::kUnheardFor's last. It
 //    stays so until it is heard, whatever becomes of the relay meanwhile.
-// 3. A pool counts for nothing once it has said that it leaves, or has been unheard for kGone. Nor
-//    does one that has been given no share, and has never followed the relays.
+// 3. A pool that has said that it leaves is excused for kLeave, unless another of its programs was
+//    running. It counts for nothing once it has been unheard for kGone. Nor does one that has been
+//    given no share, and has never followed the relays.
 // 4. A sign of life that a peer passes on counts as of when it was made, by the pool's earlier
 //    signs. So it gains a peer nothing to keep old ones, and pass them on one by one.
 //
 // Limits: a pool that is heard may still mine in secret, and a miner with no key is never dark.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <set>
 
 #include "overview/block_log.h"
@@ -24,24 +26,36 @@ namespace tessera::overview {
 
 class Mining {
  public:
+  // Time for an upgrade or a reboot. After it, the pool may as well have come back to a hijack.
+  static constexpr Duration kLeave = 10min;
+
   // Forgets the pools that are not on it.
   void set_roster(const wire::Roster& roster);
   void set_stated(PoolPercent stated) { stated_ = std::move(stated); }
 
-  // The pool has proven its address to this relay, which a repeated datagram cannot.
-  void on_heard(const std::string& pool, bool carried, Instant now);
-  // Of such a pool, or else one whose signature has been checked.
-  void on_life(const std::string& pool, const wire::Life& life, bool proven, Instant now);
-  // Whether one that is not proven is worth that check.
+  // How a pool's word has come.
+  enum class Way : uint8_t {
+    direct,
+    carried,  // Either way the pool has proven its address, which a repeated datagram cannot.
+    signed_only,
+  };
+  // It counts only for a pool that gives no signs of life.
+  void on_subscribed(const std::string& pool, Way way, Instant now);
+  void on_life(const std::string& pool, const wire::Life& life, Way way, Instant now);
+  // Whether its signature is worth a check.
   bool is_news(const std::string& pool, const wire::Life& life, Instant now) const;
   // A new block. `pool` gave it to this relay, and may be empty.
-  void on_block(const std::string& pool, Instant now);
+  void on_block(const ledger::Hash& block, const std::string& pool, Instant now);
+  // The pool offers it as its own. A peer may just have been quicker.
+  void on_claim(const ledger::Hash& block, const std::string& pool, Instant now);
   // The relay has been able to hear any pool since then, which is kNever while it cannot.
   void review(Instant listening_since, Instant now);
   // It grows with each change that a restart must not lose.
   uint64_t changes() const { return changes_; }
 
   wire::Unheard unheard(Instant now) const;
+  // A large pool may have been dark before the relay began to listen, and it cannot tell yet.
+  bool is_unsure(Instant listening_since, Instant now) const;
   // From 0 to 1.
   double share_of(const std::string& pool) const;
   // The largest first.
@@ -52,9 +66,20 @@ class Mining {
   void adopt(std::span<const Miner> miners);
 
  private:
+  struct Run {
+    Instant first;
+    Instant last;  // kLongAgo once it has left
+  };
+  struct Recent {
+    ledger::Hash block;
+    Instant at;
+    std::string pool{};  // that has the credit
+    bool offered = false;
+  };
   struct Entry : Miner {
     uint64_t counted = 0;  // of blocks_
     bool direct = false;   // by its last word
+    std::map<uint32_t, Run> runs{};
 
     // Its blocks would have been offered to this relay.
     bool is_watched(Instant now) const {
@@ -64,6 +89,8 @@ class Mining {
 
   Entry& entry_of(const std::string& pool, Instant now);
   void count_blocks(Entry& entry, bool watched);
+  void credit(Recent& recent, const std::string& pool, Instant now);
+  static bool is_last_run(Entry& entry, const wire::Life& life, Instant now);
   void hear(Entry& entry, bool direct, Instant at);
   void set(Entry& entry, Miner::State state);
 
@@ -71,8 +98,7 @@ class Mining {
   PoolPercent stated_;
   std::map<std::string, Entry> entries_;
   uint64_t blocks_ = 0;  // since the first that a pool gave. The others may be the chain's past.
-  std::string last_pool_;
-  Instant last_block_ = kLongAgo;
+  boost::circular_buffer<Recent> recent_{64};  // the newest first
   uint64_t changes_ = 0;
 };
 

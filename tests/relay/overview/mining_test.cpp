@@ -7,6 +7,7 @@ namespace tessera::overview {
 namespace {
 
 using testing::ElementsAre;
+using Way = Mining::Way;
 using Said = wire::Life::State;
 
 class DarkShare : public testing::Test {
@@ -26,8 +27,7 @@ class DarkShare : public testing::Test {
     for (const Instant end = now + time; now < end;) {
       now += 1s;
       for (const std::string& pool : heard) {
-        mining.on_heard(pool, false, now);
-        mining.on_life(pool, life(), true, now);
+        mining.on_life(pool, life(), Way::direct, now);
       }
       mining.review(started, now);
     }
@@ -36,10 +36,13 @@ class DarkShare : public testing::Test {
   void mine(int tens, int norths = 6) {
     for (int i = 0; i < 10 * tens; ++i) {
       run(1s);
-      mining.on_block(i % 10 < norths ? "north" : i % 10 >= 7 ? "south" : "", now);
+      mining.on_block(next_block(), i % 10 < norths ? "north" : i % 10 >= 7 ? "south" : "", now);
     }
   }
-  wire::Life life(Said state = Said::served) const { return {now.time_since_epoch() / 1ms, state}; }
+  wire::Life life(Said state = Said::served, uint32_t program = 0) const {
+    return {now.time_since_epoch() / 1ms, state, program};
+  }
+  ledger::Hash next_block() { return ledger::sha256(bytes_of(++blocks_mined)); }
   int dark() const { return mining.unheard(now).back(); }
 
   wire::Roster roster;
@@ -47,6 +50,7 @@ class DarkShare : public testing::Test {
   std::set<std::string> heard{"north", "south"};
   Instant now{1000h};
   Instant started;
+  uint64_t blocks_mined = 0;
 };
 
 TEST_F(DarkShare, ItRisesByStepsAndEndsWhenThePoolIsHeard) {
@@ -82,7 +86,7 @@ TEST_F(DarkShare, NorDoesADetourOnWhichItsBlocksComeByOthers) {
   heard.erase("north");
   for (int i = 0; i < 600; ++i) {
     mine(1, 0);
-    mining.on_life("north", life(), false, now);
+    mining.on_life("north", life(), Way::signed_only, now);
     ASSERT_EQ(dark(), 0);
   }
   run(20s);
@@ -113,7 +117,7 @@ TEST_F(DarkShare, APoolThatOnlySubmitsIsNotMissedUntilItHasFollowed) {
   mine(10);
   run(1min);
   EXPECT_EQ(dark(), 0);
-  mining.on_heard("north", false, now);
+  mining.on_subscribed("north", Way::direct, now);
   run(20s);
   EXPECT_EQ(dark(), 60);
 }
@@ -121,7 +125,7 @@ TEST_F(DarkShare, APoolThatOnlySubmitsIsNotMissedUntilItHasFollowed) {
 TEST_F(DarkShare, ARunOfBlocksIsThatOfThePoolWhichOfferedTheFirst) {
   run(1s);
   for (const auto& [pool, blocks] : {std::pair("north", 30), {"south", 10}}) {
-    for (int i = 0; i < blocks; ++i) mining.on_block(i == 0 ? pool : "", now += 5ms);
+    for (int i = 0; i < blocks; ++i) mining.on_block(next_block(), i == 0 ? pool : "", now += 5ms);
     run(1s);
   }
   EXPECT_NEAR(mining.share_of("north"), 0.75, 1e-9);
@@ -137,7 +141,9 @@ TEST_F(DarkShare, ARestartKeepsItAndMakesNobodyElseDark) {
   restart(kept);
   mining.review(started, now);
   EXPECT_THAT(mining.unheard(now), ElementsAre(90, 90, 90, 60));
+  EXPECT_TRUE(mining.is_unsure(started, now));
   run(1s);
+  EXPECT_FALSE(mining.is_unsure(started, now));
   EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 60, 60));
 }
 
@@ -145,14 +151,56 @@ TEST_F(DarkShare, APoolThatHasClosedHoldsNobodyForEver) {
   mine(10);
   run(1s);
   heard.clear();
-  mining.on_life("south", life(Said::leaving), true, now);
-  mining.on_heard("south", false, now + 100ms);
+  mining.on_life("south", life(Said::leaving), Way::direct, now);
+  mining.on_life("south", life(), Way::direct, now + 100ms);
   run(1min);
   EXPECT_EQ(dark(), 60) << "south has said that it leaves";
+  run(Mining::kLeave);
+  EXPECT_EQ(dark(), 90) << "it may have come back to a hijack";
   EXPECT_EQ(mining.unheard(now + kGone).back(), 0);
   roster.pools.erase(roster.pools.begin());
   mining.set_roster(roster);
-  EXPECT_EQ(dark(), 0);
+  EXPECT_EQ(dark(), 30);
+}
+
+TEST_F(DarkShare, ALeaveSpeaksOnlyForItsOwnProgram) {
+  mine(10);
+  mining.on_life("north", life(Said::served, 1), Way::direct, now);
+  run(1s);
+  heard.erase("north");
+  mining.on_life("north", life(Said::leaving, 1), Way::direct, now);
+  run(20s);
+  EXPECT_EQ(dark(), 60);
+
+  mining.on_life("north", life(Said::served, 2), Way::direct, now);
+  run(1s);
+  mining.on_life("north", life(Said::leaving, 2), Way::direct, now);
+  run(1min);
+  EXPECT_EQ(dark(), 0) << "the third has replaced the first";
+}
+
+TEST_F(DarkShare, AClaimCountsThoughAPeerWasJustQuicker) {
+  run(1s);
+  for (int i = 0; i < 8; ++i) {
+    const ledger::Hash block = next_block();
+    mining.on_block(block, "", now);
+    mining.on_claim(block, "north", now + (i < 6 ? 10ms : 2s));
+    mining.on_claim(block, "south", now + (i < 6 ? 20ms : 2s));
+    run(3s);
+  }
+  EXPECT_NEAR(mining.share_of("north"), 0.75, 1e-9);
+  EXPECT_EQ(mining.share_of("south"), 0);
+}
+
+TEST_F(DarkShare, APoolThatGivesNoSignsIsNotMissedBetweenItsSubscriptions) {
+  heard.erase("north");
+  for (int i = 0; i < 5; ++i) {
+    mining.on_subscribed("north", Way::direct, now);
+    run(9s);
+    EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
+  }
+  run(11s);
+  EXPECT_EQ(dark(), 50);
 }
 
 TEST_F(DarkShare, OldSignsThatAPeerPassesOnOneByOneHideNothing) {
@@ -163,12 +211,13 @@ TEST_F(DarkShare, OldSignsThatAPeerPassesOnOneByOneHideNothing) {
   for (int i = 0; i < 10; ++i) {
     run(5s);
     kept.time_ms += 100;
-    mining.on_life("north", kept, false, now);
+    mining.on_life("north", kept, Way::signed_only, now);
   }
   EXPECT_EQ(dark(), 60);
-  mining.on_life("north", life(Said::deaf), false, now);
+  mining.on_life("north", life(Said::cut_off), Way::signed_only, now);
   EXPECT_EQ(dark(), 60) << "it gets no blocks";
-  mining.on_life("north", life(), false, now);
+  run(1s);
+  mining.on_life("north", life(), Way::signed_only, now);
   EXPECT_EQ(dark(), 0);
 }
 

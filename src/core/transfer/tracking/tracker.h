@@ -63,6 +63,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
                                 bool /*stranded*/, Instant /*now*/) {}
     virtual bool awaits_checkpoint(HolderId /*id*/) const { return false; }
     virtual ledger::Height held_height() const { return 0; }
+    // A holder's header does not fit the tree.
+    virtual void on_refused(ledger::HeaderVerdict /*verdict*/) {}
     // An answer to the owner's own GetChain.
     virtual void on_chain_page(HolderId /*id*/, const wire::Headers& /*page*/) {}
   };
@@ -161,6 +163,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
     owner_.on_unexplained(id, holdings, stranded, now);
   }
   bool awaits_checkpoint(HolderId id) const override { return owner_.awaits_checkpoint(id); }
+  void on_refused(ledger::HeaderVerdict verdict) override { owner_.on_refused(verdict); }
   ledger::Height held_height() const override { return owner_.held_height(); }
 
   BlockTable::State state_of(const ledger::Entry& entry) const override;

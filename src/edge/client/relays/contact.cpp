@@ -624,7 +624,7 @@ void Contact::poll(size_t path, Instant now) {
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   const size_t remotes = remotes_of(path).size();
-  const bool repeat = polling.unanswered < kQuickRepeats;
+  const bool repeat = polling.unanswered < kQuickRepeats || (alone_ && now < hurried_until_);
   futile_polls_ += now < sign_of_life_ + kReplyLife ? 1 : 0;
   size_t count = 1;
   if (polling.unanswered > 0 && !polling.spare) {
@@ -759,6 +759,15 @@ void Contact::on_other_found(Instant now) {
     if (now >= polling.polled + kHurriedPeriod) polling.phase = now - kCrowdedPeriods * kPollPeriod;
   }
   due_ = kLongAgo;
+}
+
+void Contact::on_line_back(Instant now) {
+  if (!alone_ || now < hurried_until_ + kPathLife) return;
+  for (Polling& polling : polling_) {
+    if (polling.spare || polling.unanswered <= kQuickRepeats) continue;
+    hurried_until_ = now + kPollPeriod;
+    polling.poll_at = due_ = now;
+  }
 }
 
 bool Contact::advertises(Instant now) const {

@@ -151,6 +151,9 @@ class Contact {
   bool carry_toward(Instant now);
   // If it is out of reach and seldom polled, it is polled at once.
   void on_other_found(Instant now);
+  // Some relay has given a pass. If none serves, that may be luck on a lossy line, so a silent one
+  // has its quick repeats again.
+  void on_line_back(Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   ByteView signed_announcement() const { return highest_; }
@@ -249,6 +252,7 @@ class Contact {
   bool covered_ = false;
   bool dispensable_ = false;  // It is out of reach, and the whole mesh covers it.
   Instant carried_ = kLongAgo;
+  Instant hurried_until_ = kLongAgo;
   Instant cookie_came_ = kLongAgo;
   Instant sign_of_life_ = kLongAgo;  // a cookie, a welcome or a pass
   uint32_t futile_polls_ = 0;        // after such a sign, and since the last full answer

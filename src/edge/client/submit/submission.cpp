@@ -326,7 +326,10 @@ void Submission::repeat_offer(const Target& target, transfer::Source& best, cons
   for (const transfer::SourcePtr& path : target.taker->paths()) {
     if (settled && path.get() != chosen) continue;
     const Route route{target.taker, path.get()};
-    uploads_.offer(route, offer_to(route, now));
+    wire::Offer offer = offer_to(route, now);
+    // A relay that does not know claims drops an offer with one, and the block must not be lost.
+    if (!target.state && offer.claim != wire::Claim::passed_on) offer.claim.reset();
+    uploads_.offer(route, offer);
   }
 }
 

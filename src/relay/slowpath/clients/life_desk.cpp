@@ -8,6 +8,7 @@ namespace tessera::slowpath {
 namespace {
 
 using State = wire::Life::State;
+using Way = overview::Mining::Way;
 
 constexpr Duration kReviewPeriod = 200ms;
 // Signs that come within this share a datagram to a peer.
@@ -28,18 +29,19 @@ void LifeDesk::reload() {
   }
 }
 
-void LifeDesk::take(Pool& pool, const wire::SignedLife& signed_life, bool proven, Instant now) {
+void LifeDesk::take(Pool& pool, const wire::SignedLife& signed_life, Way way, Instant now) {
   const wire::Life life = wire::peek<wire::Life>(signed_life).value();
   const Instant silent_at =
-      now + (life.state == State::deaf ? kBlindWayMemory : wire::kSilentAfter);
+      now + (life.state == State::cut_off ? kBlindWayMemory : wire::kSilentAfter);
   pool.silent_at = pool.silent_at == kNever ? silent_at : std::max(pool.silent_at, silent_at);
   const std::string& name = pool.listed->name;
   const auto signs = [&](const wire::PublicKey& key) {
     return wire::signed_by<wire::Life>(signed_life, roster_->chain, key);
   };
-  if (proven || (life.state != State::deaf && mining_.is_news(name, life, now) &&
-                 std::ranges::any_of(pool.listed->keys.all(), signs)))
-    mining_.on_life(name, life, proven, now);
+  if (way != Way::signed_only ||
+      (life.state != State::cut_off && mining_.is_news(name, life, now) &&
+       std::ranges::any_of(pool.listed->keys.all(), signs)))
+    mining_.on_life(name, life, way, now);
 }
 
 void LifeDesk::pass_on(Pool& pool, const wire::Alive& alive, Instant now) {
@@ -61,13 +63,15 @@ bool LifeDesk::from_pool(const wire::Sealed& sealed, const fastpath::Sender& sen
   // The keyring takes a new roster a moment before the slow path does.
   if (sender.member >= roster_->pools.size()) return false;
   const std::string& name = roster_->pools[sender.member].name;
-  // Only a client that follows sends these. One that just submits comes and goes.
-  if (sender.proven &&
-      (sealed.type() == wire::Type::alive || sealed.type() == wire::Type::subscribe))
-    mining_.on_heard(name, carried, now);
+  const Way way = !sender.proven ? Way::signed_only : carried ? Way::carried : Way::direct;
+  if (sender.proven && sealed.type() == wire::Type::subscribe)
+    mining_.on_subscribed(name, way, now);
+  wire::dispatch(sealed, [&](const wire::Offer& offer) {
+    if (offer.claim == wire::Claim::mined) mining_.on_claim(offer.info.header.hash(), name, now);
+  });
   return wire::dispatch(sealed, [&](const wire::Alive& alive) {
     Pool& pool = pools_.at(overview::mark_of(name));
-    take(pool, alive.life, sender.proven, now);
+    take(pool, alive.life, way, now);
     pass_on(pool, alive, now);
   });
 }
@@ -75,7 +79,7 @@ bool LifeDesk::from_pool(const wire::Sealed& sealed, const fastpath::Sender& sen
 void LifeDesk::on_lives(const wire::Lives& lives, Instant now) {
   for (const auto& [mark, life] : lives.lives) {
     if (const auto pool = pools_.find(mark); pool != pools_.end())
-      take(pool->second, life, false, now);
+      take(pool->second, life, Way::signed_only, now);
   }
 }
 

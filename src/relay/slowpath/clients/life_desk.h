@@ -38,7 +38,8 @@ class LifeDesk {
     std::vector<wire::Secret> secrets;  // of its sessions, once they have been needed
   };
 
-  void take(Pool& pool, const wire::SignedLife& signed_life, bool proven, Instant now);
+  void take(Pool& pool, const wire::SignedLife& signed_life, overview::Mining::Way way,
+            Instant now);
   void pass_on(Pool& pool, const wire::Alive& alive, Instant now);
   const std::vector<wire::Secret>& secrets_of(Pool& pool) const;
 

@@ -5,12 +5,14 @@ namespace {
 
 // A round trip to the farthest peer.
 constexpr Duration kPeersTime = 400ms;
+// The mesh then has a tenth more datagrams than its heartbeats.
+constexpr Duration kRoundGap = 400ms;
 
 }  // namespace
 
-// A round has a tenth of the clients, and a signature a fortieth.
+// A round has a fifth of the clients, and an attestation a fortieth.
 void SurveyDesk::on_ask(const wire::Channel& client, const wire::AskSurvey& ask, Instant now) {
-  roll_.on_ask(client, ask, 4 * context_.limits.attestation_places, 1, now);
+  roll_.on_ask(client, ask, 8 * context_.limits.attestation_places, 1, now);
 }
 
 void SurveyDesk::on_ask(Peer& peer, const wire::AskSurvey& ask, Instant now) {
@@ -19,7 +21,9 @@ void SurveyDesk::on_ask(Peer& peer, const wire::AskSurvey& ask, Instant now) {
 
 wire::Survey SurveyDesk::own_survey(const wire::Nonce& root, Instant now) {
   wire::Survey survey{.nonce = root};
-  if (!knows_ || lives_.listening_since() == kNever) return survey;
+  if (!knows_ || lives_.listening_since() == kNever ||
+      mining_.is_unsure(lives_.listening_since(), now))
+    return survey;
   const wire::Finding finding{context_.identity.id, root, mesh_.heard_mask(), mining_.unheard(now),
                               lives_.silence_marks(root, now)};
   copy_bytes(wire::sign(finding, context_.roster().chain, context_.signing_key()),
@@ -41,19 +45,27 @@ void SurveyDesk::on_answer(const Peer& peer, const wire::Survey& answer) {
 
 Instant SurveyDesk::advance(bool knows, Instant now) {
   knows_ = knows;
-  if (const auto question = roll_.take_question<wire::AskSurvey>(now)) {
+  if (const auto question =
+          now >= round_at_ ? roll_.take_question<wire::AskSurvey>(now) : std::nullopt) {
+    round_at_ = now + kRoundGap;
+    const bool has_enough =
+        quickest_.count() == decltype(wire::Survey::findings)::static_capacity &&
+        (quickest_ & ~transfer::RelaySet(mesh_.heard_mask())).none();
     Round& round = rounds_.emplace_back(own_survey(question->nonce, now), 0, now + kPeersTime);
     for (auto& [id, peer] : mesh_.peers()) {
-      round.awaited[id] = peer.heard();
-      if (peer.heard()) peer.channel().send(*question);
+      round.awaited[id] = peer.heard() && (!has_enough || quickest_[id]);
+      if (round.awaited[id]) peer.channel().send(*question);
     }
   }
   rounds_.remove_if([&](const Round& round) {
     if (round.awaited.any() && now < round.due) return false;
+    quickest_.reset();
+    for (const wire::SignedFinding& each : round.survey.findings)
+      quickest_.set(wire::peek<wire::Finding>(each).value().relay);
     roll_.on_answer(round.survey, wire::peek<wire::Finding>);
     return true;
   });
-  return std::min(roll_.due(), rounds_.empty() ? kNever : rounds_.front().due);
+  return std::min(std::max(roll_.due(), round_at_), rounds_.empty() ? kNever : rounds_.front().due);
 }
 
 }  // namespace tessera::slowpath

@@ -1,4 +1,6 @@
-// Answers clients' surveys, with this relay's finding and those of the first two peers to give one.
+// Answers clients' surveys, with this relay's finding and those of two peers.
+//
+// It asks the two that were quickest, and all only after one of those has failed it.
 #pragma once
 
 #include "slowpath/clients/life_desk.h"
@@ -33,6 +35,8 @@ class SurveyDesk {
   LifeDesk& lives_;
   transfer::RollCall roll_{[this] { return context_.random(); }};
   std::list<Round> rounds_;
+  transfer::RelaySet quickest_;  // that signed the last survey
+  Instant round_at_ = kLongAgo;
   bool knows_ = false;
 };
 

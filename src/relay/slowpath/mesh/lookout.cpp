@@ -171,7 +171,7 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overvi
                           Instant now) {
   // A new or emptied relay fetches the chain's past, which would push the news out of every log.
   if (entry.height + wire::kForkWindow < height_at_start_.value_or(0)) return;
-  overview_.mining().on_block(origin.pool, now);
+  overview_.mining().on_block(entry.hash, origin.pool, now);
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
