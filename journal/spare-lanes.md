@@ -29,7 +29,7 @@ The last two overlap. So a block cannot take under about 1.3 s, and the second o
 
 | Question | Chosen | Why |
 |---|---|---|
-| How do the two queues overlap? | A server holds a lane for each of the 16 stripes, and stops the rest when eight have come. | It has the head when half of its parents have a stripe, whichever those are. It then makes its own stripe, which speeds up others, and stops its lane at the relay. |
+| How do the two queues overlap? | A server that takes heads holds a lane for each of the 16 stripes, and stops the rest when eight have come. | It has the head when half of its parents have a stripe, whichever those are. It then makes its own stripe, which speeds up others, and stops its lane at the relay. |
 | Who goes first at a server? | Servers, of any block. Then narrow lines, wide ones, and the rest. | Narrow lines need longest and take little of the port. All large pools have wide lines, and so have a seventh of the nodes, so the place shows nothing. |
 | When is a lane late? | 100 ms after most of the others have begun | Parents serve their holders in the same order. |
 | Which split stands? | The relay's own, if a large one of the miner's adds over 128 KB | One relay nearly always has the body first, and its peers take its split. If two choose at once, each relay changes to the least that it has heard of when the block is valid. |
@@ -47,9 +47,9 @@ otherwise it takes 0.4 s of a small port for each block. Compare rows only withi
 | | Spares, and servers first | 1,754; 2,071; 2,413 | 3,335 | 1,081 | 2,288 |
 | 102 | None. One block had no head. | 1,610; 2,039; 2,489 | 4,361 | 1,253 | 2,737 |
 | | Spares, servers first, and stripes before pools' large requests | 1,429; 1,559; 1,791 | 3,315 | 936 | 2,388 |
-| | Also late lanes, wide lines first, and keeping the head after wrong bytes | 1,360; 1,534; 1,761 | 2,684 | 824 | 2,448 |
-| | Also the relay's own split, and a first question before lanes | 1,076; 1,215; 1,478 | 2,618 | 802 | 2,066 |
-| | The same with the miner's split | 1,333; 1,504; 1,779 | 3,059 | 830 | 2,464 |
+| | Also late lanes, wide lines first, and a trial of keeping the head after wrong bytes | 1,360; 1,534; 1,761 | 2,684 | 824 | 2,448 |
+| | Also a first question before lanes (not kept) | 1,333; 1,504; 1,779 | 3,059 | 830 | 2,464 |
+| | Also the relay's own split | 1,076; 1,215; 1,478 | 2,618 | 802 | 2,066 |
 | 103 | All that was kept | 1,125; 1,362; 1,521 | 2,627 | 720 | 2,259 |
 | | Without stripes before pools' large requests | 1,294; 1,701; 1,866 | 3,057 | 696 | 2,287 |
 | | Without giving a finished stripe's rate to the others | 1,124; 1,374; 1,555 | 2,804 | 735 | 2,254 |
@@ -63,7 +63,28 @@ In seed 102's ten blocks that were traced for it, only one relay chose a split.
 | `world-attack` before | 211; 916; 866; 721 | 118 | 260 | 178 |
 | With a first form of these changes | 210; 1,092; 860; 860 | 117 | 205 | 178 |
 
-**`world-herd` gains next to nothing, and costs 12% more bytes.** Its relays have a block after 260 to 410 ms, and a home line needs 250 for it. Its last clients wait for one parent's own stripe, and have no room for a spare.
+**`world-herd` gains next to nothing.** With two spares a server it took 1,023 and 1,687 KB, so a server that takes bodies now has one. That was not measured. Its relays have a block after 260 to 410 ms, and a home line needs 250 for it. Its last clients wait for one parent's own stripe, and have no room for a spare.
+
+## What is left
+
+**The targets are missed.** These runs also have the relays' surveys and pages through neighbours, and not yet hedged requests.
+
+| Run | Time-to-all | p99 of the last block | Pool delay | KB from neighbours; relays |
+|---|---|---|---|---|
+| Seed 103 as above | 3,500 | 2,806 | 738 | 2,540; 346 |
+| With a holder's turn put off together with its lanes | 3,236 | 2,789 | 739 | 2,522; 346 |
+| Also with bodies in the order of their blocks ([patch of both](spare-lanes-in-order.patch)) | 3,448 | 2,446 | 738 | 2,499; 347 |
+
+`scale/twentieth-of-whole-network.toml`, seed 72, still breaks P2: three clients are up to 0.5 s late for two blocks that come 32 ms apart. So deadline-57 is open.
+
+1. **A server may now have the second of two blocks first.** A narrow line then gets both bodies at once, slows all stripes, and takes them for late. The patch mends that. It has not been run with the stories and seeds.
+2. **Bytes.** The target allows 2,130 KB in all. A leaf asks for 1.5 further stripes, which nearly all come beside the lanes that they were to replace. A server's spares add half a head.
+   A parent that told when its stripe will leave would end the guessing.
+3. **Pool delay.** A stranded pool has a block 150 to 350 ms after the servers, which have it at 0.8 s. A server spends 100 to 200 ms of that on its missing transactions, behind pools' large requests.
+4. **Relays are unevenly loaded.** The busiest sends three times the stripes of the idlest. A server could choose its relay by its place there, which would also serve `world-herd`.
+5. **Two relays that choose a split at once** are tested only in `LargeSplits`, and in no story. A lying relay can name a slightly smaller split to some of its peers, which costs the time of two heads.
+
+`Seed.ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved` failed once, for seed 1019, on a commit between: a block was `not confirmed` at first. It passes since, and the cause was not found.
 
 ## What failed
 
