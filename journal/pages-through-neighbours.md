@@ -19,3 +19,49 @@ beforehand, the floor of the attack falls from 0.46 s to 0.22.
 | Who follows | Every stranded client | See below. |
 
 A signature has no time, so a lying parent can replay an old forecast. That wastes one block's pages, after which the parent is left. A node is told of transactions that were once public.
+
+## What each step gains
+
+`world-attack` with `real-graph+hidden+no-renting`, at an eighth of the clients and ports, with no flood, poison or kill. Each figure is one run in virtual time, on seeds that
+were used for tuning. The times are the last client's for the hijack's five blocks, in ms. The code is that of 3ab5f293 with the change, so without hedging.
+
+| Who follows a neighbour | Flow, seed | Blocks | Pool delay | KB from neighbours |
+|---|---|---|---|---|
+| Nobody | Bursts, 8111 | 751, 560, 833, 633, 651 | 130 | 191 |
+| Pools, servers and nodes with no mempool | | 709, 488, 445, 478, 605 | 117 | 205 |
+| Nobody | Bursts, 8113 | 1,419, 763, 1,033, 695, 679 | 99 | 306 |
+| Pools, servers and nodes with no mempool | | 1,398, 1,096, 637, 585, 573 | 92 | 333 |
+| **Every stranded client** | | 1,404, 1,022, 516, 471, 437 | 91 | 343 |
+| Also leaves on a one-way path | | 2,249, 689, 1,007, 552, 560 | 92 | 354 |
+| Nobody | Steady, 8111 | 569, 559, 560, 570, 664 | 129 | 188 |
+| Pools, servers and nodes with no mempool | | 513, 450, 477, 488, 507 | 115 | 200 |
+| **Every stranded client** | | 513, 450, 404, 563, 507 | 115 | 204 |
+| Also leaves on a one-way path | | 558, 537, 426, 473, 667 | 115 | 206 |
+
+On seed 8113 the median stranded node with no mempool fell from 467 ms to 141. Reach did not change. Seed 8001 strands 5% of the clients, and gained 0 to 42 ms.
+The rows that lost differ from the kept one by a condition in `ForecastSide::choose`.
+
+I had guessed that a node with a mempool would not be worth its sends. But once the others had pages, it was the last: its missing 4% cost a round trip to a far neighbour.
+
+## Against hedging alone
+
+The same runs on 258f0f22, which has hedging, the line's controller and spare lanes. "Alone" never follows a neighbour.
+
+| Flow, seed | | Blocks | Pool delay | KB from neighbours |
+|---|---|---|---|---|
+| Bursts, 8111 | Alone | 650, 561, 579, 648, 657 | 130 | 195 |
+| | With pages | 646, 402, 494, 430, 438 | 116 | 214 |
+| Steady, 8111 | Alone | 514, 512, 581, 565, 608 | 128 | 195 |
+| | With pages | 513, 328, 500, 427, 500 | 115 | 213 |
+
+So both are kept. Nothing here was run at full size.
+
+## What is left
+
+- **The hijack's first block** gains little with bursts, since its transactions come half a second after the cut, before a client has missed its relays.
+- **A relay that many reach by one-way paths** brings pages too late, and its followers are now the last clients. To send all of those to neighbours lost. Next: only those whose
+  relay has told of a long queue.
+- A page that a block interrupts gives that block nothing.
+- After a block that was mostly private, lanes turn to bodies, and the next block's stripes cross its recipe.
+- `whole-network` at a twentieth, seed 71, took 2,856 KB from neighbours for 2,516 at 3ab5f293, and 5,327 ms for 5,716. That run also had the line's new controller. Pages that are never mined now cost
+  volunteers, so a server that is ahead of its budget's pace should perhaps refuse pages before it refuses blocks.
