@@ -294,6 +294,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-2601](client-2601-liar-times-a-move.md) | A neighbour could move a client's port just as a block came |  |
 | [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
 | [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` named the wrong cause |  |
+| [client-2701](client-2701-queue-taken-for-lost-datagrams.md) | A queue at a server was given the wrong reason | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |

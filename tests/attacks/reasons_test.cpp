@@ -132,6 +132,22 @@ TEST_F(Reasons, APathTooSmallForAnnouncements) {
   }
 }
 
+// The server may have a long queue, and says nothing of it.
+TEST_F(Reasons, AServerThatSendsNoDataIsNoNarrowPath) {
+  ClientHost& server = world.add_client({.serves_mbit = 200});
+  server.start();
+  world.run_for(15s);
+  const auto stranded = separate(only(node.host()), relays());
+  world.run_for(8s);
+  ASSERT_EQ(node.status(), Status::fresh);
+  const auto busy = apply({Tap{only(server.host()), only(node.host()), Harm::impairs,
+                               [](Packet& packet) { return packet.bytes.size() <= 1000; }}});
+  save();
+  const auto reason = [&] { return node.client().diagnosis().value().reason; };
+  ASSERT_TRUE(world.run_until([&] { return node.status() == Status::stale; }, 8s));
+  EXPECT_FALSE(world.run_until([&] { return reason() == Reason::small_datagrams_only; }, 10s));
+}
+
 TEST_F(Reasons, ABlockWhoseBytesAreWrong) {
   const auto lies =
       apply({lying_relay(world, 0, Lie::corrupt_data), lying_relay(world, 1, Lie::corrupt_data),

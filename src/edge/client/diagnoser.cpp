@@ -105,8 +105,10 @@ Reason Diagnoser::why_overdue(const Freshness::Overdue& overdue, ledger::HeaderV
   if (breaks_a_rule(verdict)) return Reason::other_chain;
   if (overdue.lone) return Reason::claimed_by_one_relay;
   const bool asking = verdict == parent_unknown || now < timed_out_ + kStillAsking;
-  return asking && now > supplied_ + kDrought ? Reason::small_datagrams_only
-                                              : Reason::block_overdue;
+  // Through a server, a long queue looks the same as a narrow path.
+  const bool direct = now < freshness_.direct_until();
+  return asking && direct && now > supplied_ + kDrought ? Reason::small_datagrams_only
+                                                        : Reason::block_overdue;
 }
 
 }  // namespace tessera::client
