@@ -131,3 +131,19 @@ A model tester who wrote none of the three found them as strict.
 | What | Change |
 |---|---|
 | The model of `Egress` | It allowed a request to borrow a token only every 400 ms. It now allows, and demands, the budget's shorter gap in a search. The bound on all questions is the same. |
+
+## A second reading of the changes from 3ab5f293 to 258f0f22
+
+A model tester read the changes to existing tests, scenarios, the model, the checker and the simulator, and ran nothing. It found none weaker. Of `tests/plan` and `tests/edge/runner` it read only its own.
+
+| What | Verdict |
+|---|---|
+| Scenarios, modelled costs and the checker | No scenario or cost changed. The checker only gains `hold`. |
+| The simulator's relays | They keep the overview at once, and apart from the disk. So it outlives a power cut or a full disk, and simulated restarts flatter the dark share. |
+| `Economy`, `Refill`, the test of `rawblock` | As strict |
+| The model of `Egress` | As strict in its bound. It takes the gap from the budget that it tests, so it no longer pins that value. |
+| `OneWayInMany`, `BehindABucket`, seed 910000580, the test of `sendcmpct` | Stricter. The first three lost their marks. |
+| `SubmitTimeouts` | It lost its mark with client-901. The tester made that change, and nobody else has read it. |
+| The rest | New names, new signatures and additions |
+
+In 154470ea, two stories were **eased**: `DarkMining.ItIsUnknownToAClientThatIsCutOff` and `…NorByRepeatingOldOnes` wait 16 s for the share to become unknown, where they waited 10 s. A survey now lasts longer, since crowded relays are asked less often.
