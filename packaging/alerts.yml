@@ -86,6 +86,14 @@ groups:
         annotations:
           summary: Clients have lost the relays together. `tessera-relay incidents` says where.
 
+      - alert: TesseraRelayPrefixLost
+        expr: max by (job, relay, prefix) (tessera_network_prefix_lost) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Clients have lost {{ $labels.prefix }}, a prefix of relay {{ $labels.relay }}. Look for a route
+            hijack. `tessera-relay paths` says since when, and in which networks.
+
       - record: job_at:tessera_deliveries:late_ratio
         expr: >
           1 - sum by (job, at) (
@@ -191,14 +199,11 @@ groups:
       - record: instance_pool:tessera_mining:share_cut_off
         expr: instance_pool:tessera_mining:share and instance_pool:tessera_cut_off:seconds > 45
 
-      - alert: TesseraLargePoolSilent
-        expr: instance_pool:tessera_mining:share_cut_off > 0.05
-        labels: {severity: critical}
-        annotations:
-          summary: The large pool {{ $labels.pool }} is not heard directly. Look for a route hijack.
-
+      # The pools are not to blame at a relay whose own prefix is lost.
       - alert: TesseraMiningCutOff
-        expr: sum without (pool) (instance_pool:tessera_mining:share_cut_off) > 0.1
+        expr: >
+          sum without (pool) (instance_pool:tessera_mining:share_cut_off) > 0.1
+          unless on (instance) tessera_relay_lost_prefixes > 0
         labels: {severity: critical}
         annotations:
           summary: >-

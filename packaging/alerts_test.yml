@@ -50,7 +50,6 @@ tests:
           - {labels: '{alertname="TesseraClientLoss", kind="pool"}', value: 1}
           - {labels: '{alertname="TesseraPartRestarting"}', value: 1}
           - {labels: '{alertname="TesseraReloadFailed"}', value: 1}
-          - {labels: '{alertname="TesseraLargePoolSilent", pool="large"}', value: 1}
           - {labels: '{alertname="TesseraMiningCutOff"}', value: 1}
           - {labels: '{alertname="TesseraDiskFilling"}', value: 1}
           - {labels: '{alertname="TesseraRostersDiffer"}', value: 1}
@@ -157,9 +156,9 @@ tests:
       - expr: round(10 * sum by (pool) (instance_pool:tessera_mining:share_cut_off))
         eval_time: 115m
         exp_samples: [{labels: '{pool="cut"}', value: 6}]
-      - expr: count by (pool) (ALERTS{alertname="TesseraLargePoolSilent"})
+      - expr: count by (instance) (ALERTS{alertname="TesseraMiningCutOff"})
         eval_time: 115m
-        exp_samples: [{labels: '{pool="cut"}', value: 1}]
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
 
   # A hijack takes half of the nodes in the course of two hours. It lets go for two minutes.
   - interval: 1m
@@ -213,6 +212,20 @@ tests:
         eval_time: 29m
         exp_samples: [{labels: '{alertname="TesseraPinDown", peer="1"}', value: 1}]
       - {expr: ALERTS, eval_time: 31m, exp_samples: []}
+
+  - name: Relay a's prefix is taken, so it hears no pool. One alert names it, and none blames the pool.
+    interval: 1m
+    input_series:
+      - {series: 'tessera_relay_pool_blocks_total{instance="a",pool="large"}', values: 0+1x60 60x20}
+      - {series: 'tessera_relay_pool_cut_off_seconds{instance="a",pool="large"}', values: 3x60 60+60x19}
+      - {series: 'tessera_relay_lost_prefixes{instance="a"}', values: 0x60 1x19}
+      - {series: 'tessera_network_prefix_lost{instance="a",relay="0",prefix="192.0.2.0/24"}', values: _x61 1x19}
+      - {series: 'tessera_network_prefix_lost{instance="b",relay="0",prefix="192.0.2.0/24"}', values: _x61 1x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 60m, exp_samples: []}
+      - expr: count by (alertname, prefix) (ALERTS)
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="TesseraRelayPrefixLost", prefix="192.0.2.0/24"}', value: 1}]
 
   - name: A further front's troubles
     interval: 1m

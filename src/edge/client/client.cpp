@@ -252,7 +252,7 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
 
 void Client::Impl::add_riders(const Contact& contact, transfer::Source& path,
                               wire::WaitingRiders& riders, Instant now) {
-  self_report_.ride(contact, path, riders, now);
+  self_report_.ride(contacts_, contact, path, riders, now);
   if (!options_.follow || contact.best_source(now) != &path || contact.carrier_of(path)) return;
   life_signs_.ride(contact, path, riders, now);
   if (!contact.hears_half() || !contact.takes_upkeep(now)) return;

@@ -14,7 +14,7 @@ namespace {
 
 using fastpath::Verdict;
 
-// As in the alert TesseraLargePoolSilent.
+// As in the alert TesseraMiningCutOff.
 constexpr int kPoolSilentSeconds = 45;
 
 Status counts_of(const std::map<std::string_view, uint64_t>& counts) {

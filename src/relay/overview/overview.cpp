@@ -41,6 +41,7 @@ void Overview::set_roster(wire::RosterPtr roster) {
   roster_ = std::move(roster);
   witnesses_.set_roster(*roster_);
   blame_.set_roster(roster_);
+  paths_.set_roster(roster_);
   mining_.set_roster(*roster_);
   pools_.clear();
   for (const wire::RosterPool& pool : roster_->pools) pools_[mark_of(pool.name)] = pool.name;
@@ -135,6 +136,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
   passages_ = std::exchange(repeats_, {});
   witnesses_.review(now);
   blame_.advance(now);
+  paths_.advance(now);
   blocks_.advance(now);
   for (const auto& [gone, heir] : census_.find_heirs(now)) blocks_.on_restart(gone, heir);
   for (Incident& changed : incidents_.review(now)) {

@@ -12,6 +12,7 @@
 #include "overview/block_log.h"
 #include "overview/incidents.h"
 #include "overview/mining.h"
+#include "overview/paths.h"
 
 namespace tessera::overview {
 
@@ -68,6 +69,8 @@ class Overview {
   const Witnesses& witnesses() const { return witnesses_; }
   const Incidents& incidents() const { return incidents_; }
   const BlockLog& blocks() const { return blocks_; }
+  Paths& paths() { return paths_; }
+  const Paths& paths() const { return paths_; }
   Mining& mining() { return mining_; }
   const Mining& mining() const { return mining_; }
   // Reports of clients for which the census had no room.
@@ -90,6 +93,7 @@ class Overview {
   Census census_;
   Witnesses witnesses_;
   Blame blame_{census_, witnesses_};
+  Paths paths_{census_, witnesses_};
   BlockLog blocks_;
   Incidents incidents_;
   Mining mining_;

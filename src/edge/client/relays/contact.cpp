@@ -62,6 +62,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory:
     }
   }
   called_.resize(routes_.size(), kLongAgo);
+  reach_ = ReachLog(routes_.size());
   adopt_session();
   const Bytes& highest = memory.announcement;
   if (highest.empty()) return;
@@ -137,6 +138,33 @@ void Contact::move_to(size_t path, size_t address) {
   const std::span<const wire::Path> remotes = remotes_of(path);
   polling_[path].address = static_cast<uint8_t>(address % remotes.size());
   sources_[path]->channel.path = remotes[polling_[path].address];
+}
+
+transfer::Source* Contact::prober_of(size_t route, Instant now) const {
+  if (sources_.size() == kMostPaths) return nullptr;  // No tag is left.
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    transfer::Source& source = *sources_[path];
+    if (source.channel.path.local == routes_[route].local && answers(path, now) &&
+        !carrier_of(source))
+      return &source;
+  }
+  return nullptr;
+}
+
+void Contact::probe(size_t route, Instant now) {
+  probe_ = {context_.stamps.make(now, kMostPaths - 1), route};
+  wire::DatagramBuffer buffer;
+  wire::Channel& channel = prober_of(route, now)->channel;
+  context_.outbox.send(routes_[route], channel.seal(buffer, poll_for(0, probe_.first)));
+  reach_.on_asked(route, now);
+}
+
+void Contact::note_reach(uint64_t nonce, size_t path, size_t address, Instant arrived) {
+  if (nonce == probe_.first) return reach_.on_answered(probe_.second, arrived);
+  if (path >= sources_.size() || address >= remotes_of(path).size()) return;
+  const OneWay* one_way = polling_[path].one_way;
+  if (one_way == nullptr || !one_way->has_carried(nonce))
+    reach_.on_answered(&remotes_of(path)[address] - routes_.data(), arrived);
 }
 
 void Contact::doubt_vouchers() {
@@ -360,6 +388,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   const size_t path = context_.stamps.tag_of(reply.nonce) % kMostPaths;
   const size_t address = context_.stamps.tag_of(reply.nonce) / kMostPaths;
   const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kReplyLife, arrived);
+  if (sent) note_reach(reply.nonce, path, address, arrived);
   if (!sent || path >= sources_.size() || !is_in_use(sealed, path, *sent, arrived) ||
       *sent <= polling_[path].replied) {
     return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
@@ -587,6 +616,7 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const uint64_t dropped = context_.outbox.dropped();
   context_.outbox.send(remote,
                        channel.seal(buffer, wire::Upkeep{message, (ride ? riders : call).bytes()}));
+  if (context_.outbox.dropped() == dropped) reach_.on_asked(&remote - routes_.data(), stamped);
   if (!call.bytes().empty() && context_.outbox.dropped() == dropped)
     called_[&remote - routes_.data()] = stamped;
   ride ? riders.clear() : riders.send_apart(channel);

@@ -19,6 +19,7 @@
 #include "client/relays/identity.h"
 #include "client/relays/one_way.h"
 #include "client/relays/proof.h"
+#include "client/relays/reach_log.h"
 #include "client/relays/symptoms.h"
 #include "transfer/assembler.h"
 #include "transfer/fetch/source.h"
@@ -59,6 +60,12 @@ class Contact {
   bool follow(const wire::RosterRelay& relay);
   const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
   std::span<const wire::Path> routes() const { return routes_; }
+  // By the same index.
+  const std::vector<ReachLog::Route>& reach() const { return reach_.routes(); }
+  // Another route from its local address answers, so no poll goes round the addresses.
+  bool can_probe(size_t route, Instant now) const { return prober_of(route, now) != nullptr; }
+  // Sends a poll whose answer moves no path.
+  void probe(size_t route, Instant now);
   size_t addresses() const { return routes_.size(); }
   // The path on which the relay answers best; null if it answers on none.
   transfer::Source* best_source(Instant now) const;
@@ -221,6 +228,8 @@ class Contact {
   bool knows_key(uint16_t epoch) const;
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
+  transfer::Source* prober_of(size_t route, Instant now) const;
+  void note_reach(uint64_t nonce, size_t path, size_t address, Instant arrived);
   void move_to(size_t path, size_t address);
   wire::Poll poll_for(size_t path, uint64_t nonce) const;
   bool calls(const wire::Path& remote, size_t path, Instant now) const;
@@ -242,6 +251,8 @@ class Contact {
   wire::Need need_ = wire::Need::unsaid;  // unless it drains
   std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former
   std::vector<Instant> called_;     // by each of those
+  ReachLog reach_;
+  std::pair<uint64_t, size_t> probe_{};  // the last one's nonce, and its route
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;

@@ -20,10 +20,6 @@ Json percent_in_time(uint64_t late, uint64_t all) {
   return static_cast<double>(ppm) / 1e4;
 }
 
-Json place_of(const Prefix& prefix) {
-  return {{"prefix", to_string(prefix)}, {"asn", prefix.as != 0 ? Json(prefix.as) : Json()}};
-}
-
 // The clients that have not been heard since before it, once it is overdue.
 uint64_t unheard_of(const Record& record, const Block& block) {
   if (record.now - block.given() <= kClientDeadline) return 0;
@@ -89,6 +85,10 @@ Json figures_of(const Sum& sum) {
 }
 
 }  // namespace
+
+Json place_of(const Prefix& prefix) {
+  return {{"prefix", to_string(prefix)}, {"asn", prefix.as != 0 ? Json(prefix.as) : Json()}};
+}
 
 Json incident_of(const Record& record, const Incident& incident) {
   const Extent& extent = incident.present.clients() > 0 ? incident.present : incident.worst;

@@ -1,5 +1,7 @@
 #include "overview/views/summary.h"
 
+#include "overview/views/paths_view.h"
+
 namespace tessera::overview {
 namespace {
 
@@ -119,6 +121,7 @@ Json summary_of(const Overview& overview, Instant now) {
         {"relay", json_of(overview.blocks().totals().relays)},
         {"client", json_of(overview.blocks().totals().clients)}}},
       {"relays", relays_of(overview.witnesses(), now)},
+      {"lost_prefixes", lost_prefixes_of(overview, now)},
       {"sites", sites_of(census, now)}};
 }
 

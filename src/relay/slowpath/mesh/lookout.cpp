@@ -91,7 +91,8 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
     overview_.on_report({.tag = tag, .route = Route::leaving}, wire::network_of(from), of_pool,
                         now);
   };
-  return wire::dispatch(sealed, [&](wire::Report report) {
+  return wire::dispatch(sealed, [&](wire::ReportWithReach message) {
+    wire::Report& report = message.report;
     if (reported_.size() < overview::Census::kMostClients) reported_[sealed.envelope.id] = now;
     if (const auto found = renewals_.find(socket); found != renewals_.end()) {
       if (found->second.regular >= kRenewalsWithoutReport) leave(socket, pool);
@@ -103,7 +104,10 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
     if (is_pool && overview_.census().has(census_tag(chosen, {}))) leave(census_tag(chosen, {}));
     report.uptime_ds = std::max(report.uptime_ds, 1U);
     if (carried && report.route == Route::relay) report.route = Route::one_way;
+    const bool is_old = overview_.census().is_old(report);
     overview_.on_report(report, wire::network_of(from), pool, now);
+    if (message.reach && !is_old && overview_.census().has(report.tag))
+      on_reach(report.tag, *message.reach, now);
   });
 }
 
@@ -111,6 +115,12 @@ void Lookout::on_call(const wire::Call& call, Instant now) {
   if (!overview_.on_call(call, context_.identity.id, now)) return;
   calls_.calls.push_back(call);
   if (calls_.calls.size() == calls_.calls.capacity()) tell_peers(std::exchange(calls_, {}));
+}
+
+void Lookout::on_reach(uint64_t tag, const wire::Reach& reach, Instant now) {
+  if (!overview_.paths().on_reach(tag, reach, now)) return;
+  reaches_.words.push_back({tag, reach});
+  if (reaches_.words.size() == reaches_.words.capacity()) tell_peers(std::exchange(reaches_, {}));
 }
 
 void Lookout::on_news(const Peer& peer, const overview::News& news, Instant sent) {
@@ -144,6 +154,10 @@ bool Lookout::from_peer(Peer& peer, const wire::Sealed& sealed, Instant now) {
       [&](const overview::CallsNews& news) {
         if (!peer.heard() || !is_new()) return;
         for (const wire::Call& call : news.calls) overview_.on_call(call, peer.id, sent);
+      },
+      [&](const overview::ReachNews& news) {
+        if (!peer.heard() || !is_new()) return;
+        for (const auto& [tag, reach] : news.words) overview_.paths().on_reach(tag, reach, sent);
       },
       [&](const overview::AskRecord& ask) {
         const auto copy = [&] {
@@ -271,6 +285,7 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
     ticked_ = now;
     overview_.tick(vitals, now);
     if (!calls_.calls.empty()) tell_peers(std::exchange(calls_, {}));
+    if (!reaches_.words.empty()) tell_peers(std::exchange(reaches_, {}));
     giver_.advance(now);
     erase_if(renewals_, [&](const auto& each) {
       return now >= each.second.last + (each.second.regular < kRenewalsWithoutReport

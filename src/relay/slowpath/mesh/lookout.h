@@ -54,6 +54,7 @@ class Lookout {
   template <class Message>
   void tell_peers(const Message& message);
   void on_call(const wire::Call& call, Instant now);
+  void on_reach(uint64_t tag, const wire::Reach& reach, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
   void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
@@ -70,7 +71,8 @@ class Lookout {
   boost::unordered_flat_map<uint64_t, Instant> reported_;  // when last, by session
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
-  overview::CallsNews calls_;  // to be told
+  overview::CallsNews calls_;    // to be told
+  overview::ReachNews reaches_;  // likewise
   // The least that a peer has told while it was up to date.
   std::optional<ledger::Height> height_at_start_;
 
