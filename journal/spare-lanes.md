@@ -67,7 +67,22 @@ In seed 102's ten blocks that were traced for it, only one relay chose a split.
 
 ## What is left
 
-**The targets are missed.** These runs also have the relays' surveys and pages through neighbours, and not yet hedged requests.
+**The targets are missed.** All runs here also have the relays' surveys and pages through neighbours, and not yet hedged requests or the cheaper repair after wrong bytes.
+
+At full size, seed 9201 of `whole-network` on dd41591d took **5,926 ms**, with a pool delay of 660 and a reach of 99.9%. It broke P2 for nine deliveries, and 0.05% of the mining power was cut off.
+A client was sent 2,224 KB by neighbours and 341 by relays, which is about 1.7 times what it lacks. That seed was not run before these changes. Seed 71 then had medians of 1,207 to 2,403.
+
+| Block, at ms | 0 | 21 | 8,073 | 8,139 | 9,359 | 17,763 | 21,027 | 50,527 |
+|---|---|---|---|---|---|---|---|---|
+| Median | 1,284 | 1,308 | 1,307 | 1,594 | 1,388 | 1,156 | 1,208 | 1,108 |
+| p99 | 2,482 | 2,551 | 2,553 | 2,942 | 2,157 | 1,768 | 1,789 | 1,686 |
+| Last | 5,164 | 5,876 | 5,926 | 5,568 | 4,256 | 3,634 | 2,771 | 2,960 |
+| Pool delay | 430 | 371 | 755 | 925 | 948 | 807 | 394 | 650 |
+
+The first four are two pairs of rivals, and their last clients have no mempool. Those were not traced. At a 35th with two such pairs, the last client took 3,292 ms: wrong bytes had cost it both heads,
+and it then took the second body as stripes, which it need not have.
+
+At a 35th:
 
 | Run | Time-to-all | p99 of the last block | Pool delay | KB from neighbours; relays |
 |---|---|---|---|---|
@@ -75,9 +90,9 @@ In seed 102's ten blocks that were traced for it, only one relay chose a split.
 | With a holder's turn put off together with its lanes | 3,236 | 2,789 | 739 | 2,522; 346 |
 | Also with bodies in the order of their blocks ([patch of both](spare-lanes-in-order.patch)) | 3,448 | 2,446 | 738 | 2,499; 347 |
 
-`scale/twentieth-of-whole-network.toml`, seed 72, still breaks P2: three clients are up to 0.5 s late for two blocks that come 32 ms apart. So deadline-57 is open.
+`scale/twentieth-of-whole-network.toml`, seed 72, still breaks P2: four deliveries of two blocks that come 32 ms apart are late, and the last takes 6.0 s. So deadline-57 is open.
 
-1. **A server may now have the second of two blocks first.** A narrow line then gets both bodies at once, slows all stripes, and takes them for late. The patch mends that. It has not been run with the stories and seeds.
+1. **A server may now have the second of two blocks first.** A narrow line then gets both bodies at once, slows all stripes, and takes them for late. The patch mends that, but not for rivals, which have one height. It has not been run with the stories and seeds.
 2. **Bytes.** The target allows 2,130 KB in all. A leaf asks for 1.5 further stripes, which nearly all come beside the lanes that they were to replace. A server's spares add half a head.
    A parent that told when its stripe will leave would end the guessing.
 3. **Pool delay.** A stranded pool has a block 150 to 350 ms after the servers, which have it at 0.8 s. A server spends 100 to 200 ms of that on its missing transactions, behind pools' large requests.
