@@ -17,7 +17,7 @@ Without `--node-rpc` nothing can be checked, and nothing is announced.
 **Wrong guesses.**
 
 - The first test of forged transactions passed with the check of signatures taken out: bcoin does not punish a bad witness. It now also counts what was offered, and fails so (306 offered of 300 valid).
-- With a block 1 s after its transactions, the share fell to 45 to 83%. The relay gives up a well-paying child whose parent was passed over, before it has paged it. And the only neighbour stopped giving pages after a few blocks that its forecast had missed, probably by its own pause.
+- With a block 1 s after its transactions, the share fell to 45 to 83%. The relay gives up a well-paying child whose parent was passed over, before it has paged it. And the only neighbour stopped giving pages after a few blocks that its forecast had missed, probably by its own pause. A request now wakes a server that has paused, and this timing was not run again.
 
 ## Blocks
 

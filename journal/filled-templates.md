@@ -58,7 +58,7 @@ Each ran on bcoin with the file in `packaging/pools/`, in a namespace with only 
 |---|---|---|---|
 | ckpool 1.9.2 (c7f288b1) | 39 to 51 | 22 to 37 | 1,307, 1,181 |
 | DATUM (64add01) | 59 to 83 | 51 to 62 | 1,248, 1,170 |
-| public-pool (96a9202) | 87 to 123 | 59 to 120 | No result: the run was cut off after 75 s |
+| public-pool (96a9202) | 87 to 123 | 59 to 120 | 1,419, 1,357 (polling; a first run was cut off at 75 s) |
 
 ckpool subscribes to every topic, and logs three errors for each block.
 
