@@ -46,3 +46,10 @@ The overview already had `silent_mining_percent`, frozen and stored. It could no
 
 `tip_since_ms` and `need` took the lower halves of the two 64-bit editions, where their values already lay, so no byte of an announcement moved and stored ones open as they are.
 One line still reads how a client of 0.5.0 says that it has no other relay, since a drain would otherwise give it no blocks. An offer's `claim` is a new last field.
+
+## Next
+
+1. Time `world-attack` at full size with and without the skipped wait, and count the sends of surveys and probes.
+2. Let a stranded client's question travel with its attestation's. It costs one send in 2 s now, and its server one.
+3. Have an emptied relay take the pools' states from two peers that agree.
+4. A bridge beside a real node keeps the wait for the first 130 to 160 s of a hijack, until its peers count as gone. Asking the node to ping them would shorten that.
