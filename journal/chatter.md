@@ -77,3 +77,5 @@ The hijack's first two seconds make about 200 of a run's 1,300. Over half of `ca
 **It did feed itself** behind a thin server. Once a block was 1.5 s late, every client behind that server searched for one-way paths through it: 180 polls a second, a fifth of its line.
 In `LongRunsOnAThinLine.*`, resting each carrier cut them by about 30%, and late deliveries from 1,197 to 431. That story still swings with any change of timing: resting the sidesteps too gave 631, and the next unrelated commit under 200.
 Most of that line goes to offers of one branch that come by five ways, and to five readers of the same headers, which is deadline-9.
+
+None of this lowered the total. At 61eb0e3b, with surveys and pages through neighbours, an eighth with four clients in five stranded makes about 200.

@@ -130,7 +130,7 @@ A model tester who wrote none of the three found them as strict.
 
 | What | Change |
 |---|---|
-| The model of `Egress` | It allowed a request to borrow a token only every 400 ms. It now allows, and demands, the budget's shorter gap in a search. The bound on all questions is the same. |
+| The model of `Egress` | It allowed a request to borrow a token only every 400 ms. It now allows, and demands, the budget's shorter gap in a search. The bound on all questions is the same. A model tester read it, and found it as strict, though it takes that gap from the budget under test. |
 
 ## A second reading of the changes from 3ab5f293 to 258f0f22
 

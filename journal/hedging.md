@@ -46,3 +46,31 @@ The last row is of home lines. On a fast line with a large block, stripes may be
 
 A carrier cannot be chosen beforehand, since the hijack decides which works. Vouchers were already kept ready. What was slow was the decision to use them, and the carriers' own knowledge:
 [deadline-53](bugs/deadline-53-stale-while-carriers-learn.md).
+
+## Where it stands
+
+At 61eb0e3b, which also has pages through neighbours and spare lanes. Seed 9101 was fixed beforehand, and nothing was tuned on it. Seeds 9102 to 9105 have not been run.
+
+| Scenario | Each block, ms | Floor | Sends | Promises |
+|---|---|---|---|---|
+| `world-attack` at full size, with its flood | 364; 866, **1,370**, 743, 588, 734, 746, 642 | | | Not judged: it was stopped after the last block |
+| `world-shifting`, an eighth | 251, 1,457, 950, 348, 288, 525, **1,816**, 900, 1,443, 1,128 | 544 | 207 | Held |
+| `world-attack`, an eighth, three servers in ten corrupt | 251; **1,344**, 959, 1,061, 885, 847, 884, 775 | 544 | 200 | Held |
+
+Whether the block of 1,370 ms left from a hidden address is not known. **Neither 0.9 s nor twice the floor is shown.**
+
+In `world-shifting` at an eighth, these changes halved the deliveries over 0.9 s, and made the last client **later**:
+
+| Over 0.9 s; the last | Seed 8201 | Seed 8202 |
+|---|---|---|
+| 3ab5f293 | 35; 1,963 | 27; 1,295 |
+| With `Line`, surveys and these changes | 16; 2,325 | 13; 1,576 |
+
+## Next steps
+
+1. The last client of seed 8201 found a carrier at 644 ms, and then sent requests 400 ms apart to dead relays. Probably the early search ended when a chain appeared, and the budget fell back to that of a served client. Keep both until the tip is whole.
+2. The last of seed 8202 heard 21 neighbours and reached 2, and tried them one at a time. Once two have failed, ask for the first bytes of several at once, or poll all who have claimed the block.
+3. A client that hears nothing learns of a hijack only by a lost poll, up to 1 s later. That bounds a block at the onset, whatever else is done.
+4. After a failed check no repair data is taken, so one lost datagram costs a round trip.
+5. Let `Line` pace arrivals and not requests, and delete `would_collide`. Its return has no test of its own, nor have the loans, a carrier's own estimate, or the end of the wait for a first stripe.
+6. Measure the chatter with servers that are short of processor time, by [the model](short-of-cores-model.patch).
