@@ -147,3 +147,5 @@ A model tester read the changes to existing tests, scenarios, the model, the che
 | The rest | New names, new signatures and additions |
 
 In 154470ea, two stories were **eased**: `DarkMining.ItIsUnknownToAClientThatIsCutOff` and `…NorByRepeatingOldOnes` wait 16 s for the share to become unknown, where they waited 10 s. A survey now lasts longer, since crowded relays are asked less often.
+
+In 77e70f66, `alerts_test.yml` lost one expectation of the retired `TesseraLargePoolSilent`, and the other now names `TesseraMiningCutOff`. `Hidden.ItsReportsDoNotShow…` reads the report's new form. Nobody else has checked either.

@@ -27,7 +27,7 @@ eighth use any one address. So it also takes a hundredth of all.
 In `paths_name_the_lost_prefix`, in real time among BIRD routers, one run named the prefix in use
 after 6 s, and one the unused spare after 12 s.
 
-`TesseraLargePoolSilent` is retired, with its two expectations in `alerts_test.yml`: `TesseraIncident`
+`TesseraLargePoolSilent` is retired: `TesseraIncident`
 tells of a pool with a twentieth of the power. `TesseraMiningCutOff` stays, but not at a relay whose
 own prefix is lost.
 
@@ -41,3 +41,8 @@ hop limit needs nobody's help. It is blind where the ordinary route is as short 
 - A relay whose mesh is not pinned, and is taken with its only prefix, is `unknown`: nobody hears it.
 - A large network that loses one whole address family looks like a loss of those relay prefixes there.
 - `paths` has no history, and logs nothing. The metric is its record.
+- The reports' eight more bytes and the probes turned two seeds red on 61eb0e3b, and both pass without
+  them: 830004635 (`--neighbours`) and 910000580 (`--rogues`). In each a serving port sends more than
+  its bound, 724 and 1,150 against 700, last with answers to offers. That rule is not yet mended.
+- `paths` shows only those that have lately tried an address. With eight addresses at each relay, a
+  hijack that few networks see can take longer than 30 s to reach a hundredth of the clients.
