@@ -53,14 +53,24 @@ The same runs on 258f0f22, which has hedging, the line's controller and spare la
 | | With pages | 646, 402, 494, 430, 438 | 116 | 214 |
 | Steady, 8111 | Alone | 514, 512, 581, 565, 608 | 128 | 195 |
 | | With pages | 513, 328, 500, 427, 500 | 115 | 213 |
+| Steady, 9101, not tuned on | Alone | 912, 730, 912, 750, 914 | 181 | 349 |
+| | With pages | 1,013, 568, 608, 475, 606 | 180 | 377 |
+| Bursts, 9102, not tuned on | Alone | 773, 730, 714, 782, 754 | 116 | 315 |
+| | With pages | 770, 507, 418, 449, 530 | | |
 
-So both are kept. Nothing here was run at full size.
+The last run was stopped after its last block, before its summary. Both are kept: pages win all 16 later blocks, for 8 to 10% more bytes from neighbours, and lose one first block by 100 ms.
+The target of 600 ms for a steady flow is missed by 8 ms on seed 9101.
+
+At full size, with bursts, flood and poison, dd41591d took 1,001 and 919 ms on seeds 7402 and 7403, where 3ab5f293 took 980 and 985. Its blocks' 99th percentiles were 256 to 516 ms, for 505 to 722.
+That commit has pages, the line's controller and spare lanes, and no hedging. A steady flow was not run at full size.
 
 ## What is left
 
 - **The hijack's first block** gains little with bursts, since its transactions come half a second after the cut, before a client has missed its relays.
 - **A relay that many reach by one-way paths** brings pages too late, and its followers are now the last clients. To send all of those to neighbours lost. Next: only those whose
   relay has told of a long queue.
+- **A large recipe is all or nothing.** In the first block of seed 9101, the last client got 456 datagrams of one beside a head and replies, and then fetched the whole body. I guess that its line
+  overflowed and lost more than the repair data. Next: send what pages lack as ranges of the body, behind a recipe that only names it.
 - A page that a block interrupts gives that block nothing.
 - After a block that was mostly private, lanes turn to bodies, and the next block's stripes cross its recipe.
 - `whole-network` at a twentieth, seed 71, took 2,856 KB from neighbours for 2,516 at 3ab5f293, and 5,327 ms for 5,716. That run also had the line's new controller. Pages that are never mined now cost
