@@ -43,6 +43,9 @@ hop limit needs nobody's help. It is blind where the ordinary route is as short 
 - `paths` has no history, and logs nothing. The metric is its record.
 - The reports' eight more bytes and the probes turned two seeds red on 61eb0e3b, and both pass without
   them: 830004635 (`--neighbours`) and 910000580 (`--rogues`). In each a serving port sends more than
-  its bound, 724 and 1,150 against 700, last with answers to offers. That rule is not yet mended.
+  its bound, 724 and 1,150 against 700, last with answers to offers. On 77e70f66 the first passes and
+  the second has 975. It is the open row of [deadline-9](bugs/deadline-9-rare-seeds.md), and is not
+  mended. In its 2.7 s the port sends nine clients 629 `Descriptions`, 305 receipts, 230 `Have` and 217
+  answers to offers. One `Describe` of 32 blocks draws up to eight datagrams, so start there.
 - `paths` shows only those that have lately tried an address. With eight addresses at each relay, a
   hijack that few networks see can take longer than 30 s to reach a hundredth of the clients.

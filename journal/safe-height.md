@@ -42,6 +42,11 @@ credited in that second. So a block then waits half as long again as the pool wa
   no more than the fork.
 - A killed client had not synced the rival's headers, and forgot the hold until it heard them again.
 
+## In the lab
+
+With 3 relays, 20 nodes and 4 pools in virtual time, `holding_clients` was 0 for every reason. With a
+pool of 40% cut off for 32 s, the other 23 clients held for `dark_mining`. No test asserts that field.
+
 ## Not seen
 
 A rival that external validators have not judged is not announced, so it holds nothing. Relays could
