@@ -56,6 +56,6 @@ Limits of the dark share, in a build from before 154470ea:
 
 ## Next
 
-1. Repeat the dark share's trials, and those with data and clients of 8be38202, on the release. The latter last passed on a build of about 67cbea65, which has pages through neighbours, but no spacing in requests and no hedges.
+1. Repeat the other trials on the release, the 26 reproductions first. At 77e70f66 three were repeated, and held: data and clients of 8be38202, a pool whose uploads are dropped, and one whose large datagrams are.
 2. Try a lying relay against `risk` and the surveys, and Bitcoin Core against the templates.
 3. Mend [relay-1609](bugs/relay-1609-huge-branch-waits.md), the rest of [client-2701](bugs/client-2701-queue-taken-for-lost-datagrams.md), and the template that falls below a lent tip.
