@@ -46,6 +46,7 @@ hop limit needs nobody's help. It is blind where the ordinary route is as short 
   its bound, 724 and 1,150 against 700, last with answers to offers. On 77e70f66 the first passes and
   the second has 975. It is the open row of [deadline-9](bugs/deadline-9-rare-seeds.md), and is not
   mended. In its 2.7 s the port sends nine clients 629 `Descriptions`, 305 receipts, 230 `Have` and 217
-  answers to offers. One `Describe` of 32 blocks draws up to eight datagrams, so start there.
+  answers to offers. Longer gaps between the `WordDesk`'s tellings, of 10, 15 and 25 ms for each
+  asker, gave 1,241, 1,200 and 1,152, so those are not the cause.
 - `paths` shows only those that have lately tried an address. With eight addresses at each relay, a
   hijack that few networks see can take longer than 30 s to reach a hundredth of the clients.
