@@ -178,7 +178,12 @@ std::vector<transfer::Source*> Neighbours::ways_up(Instant now) const {
 }
 
 void Neighbours::pass_up(wire::Offer offer, Instant now) {
-  for (transfer::Source* way : ways_up(now)) {
+  std::vector<transfer::Source*> ways = ways_up(now);
+  // Each relay answers with three receipts, which must not crowd out the blocks that this lacks.
+  const bool lacks_blocks =
+      !setup_.fetcher.jobs().empty() || setup_.host.relays_tip().work > setup_.host.tip().work;
+  if (lacks_blocks && !ways.empty()) ways = {ways[setup_.entropy.word() % ways.size()]};
+  for (transfer::Source* way : ways) {
     offer.rtt_ms = wire::to_wire_ms(way->path.rtt());
     way->channel.send(offer);
   }
