@@ -41,6 +41,8 @@ constexpr Duration kShortestPeriod = 50ms;
 // Its window fits the queue of the slowest line that a client needs.
 constexpr double kFirstCeiling = mbit_to_bytes_per_s(8);
 constexpr double kLeastCeiling = mbit_to_bytes_per_s(3);
+// No pause or bunching changes the median of the samples by this factor.
+constexpr double kLeap = 8;
 // An overflow loses this much of what the path would have passed, and more datagrams than a fade.
 constexpr double kOverflowLoss = 0.2;
 constexpr double kLeastOverflow = 16;
@@ -264,7 +266,13 @@ void Line::take_sample(const Train& train) {
   // A pause on the way stretches a train, and a busy hop bunches it up. The median minds neither.
   auto sorted = samples_;
   std::ranges::sort(sorted, std::greater());
-  peak_ = sorted[std::min<size_t>(samples_taken_, sorted.size()) / 2];
+  const double former =
+      std::exchange(peak_, sorted[std::min<size_t>(samples_taken_, sorted.size()) / 2]);
+  // A slow line that is suddenly fast is more likely a shaper that has saved credit. So the ceiling
+  // begins where the line was, as after an overflow, and grows if more does come.
+  if (samples_taken_ > 2 * samples_.size() && former < kFirstCeiling && peak_ > kLeap * former &&
+      limit_.overflowed == kLongAgo)
+    return on_flood(former, train.last);
   update_rate();
 }
 
