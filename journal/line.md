@@ -105,7 +105,7 @@ A download by TCP had 47.3 Mbit/s before a block, and 43.8 in the second after t
 
 It is not merged, since three of 1,041 stories and seeds fail with it. Which part turns each was not found out.
 
-1. `SmallCrowd.MoreThanThePortsCarry*`: a pool sends 2,863 refusals too many, probably for the 1,000 requests a second. And [a client is `fresh` for 0.4 s too long](bugs/relay-1901-behind-ends-unmended.md).
+1. `SmallCrowd.MoreThanThePortsCarry*`: a pool sends 2,863 refusals too many, probably for the 1,000 requests a second. And [a client is `fresh` for 0.4 s too long](bugs/client-1904-late-notice-looks-new.md), which has since been mended.
 2. `Gaps.ANeighbourThatNeedsLongForEachBlockIsWaitedFor` reports a false gap.
 3. `LongRunsOnAThinLine.*` has 548 late deliveries, where its mark allows 200.
 

@@ -569,3 +569,4 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2000](deadline-2000-search-starves-requests.md) | The search at a hijack's onset held up its first block |  |
 | [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |
 | [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one | yes |
+| [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |

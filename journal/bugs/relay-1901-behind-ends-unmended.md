@@ -6,4 +6,3 @@
 - **Fix:** A relay that is behind a peer stays so while its own port is strained, since it cannot then tell withholding from loss.
 - **Wrong guess:** To stay behind whatever the port. One cut beside a withholding peer then made clients `stale` (`Lagging.OnlyForAMoment*`).
 - **Test:** That one. Another change of timing came with the fix, so its passing does not prove the fix. A story of its own is wanted.
-- **Seen again,** for 0.4 s, in that test with [the patch of step 3](../line-step-3.patch). That was not traced, so the kind may not be closed.

@@ -178,15 +178,20 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
   context_.port.on_sent(datagrams);
   queue.push(
       {subscriber.channel, std::move(plan), token,
-       [this, announcement = news_->announcement, datagrams, tail, recipe, rival,
+       [this, queued = news_->announcement, work = news_->work, now, datagrams, tail, recipe, rival,
         twice](wire::Channel& channel) {
          // The gate would drop the request that it draws.
          if (datagrams == 0 && context_.fast.sheds(channel.session.credential.admitted, now_))
            return;
-         if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
-         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
+         // A client takes a notice for just signed, and counts P8's time from its tip's age.
+         std::optional<fastpath::Bulletin> latest;
+         if (now_ > now + wire::kRefreshPeriod) latest = context_.cache.bulletin();
+         const bool renewed = latest && latest->size > 0 && latest->silence.floor == work;
+         const ByteView announcement = renewed ? latest->announcement() : ByteView(*queued);
+         if (recipe > 0) return send_recipe_notice(channel, announcement, recipe, rival);
+         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement.size();
          const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
-         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
+         const wire::Notice notice{datagrams > 0, tail, padding, announcement};
          twice ? channel.send_twice(notice) : channel.send(notice);
        }});
 }
