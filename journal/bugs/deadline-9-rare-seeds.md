@@ -116,5 +116,8 @@ Going by `Line::is_lossy()` changed nothing.
 
 Seeds marked with a commit pass since, which may be by timing alone.
 
+In `LongRunsOnAThinLine.*` the gateway read one fork's headers from five relays side by side: 933 KB, on a line of 1 Mbit/s. With [a patch](deadline-9-trailing-reads.patch), a read that trails by over a page
+goes on from the branch's end. That made it 795 KB, and 174 missed deadlines for 410. It was not kept, since another mend had come first, and it has no test of its own.
+
 **Tests.** `Seed.ThatFailsKeeps*`, `Seed.AlongChainsKeepsTheTightBoundsOnSends` and
 `LongRunsOnAThinLine.*`, all expected to fail.
