@@ -49,7 +49,7 @@ A model tester that had not written the change read each, and found it as strict
 
 `rawblock_leaves_pool_on_old_tip --slow --instant-templates` required that `getmininginfo` outwait the loan. It now requires the lent height of all four calls, then the old height once the loan is called off, and then the new one again after a further notice. A model tester read it, and found it as strict.
 
-The cases' `StandInRelay` wrote its edition into the half that became the tip's age, so the edition never changed, and `relay_strips_witnesses` failed in its set-up. It now writes both fields. No check changed, and the tip's age is as before.
+The cases' `StandInRelay` wrote its edition into the half that became the tip's age, so the edition never changed, and `relay_strips_witnesses` failed in its set-up. It now writes both fields. No check changed, and the tip's age is as before. A model tester read it, and found it as strict.
 
 ## Tests of guesses that were deleted
 
