@@ -121,6 +121,13 @@ Its unit tests have not been built, nor has it run on real processes. It adds ab
 
 `Uplink` was read for its deletion. Counts from receivers would move its book of replies to them, but not tell a server's line from eight shaped clients, which all lose at once. That takes the place of the loss, as now.
 
+## A second supplier
+
+A change of supplier lifts the ceiling, so each block can flood a shaper anew: `BehindABucket.AShaperDrawsFewCopies` drew 2.10 copies, and allows 2.
+With [this patch](line-second-supplier.patch), of 77e70f66, the next supplier starts at eight times the ceiling, and the story passes. So it does at 4 and 16.
+Tying that to a change from the suspect was wrong, since the overflow may be noticed only after the change.
+Another mend of the story was merged instead. With this one, an overflow slows the start of other suppliers for a minute, and its cost to `world-attack` has not been measured.
+
 ## What is left
 
 - **Merge the patch part by part,** with the stories after each. Then run the marked cases ten times each: `policer_draws_many_copies` passed its one run with step 1.
