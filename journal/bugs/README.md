@@ -179,6 +179,7 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-1608](bridge-1608-withdrawn-password.md) | A withdrawn password still got an instant template |  |
 | [bridge-2500](bridge-2500-own-block-waits-for-node.md) | Rivals mined on a pool's block before the pool did |  |
 | [pages-2100](pages-2100-only-parent-left.md) | A stranded client lost its only source of pages |  |
+| [pages-2101](pages-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
 | [deadline-2101](deadline-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
