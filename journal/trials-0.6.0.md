@@ -10,7 +10,7 @@ These are of 3ab5f293. The reproductions were written against 8be38202, and are 
 
 | What | Result |
 |---|---|
-| The 26 reproductions of wrong answers and stopped delivery, and their 3 variants | All pass but one. That one's roster lacks `difficulty = "validator"`, and it passes with the key. At 82a8bae5 the 26 gave the same. |
+| The 26 reproductions of wrong answers and stopped delivery, and their 3 variants | All pass but one. That one's roster lacks `difficulty = "validator"`, and it passes with the key. At 82a8bae5 and 8922cbe5 the 26 gave the same. |
 | 261 runs of older reproductions | 244 pass. The others are in the next table. |
 | Data of 8be38202: three relays, one of them killed, an ordered follower and a pool's bridge | It opens whole, one relay at a time. The stream's `seq` and the report go on. |
 | Clients of 8be38202 | They get blocks directly and through a new server, keep their forecasts, and submit. |
@@ -56,6 +56,7 @@ Limits of the dark share, in a build from before 154470ea:
 
 ## Next
 
-1. Repeat the other trials on the release, the 26 reproductions first. At 77e70f66 three were repeated, and held: data and clients of 8be38202, a pool whose uploads are dropped, and one whose large datagrams are.
+1. Repeat the other trials on the release. At 77e70f66 three were repeated, and held: data and clients of 8be38202, a pool whose uploads are dropped, and one whose large datagrams are.
 2. Try a lying relay against `risk` and the surveys, and Bitcoin Core against the templates.
 3. Mend [relay-1609](bugs/relay-1609-huge-branch-waits.md), the rest of [client-2701](bugs/client-2701-queue-taken-for-lost-datagrams.md), and the template that falls below a lent tip.
+4. Trace `Bridge.APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes`. At 77e70f66 it counted 15,314 bytes for a bound of 15,000 on a busy machine, and then passed four times. It counts all datagrams, and bcoin seems to have taken 4 s, so idle polls and surveys may be the cause.
