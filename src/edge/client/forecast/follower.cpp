@@ -218,13 +218,13 @@ bool ForecastFollower::needs_list() const {
   return !listed_ || (held_.end < ready_end_ && wanted_.empty());
 }
 
-std::optional<wire::Follow::Terms> ForecastFollower::terms() const {
+std::optional<wire::FollowTerms> ForecastFollower::terms() const {
   if (!upstream_.parent)
-    return desk_ != nullptr ? std::optional(wire::Follow::Terms{}) : std::nullopt;
+    return desk_ != nullptr ? std::optional(wire::FollowTerms{}) : std::nullopt;
   const auto datagrams =
       kLongestRecipe / std::max(context_.downlink->time_for(wire::kPieceBytes), Duration(25us));
   const auto burst = static_cast<uint32_t>(datagrams * wire::kPieceBytes);
-  return wire::Follow::Terms{lacks_most_ ? burst : std::min(burst, kRecipeBesideAMempool)};
+  return wire::FollowTerms{lacks_most_ ? burst : std::min(burst, kRecipeBesideAMempool)};
 }
 
 Duration ForecastFollower::period() const {

@@ -70,7 +70,7 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   void note_held(Instant now);
   Instant fetch(transfer::Source& path, Instant now);
   bool needs_list() const;
-  std::optional<wire::Follow::Terms> terms() const;
+  std::optional<wire::FollowTerms> terms() const;
   Duration period() const;
   void follow(transfer::Source& path, Instant now);
   void follow_within(Duration wait, Instant now) { follow_at_ = std::min(follow_at_, now + wait); }
