@@ -74,3 +74,13 @@ In `world-shifting` at an eighth, these changes halved the deliveries over 0.9 s
 4. After a failed check no repair data is taken, so one lost datagram costs a round trip.
 5. Let `Line` pace arrivals and not requests, and delete `would_collide`. Its return has no test of its own, nor have the loans, a carrier's own estimate, or the end of the wait for a first stripe.
 6. Measure the chatter with servers that are short of processor time, by [the model](short-of-cores-model.patch).
+
+## Full size, before hedging
+
+Virtual time, one run each, `real-graph+hidden+no-renting`. Every promise held, reach was 99.98% or more, and no mining power was cut off. No block was hidden. The worst block, in ms:
+
+| Commit | 7401 | 7402 | 7403 | Sends |
+|---|---|---|---|---|
+| 3ab5f293 | 1,180 | 980 | 985 | 157 |
+| 2a30ad7b, with `Line` | 1,041 | 1,191 | 1,481 | 156 |
+| dd41591d, with surveys, pages through neighbours and spare lanes too | | 1,001 | 919 | 173 |

@@ -178,8 +178,8 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-1603](bridge-1603-dead-first-address.md) | A node's dead first address added 2 s to every block |  |
 | [bridge-1608](bridge-1608-withdrawn-password.md) | A withdrawn password still got an instant template |  |
 | [bridge-2500](bridge-2500-own-block-waits-for-node.md) | Rivals mined on a pool's block before the pool did |  |
-| [pages-2100](pages-2100-only-parent-left.md) | A stranded client lost its only source of pages |  |
-| [pages-2101](pages-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
+| [neighbour-2100](neighbour-2100-only-parent-left.md) | A stranded client lost its only source of pages |  |
+| [deadline-2101](deadline-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
 | [deadline-2101](deadline-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
@@ -571,3 +571,4 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |
 | [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one | yes |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
+| [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template can fall back below the lent tip | Open |
