@@ -84,3 +84,17 @@ Virtual time, one run each, `real-graph+hidden+no-renting`. Every promise held, 
 | 3ab5f293 | 1,180 | 980 | 985 | 157 |
 | 2a30ad7b, with `Line` | 1,041 | 1,191 | 1,481 | 156 |
 | dd41591d, with surveys, pages through neighbours and spare lanes too | | 1,001 | 919 | 173 |
+
+## Full size, on the five seeds for figures
+
+596519df, virtual time, one run each. Every promise held, and no mining power was cut off. Only 9102 meets 0.9 s, and none meets 70 sends.
+
+| Seed | Each block, ms | Pool delay; light | Reach | Sends | The last client of the worst block |
+|---|---|---|---|---|---|
+| 9101 | 444 751 769 **958** 434 690 638 686 | 129; 70 | 99.97% | 131 | A home line, 569 ms of repair |
+| 9102 | 400 **746** 463 728 631 682 731 585 | 130; 96 | 99.98% | 164 | No mempool, over a floor of 483 |
+| 9103 | 361 1043 541 511 608 496 **1184** 716 | 93; 68 | 99.95% | 168 | A stranded home line, 808 ms of repair |
+| 9104 | 255 1901 **2658** 959 846 961 1036 818 | 227; 59 | 99.99% | 175 | A hidden block that still waited 1 s, and 644 ms for the notice |
+| 9105 | 359 **2093** 805 798 598 591 830 605 | 72; 42 | 99.89% | 124 | A stranded server in the hijack's first block, 1,916 ms of repair |
+
+The hidden blocks of the other three seeds that had one left without the wait. No client held deposits for dark mining power or a rival, but 1,341 to 2,805 did for a while as they were not `fresh`.

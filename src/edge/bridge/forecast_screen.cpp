@@ -20,7 +20,7 @@ using nlohmann::json;
 using Transactions = std::vector<ledger::TxPtr>;
 
 // A node that is validating a block answers late, and has not failed.
-constexpr Duration kAnswerTime = 10s;
+constexpr Duration kVerdictTime = 10s;
 // No node relays a larger one, and one that fits no block counts as invalid.
 constexpr size_t kMostTransactionBytes = 400'000;
 
@@ -61,7 +61,7 @@ asio::awaitable<Transactions> sound_at(NodeRpc& node, Transactions all) {
     for (const ledger::TxInput& input : ledger::fields_of(transaction->bytes()).inputs)
       params.push_back(fmt::format("{:?},{},true", input.spends.txid.hex(), input.spends.index));
   }
-  const std::vector<json> answers = co_await node.look_up_each("gettxout", params, kAnswerTime);
+  const std::vector<json> answers = co_await node.look_up_each("gettxout", params, kVerdictTime);
   Transactions sound;
   size_t next = 0;
   for (ledger::TxPtr& transaction : all) {
@@ -79,7 +79,7 @@ asio::awaitable<Transactions> acceptable_to(NodeRpc& node, Transactions all) {
   for (const ledger::TxPtr& each : all)
     params.push_back(fmt::format(R"(["{}"])", to_hex(each->bytes())));
   const std::vector<json> verdicts =
-      co_await node.look_up_each("testmempoolaccept", std::move(params), kAnswerTime);
+      co_await node.look_up_each("testmempoolaccept", std::move(params), kVerdictTime);
   Transactions allowed;
   Transactions unjudged;
   for (size_t i = 0; i < all.size(); ++i) {

@@ -20,7 +20,7 @@ using ledger::Hash;
 using nlohmann::json;
 
 // A node that is validating a block answers late, and has not failed.
-constexpr Duration kAnswerTime = 10s;
+constexpr Duration kReadingTime = 10s;
 // Of each kind in one round, so that a first reading does not hold back what it has got.
 constexpr size_t kMostAsked = 4000;
 // Some leave the mempool while they are read.
@@ -104,7 +104,7 @@ asio::awaitable<void> Mirror::move_to(Hash tip) {
   const Hash before = std::exchange(tip_, tip);
   if (before == tip) co_return;
   const rpc::Answer header =
-      co_await rpc_.look_up("getblockheader", fmt::format("{:?}", tip.hex()), kAnswerTime);
+      co_await rpc_.look_up("getblockheader", fmt::format("{:?}", tip.hex()), kReadingTime);
   if (member(header.result, "previousblockhash") == before.hex()) co_return;
   for (auto& [txid, known] : known_) known.fee = known.stated_fee;
 }
@@ -129,7 +129,7 @@ asio::awaitable<void> Mirror::rank_new() {
     if (!known_.contains(txid) && txids.size() < kMostAsked) txids.push_back(txid);
   }
   const std::vector<json> entries =
-      co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kAnswerTime);
+      co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kReadingTime);
   for (size_t i = 0; i < txids.size(); ++i) {
     if (std::optional<Known> known = read_entry(entries[i])) {
       known_[txids[i]] = std::move(*known);
@@ -148,7 +148,7 @@ asio::awaitable<void> Mirror::rank_again() {
   std::ranges::nth_element(old, old.begin() + std::ssize(txids));
   for (size_t i = 0; i < txids.size(); ++i) txids[i] = old[i].second;
   const std::vector<json> entries =
-      co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kAnswerTime);
+      co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kReadingTime);
   for (size_t i = 0; i < txids.size(); ++i) {
     Known& known = known_.at(txids[i]);
     known.ranked = now;
@@ -197,7 +197,7 @@ asio::awaitable<void> Mirror::fetch(const std::vector<Hash>& chosen) {
     if (!known_.at(txid).transaction && txids.size() < kMostAsked) txids.push_back(txid);
   }
   const std::vector<json> texts =
-      co_await rpc_.look_up_each("getrawtransaction", quoted(txids), kAnswerTime);
+      co_await rpc_.look_up_each("getrawtransaction", quoted(txids), kReadingTime);
   for (size_t i = 0; i < txids.size(); ++i) {
     ledger::TxPtr transaction = transaction_in(texts[i]);
     if (!transaction || transaction->txid() != txids[i]) continue;
@@ -234,7 +234,7 @@ asio::awaitable<void> Mirror::work_out_fees(const std::vector<Hash>& chosen) {
         params.push_back(fmt::format("{:?},{},false", parent.hex(), index));
     }
   }
-  const std::vector<json> answers = co_await rpc_.look_up_each("gettxout", params, kAnswerTime);
+  const std::vector<json> answers = co_await rpc_.look_up_each("gettxout", params, kReadingTime);
   auto answer = answers.begin();
   for (const auto& [known, fields] : lacking) {
     std::vector<ledger::Coin> coins;
@@ -253,11 +253,11 @@ asio::awaitable<void> Mirror::work_out_fees(const std::vector<Hash>& chosen) {
 
 asio::awaitable<Duration> Mirror::read_round() {
   co_await rank_again();
-  const std::optional<Hash> tip = co_await rpc_.best_block(kAnswerTime);
+  const std::optional<Hash> tip = co_await rpc_.best_block(kReadingTime);
   if (!tip) co_return kRetryPeriod;
-  const std::string answer = co_await rpc_.answer_to("getrawmempool", "", kAnswerTime);
+  const std::string answer = co_await rpc_.answer_to("getrawmempool", "", kReadingTime);
   const std::string_view list = rpc::value_of(rpc::parts_of(answer), "result");
-  const std::optional<Hash> tip_after = co_await rpc_.best_block(kAnswerTime);
+  const std::optional<Hash> tip_after = co_await rpc_.best_block(kReadingTime);
   if (tip_after != tip) co_return MempoolReader::kPeriod;
   if (!list.starts_with('[')) {
     warn_once("getrawmempool");

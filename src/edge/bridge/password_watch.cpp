@@ -12,10 +12,10 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr unsigned kUnauthorized = 401;
+constexpr unsigned kWrongPassword = 401;
 // The password is right, and the call is not on its list: Bitcoin Core's rpcwhitelist.
 constexpr unsigned kForbidden = 403;
-constexpr Duration kAnswerTime = 10s;
+constexpr Duration kCheckTime = 10s;
 
 // A node that does not answer counts as denying it.
 asio::awaitable<unsigned> status_for(NodeRpc& node, std::string authorization) {
@@ -23,10 +23,10 @@ asio::awaitable<unsigned> status_for(NodeRpc& node, std::string authorization) {
   request.body = R"({"id":1,"method":"getbestblockhash","params":[]})";
   request.authorization = std::move(authorization);
   try {
-    const monitor::Response response = co_await node.pass_on(std::move(request), kAnswerTime);
+    const monitor::Response response = co_await node.pass_on(std::move(request), kCheckTime);
     co_return response.status;
   } catch (const rpc::NoAnswer&) {
-    co_return kUnauthorized;
+    co_return kWrongPassword;
   }
 }
 
@@ -81,7 +81,7 @@ asio::awaitable<void> PasswordWatch::watch(Caller caller, WatchedPtr watched) {
   for (bool was_allowed = false; is_current();) {
     ask_now(*watched);
     const unsigned status = co_await status_for(*watched->node, watched->authorization);
-    if (is_current() && (status == kUnauthorized || (status == kForbidden && was_allowed)))
+    if (is_current() && (status == kWrongPassword || (status == kForbidden && was_allowed)))
       withdraw(caller);
     was_allowed = status != kForbidden;
     watched->asked = kNever;

@@ -40,6 +40,17 @@ void add_pools(monitor::Metrics& metrics, const Status& pools) {
   }
 }
 
+void add_mesh_ways(monitor::Metrics& metrics, const Status& ways) {
+  for (const Status& way : ways) {
+    const monitor::Metrics::Labels labels{
+        {"peer", way["peer"].dump()}, {"from", way["from"]}, {"to", way["to"]}};
+    metrics.gauge("tessera_relay_peer_hops", "Routers on the way from the peer.",
+                  way["hops"].get<double>(), labels);
+    metrics.gauge("tessera_relay_peer_fewest_hops", "The fewest of those since the relay started.",
+                  way["fewest_hops"].get<double>(), labels);
+  }
+}
+
 void add_roster(monitor::Metrics& metrics, const Status& roster) {
   metrics.gauge("tessera_relay_roster_relays", "Relays on its roster, itself included.",
                 roster["relays"].get<double>());
@@ -142,13 +153,7 @@ monitor::Response metrics_page(const Status& status, const StageTimes& times) {
     gauge("peer_same_roster", "1 if the peer has this relay's roster.",
           peer["roster"] == status["roster"]["digest"], labels);
   }
-  for (const Status& way : status.value("mesh_ways", Status::array())) {
-    const monitor::Metrics::Labels labels{
-        {"peer", way["peer"].dump()}, {"from", way["from"]}, {"to", way["to"]}};
-    gauge("peer_hops", "Routers on the way from the peer.", way["hops"], labels);
-    gauge("peer_fewest_hops", "The fewest of those since the relay started.", way["fewest_hops"],
-          labels);
-  }
+  add_mesh_ways(metrics, status.value("mesh_ways", Status::array()));
   add_pools(metrics, status["pools"]);
   add_fronts(metrics, status["fronts"]);
   add_network(metrics, status);

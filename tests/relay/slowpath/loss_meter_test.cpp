@@ -34,7 +34,7 @@ class Tallies : public testing::Test, wire::Outbox {
     }
   }
   // So many peers hear nothing more, and say so. No tally gets through.
-  void deafen(size_t deaf, Duration span, bool starving = false) {
+  void deafen(wire::RelayId deaf, Duration span, bool starving = false) {
     const Instant began = now_;
     for (; now_ < began + span; now_ += kBeat) {
       port.on_sent(static_cast<uint32_t>(std::min(rate(), demand) * kCeiling * to_seconds(kBeat) /

@@ -318,7 +318,7 @@ void Line::on_train_ended(const Train& train, uint32_t expected) {
   }
   // A tight policer passes less than a start, so only the places before one that came are judged.
   if (train.start != 0 && expected >= kLeastTrain / 2) {
-    const int places = std::bit_width(train.start);
+    const auto places = static_cast<int>(std::bit_width(train.start));
     starts_ = {starts_.sent * kStartsMemory + places - 1,
                starts_.lost * kStartsMemory + places - std::popcount(train.start)};
     scatter_ = {scatter_.received * kStartsMemory + train.received,

@@ -27,7 +27,7 @@ std::string percent_of(const Json& percent) {
 
 std::string range_of(const Json& object, const std::string& key) {
   const Json& least = object["least_" + key];
-  const std::string estimate = percent_of(object[key]);
+  std::string estimate = percent_of(object[key]);
   const Json& most = object["most_" + key];
   if (least == most) return estimate;
   return fmt::format("about {} ({} to {})", estimate, least.get<double>(), percent_of(most));
