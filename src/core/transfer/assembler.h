@@ -11,7 +11,6 @@
 #include "transfer/coding/stripe_buffer.h"
 #include "transfer/mempool.h"
 #include "transfer/stock.h"
-#include "wire/survey.h"
 
 namespace tessera::transfer {
 
@@ -70,10 +69,6 @@ class Assembler {
   virtual std::optional<wire::Attestation> verify_attestation(ByteView signed_attestation,
                                                               const wire::Roster& roster) {
     return wire::verify<wire::Attestation>(signed_attestation, roster);
-  }
-  virtual std::optional<wire::Finding> verify_finding(ByteView signed_finding,
-                                                      const wire::Roster& roster) {
-    return wire::verify<wire::Finding>(signed_finding, roster);
   }
   virtual PreparedBlockPtr prepare(const ledger::BlockPtr& block) {
     return std::make_shared<PreparedBlock>(block);

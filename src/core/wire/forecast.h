@@ -28,11 +28,6 @@ struct PageInfo {
   uint32_t sketch_bytes = 0;
 };
 
-struct FollowTerms {
-  uint32_t recipe_bytes = 0;  // of transactions that a neighbour's recipe may include
-  TESSERA_FIELDS(recipe_bytes)
-};
-
 // From a subscriber, for kSubscriptionLife.
 struct Follow {
   static constexpr Type kType = Type::forecast;
@@ -44,9 +39,7 @@ struct Follow {
   Wish wish = Wish::stop;
   PageRange held;
   uint16_t rtt_ms = 0;  // The farthest are pushed a block first.
-  // If they are there, its lists come as SignedPages. A serving port takes none without.
-  std::optional<FollowTerms> terms{};
-  TESSERA_FIELDS(wish, held, rtt_ms, terms)
+  TESSERA_FIELDS(wish, held, rtt_ms)
 };
 
 struct PageList {

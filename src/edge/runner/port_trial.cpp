@@ -26,9 +26,11 @@ PortTrial::Copy PortTrial::on_send(const wire::Endpoint& to, ByteView datagram, 
     return Copy::none;
 
   const bool begins = now >= begun_ + (hears ? kRestWhileHeard : kLength);
-  if (begins) begun_ = now;
-  if (now >= begun_ + kLength || silent->tried >= begun_) return Copy::none;
-  silent->tried = now;
+  if (begins) {
+    begun_ = now;
+    for (Silent& each : silent_) each.tried = false;
+  }
+  if (now >= begun_ + kLength || std::exchange(silent->tried, true)) return Copy::none;
   return begins ? Copy::from_new_trial_port : Copy::from_trial_port;
 }
 
@@ -37,10 +39,9 @@ void PortTrial::on_heard(const wire::Endpoint& from, Instant now) {
   std::erase_if(silent_, [&](const Silent& each) { return each.peer == from; });
 }
 
-bool PortTrial::wins_by(const wire::Endpoint& from, Instant now) {
+bool PortTrial::wins_by(const wire::Endpoint& from) {
   const auto silent = std::ranges::find(silent_, from, &Silent::peer);
-  if (silent == silent_.end() || silent->tried < begun_ || now >= silent->tried + kLength)
-    return false;
+  if (silent == silent_.end() || !silent->tried) return false;
   silent_.clear();
   return true;
 }

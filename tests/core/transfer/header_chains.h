@@ -36,7 +36,7 @@ struct FakeHolder {
   explicit FakeHolder(const ledger::HeaderTree& its_tree, Duration rtt = 40ms)
       : tree(&its_tree),
         source(std::make_shared<Source>(Source{.channel = {.outbox = &questions},
-                                               .link = std::make_shared<Line>(),
+                                               .link = std::make_shared<Link>(),
                                                .usable = true,
                                                .path = PathEstimator(rtt)})) {}
   FakeHolder(const FakeHolder&) = delete;

@@ -5,6 +5,7 @@
 
 #include "overview/record.h"
 #include "slowpath/context.h"
+#include "wire/unclaimed.h"
 
 namespace tessera::slowpath {
 

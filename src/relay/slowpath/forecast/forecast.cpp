@@ -1,7 +1,6 @@
 #include "slowpath/forecast/forecast.h"
 
 #include "transfer/coding/page.h"
-#include "transfer/page_lists.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -87,9 +86,7 @@ void Forecast::add_page(const ledger::BlockPtr& page, Instant now) {
          page_bytes_ + page->bytes().size() > wire::kMostForecastBytes) {
     drop_oldest(now);
   }
-  context_.fronts.add_page(
-      end(), page,
-      transfer::seal_page(signed_, *page, context_.roster().chain, context_.signing_key()));
+  context_.fronts.add_page(end(), page);
   const size_t bytes = page->bytes().size();
   pages_.push_back({page, bytes});
   page_bytes_ += bytes;
