@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Credits the deposits to one script, and stops while the client is not `fresh`.
+"""Credits the deposits to one script, and holds them while the client sees a risk.
 
     tessera-client follow --roster roster.toml --state state --blocks blocks --ordered --from N |
       examples/deposits.py blocks SCRIPT_IN_HEX [CONFIRMATIONS]
 
 Whoever cuts an exchange off can show it a chain of their own, and spend the same coins again on
-the true one. So confirmations count only while a relay's signature proves the tip to be the newest.
+the true one. So can whoever cuts off the miners. Confirmations thus count only up to `safe_height`.
 It prints "credit TXID:INDEX VALUE". A kill may repeat the last of those, so key your books by
 TXID:INDEX. Its place in the stream and the deposits that wait are kept beside the blocks, in
 deposits-SCRIPT_HASH.json. Delete that file whenever you delete the client's state.
@@ -15,7 +15,7 @@ import io
 import json
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -55,7 +55,11 @@ class Books:
     credited_up_to: int = 0
     waiting: list[tuple[int, str]] = field(default_factory=list)  # the lowest first
 
-    def take(self, line: dict[str, Any], blocks: Path, script: bytes) -> None:
+    @staticmethod
+    def load(path: Path) -> "Books":
+        return Books(**json.loads(path.read_text())) if path.exists() else Books()
+
+    def take(self, line: dict[str, Any], read: Callable[[str], bytes], script: bytes) -> None:
         """Applies one numbered line."""
         if line["event"] == "gap":
             sys.exit(f"no relay has heights {line['from_height']} to {line['to_height']}")
@@ -67,7 +71,7 @@ class Books:
         self.seq = line["seq"]
         if connects:
             self.top, self.height = line["hash"], line["height"]
-            for name, value, to in outputs((blocks / f"{self.top}.raw").read_bytes()):
+            for name, value, to in outputs(read(self.top)):
                 if to == script:
                     self.waiting.append((self.height, f"{name} {value}"))
         elif line["height"] <= self.credited_up_to:
@@ -75,6 +79,12 @@ class Books:
         else:
             self.top, self.height = line["parent"], line["height"] - 1
             self.waiting = [each for each in self.waiting if each[0] <= self.height]
+
+    def credit(self, safe_height: int, confirmations: int) -> None:
+        confirmed = min(safe_height, self.height) + 1 - confirmations
+        while self.waiting and self.waiting[0][0] <= confirmed:
+            self.credited_up_to, deposit = self.waiting.pop(0)
+            print("credit", deposit, flush=True)
 
     def save(self, path: Path) -> None:
         with open(path.with_suffix(".new"), "w") as draft:
@@ -84,21 +94,19 @@ class Books:
 
 
 def main(blocks: str, script: str, confirmations: str = "6") -> None:
-    ours, fresh = bytes.fromhex(script), False
+    ours, safe_height, hold = bytes.fromhex(script), 0, "starting"
     path = Path(blocks, f"deposits-{hashlib.sha256(ours).hexdigest()}.json")
-    books = Books(**json.loads(path.read_text())) if path.exists() else Books()
+    books = Books.load(path)
     for line in map(json.loads, sys.stdin):
-        if line["event"] == "status":
-            fresh = line["state"] == "fresh"
-            print("crediting" if fresh else f"paused: {line['detail']}", flush=True)
+        if line["event"] == "risk":
+            if line["hold"] != hold:
+                print(f"paused: {line['hold']}" if line["hold"] else "crediting", flush=True)
+            safe_height, hold = line["safe_height"], line["hold"]
         elif line["event"] in ("connect", "disconnect", "gap") and line["seq"] > books.seq:
-            books.take(line, Path(blocks), ours)
+            books.take(line, lambda block: Path(blocks, f"{block}.raw").read_bytes(), ours)
         else:
             continue
-        confirmed = books.height + 1 - int(confirmations)
-        while fresh and books.waiting and books.waiting[0][0] <= confirmed:
-            books.credited_up_to, deposit = books.waiting.pop(0)
-            print("credit", deposit, flush=True)
+        books.credit(safe_height, int(confirmations))
         books.save(path)
 
 

@@ -55,3 +55,27 @@ What is left above that is mostly `carried`, and the first two seconds of the hi
   [neighbour-47](bugs/neighbour-47-unnamed-rivals-behind-an-old-server.md). The guesses at bodies are gone.
 - **`Noted`.** The one neighbour on the far side of a split is seldom a parent, so lanes do not replace it. A poll in its place would cost two datagrams for one, and no answer at all would cost 20 repeats.
   Its repeats, the late `Have`s and the rest after a large wave now share one timer.
+
+## Counted again
+
+At 3ab5f293, at an eighth, with `real-graph+hidden+no-renting`, in virtual time. A trace of every send, for each client and block:
+
+| Seed, and its share without a relay | All | `have` | `poll` | Watches | Greetings | Attestations | `carried` | Blocks, lanes, forecasts |
+|---|---|---|---|---|---|---|---|---|
+| 8102, a third | 130 | 25 | 22 | 19 | 13 | 7 | 13 | 31 |
+| 8104, three quarters | 164 | 27 | 24 | 20 | 9 | 15 | 41 | 28 |
+
+The hijack's first two seconds make about 200 of a run's 1,300. Over half of `carried` is polls, and four in five of those take two carriers or more. A client that hears no far neighbour cannot learn which of them has a way.
+**70 cannot be had with P2 as it stands:** the `Have`s, a poll of each relay every 3 s and the blocks themselves make 65 to 70 before any client is stranded.
+
+| Tried | Gain | Outcome |
+|---|---|---|
+| A listed neighbour keeps its place for two minutes, however many tips pass | About 1 | Dropped. Mute servers kept their places too (`ListedFirst.*`). Most newcomers replace ones that the hijack has silenced. |
+| A search greets only when its poll is lost | Under 1 | Dropped, for so little. |
+| A client that has a way tries each carrier, and one sidestep, once in 3 s | See below | Kept |
+
+**It did feed itself** behind a thin server. Once a block was 1.5 s late, every client behind that server searched for one-way paths through it: 180 polls a second, a fifth of its line.
+In `LongRunsOnAThinLine.*`, resting each carrier cut them by about 30%, and late deliveries from 1,197 to 431. That story still swings with any change of timing: resting the sidesteps too gave 631, and the next unrelated commit under 200.
+Most of that line goes to offers of one branch that come by five ways, and to five readers of the same headers, which is deadline-9.
+
+None of this lowered the total. At 61eb0e3b, with surveys and pages through neighbours, an eighth with four clients in five stranded makes about 200.

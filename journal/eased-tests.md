@@ -47,6 +47,10 @@ A model tester that had not written the change read each, and found it as strict
 | `PoolServer.*` | Calls give the node's password. Without it only `submitblock` may pass, where 18 calls did. | [bridge-1100](bugs/bridge-1100-templates-for-anyone.md) |
 | `Services.ANodeThatRefused...` | A node that has not refused is told the truth at 280 behind, where it was 501. A new test checks every height. | [bridge-1105](bugs/bridge-1105-core-stays-behind-at-pruning-relays.md) |
 
+`rawblock_leaves_pool_on_old_tip --slow --instant-templates` required that `getmininginfo` outwait the loan. It now requires the lent height of all four calls, then the old height once the loan is called off, and then the new one again after a further notice. A model tester read it, and found it as strict.
+
+The cases' `StandInRelay` wrote its edition into the half that became the tip's age, so the edition never changed, and `relay_strips_witnesses` failed in its set-up. It now writes both fields. No check changed, and the tip's age is as before. A model tester read it, and found it as strict.
+
 ## Tests of guesses that were deleted
 
 These changed with [the rule on whose block it is](whose-block.md), and that on transactions. A model tester that had not written the changes checked the first five rows.
@@ -113,3 +117,37 @@ A model reviewer that had written none of them read these at 9ab6ce5f, and ran n
 | Marked cases with longer waits: `lossy_new_client_is_late`, `shaped_clients_slow_their_server`, `shaped_upload_is_late` | As strict. Each keeps its 5 s, and the wait serves its new outer bound. |
 | Cases that gained `--trust-node-blocks` or variants, or lost a mark | As strict. |
 | The rest of the checker, the simulator, the attacks, the crowds and the cases' kit | Nothing weaker was found. Of some unit tests and of the kit's `pools.py`, only the deleted lines were read. No existing scenario changed. |
+
+## With the surveys
+
+| What | Change |
+|---|---|
+| `Economy.ANodePollsCoveredRelaysLessUntilTheMeshSplits` | It counted every datagram but neighbour lists as a poll's reply. Surveys are now counted apart, with a bound of their own. The bounds on replies are the same. |
+| `Refill.NorWithoutTheTipOfPeersThatItNoLongerHears` | It withheld a block only on the mesh, and passed if the pool's offer of it, at a random 2 to 5 s, came late. The relay now hears no client. |
+| `Hidden.ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce` | Its hidden lines now get no surveys, so that the wait still applies. `AtOnce.*` tests when it does not. |
+
+A model tester who wrote none of the three found them as strict.
+
+## With the hedges
+
+| What | Change |
+|---|---|
+| The model of `Egress` | It allowed a request to borrow a token only every 400 ms. It now allows, and demands, the budget's shorter gap in a search. The bound on all questions is the same. A model tester read it, and found it as strict, though it takes that gap from the budget under test. |
+
+## A second reading of the changes from 3ab5f293 to 258f0f22
+
+A model tester read the changes to existing tests, scenarios, the model, the checker and the simulator, and ran nothing. It found none weaker. Of `tests/plan` and `tests/edge/runner` it read only its own.
+
+| What | Verdict |
+|---|---|
+| Scenarios, modelled costs and the checker | No scenario or cost changed. The checker only gains `hold`. |
+| The simulator's relays | They keep the overview at once, and apart from the disk. So it outlives a power cut or a full disk, and simulated restarts flatter the dark share. |
+| `Economy`, `Refill`, the test of `rawblock` | As strict |
+| The model of `Egress` | As strict in its bound. It takes the gap from the budget that it tests, so it no longer pins that value. |
+| `OneWayInMany`, `BehindABucket`, seed 910000580, the test of `sendcmpct` | Stricter. The first three lost their marks. |
+| `SubmitTimeouts` | It lost its mark with client-901. The tester made that change, and nobody else has read it. |
+| The rest | New names, new signatures and additions |
+
+In 154470ea, two stories were **eased**: `DarkMining.ItIsUnknownToAClientThatIsCutOff` and `…NorByRepeatingOldOnes` wait 16 s for the share to become unknown, where they waited 10 s. A survey now lasts longer, since crowded relays are asked less often.
+
+In 77e70f66, `alerts_test.yml` lost one expectation of the retired `TesseraLargePoolSilent`, and the other now names `TesseraMiningCutOff`. `Hidden.ItsReportsDoNotShow…` reads the report's new form. Nobody else has checked either.

@@ -43,3 +43,5 @@ Bitcoin Core was not run.
 
 A model tester ran 459 blocks with uneven times and 61 different targets through two sites of one key. One site had two bcoin nodes, which were paused and killed at random.
 Each site lent 412 tips, no call failed, and no answer went backwards. Every instant template equalled a third bcoin's own, but for one: where a vote began, it did not yet signal. That block is valid.
+
+The templates have since been [filled](filled-templates.md), which outdates what this entry says of empty ones.

@@ -7,9 +7,9 @@ queue that had just built up. One downlink had seven controllers, each tuned on 
 
 | Step | What | What goes | State |
 |---|---|---|---|
-| 1 | `transfer::Line`, at the receiver | `Bucket`, the backoff, the bulk loop, `would_collide`, the hurrying of lanes | [A patch](line-step-1.patch) |
+| 1 | `transfer::Line`, at the receiver | `Bucket`, the backoff, the bulk loop, `would_collide`, the hurrying of lanes | Done |
 | 2 | One queue of credit for all bulk | The small windows, `Questions`, `Egress`'s classes, `FullLinks`, the lanes' ceiling and `share_line` | |
-| 3 | Receivers count what arrived, and senders pace by that | `Uplink`, `UplinkProbe`, `LossMeter`, `RightOfWay`, `PathRace`, most of `Port` | |
+| 3 | Receivers count what arrived, and senders pace by that | `Uplink`, `UplinkProbe`, `LossMeter`, `RightOfWay`, `PathRace`, most of `Port` | `RightOfWay` [is gone](bugs/deadline-6-slow-entry.md). Spacing and races are [a patch](line-step-3.patch). |
 | 4 | One table of ways | Six detectors of a way that answers and carries nothing | |
 
 ## The yardstick
@@ -44,16 +44,7 @@ Seeds 1,000,000 to 1,000,299, with 0.5.0's transport and then with step 1. Times
 
 ## Step 1
 
-It is not merged. Before it can be:
-
-1. `Crowds.AnEntryThatDropsPacketsBreaksNoPromise` must pass. It fails with the patch, and passed with some earlier forms of it.
-2. It can lock behind a policer that passes bursts of two. A model tester used the kernel's, at 800 packets a second and 40 ms: in 1 run of 8 all four blocks of 1.5 MB took 10.4 to 10.8 s and 4.8 copies,
-   and with 0.5.0 in none. At 400 a second, blocks took 6.2 and 8.1 s in 1 run of 3. The likely cause is that the policer's cut still counts as own loss; judge that by a reply's first one or two places.
-   With bursts of one, 0.5.0 had no block in 15 s in two runs, and the patch took 5.9 to 8.8 s.
-3. The other crowds, the fixed seeds and the cases on shaped lines must be run with the patch. Fresh seeds of each family have not been compared with 0.5.0's.
-4. Its three cases need ten runs each, and must be seen to fail without it. The bugs need their files, and the changelog its entry.
-
-The patch's `line.h` has the rules. The figures for each, in virtual time, are from when it was added, and some include other rules:
+`line.h` has the rules. The figures for each, in virtual time, are from when it was added, and some include other rules:
 
 | Rule | Without | With |
 |---|---|---|
@@ -64,9 +55,13 @@ The patch's `line.h` has the rules. The figures for each, in virtual time, are f
 | A flood of lanes lowers the line's ceiling too | Sixteen shaped clients: 5.2 s, then a late block | 3.8 s, then 3.2 |
 | Eight small blocks at most stand at a silent source or a neighbour | 211 blocks beside mute relays: over 5 s | 2.1 to 2.4 s |
 | A refusal by an offerer holds for its other blocks | An overloaded pool needs a burst of 405 sends | 232 |
-| A start that a policer has cut is no own loss (real time) | Bursts of two: 5.2 s, 5 copies | 4.1 s, 1.3 copies |
+| Own loss is judged only before a datagram that came, among a reply's first five (real time) | Bursts of two: 1 run of 8 locked, at 10.4 s and 4.8 copies | Only a unit test; the runs were not repeated |
 
-The step adds 20 lines more than it takes out of `src/`, so it does not meet the aim of a smaller transport.
+The step adds about as many lines as it takes out of `src/`, so it does not meet the aim of a smaller transport.
+Of 400 fresh seeds (5,500,000 on) in each of the plain, `--neighbours` and `--pools` families, none failed before it or with it.
+
+It cost `world-attack` at full size: three seeds went from 1,180, 980 and 985 ms to 1,041, 1,191 and 1,481, in virtual time, with the same medians and p99.
+One cause was the loss of `would_collide`, which [is back](hedging.md). Another may be a ceiling that one overflow has set too low, and that is remembered. That was not traced.
 
 | Tried | Why it lost |
 |---|---|
@@ -78,12 +73,66 @@ The step adds 20 lines more than it takes out of `src/`, so it does not meet the
 | Lag from the late reply to a repeat, or from a relay with a queue | Lossy catch-ups and overloaded ports were slower. |
 | A mostly reordered reply bounds nothing from above | A slow line drew 2.5 copies. |
 
+## Against the kernel's TCP
+
+`bench/lines/run`, in real time, with BBR. One line has been run, with three blocks, on a busy machine: 50 Mbit/s, 150 ms and 2% loss each way.
+
+| | Median | Worst |
+|---|---|---|
+| Step 1, with 1.18 copies | 0.45 s | 0.56 s |
+| TCP, on an open connection | 1.14 s | 1.91 s |
+
+A download by TCP had 47.3 Mbit/s before a block, and 43.8 in the second after the next.
+
+## Step 3
+
+[The patch](line-step-3.patch) applies to ac69e52e, which has its wire field, `Request::spacing`. Until it is merged nobody sends or heeds that.
+
+| Part | What it does | Virtual time, for each of three blocks |
+|---|---|---|
+| Spacing | Where a burst for each request is too little, a relay's cache spaces the reply: 32 replies at most, for 30 ms each. | Seed 32: 8.0, 4.9, 4.9 s become 4.4, 3.1, 2.6. Seed 85: 2.1, 1.7, 1.7 become 1.5, 0.9, 0.5. |
+| A relay asks a policed offerer 1,000 times a second | It needs no field, so older pools gain too. | Seed 106: 7.2, 7.3, 7.0 s become 3.3, 1.7, 1.9. |
+| Races | While an upload is slow, each other path gets a sample, and one whose taker then asks far faster is served beside the holder. | Seed 45: 18 s become 2.6. Seed 226: 28 s become 4.8. |
+| A wide uplink gives others one request's worth at first | Reordering and shapers make thin ones seem wide. | Seed 139: 4.8 copies become 1.4, and 3.4 s become 2.0. |
+| A second supplier starts at four times the ceiling | It had no ceiling, and flooded a shaper anew. | `BehindABucket.AShaperDrawsFewCopies` passes, where it drew 2.25 copies. |
+| No wariness after an overflow from far above | What came then says little. | Not measured by itself |
+| deadline-414 | The limit is that of the largest block. | Its test passes. |
+
+| Seeds 1 to 240, on which it was tuned; step 1, then an earlier form of the patch | Median | p99 | Near | Missed |
+|---|---|---|---|---|
+| down | 1.37, 1.33 | 23.5, 13.3 | 79.0%, 79.3% | 1, 0 |
+| up | 1.26, 1.28 | 41.3, 9.8 | 75.0%, 76.5% | 29, 19 |
+
+It is not merged, since three of 1,041 stories and seeds fail with it. Which part turns each was not found out.
+
+1. `SmallCrowd.MoreThanThePortsCarry*`: a pool sends 2,863 refusals too many, probably for the 1,000 requests a second. And [a client is `fresh` for 0.4 s too long](bugs/client-1904-late-notice-looks-new.md), which has since been mended.
+2. `Gaps.ANeighbourThatNeedsLongForEachBlockIsWaitedFor` reports a false gap.
+3. `LongRunsOnAThinLine.*` has 548 late deliveries, where its mark allows 200.
+
+Its unit tests have not been built, nor has it run on real processes. It adds about 200 lines to `src/`.
+
+| Tried | Why it lost |
+|---|---|
+| A race only beside a live holder, judged by that one's rate | Where all relays are throttled the lease flaps, and seeds 64 and 183 took 12 to 28 s. |
+| Judged only by all relays' rate since the start | A dead first holder made equal paths race each other (`HeldLease.ReplayedRequests*`). |
+| The slow start of a second supplier alone, at each change from the suspect | It mended the shaper's story, and turned `ThrottledWay.ToTheNearestRelay*` red. The false gap showed too, so that is of this part or of ac69e52e itself. |
+| No more than one request's worth for others, ever | At 47% loss a pool missed P1. |
+| A port's target loss of 3.5%, for 2% | Crowds on ports that count packets gained 0 to 2 points, and smoothed ones none. |
+
+`Uplink` was read for its deletion. Counts from receivers would move its book of replies to them, but not tell a server's line from eight shaped clients, which all lose at once. That takes the place of the loss, as now.
+
+## A second supplier
+
+A change of supplier lifts the ceiling, so each block can flood a shaper anew: `BehindABucket.AShaperDrawsFewCopies` drew 2.10 copies, and allows 2.
+With [this patch](line-second-supplier.patch), of 77e70f66, the next supplier starts at eight times the ceiling, and the story passes. So it does at 4 and 16.
+Tying that to a change from the suspect was wrong, since the overflow may be noticed only after the change.
+Another mend of the story was merged instead. With this one, an overflow slows the start of other suppliers for a minute, and its cost to `world-attack` has not been measured.
+
 ## What is left
 
-- **Policers with small bursts** pass a burst for each request, so about 110 bursts a second, whatever their rate. The request must name a pace (step 3).
-- **Uploads:** all relays throttled beside a sound neighbour is as late as before, and an uplink that its probe overrates is sent a copy for each relay (steps 3 and 4).
+- **Merge the patch part by part,** with the stories after each. Then run the marked cases ten times each: `policer_draws_many_copies` passed its one run with step 1.
 - **A throttled relay still pushes** the first train of each block, and mends its own losses (step 4).
-- **Hedging** should become one rule of step 2: credit that no first request needs goes to a second holder of the oldest unanswered range. It would replace spares and `goes_twice`.
-- **Stories with next to no slack,** which any change of timing can turn: `Crowds.AnEntryThatDropsPackets*` (the entry's port drops receipts for seconds, which is deadline-6),
-  `Crowds.SmoothedAt150Percent`, `SmoothedAt300Percent` and `LongRunsOnAThinLine.*`. The first and the last turned several times during this step, and their passing shows no gain.
-- `Source::link` keeps its old name. The comparison with the kernel's TCP has not been made.
+- **Steps 2 and 4** have not been begun. [The patch for deadline-900](bugs/deadline-900-wait-while-pages-come.patch) turns `NoCheckpoint.*` red, so that bug waits for step 2.
+- **Stories with next to no slack,** which any change of timing can turn: `SmallCrowd.MoreThanThePortsCarry*`, `Crowds.PacketsAt1*`,
+  `Crowds.SmoothedAt150Percent`, `SmoothedAt300Percent` and `LongRunsOnAThinLine.*`.
+- `Source::link` keeps its old name.

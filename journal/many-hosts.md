@@ -8,7 +8,7 @@ old commands for [separate machines](separate-machines.md) could play no flood, 
 among serving clients, so the main job has never run on any.
 
 **The question: with cores to spare, is the time of `world-attack` in real time that of virtual time,
-within a quarter?** If not, the model of costs or the product is wrong. It has not been answered yet.
+within a quarter?** If not, the model of costs or the product is wrong. [The first runs](#on-separate-machines) are below.
 
 ## The design
 
@@ -80,16 +80,64 @@ The two changes were not measured apart.
 report could not be written; it is now written last. A second part 0 outwaited the run and replaced its summary; the
 folder is now locked. A part that was started again during the meeting was never called again.
 
+## On separate machines
+
+The code is 3ab5f293's, and the case `real-graph+hidden+no-renting`. Each host was a rented virtual machine with 8 cores of an
+AMD EPYC and an MTU of 60,000, and the links were emulated. Processors can differ twofold between such hosts.
+
+| Hosts | Seed | Each block's time-to-all, ms | Pool delay; light | Reach | Verdict |
+|---|---|---|---|---|---|
+| 4, at a twentieth with two relays | 21 | 682 888 786 749 837 840 782 839 | 141; 66 | 97.37% | Held |
+| 33, as they came | 7400 | 2124 1908 2456 1539 1285 1416 1875 1771 | 365; 73 | 99.99% | Void: the flood had 94.6% of its rate |
+| The same again | 7400 | 3131 2160 3062 2165 2145 1535 2242 1986 | 449; 73 | 100% | Void: 78.9% |
+| 30, chosen from 48 | 7401 | 359 **1388** 1349 1089 1370 1034 977 1045 | 162; 103 | 99.99% | Held |
+| The same | 7402 | 383 **1238** 1072 992 869 1191 1203 1089 | 176; 100 | 99.98% | Held |
+| The same | 7403 | **2818** 2002 1261 1374 1318 1102 1213 1475 | 178; 100 | 99.98% | Held |
+
+No mining power was cut off. Seed 7400 has one hidden block, and the three others none. Those were fixed beforehand.
+
+**The hosts did not have the cores that they showed.** The first guess for the void runs was memory that is touched for the first time,
+but the second run was worse. `/proc/stat` showed the cause: of about 740 core-seconds, a host lost up to 430 to other tenants, and the same
+hosts lost most in both runs. So 48 hosts each ran four busy and four waking processes for 10 s, and the 30 that lost least were used: the best
+eight for the relays, 21 for the clients and one to lead. Those still lost 1 to 193 s in the first run, 3 to 254 in the second and 4 to 514 in the
+third. There it was a relay's host, and the worst block was the calm one. The swarms' lag at p99 was 117, 42 and 201 ms.
+
+**The answer so far:** the worst block was 18%, 26% and 186% slower than in virtual time, with the same code and seeds. The last is the relay's host that got a third of its time.
+
+| Seed | Virtual: each block's time-to-all | Pool delay | Medians of the attacked blocks, virtual | Real |
+|---|---|---|---|---|
+| 7401 | 377 **1180** 790 870 965 915 798 815 | 140 | 162 to 277 | 305 to 478 |
+| 7402 | 273 **980** 861 908 745 926 792 872 | 143 | 149 to 262 | 267 to 451 |
+| 7403 | 195 877 745 934 858 898 903 **985** | 134 | 167 to 353 | 380 to 547 |
+
+The medians are later by 50 ms in a calm block, and by 120 to 290 in an attacked one, so the difference is no matter of a few stalls alone. All of a host's clients
+work within the same 0.2 s, when it peaks, and four in five of them are stranded. More hosts for the clients would tell whether that is the cause.
+
+A host of 683 clients peaked at 4.8 to 6.4 cores. The flooded relay's peaked at 6.8 to 7.3, and the others at 3.6 to 6.6. In the first full run, no trunk passed 560 Mbit/s.
+
 ## Next
 
-1. Answer the question. Build first, and carry `build/bin/tessera-{lab,client,relay,fast,slow,front}` with the
-   libraries that `ldd` names; the hosts also need `ip`, `tc` and `setpriv`, and root for the gate. Begin with
-   one clients' host and two relays' hosts at a twentieth, and size the run by `hosts` in `summary.json`. Then play
-   three seeds fixed beforehand, each also in virtual time. Use the largest MTU that the machines have.
-2. Watch the relay's host first. It has up to four gateways, the flood (3 M packets a second take up to six threads) and
-   the poison's miner beside the relay. Eight cores may be too few for the flooded one.
+1. Repeat the three seeds' runs with the release's code, on hosts that were chosen by the time that they lose.
+2. The flooded relay's host has next to no slack on eight cores.
 3. A train from another host is expanded, and not folded again, so its clients take the slower way of
    `LinkQueue::deliver`. Fold it in `Shard::read_inbox` if the clients' hosts are short of cores.
 4. `whole-network` needs a relay's fronts on hosts of their own, and so feeds on the trunk, if one host cannot
    play a relay. With 121 hosts a frame may wait 12 ms for its turn to be written (`kWriteGap`).
 5. Plain client processes with real datagrams between machines, and a relay's power cut, are no part of this.
+
+## Plain processes
+
+**The question:** the lab's links have no real MTU, socket buffers or kernel work for each packet, and its relays never lose power. Do a few hundred plain clients
+get every block in time over real datagrams of 1,500 bytes, while most are cut off from the relays and a relay's power fails?
+
+Yes, in one run of 82a8bae5 with [even budgets](daily-budgets.md), on 15 virtual machines with an MTU of 1,500 and 2 ms between them. Four ran a relay each at `uplink_mbit = 200`. Ten ran 30
+`follow --state` processes each, of which 16 served at 100 Mbit/s; a directory lists no more for one /24. The last ran `submit` as a pool, for a block of 950 KB every 4 s that no client had any of.
+Times are from the start of `submit` to each client's `tip` line, by wall clocks that agree within tens of ms.
+
+| While | Blocks | `saved`, s | Last of the 300, s |
+|---|---|---|---|
+| All reach the relays | 14 | 0.09 to 0.16 | 1.7 to 2.0 |
+| The pool and 210 clients, with 7 servers, are cut off from them for 70 s | 17 | 0.55 to 0.73 | 2.6 to 3.2 |
+
+A relay lost its power 27 s into the cut, just as a block came, and was started 15 s later. That block was the slowest. Every client had every block in order, and the relay signed receipts again
+4 s after its start. There were 80 spells of `stale`, of 2.2 s at most, five of them with [a wrong reason](bugs/client-2701-queue-taken-for-lost-datagrams.md).

@@ -23,7 +23,7 @@ A block that pool software gives to `--rpc` is. Of a block that the pool's node 
 ## Weighed, and not done
 
 - **An upper end with every block that no pool claims.** It is a true bound, but where a third of the miners have no key, each tiny pool's silence would be a critical alert.
-  So a block that another's node brings first is missing from its miner's upper end. So is an unknown one that only neighbours offer.
+  It is now a third figure, and alerts go by an estimate ([operator-1606](bugs/operator-1606-share-misses-unclaimed-blocks.md)).
 - **Storing the pool's blocks whole.** A restart could then send them without the node. But the node is given each at the same time, and 4 MB would have to be synced for each.
 
 ## Cost

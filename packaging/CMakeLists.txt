@@ -1,6 +1,7 @@
 # What is installed beside the programs, and the Debian package that `cpack` makes of it all.
 set(data ${CMAKE_INSTALL_DATADIR}/tessera)
 install(FILES bridge-alerts.yml DESTINATION ${data})
+install(DIRECTORY pools DESTINATION ${data})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/tessera)
 install(FILES tessera-bridge.service DESTINATION lib/systemd/system)

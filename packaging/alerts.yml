@@ -32,6 +32,17 @@ groups:
         annotations:
           summary: The relay does not hear relay {{ $labels.peer }}.
 
+      # A restart forgets the fewest hops, so they are remembered here for a day. Silence it for a
+      # way that is not pinned. If a longer way is to stay, also restart the relay.
+      - alert: TesseraPinDown
+        expr: tessera_relay_peer_hops > min_over_time(tessera_relay_peer_fewest_hops[1d])
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The way from relay {{ $labels.peer }} at {{ $labels.from }} has grown longer. If it was
+            pinned, that session is down, and the mesh is open to a hijack.
+
       - alert: TesseraFrontLost
         expr: tessera_relay_front_heard{front!=""} == 0
         for: 2m
@@ -74,6 +85,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Clients have lost the relays together. `tessera-relay incidents` says where.
+
+      - alert: TesseraRelayPrefixLost
+        expr: max by (job, relay, prefix) (tessera_network_prefix_lost) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Clients have lost {{ $labels.prefix }}, a prefix of relay {{ $labels.relay }}. Look for a route
+            hijack. `tessera-relay paths` says since when, and in which networks.
 
       - record: job_at:tessera_deliveries:late_ratio
         expr: >
@@ -157,7 +176,7 @@ groups:
       # A pool offers its blocks only to the nearest relays, and some miners have no key.
       - record: pool:tessera_mining:least_blocks
         expr: max by (job, pool) (increase(tessera_relay_pool_blocks_total[6h]))
-      # The alerts go by the most that it may have mined.
+      # The alerts go by an estimate, which adds the blocks that its node brought first.
       - record: pool:tessera_mining:blocks
         expr: >
           pool:tessera_mining:least_blocks
@@ -180,19 +199,26 @@ groups:
       - record: instance_pool:tessera_mining:share_cut_off
         expr: instance_pool:tessera_mining:share and instance_pool:tessera_cut_off:seconds > 45
 
-      - alert: TesseraLargePoolSilent
-        expr: instance_pool:tessera_mining:share_cut_off > 0.05
-        labels: {severity: critical}
-        annotations:
-          summary: The large pool {{ $labels.pool }} is not heard directly. Look for a route hijack.
-
+      # The pools are not to blame at a relay whose own prefix is lost.
       - alert: TesseraMiningCutOff
-        expr: sum without (pool) (instance_pool:tessera_mining:share_cut_off) > 0.1
+        expr: >
+          sum without (pool) (instance_pool:tessera_mining:share_cut_off) > 0.1
+          unless on (instance) tessera_relay_lost_prefixes > 0
         labels: {severity: critical}
         annotations:
           summary: >-
-            Pools with up to {{ $value | humanizePercentage }} of the mining power are not heard directly.
+            Pools with about {{ $value | humanizePercentage }} of the mining power are not heard directly.
             Look for a route hijack.
+
+      # A few busy servers are no shortage, since their clients turn to others.
+      - alert: TesseraVolunteersShort
+        expr: tessera_relay_volunteers_turn_away_ratio > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Volunteers' daily budgets cannot cover the network. They turn away
+            {{ $value | humanizePercentage }} of the clients that have a relay, so blocks are slower.
 
       - alert: TesseraDiskFilling
         expr: predict_linear(tessera_relay_disk_free_bytes[6h], 2 * 86400) < 0 or tessera_relay_disk_free_bytes < 1e9

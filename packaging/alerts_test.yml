@@ -50,11 +50,20 @@ tests:
           - {labels: '{alertname="TesseraClientLoss", kind="pool"}', value: 1}
           - {labels: '{alertname="TesseraPartRestarting"}', value: 1}
           - {labels: '{alertname="TesseraReloadFailed"}', value: 1}
-          - {labels: '{alertname="TesseraLargePoolSilent", pool="large"}', value: 1}
           - {labels: '{alertname="TesseraMiningCutOff"}', value: 1}
           - {labels: '{alertname="TesseraDiskFilling"}', value: 1}
           - {labels: '{alertname="TesseraRostersDiffer"}', value: 1}
           - {labels: '{alertname="TesseraSendsFailing"}', value: 1}
+
+  # A few servers are busy for 30 minutes, and then most are short of their budgets.
+  - interval: 1m
+    input_series:
+      - {series: tessera_relay_volunteers_turn_away_ratio, values: 0.1x30 0.6x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TesseraVolunteersShort"}', eval_time: 29m35s, exp_samples: []}
+      - expr: count(ALERTS{alertname="TesseraVolunteersShort",alertstate="firing"})
+        eval_time: 45m
+        exp_samples: [{labels: '{}', value: 1}]
 
   # Relay a is upgraded in minute 30, and one scrape finds it down. Its nodes stay with b and c.
   # In minute 70 a hijack takes a third of the nodes from all three.
@@ -147,9 +156,9 @@ tests:
       - expr: round(10 * sum by (pool) (instance_pool:tessera_mining:share_cut_off))
         eval_time: 115m
         exp_samples: [{labels: '{pool="cut"}', value: 6}]
-      - expr: count by (pool) (ALERTS{alertname="TesseraLargePoolSilent"})
+      - expr: count by (instance) (ALERTS{alertname="TesseraMiningCutOff"})
         eval_time: 115m
-        exp_samples: [{labels: '{pool="cut"}', value: 1}]
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
 
   # A hijack takes half of the nodes in the course of two hours. It lets go for two minutes.
   - interval: 1m
@@ -189,6 +198,34 @@ tests:
           - {labels: '{alertname="TesseraLimitReached"}', value: 1}
           - {labels: '{alertname="TesseraPortFilling"}', value: 1}
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
+
+  - name: The pin to relay 1 fails in minute 10 and returns in minute 30. The relay restarts meanwhile.
+    interval: 1m
+    input_series:
+      - {series: 'tessera_relay_peer_hops{peer="1"}', values: 2x9 5x19 2x10}
+      - {series: 'tessera_relay_peer_fewest_hops{peer="1"}', values: 2x19 5x9 2x10}
+      - {series: 'tessera_relay_peer_hops{peer="2"}', values: 7x40}
+      - {series: 'tessera_relay_peer_fewest_hops{peer="2"}', values: 7x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m35s, exp_samples: []}
+      - expr: count by (alertname, peer) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples: [{labels: '{alertname="TesseraPinDown", peer="1"}', value: 1}]
+      - {expr: ALERTS, eval_time: 31m, exp_samples: []}
+
+  - name: Relay a's prefix is taken, so it hears no pool. One alert names it, and none blames the pool.
+    interval: 1m
+    input_series:
+      - {series: 'tessera_relay_pool_blocks_total{instance="a",pool="large"}', values: 0+1x60 60x20}
+      - {series: 'tessera_relay_pool_cut_off_seconds{instance="a",pool="large"}', values: 3x60 60+60x19}
+      - {series: 'tessera_relay_lost_prefixes{instance="a"}', values: 0x60 1x19}
+      - {series: 'tessera_network_prefix_lost{instance="a",relay="0",prefix="192.0.2.0/24"}', values: _x61 1x19}
+      - {series: 'tessera_network_prefix_lost{instance="b",relay="0",prefix="192.0.2.0/24"}', values: _x61 1x19}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 60m, exp_samples: []}
+      - expr: count by (alertname, prefix) (ALERTS)
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="TesseraRelayPrefixLost", prefix="192.0.2.0/24"}', value: 1}]
 
   - name: A further front's troubles
     interval: 1m

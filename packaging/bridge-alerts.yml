@@ -33,6 +33,14 @@ groups:
         annotations:
           summary: The bridge may lack the newest block. `tessera-client status` says why.
 
+      # TesseraBridgeNotFresh tells of the remaining reason.
+      - alert: TesseraDepositsHeld
+        expr: tessera_bridge_hold{reason!="not_fresh"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The safe height stands still, for the reason {{ $labels.reason }}. Credit no deposit above it.
+
       - alert: TesseraBridgeNodeTrouble
         expr: tessera_bridge_troubles{kind="node"} > 0
         for: 2m

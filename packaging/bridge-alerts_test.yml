@@ -22,6 +22,8 @@ tests:
       - {series: 'tessera_bridge_submitted_blocks_total{instance="cut",result="timed_out"}', values: 0x30 1x20}
       - {series: 'tessera_bridge_submitted_blocks_total{result="rejected"}', values: 0x30 1x20}
       - {series: 'tessera_bridge_troubles{kind="kept_in"}', values: 0x30 1x20}
+      - {series: 'tessera_bridge_hold{instance="slow",reason="not_fresh"}', values: 0x27 1 0 0 1x20}
+      - {series: 'tessera_bridge_hold{instance="exchange",reason="dark_mining"}', values: 0x30 1x20}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m50s, exp_samples: []}
       - expr: count by (alertname, instance, kind) (ALERTS{alertstate="firing"})
@@ -31,6 +33,7 @@ tests:
           - {labels: '{alertname="TesseraBridgeCutOff", instance="cut"}', value: 1}
           - {labels: '{alertname="TesseraBridgeDetour", instance="hijacked"}', value: 1}
           - {labels: '{alertname="TesseraBridgeNotFresh", instance="slow"}', value: 1}
+          - {labels: '{alertname="TesseraDepositsHeld", instance="exchange"}', value: 1}
           - {labels: '{alertname="TesseraBridgeNodeTrouble", kind="node"}', value: 1}
           - {labels: '{alertname="TesseraBridgeTrouble", kind="key"}', value: 1}
           - {labels: '{alertname="TesseraBridgeExposed", kind="exposed"}', value: 1}

@@ -176,7 +176,11 @@ among the [known issues](../../docs/known-issues.md).
 | [bridge-1201](bridge-1201-private-mempool-leaves.md) | A pool's private transactions went to the relays' operators unasked |  |
 | [bridge-1202](bridge-1202-swallowed-payment.md) | The bridge made a node think that its user's payment had been sent |  |
 | [bridge-1603](bridge-1603-dead-first-address.md) | A node's dead first address added 2 s to every block |  |
-| [bridge-1608](bridge-1608-withdrawn-password.md) | A withdrawn password still gets an empty instant template | yes |
+| [bridge-1608](bridge-1608-withdrawn-password.md) | A withdrawn password still got an instant template |  |
+| [bridge-2500](bridge-2500-own-block-waits-for-node.md) | Rivals mined on a pool's block before the pool did |  |
+| [neighbour-2100](neighbour-2100-only-parent-left.md) | A stranded client lost its only source of pages |  |
+| [deadline-2101](deadline-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
+| [deadline-2101](deadline-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
 | [client-1](client-1-false-gap.md) | A block that a live relay held was given up for good |  |
 | [client-2](client-2-tip-falls.md) | The tip fell across a clean restart |  |
 | [client-3](client-3-stop-skips-blocks.md) | A stop soon after a tip skipped blocks |  |
@@ -288,9 +292,11 @@ among the [known issues](../../docs/known-issues.md).
 | [client-1402](client-1402-unchanged-confirms-older-announcement.md) | A delayed announcement made a client `fresh` beside an isolated relay |  |
 | [client-1404](client-1404-dead-relay-holds-back-gap.md) | A dead relay held back a gap behind a server |  |
 | [client-1405](client-1405-lossy-budget-over-its-bound.md) | Beside overloaded relays, a node sent more than its bound |  |
-| [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout runs while it waits behind others | yes |
+| [client-901](client-901-timeout-runs-behind-others.md) | A block's timeout ran while it waited behind others |  |
+| [client-2601](client-2601-liar-times-a-move.md) | A neighbour could move a client's port just as a block came |  |
 | [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
-| [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` name the wrong cause | yes |
+| [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` named the wrong cause |  |
+| [client-2701](client-2701-queue-taken-for-lost-datagrams.md) | A queue at a server was given the wrong reason | yes |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -447,7 +453,11 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-1502](operator-1502-pins-cut-off-customers.md) | The pins took routes from a host's customers |  |
 | [operator-1503](operator-1503-incident-blames-wrong-prefixes.md) | An incident named only the clients' prefixes |  |
 | [operator-1504](operator-1504-report-forgets-silent-clients.md) | `report` left out long-silent clients without a word |  |
-| [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share can lie above its range | yes |
+| [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share could lie above its range |  |
+| [operator-2300](operator-2300-first-dark-share.md) | The first dark share could be hidden, and erred low |  |
+| [operator-2302](operator-2302-status-shows-no-dark.md) | `status` shows no dark mining power while the relay cannot know | yes |
+| [deadline-2301](deadline-2301-lossy-line-returns.md) | A lossy line that came back was found by one relay's polls alone |  |
+| [operator-2600](operator-2600-pinned-pool-takes-relays-prefix.md) | A pinned neighbour could take a relay's prefix that lay inside its own |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
 | [deadline-2](deadline-2-corrupt-servers.md) | Corrupt servers make clients late | yes |
 | [deadline-3](deadline-3-never-delivered.md) | Some blocks never get out, or never arrive |  |
@@ -553,3 +563,12 @@ among the [known issues](../../docs/known-issues.md).
 | [ledger-1302](ledger-1302-regtest-witnesses-stripped.md) | On regtest, one lying relay could pass off a block without its witnesses |  |
 | [ledger-1303](ledger-1303-only-holder-believed.md) | A relay believed the only holder of a block about its witnesses |  |
 | [ledger-1304](ledger-1304-old-word-believed.md) | Nothing said that an old verdict or a removed key was still believed |  |
+| [deadline-1900](deadline-1900-poor-lines.md) | Throttled paths, reordering and growing queues made blocks late |  |
+| [relay-1901](relay-1901-behind-ends-unmended.md) | A relay stopped being behind though it still lacked the block |  |
+| [neighbour-1902](neighbour-1902-second-word-late.md) | A lost second word cost a hijacked pool its `saved` |  |
+| [store-2700](store-2700-pruning-cost-more-than-it-freed.md) | Pruning took more disk than keeping everything |  |
+| [deadline-2000](deadline-2000-search-starves-requests.md) | The search at a hijack's onset held up its first block |  |
+| [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |
+| [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one | yes |
+| [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
+| [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template can fall back below the lent tip | Open |

@@ -37,3 +37,5 @@ With honest servers that seed takes 4.4 s, where two others take 2. It was not t
 Two more runs of seed 4 differ widely. On a host that withheld nothing, every promise held at 2.8 s, and virtual time takes 1.8 s. Both have deadline-341's fix, so that alone is not the cause.
 After the changes for deadline-1 and deadline-5, the test's run was void, with a wait of 18.7 s; the host withheld at most 20 core-seconds. It was not traced, so those changes are not ruled out.
 `world-attack` has [collapsed like that](deadline-1-crowds.md#shedding) on this seed before. With honest servers, the first block of its hijack already keeps 31 of the 32 cores busy.
+
+A liar now [voids only its own bytes](../hedging.md). In virtual time at an eighth, every promise held, and the worst block took 1.3 s. The test in real time has not been run since, so the bug stays open.

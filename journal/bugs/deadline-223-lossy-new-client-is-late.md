@@ -7,3 +7,4 @@
 - **Open:** On real processes with two relays, 16 of 1,464 starts were still late, by up to 5.1 s. The simulator shows the same with two relays: 13 of 1,000. The time goes on the first question about headers. No data has yet shown the line to be lossy, so that is repeated only every 0.7 s, and not at all once seven polls in a row are lost.
 - **Tried,** on a link that is not measured yet: with repeats every 0.25 s, 5 of 1,000 starts were late; with each repeat sent twice, 6; with both, 3. None closes it, and each lets a crowd of newcomers ask more, so none was kept.
 - **Test:** `LossyStart.*`, of which two failed before. `Cases.lossy_new_client_is_late` is expected to fail.
+- **Since:** `LossyStart.TwoDozenClients*` met it after a change of timing: ten questions in a row were lost, in 3.6 s. A near holder is now asked for its first page every 0.2 s, sixteen times.

@@ -25,4 +25,7 @@ With 8 servers and 3 relays it was `stale` for 0 to 22 s in 7 simulated runs. A 
 With 32 neighbours there are 1,024 pairs, and so it takes minutes. More tries were not made: every client with no way at all would pay for them, and so would its carriers.
 No carrier can search for it, since only the client hears the relay's answer. So each pair takes one of the client's datagrams for each relay: 1,400 a second for eight relays within P8's 6 s.
 
-**Tests.** `UnheardCarriers.*`, `OneWayInMany.IsFoundBeforeTheClientGoesStale`, and P8 in `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, are expected to fail.
+**The first case is mended.** A carrier polled a covered relay when asked, but repeated that poll only after 0.5 and 1 s. It now polls a relay that it carries toward as one that it relies on.
+`OneWayInMany.IsFoundBeforeTheClientGoesStale` passes unchanged. Behind two outward links the client's sweep must reach the first carrier twice, 3 s apart: once to set it searching, and once to use what it has found.
+
+**Tests.** `UnheardCarriers.*`, and P8 in `OneWayInMany.IsFoundBehindALinkThatAlsoWorksOnlyOutward`, are expected to fail.

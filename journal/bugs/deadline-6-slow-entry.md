@@ -40,3 +40,15 @@ In virtual time, so many seeds broke a promise:
 
 0.5.0 fails 4 of seeds 1 to 16, so the test's two seeds pass partly by luck, before and now. Askers report 2 to 4% at a port that drops half, since they say nothing of a reply that is lost whole.
 The lasting halving was not kept: peers that lie, or a mesh that is slow for another reason, could take the port down to a sixty-fourth. The bug stays open.
+
+**Missed heartbeats.** A trace showed what the entry does learn at once: its peers' heartbeats go on coming, and echo none of its own. `LossMeter` now takes two missed beats at most peers for a loss of one half,
+and `RightOfWay` is deleted. Only a majority of the peers can cause that, and the cut lapses as a tally's does.
+
+| It counts | Slow entry | Ports that are a tenth too slow, at 110% load |
+|---|---|---|
+| Always, as a loss of three quarters | Seed 3: the mesh takes 0.16 s, for 4.0 | Goodput falls from 62 to 40%, and from 59 to 18% when smoothed |
+| If the port is under three quarters full, or the peers lack its tip | Seed 1 stays at 2.3 times its true rate, and misses P3 | Unchanged |
+| If it sends under 55% of its ceiling, or they lack its tip | Passes | Smoothed: 50% |
+| If it is under three quarters full, or cut to under a third, or they lack its tip (kept) | 1 of seeds 100 to 123 fails | Unchanged |
+
+That one failure was not traced. A likely cause: missed beats look the same at any overflow, so a third cut is undone as useless. [The patch of step 3](../line-step-3.patch) undoes them only after the deepest.

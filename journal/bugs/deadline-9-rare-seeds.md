@@ -94,6 +94,10 @@ A sweep of 367ff618, with the later changes to client-380, ran 20,000 fresh seed
 The two undelivered are [neighbour-544](neighbour-544-lost-block-not-carried.md), and pass since. Four of the late ones are test-3.
 In 1300012137 a relay announced less than a client could have shown it, which breaks P4. That was [relay-606](relay-606-witness-dropped-by-budget.md).
 
+A server with a downlink of 1 Mbit/s passed each offer up to two relays, and each answered with three receipts: 2,293 receipts for 106 blocks, which crowded out the blocks. While it lacks blocks, it now
+passes each offer by one way. `LongRunsOnAThinLine.*` had 410, 474 and 203 late deliveries on three world seeds, and has at most 200 on each. Of three further seeds, two have none and one has 767, so the line can still collapse.
+Going by `Line::is_lossy()` changed nothing.
+
 **Open.**
 
 | What shows | Cause |
@@ -111,6 +115,9 @@ In 1300012137 a relay announced less than a client could have shown it, which br
 | A client is `fresh` for 1.1 s beside an isolated relay (`--pools` 1210002403, at 090b6d94). | It was put down to that relay's lie. It was the client's mistake: [client-1402](client-1402-unchanged-confirms-older-announcement.md). |
 
 Seeds marked with a commit pass since, which may be by timing alone.
+
+In `LongRunsOnAThinLine.*` the gateway read one fork's headers from five relays side by side: 933 KB, on a line of 1 Mbit/s. With [a patch](deadline-9-trailing-reads.patch), a read that trails by over a page
+goes on from the branch's end. That made it 795 KB, and 174 missed deadlines for 410. It was not kept, since another mend had come first, and it has no test of its own.
 
 **Tests.** `Seed.ThatFailsKeeps*`, `Seed.AlongChainsKeepsTheTightBoundsOnSends` and
 `LongRunsOnAThinLine.*`, all expected to fail.

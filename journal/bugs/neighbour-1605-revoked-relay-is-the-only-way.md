@@ -4,5 +4,5 @@
 - **Found by:** a model tester, with a scenario for the lab on many hosts.
 - **How it showed:** In virtual time, a relay's key was revoked 1 s before a hijack. Three clients never took the new roster or the next block. They said `stale`. Revoking either other relay's key broke nothing.
 - **Cause,** inferred from that and by reading: they hear only that relay, and reach it only through a carrier. The relay rightly refuses their tickets and vouchers, which a thief of the old key could forge. A new admission is not carried, since it would let anyone aim a relay's answers at any address.
-- **A possible fix:** A relay must also push a new edition to clients that have just lost it, for a signed move in a hijack. That push could bring a cookie too.
+- **A possible fix:** Relays now [push a new edition](../signed-move.md), but cannot seal for a ticket of a key that they have given up. The push would have to use the old session once, and bring a cookie and a voucher for a carried join.
 - **Test:** `Cases.revoked_relay_is_the_only_way`, expected to fail.

@@ -150,18 +150,21 @@ INSTANTIATE_TEST_SUITE_P(AtEachPhaseOfItsPolls, Failover, testing::Range(0, 7));
 
 TEST_F(Economy, ANodePollsCoveredRelaysLessUntilTheMeshSplits) {
   double lists = 0;
+  double surveys = 0;
   const auto counting =
       apply({{relays(), only(node.host()), Harm::none, [&](Packet& packet) {
                 lists += wire::type_of(packet.bytes) == wire::Type::neighbour_list ? 1 : 0;
+                surveys += wire::type_of(packet.bytes) == wire::Type::survey ? 1 : 0;
                 return true;
               }}});
   const auto replies_in_30s = [&] {
     world.run_for(4s);
-    lists = 0;
+    lists = surveys = 0;
     const uint64_t before = node.client().counters().datagrams;
     world.run_for(30s);
     EXPECT_LE(lists, 10);
-    return static_cast<double>(node.client().counters().datagrams - before) - lists;
+    EXPECT_LE(surveys, 16);
+    return static_cast<double>(node.client().counters().datagrams - before) - lists - surveys;
   };
   EXPECT_NEAR(replies_in_30s(), 30 + 10 + 10, 3);
   const Interference split = separate(relays(), relays());

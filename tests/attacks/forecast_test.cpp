@@ -286,6 +286,25 @@ TEST_F(Forecasts, ThatAreWhollyWrongOrUsedUpCostNoTime) {
   EXPECT_LT(deliver(other, node).time, without + kOneWay / 2);
 }
 
+TEST_F(Forecasts, AreFollowedOnlyWhileTheyGain) {
+  uint32_t variant = 0;
+  const auto follows = [&](bool comes_true) {
+    const ledger::Hash parent = node.client().tip().hash;
+    const uint64_t before = node.client().counters().forecast_bytes;
+    const Block& foretold = mine({.parent = parent, .bytes = kBytes, .variant = ++variant});
+    make_public(most_of(foretold));
+    world.run_for(3s);
+    const bool fetched = node.client().counters().forecast_bytes > before + kBytes / 2;
+    publish(comes_true ? foretold
+                       : mine({.parent = parent, .bytes = kBytes, .variant = ++variant}));
+    return fetched;
+  };
+  EXPECT_TRUE(follows(false));
+  EXPECT_TRUE(follows(false));
+  for (int block = 0; block < 8; ++block) EXPECT_FALSE(follows(true)) << block;
+  for (int block = 0; block < 3; ++block) EXPECT_TRUE(follows(true)) << block;
+}
+
 TEST_F(Forecasts, HoldNothingPrivate) {
   const Block& block = mine({.bytes = kBytes});
   const Transactions all = miner::loose_transactions(*block.block);

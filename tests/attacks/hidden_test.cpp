@@ -1,5 +1,6 @@
 // A pool with hidden addresses, whose public one is hijacked.
 #include "attacks/story.h"
+#include "wire/reach.h"
 #include "wire/report.h"
 
 namespace tessera::sim {
@@ -70,7 +71,7 @@ TEST_F(Hidden, ItsReportsDoNotShowThatItStartedWithThePool) {
       if (wire::type_of(packet.bytes) != wire::Type::poll) return true;
       for (const wire::Rider& rider : wire::riders_of(packet.bytes)) {
         if (rider.type == wire::Report::kType)
-          uptime_ds = wire::parse<wire::Report>(rider.message).value().uptime_ds;
+          uptime_ds = wire::parse<wire::ReportWithReach>(rider.message).value().report.uptime_ds;
       }
       return true;
     };
@@ -84,6 +85,9 @@ TEST_F(Hidden, ItsReportsDoNotShowThatItStartedWithThePool) {
 
 TEST_F(Hidden, ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce) {
   const auto cut = hijack();
+  const auto no_surveys = apply({{others(), lines(), Harm::none, [](Packet& packet) {
+                                    return wire::type_of(packet.bytes) != wire::Type::survey;
+                                  }}});
   world.run_for(6s);
   const Block& first = mine();
   EXPECT_FALSE(saves(first, 950ms));

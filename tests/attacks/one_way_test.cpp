@@ -555,7 +555,6 @@ TEST_F(OneWayInMany, IsFoundBeforeTheClientGoesStale) {
   const auto attack = apply({cut(victim, relays() | last), cut(~heard, victim),
                              cut(world.client_hosts() & ~last, heard)});
   world.run_for(15s);
-  open_bug = "deadline-53";
 }
 
 class Rejections : public ChainStory {

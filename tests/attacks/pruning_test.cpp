@@ -164,6 +164,8 @@ TEST_F(Refill, NorWithoutTheTipOfPeersThatItNoLongerHears) {
   const Block& parent = save(mine({.bytes = kBlockBytes}));
   const Block& tip = grow(1);
   auto withheld = withhold(parent);
+  // A client offers it the block, two to five seconds after it has seen it lag.
+  const auto no_clients = separate(only(2), world.client_hosts());
   last.harm_disk(DiskFault::empty);
   last.start();
   ASSERT_TRUE(world.run_until([&] { return last.advertising(); }, 10s));

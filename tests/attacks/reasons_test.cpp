@@ -81,6 +81,20 @@ TEST_F(Reasons, ARelayThatIsBehind) {
   EXPECT_EQ(node.client().relays(node.clock.now())[0].peers_height, block.height);
 }
 
+TEST_F(Reasons, OrOneThatIsHeardOnlyThroughAServer) {
+  ClientHost& server = world.add_client({.serves_mbit = 200});
+  server.start();
+  ASSERT_TRUE(world.run_until([&] { return node.knows(server); }, 20s));
+  const auto narrowed = keep_to_first_relay(server);
+  const auto stranded = separate(only(node.host()), relays());
+  world.relay(0).fill_disk(0);
+  save();
+  EXPECT_TRUE(says(node, Status::stale, Reason::relay_behind, 12s));
+  EXPECT_EQ(detail(node), "relay 0: behind the other relays; relays 1, 2: no answer");
+  server.stop();
+  EXPECT_TRUE(says(node, Status::stale, Reason::no_answer, 10s));
+}
+
 TEST_F(Reasons, ARelayThatIsCutOffAndThenRestarts) {
   const auto cut = keep_to_first_relay(node);
   const auto mesh = separate(only(0), relays() & ~only(0));
@@ -116,6 +130,22 @@ TEST_F(Reasons, APathTooSmallForAnnouncements) {
     EXPECT_EQ(relays_as_pool(*late), late->spec().pool_key ? 3 : 0);
     late->stop();
   }
+}
+
+// The server may have a long queue, and says nothing of it.
+TEST_F(Reasons, AServerThatSendsNoDataIsNoNarrowPath) {
+  ClientHost& server = world.add_client({.serves_mbit = 200});
+  server.start();
+  world.run_for(15s);
+  const auto stranded = separate(only(node.host()), relays());
+  world.run_for(8s);
+  ASSERT_EQ(node.status(), Status::fresh);
+  const auto busy = apply({Tap{only(server.host()), only(node.host()), Harm::impairs,
+                               [](Packet& packet) { return packet.bytes.size() <= 1000; }}});
+  save();
+  const auto reason = [&] { return node.client().diagnosis().value().reason; };
+  ASSERT_TRUE(world.run_until([&] { return node.status() == Status::stale; }, 8s));
+  EXPECT_FALSE(world.run_until([&] { return reason() == Reason::small_datagrams_only; }, 10s));
 }
 
 TEST_F(Reasons, ABlockWhoseBytesAreWrong) {

@@ -1,6 +1,5 @@
 // Lines behind a token bucket, as providers shape them. A short reply passes at the sender's rate.
 #include "story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -56,10 +55,7 @@ class BehindABucket : public Story {
   }
 };
 
-TEST_F(BehindABucket, AShaperDrawsFewCopies) {
-  const double drawn = copies_down({});
-  known_bug("deadline-222", [&] { EXPECT_LT(drawn, 2); }, [&] { EXPECT_LT(drawn, 3); });
-}
+TEST_F(BehindABucket, AShaperDrawsFewCopies) { EXPECT_LT(copies_down({}), 2); }
 TEST_F(BehindABucket, SoDoesAPolicerThatPassesThreeDatagrams) {
   EXPECT_LT(copies_down({20, 3000, 0s}), 2.5);
 }

@@ -43,6 +43,31 @@ TEST_F(Staleness, ABlockIsAsOldAsASilentRelaysLastAnswer) {
   EXPECT_EQ(node.client().diagnosis()->reason, client::Reason::block_overdue);
 }
 
+TEST(LateNotices, TellTheirTipsPresentAge) {
+  World world(traced({.relays = 2, .relay_uplink_mbit = 0.3}));
+  ClientHost& pool = world.add_client({.pool_key = 0});
+  for (int count = 0; count < 60; ++count) world.add_client();
+  world.start_all();
+  world.run_for(kResyncTime + 15s);
+  const Block& block = world.blocks.mine({.bytes = 1000, .time = block_time(world.now())});
+  pool.submit(block);
+  ASSERT_TRUE(world.run_until([&] { return world.relay(0).holds(block); }, 2s));
+  const Time held = world.now();
+  Duration latest{};
+  const auto look = [&](const Packet& packet) {
+    const auto notice = sealed_message<wire::Notice>(packet);
+    const auto said = notice ? wire::peek<wire::Announcement>(notice->announcement) : std::nullopt;
+    if (said && said->holdings.tip.header == block.header) {
+      latest = world.now() - held;
+      EXPECT_GE(said->tip_age() + wire::kRefreshDue, latest);
+    }
+    return true;
+  };
+  const Interference tap(world.network, {{only(0), ~world.relay_hosts(), Harm::none, look}});
+  world.run_for(4s);
+  EXPECT_GT(latest, 1s);
+}
+
 // The checker does not see a port's drops, so it finds deadlines missed that nobody could meet.
 class OverflowingPort : public Staleness {
  protected:

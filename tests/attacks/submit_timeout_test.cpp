@@ -1,5 +1,4 @@
 #include "story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -11,13 +10,7 @@ TEST_F(SubmitTimeouts, DoNotRunWhileEarlierBlocksAreBeingSaved) {
   const auto run = world.blocks.mine_branch(world.blocks.best(), 400);
   for (const Block* block : run) pool.submit(*block, {.timeout = 500ms});
   ASSERT_TRUE(world.run_until([&] { return pool.result(*run.back()) != nullptr; }, 20s));
-  known_bug(
-      "client-901", [&] { EXPECT_TRUE(saved(*run.back())); },
-      [&] {
-        EXPECT_TRUE(saved(*run.front()));
-        for (const Block* block : run) pool.submit(*block);
-        EXPECT_TRUE(arrives(*run.back(), 20s));
-      });
+  for (const Block* block : run) EXPECT_TRUE(saved(*block));
 }
 
 }  // namespace

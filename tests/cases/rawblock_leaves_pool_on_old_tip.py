@@ -44,7 +44,12 @@ background(save, [second])
 assert until(lambda: second.hash in node.given, 20)
 if SLOW:
     assert until(lambda: all(heights.values()), 20)
-    assert call(8404, "getblockcount") == heights["getmininginfo"][0] == 1
+    if "--instant-templates" in sys.argv:
+        assert all(each[0] == 2 for each in heights.values()), heights
+        assert until(lambda: call(8404, "getblockcount") == 1, 20)  # The loan is called off.
+        heights.update({method: [] for method in ASKS})
+    first_answer = heights["getmininginfo"][:1] or [call(8404, "getmininginfo")["blocks"]]
+    assert [call(8404, "getblockcount")] == first_answer == [1]
 after(0.5, node.may_validate.set)
 until(lambda: all(2 in each for each in heights.values()), 10)
 verdict(all(2 in each and (SLOW or 1 not in each) for each in heights.values()), heights)

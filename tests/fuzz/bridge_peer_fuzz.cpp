@@ -7,10 +7,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace tessera::bridge;
   static const auto kChain =
       miner::Miner(ledger::ChainParams::regtest(), {.block_bytes = 2000}).prefix();
-  constexpr std::array kCommands{"version", "verack",     "sendheaders", "ping",
-                                 "pong",    "getheaders", "getblocks",   "getdata",
-                                 "inv",     "notfound",   "tx",          "block",
-                                 "headers", "sendcmpct",  "cmpctblock",  "getblocktxn"};
+  constexpr std::array kCommands{
+      "version",   "verack",    "sendheaders", "ping",        "pong",    "getheaders",
+      "getblocks", "getdata",   "inv",         "notfound",    "tx",      "block",
+      "headers",   "sendcmpct", "cmpctblock",  "getblocktxn", "blocktxn"};
   Stage stage;
   stage.shake_hands();
   try {

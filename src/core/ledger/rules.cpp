@@ -17,8 +17,6 @@ constexpr uint32_t kSequenceIsTime = 1U << 22;
 constexpr uint32_t kSequenceValue = 0xffff;
 constexpr uint64_t kSequenceTimeUnitS = 512;
 
-// A P2WPKH spend costs 1. Opcodes in scripts cost 4 for each signature that they might check.
-constexpr uint64_t kMaxSigopCost = 80'000;
 constexpr uint64_t kScriptSigopCost = 4;
 constexpr uint64_t kMultisigKeys = 20;
 
@@ -27,24 +25,45 @@ enum Opcode : uint8_t {
   kPushData2 = 0x4d,
   kPushData4 = 0x4e,
   kOne = 0x51,
+  kSixteen = 0x60,
   kCheckSig = 0xac,
   kCheckSigVerify = 0xad,
   kCheckMultisig = 0xae,
   kCheckMultisigVerify = 0xaf,
 };
 
-uint64_t sigop_cost(ByteView bytes) {
-  uint64_t count = 0;
+struct ScriptScan {
+  uint64_t sigops = 0;
+  ByteView last_push;
+};
+
+// In a script that a spend reveals, a multisig counts as many keys as it states.
+ScriptScan scan(ByteView bytes, bool is_revealed) {
+  ScriptScan found;
+  uint8_t previous = 0;
   for (Reader script(bytes); !script.rest().empty();) {
     const auto opcode = script.get<uint8_t>();
-    if (opcode < kPushData1) script.take(opcode);
-    if (opcode == kPushData1) script.take(script.get<uint8_t>());
-    if (opcode == kPushData2) script.take(script.get<uint16_t>());
-    if (opcode == kPushData4) script.take(script.get<uint32_t>());
-    if (opcode == kCheckSig || opcode == kCheckSigVerify) ++count;
-    if (opcode == kCheckMultisig || opcode == kCheckMultisigVerify) count += kMultisigKeys;
+    if (opcode < kPushData1) found.last_push = script.take(opcode);
+    if (opcode == kPushData1) found.last_push = script.take(script.get<uint8_t>());
+    if (opcode == kPushData2) found.last_push = script.take(script.get<uint16_t>());
+    if (opcode == kPushData4) found.last_push = script.take(script.get<uint32_t>());
+    if (opcode == kCheckSig || opcode == kCheckSigVerify) ++found.sigops;
+    if (opcode == kCheckMultisig || opcode == kCheckMultisigVerify) {
+      const bool is_stated = is_revealed && previous >= kOne && previous <= kSixteen;
+      found.sigops += is_stated ? previous - kOne + 1 : kMultisigKeys;
+    }
+    previous = opcode;
   }
-  return count * kScriptSigopCost;
+  return found;
+}
+
+uint64_t sigop_cost(ByteView script) { return scan(script, false).sigops * kScriptSigopCost; }
+
+ByteView last_item(ByteView witness) {
+  ByteView item;
+  Reader in(witness);
+  for (uint64_t left = in.compact_size(); left > 0 && in.ok(); --left) item = read_sized(in);
+  return item;
 }
 
 uint64_t sigop_cost(const TxFields& tx) {
@@ -62,13 +81,6 @@ std::optional<Amount> total_value(const Items& items) {
     total += item.value;
   }
   return total;
-}
-
-bool is_final(const TxFields& tx, BlockContext context) {
-  const uint32_t now = tx.lock_time < kFirstLockTimestamp ? context.height : context.median_time;
-  return tx.lock_time < now ||
-         std::ranges::all_of(
-             tx.inputs, [](const TxInput& in) { return in.sequence == UINT32_MAX; });
 }
 
 bool is_sequence_locked(uint32_t sequence, const Coin& coin, BlockContext context) {
@@ -243,6 +255,32 @@ std::string_view to_string(Violation violation) {
       return "an input has a bad signature";
   }
   return "unknown violation";
+}
+
+// Each input is taken to reveal a script both in its last push and in its last witness item.
+uint64_t most_sigop_cost(const TxFields& tx) {
+  uint64_t cost = 0;
+  for (const TxOutput& output : tx.outputs) cost += sigop_cost(output.script);
+  for (const TxInput& input : tx.inputs) {
+    const ScriptScan own = scan(input.script, false);
+    cost += (own.sigops + scan(own.last_push, true).sigops) * kScriptSigopCost;
+    if (!input.witness.empty())
+      cost += std::max<uint64_t>(1, scan(last_item(input.witness), true).sigops);
+  }
+  return cost;
+}
+
+bool is_final(const TxFields& tx, BlockContext context) {
+  const uint32_t now = tx.lock_time < kFirstLockTimestamp ? context.height : context.median_time;
+  return tx.lock_time < now ||
+         std::ranges::all_of(
+             tx.inputs, [](const TxInput& in) { return in.sequence == UINT32_MAX; });
+}
+
+Height least_age(const TxFields& tx, const TxInput& input) {
+  if (tx.version < 2 || (input.sequence & kSequenceUnlocked) != 0) return 0;
+  const Height wait = input.sequence & kSequenceValue;
+  return (input.sequence & kSequenceIsTime) != 0 ? std::min<Height>(wait, 1) : wait;
 }
 
 Violation check_size(const Block& block, const ChainParams& params) {

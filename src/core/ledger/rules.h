@@ -40,6 +40,16 @@ Violation check_amounts(const TxFields& tx, std::span<const Coin> spent);
 // Of one whose amounts are right.
 Amount fee_of(const TxFields& tx, std::span<const Coin> spent);
 
+// A block's limit. A P2WPKH spend costs 1. Other opcodes cost 4 for each signature that they check.
+inline constexpr uint64_t kMaxSigopCost = 80'000;
+// The most that a transaction of any kind can cost, whatever coins it spends (BIP16, BIP141).
+uint64_t most_sigop_cost(const TxFields& tx);
+// Whether its lock time has passed (BIP113).
+bool is_final(const TxFields& tx, BlockContext context);
+// How many blocks before the spend this input's coin must be (BIP68). For a lock by time that is 1,
+// which is needed and may not be enough.
+Height least_age(const TxFields& tx, const TxInput& input);
+
 struct CheckedBlock {
   Violation violation = Violation::none;
   CoinChange change;

@@ -26,12 +26,27 @@ struct Request {
   std::string authorization;
   bool repeatable = false;  // For a client: it does no harm if the server gets it twice.
   std::any notes;           // For a server: what `preview` has made of the body.
+  std::string query;        // For a server, as is the next.
+  std::string last_event_id;
+};
+
+// The body of a response that goes on. Only the server's thread may use it. It lasts until the
+// caller hangs up, so keep only a weak pointer.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  // One at a time, with no limit on the wait. `written` is called unless the caller has gone.
+  virtual void write(std::string text, std::function<void()> written) = 0;
+  // Not during a write.
+  virtual void end() = 0;
 };
 
 struct Response {
   unsigned status = 200;
   std::string body;
   std::string content_type = "text/plain; charset=utf-8";
+  // If set, it is given the body to write, in place of `body`.
+  std::function<void(const std::shared_ptr<Stream>&)> on_stream;
 };
 
 // May be called from any thread, also late or after the server is gone. The first call counts.
@@ -49,6 +64,15 @@ struct ServerLimits {
   // If set, it is shown what has come of a body whenever the server waits for more. `expected` is
   // the stated length, or 0.
   std::function<void(std::string_view body, size_t expected, std::any& notes)> preview;
+  // At either limit the quietest connection is closed, so idle ones cannot shut a caller out. A
+  // stream never is, so the handler must allow fewer of those. There is always room for the bytes
+  // of eight requests.
+  size_t connections = 256;
+  size_t buffered_bytes = size_t{64} << 20;
+  // A page's GET names no Origin if its site's name has been pointed at this host. So a request for
+  // any name but `localhost` is answered with status 403, as is one that a browser sends for a
+  // page.
+  bool refuses_names = false;
 };
 
 class Server {
@@ -59,6 +83,11 @@ class Server {
 
   // For a TCP address with port 0.
   uint16_t port() const;
+  // Runs `task` on the server's thread. Any thread may call it. Those with no delay keep their
+  // order.
+  void post(std::function<void()> task, Duration delay = 0s);
+  // On return, no handler or task runs any more.
+  void stop();
 
  private:
   class Impl;

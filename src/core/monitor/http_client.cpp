@@ -24,7 +24,7 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::use_awaitable;
 using asio::ip::tcp;
-using Stream = boost::beast::basic_stream<asio::generic::stream_protocol>;
+using Socket = boost::beast::basic_stream<asio::generic::stream_protocol>;
 
 constexpr unsigned kHttp11 = 11;
 // Also the most of what is not body: the parser throws at a field of 64 KiB.
@@ -75,7 +75,7 @@ asio::awaitable<Response> exchange(AnyStream& stream, const std::string& host,
 asio::awaitable<Response> ask_at(const SocketAddress& address, Request request, Duration timeout) {
   // A Unix socket is the asker's own.
   const size_t most_bytes = size_t{address.folder.get() < 0 ? 8U : 64U} << 20;
-  Stream stream(co_await asio::this_coro::executor);
+  Socket stream(co_await asio::this_coro::executor);
   stream.expires_after(timeout);
   co_await stream.async_connect(address.endpoint, use_awaitable);
   const std::string host = address.folder.get() < 0 ? address.name : "localhost";

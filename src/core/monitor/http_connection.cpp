@@ -44,6 +44,23 @@ bool same_authorization(std::string_view given, std::string_view expected) {
          sodium_memcmp(&given[scheme], &expected[scheme], given.size() - scheme) == 0;
 }
 
+bool is_address_or_localhost(std::string_view host) {
+  return wire::parse_endpoint(host) ||
+         boost::beast::iequals(host.substr(0, host.rfind(':')), "localhost");
+}
+
+// Empty unless a web page may have sent it.
+std::string_view sign_of_a_page(const http::fields& request, const ServerLimits& limits) {
+  constexpr std::string_view kPage = "A web page may not call here.\n";
+  if (request.count(http::field::origin) > 0) return kPage;
+  if (!limits.refuses_names) return {};
+  const std::string_view site = request["Sec-Fetch-Site"];
+  if (!site.empty() && site != "none") return kPage;
+  const std::string_view host = request[http::field::host];
+  if (host.empty() || is_address_or_localhost(host)) return {};
+  return "Call this server by its address or as localhost: a web page could use any other name.\n";
+}
+
 Response refusal(Error error) {
   if (error == http::error::body_limit) return {413, "The request is too large.\n"};
   return {400, fmt::format("The request is not HTTP: {}.\n", error.message())};
@@ -64,6 +81,7 @@ size_t Connection::buffered_bytes() const {
 }
 
 Instant Connection::worth_keeping_until() const {
+  if (streams_) return kNever;
   return heard_ + (handling_ ? service_.limits.reply_within : authorized_ ? 1s : 0s);
 }
 
@@ -117,7 +135,8 @@ bool Connection::parse_head() {
   parser_->put(asio::buffer(*head), error);
   const auto& request = parser_->get();
   const auto& expected = service_.limits.authorization;
-  const bool is_from_page = request.count(http::field::origin) > 0;
+  const std::string_view sign = sign_of_a_page(request, service_.limits);
+  const bool is_from_page = !sign.empty();
   authorized_ = !is_from_page &&
                 (!expected || same_authorization(request[http::field::authorization], expected()));
   // HTTP 1.0 has no interim answers, so its callers would take this one for the last.
@@ -125,7 +144,7 @@ bool Connection::parse_head() {
                      boost::beast::iequals(request[http::field::expect], "100-continue");
   if (error || !authorized_) {
     Response response = error          ? refusal(error)
-                        : is_from_page ? Response{kForbidden, "A web page may not call here.\n"}
+                        : is_from_page ? Response{kForbidden, std::string(sign)}
                                        : Response{kUnauthorized, "The credentials are wrong.\n"};
     // Java 17 hangs on a body that comes in place of the interim answer.
     if (waits) response.body.clear();
@@ -150,10 +169,15 @@ void Connection::handle() {
   });
   auto& message = parser_->get();
   const std::string_view target = message.target();
+  const std::string_view path = target.substr(0, target.find('?'));
   try {
-    service_.handler({message.method_string(), std::string(target.substr(0, target.find('?'))),
-                      std::move(message.body()), message[http::field::authorization], false,
-                      std::exchange(notes_, {})},
+    service_.handler({.method = message.method_string(),
+                      .target = std::string(path),
+                      .body = std::move(message.body()),
+                      .authorization = message[http::field::authorization],
+                      .notes = std::exchange(notes_, {}),
+                      .query = std::string(target.substr(std::min(path.size() + 1, target.size()))),
+                      .last_event_id = message["Last-Event-ID"]},
                      make_reply());
   } catch (const std::exception& failure) {
     answer(turn, {500, fmt::format("{}\n", failure.what())});
@@ -179,7 +203,7 @@ void Connection::answer(uint64_t turn, Response response) {
   auto& request = parser_->get();
   std::string().swap(request.body());
   notes_.reset();
-  const bool stays_open = parser_->is_done() && parser_->keep_alive();
+  const bool stays_open = parser_->is_done() && parser_->keep_alive() && !response.on_stream;
   response_ = {};
   response_.result(response.status);
   response_.set(http::field::content_type, response.content_type);
@@ -187,6 +211,7 @@ void Connection::answer(uint64_t turn, Response response) {
   if (response.status == kUnauthorized) {
     response_.set(http::field::www_authenticate, R"(Basic realm="jsonrpc")");
   }
+  if (response.on_stream) return open_stream(std::move(response));
   response_.content_length(response.body.size());
   if (request.method() != http::verb::head) response_.body() = std::move(response.body);
   stream_.expires_after(kTransferTime);
@@ -197,6 +222,34 @@ void Connection::answer(uint64_t turn, Response response) {
     self->discard_the_rest();
   });
   service_.on_buffered();
+}
+
+void Connection::open_stream(Response response) {
+  streams_ = true;
+  stream_.expires_never();
+  response_.set(http::field::cache_control, "no-store");
+  response_.chunked(parser_->get().version() > kHttp10);
+  const auto head = std::make_shared<http::response_serializer<http::string_body>>(response_);
+  http::async_write_header(stream_, *head,
+                           [self = shared_from_this(), head,
+                            opened = std::move(response.on_stream)](Error error, size_t) {
+                             if (error) return;
+                             self->discard_the_rest();
+                             opened(self);
+                           });
+}
+
+void Connection::write(std::string text, std::function<void()> written) {
+  const auto kept = std::make_shared<std::string>(
+      response_.chunked() ? fmt::format("{:x}\r\n{}\r\n", text.size(), text) : std::move(text));
+  asio::async_write(stream_, asio::buffer(*kept),
+                    [self = shared_from_this(), kept, then = std::move(written)](
+                        Error error, size_t) { error ? self->close() : then(); });
+}
+
+// The last chunk is an empty one.
+void Connection::end() {
+  write({}, [this] { close(); });
 }
 
 // Closing with bytes unread would reset the connection, and the caller would lose the answer.

@@ -14,7 +14,7 @@
 namespace tessera::monitor {
 
 // Lives for as long as one of its operations is pending.
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public Stream, public std::enable_shared_from_this<Connection> {
  public:
   using Protocol = boost::asio::generic::stream_protocol;
   struct Service {
@@ -28,6 +28,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void await_request();
   void close();
+  void write(std::string text, std::function<void()> written) override;
+  void end() override;
 
   bool is_open() { return stream_.socket().is_open(); }
   // Of a request's body, or of an answer that the caller has not taken.
@@ -42,6 +44,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void handle();
   Reply make_reply();
   void answer(uint64_t turn, Response response);
+  void open_stream(Response response);
   void discard_the_rest();
 
   boost::beast::basic_stream<Protocol> stream_;
@@ -55,6 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Instant heard_ = monotonic_now();
   bool authorized_ = false;
   bool handling_ = false;
+  bool streams_ = false;
 };
 
 }  // namespace tessera::monitor

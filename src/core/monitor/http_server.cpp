@@ -17,10 +17,6 @@ namespace asio = boost::asio;
 using Protocol = Connection::Protocol;
 using Error = boost::system::error_code;
 
-// At either limit the quietest connection is closed, so idle ones cannot shut a caller out.
-constexpr size_t kMaxConnections = 256;
-// Eight of the largest requests, and no less than this.
-constexpr size_t kBufferedBytes = size_t{64} << 20;
 constexpr Duration kAcceptPause = 100ms;
 
 }  // namespace
@@ -49,9 +45,20 @@ class Server::Impl {
     accept();
     thread_ = std::jthread([this] { run(); });
   }
-  ~Impl() { io_->stop(); }
+  ~Impl() { stop(); }
 
   uint16_t port() const { return port_; }
+
+  void post(std::function<void()> task, Duration delay) {
+    if (delay <= 0s) return asio::post(*io_, std::move(task));
+    const auto timer = std::make_shared<asio::steady_timer>(*io_, delay);
+    timer->async_wait([timer, task = std::move(task)](Error /*never*/) { task(); });
+  }
+
+  void stop() {
+    io_->stop();
+    thread_ = {};
+  }
 
  private:
   // What one connection throws ends that connection, as nothing holds it any more.
@@ -79,7 +86,7 @@ class Server::Impl {
       }
       accept();
       const auto open = open_connections();
-      if (open.size() >= kMaxConnections) open.back()->close();
+      if (open.size() >= service_.limits.connections) open.back()->close();
       std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);  // TCP only
       const auto connection = std::make_shared<Connection>(std::move(socket), service_);
       connections_.push_back(connection);
@@ -97,7 +104,7 @@ class Server::Impl {
   }
 
   void limit_memory() {
-    const size_t most = std::max(kBufferedBytes, 8 * service_.limits.body_bytes);
+    const size_t most = std::max(service_.limits.buffered_bytes, 8 * service_.limits.body_bytes);
     size_t kept = 0;
     for (const auto& each : open_connections()) {
       const size_t bytes = each->buffered_bytes();
@@ -119,5 +126,9 @@ Server::Server(const Address& address, Handler handler, ServerLimits limits)
     : impl_(std::make_unique<Impl>(address, std::move(handler), std::move(limits))) {}
 Server::~Server() = default;
 uint16_t Server::port() const { return impl_->port(); }
+void Server::post(std::function<void()> task, Duration delay) {
+  impl_->post(std::move(task), delay);
+}
+void Server::stop() { impl_->stop(); }
 
 }  // namespace tessera::monitor

@@ -133,6 +133,11 @@ wire::Endpoint local_address(int socket) {
   return address.endpoint();
 }
 
+void ask_for_hop_limits(int socket) {
+  set_option(socket, IPPROTO_IP, IP_RECVTTL, 1);  // [::] may take IPv4 too.
+  if (!wire::is_ipv4(local_address(socket))) set_option(socket, IPPROTO_IPV6, IPV6_RECVHOPLIMIT, 1);
+}
+
 Receiver::Receiver(Unit unit, size_t batch) : slots_(batch), headers_(batch) {
   const size_t slot_bytes = unit == Unit::trains ? kTrainSlotBytes : kDatagramSlotBytes;
   data_.resize(batch * slot_bytes);
@@ -168,6 +173,7 @@ Receiver::Message Receiver::message_at(size_t index, uint16_t local) {
                   .bytes = {static_cast<const uint8_t*>(slot.data.iov_base), size},
                   .stride = size,
                   .arrived = read_at_};
+  hop_limit_ = 0;
   msghdr* header = &headers_[index].msg_hdr;
   for (cmsghdr* c = CMSG_FIRSTHDR(header); c != nullptr; c = CMSG_NXTHDR(header, c)) {
     if (c->cmsg_level == SOL_UDP && c->cmsg_type == UDP_GRO) {
@@ -178,6 +184,9 @@ Receiver::Message Receiver::message_at(size_t index, uint16_t local) {
     } else if (c->cmsg_level == IPPROTO_IPV6 && c->cmsg_type == IPV6_PKTINFO) {
       message.path.source =
           std::bit_cast<wire::HostAddress>(control_value<in6_pktinfo>(c).ipi6_addr);
+    } else if ((c->cmsg_level == IPPROTO_IP && c->cmsg_type == IP_TTL) ||
+               (c->cmsg_level == IPPROTO_IPV6 && c->cmsg_type == IPV6_HOPLIMIT)) {
+      hop_limit_ = control_value<int>(c);
     } else if (c->cmsg_level == SOL_SOCKET && c->cmsg_type == SCM_TIMESTAMPNS) {
       const auto stamp = control_value<timespec>(c);
       const Duration age = wall_at_read_ - (stamp.tv_sec * 1s + stamp.tv_nsec * 1ns);

@@ -30,6 +30,8 @@ Descriptor bind_udp(const wire::Endpoint& address, const SocketOptions& options 
 Descriptor open_udp(bool ipv4, int buffer_bytes = SocketOptions{}.buffer_bytes);
 Descriptor bind_udp(Descriptor socket, const wire::Endpoint& address, const SocketOptions& options);
 wire::Endpoint local_address(int socket);
+// For Receiver::hop_limit().
+void ask_for_hop_limits(int socket);
 
 // The payload of a control message, which need not be aligned for its type.
 template <class T>
@@ -81,6 +83,8 @@ class Receiver {
     return count;
   }
   size_t batch() const { return headers_.size(); }
+  // During `take`: what was left of the datagram's TTL, or 0 if the socket does not tell.
+  int hop_limit() const { return hop_limit_; }
 
  private:
   struct Message {
@@ -92,7 +96,7 @@ class Receiver {
   struct Slot {
     SocketAddress from;
     iovec data;
-    alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) +
+    alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) +
                                      CMSG_SPACE(sizeof(in6_pktinfo))];
   };
   size_t read(int socket);
@@ -104,6 +108,7 @@ class Receiver {
   std::vector<mmsghdr> headers_;
   Instant read_at_;
   Duration wall_at_read_{};
+  int hop_limit_ = 0;
 };
 
 // Sends through the socket that Path::local indexes. Trains leave at once, by GSO where the route

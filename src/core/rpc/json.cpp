@@ -60,4 +60,15 @@ std::vector<std::string_view> parts_of(std::string_view text) {
   return parts;
 }
 
+std::string_view unquoted(std::string_view text) {
+  return text.size() >= 2 && text.front() == '"' ? text.substr(1, text.size() - 2) : "";
+}
+
+std::string_view value_of(const std::vector<std::string_view>& members, std::string_view key) {
+  for (size_t i = 0; i + 1 < members.size(); i += 2) {
+    if (unquoted(members[i]) == key) return members[i + 1];
+  }
+  return "";
+}
+
 }  // namespace tessera::rpc

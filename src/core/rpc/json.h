@@ -17,5 +17,9 @@ std::optional<nlohmann::json> parse_json(std::string_view text,
 // The elements of an array, or an object's keys and values in turn, each as it is written. Parsing
 // and writing anew would round numbers and sort keys. `text` must be JSON.
 std::vector<std::string_view> parts_of(std::string_view text);
+// A string without its quotes, and with its escapes. Empty if it is none.
+std::string_view unquoted(std::string_view text);
+// `members` are an object's parts. Empty if it has no such key.
+std::string_view value_of(const std::vector<std::string_view>& members, std::string_view key);
 
 }  // namespace tessera::rpc

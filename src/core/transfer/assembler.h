@@ -11,6 +11,7 @@
 #include "transfer/coding/stripe_buffer.h"
 #include "transfer/mempool.h"
 #include "transfer/stock.h"
+#include "wire/survey.h"
 
 namespace tessera::transfer {
 
@@ -69,6 +70,10 @@ class Assembler {
   virtual std::optional<wire::Attestation> verify_attestation(ByteView signed_attestation,
                                                               const wire::Roster& roster) {
     return wire::verify<wire::Attestation>(signed_attestation, roster);
+  }
+  virtual std::optional<wire::Finding> verify_finding(ByteView signed_finding,
+                                                      const wire::Roster& roster) {
+    return wire::verify<wire::Finding>(signed_finding, roster);
   }
   virtual PreparedBlockPtr prepare(const ledger::BlockPtr& block) {
     return std::make_shared<PreparedBlock>(block);

@@ -17,19 +17,20 @@ AttestationBatch& RollCall::waiting(size_t places) {
   return *waiting_;
 }
 
-void RollCall::on_ask(const wire::Channel& asker, const wire::AskExtents& ask, size_t answers,
-                      size_t relays, Instant now) {
+template <class Ask>
+void RollCall::on_ask(const wire::Channel& asker, const Ask& ask, size_t answers, size_t relays,
+                      Instant now) {
   if (ask.hops >= kMostHopsOfACall) return;
   waiting(answers / relays).add(asker, ask.nonce, now);
   hops_ = std::min<uint8_t>(hops_.value_or(kMostHopsOfACall), ask.hops + 1);
 }
 
-std::optional<wire::AskExtents> RollCall::take_question(Instant now) {
+template <class Ask>
+std::optional<Ask> RollCall::take_question(Instant now) {
   calls_.remove_if([&](const Call& each) { return now >= each.sent + wire::kWordLife; });
   if (!hops_ || now < due()) return std::nullopt;
   called_ = now;
-  const wire::AskExtents question{
-      calls_.emplace_back(Call{std::move(waiting(0)), now}).askers.close(), *hops_};
+  const Ask question{calls_.emplace_back(Call{std::move(waiting(0)), now}).askers.close(), *hops_};
   waiting_.reset();
   hops_.reset();
   return question;
@@ -53,5 +54,39 @@ std::optional<RollCall::Answer> RollCall::on_answer(const wire::SignedExtent& an
   });
   return Answer{*claimed, call->sent};
 }
+
+std::optional<RollCall::Findings> RollCall::on_answer(const wire::Survey& survey,
+                                                      const Verify& verify) {
+  const auto call =
+      std::ranges::find(calls_, survey.nonce, [](const Call& each) { return each.askers.root(); });
+  if (call == calls_.end()) return std::nullopt;
+  const wire::Nonce root = wire::root_of(survey.nonce, survey.branch);
+  Findings findings{.asked = call->sent};
+  RelaySet signers;
+  for (const wire::SignedFinding& each : survey.findings) {
+    const wire::Finding& claimed =
+        findings.all.emplace_back(wire::peek<wire::Finding>(each).value());
+    if (claimed.root != root || !is_relay(claimed.relay) || signers[claimed.relay])
+      return std::nullopt;
+    signers.set(claimed.relay);
+  }
+  if (signers.count() <= call->answered.count() ||
+      !std::ranges::all_of(survey.findings, [&](ByteView each) { return !!verify(each); }))
+    return std::nullopt;
+  call->answered = signers;
+  call->askers.answer(survey.branch, [&](wire::Channel& asker, const wire::Nonce& nonce,
+                                         const wire::Branch& branch) {
+    if (branch.size() <= wire::Survey::kLongestBranch)
+      asker.send(wire::Survey{nonce, branch, survey.findings});
+  });
+  return findings;
+}
+
+template void RollCall::on_ask(const wire::Channel&, const wire::AskExtents&, size_t, size_t,
+                               Instant);
+template void RollCall::on_ask(const wire::Channel&, const wire::AskSurvey&, size_t, size_t,
+                               Instant);
+template std::optional<wire::AskExtents> RollCall::take_question(Instant);
+template std::optional<wire::AskSurvey> RollCall::take_question(Instant);
 
 }  // namespace tessera::transfer

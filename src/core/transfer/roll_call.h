@@ -1,5 +1,5 @@
-// One hop of the question for the relays' extents: it joins its askers' nonces into one, and passes
-// each relay's answer down to them once.
+// One hop of the question for the relays' extents, or of a survey: it joins its askers' nonces into
+// one, and passes each relay's answer down to them once.
 //
 // It keeps no timer for a loss, since the askers repeat their questions. Whatever they do, it calls
 // five times a second at most, and checks an answer only while that relay's is still awaited.
@@ -10,6 +10,7 @@
 #include "transfer/attestation_batch.h"
 #include "transfer/tracking/holder.h"
 #include "wire/extent.h"
+#include "wire/survey.h"
 
 namespace tessera::transfer {
 
@@ -23,19 +24,29 @@ class RollCall {
     Instant asked;
   };
 
+  struct Findings {
+    std::vector<wire::Finding> all;  // of different relays
+    Instant asked = kLongAgo;
+  };
+
   explicit RollCall(std::function<uint64_t()> random) : random_(std::move(random)) {}
 
   // `answers`: how many datagrams one call may draw from this hop, with so many `relays`.
-  void on_ask(const wire::Channel& asker, const wire::AskExtents& ask, size_t answers,
-              size_t relays, Instant now);
+  template <class Ask>
+  void on_ask(const wire::Channel& asker, const Ask& ask, size_t answers, size_t relays,
+              Instant now);
   // This hop wants the answers itself.
   void call() { hops_ = 0; }
   Instant due() const { return hops_ ? called_ + kGap : kNever; }
   // The question to send up, if it is due.
-  std::optional<wire::AskExtents> take_question(Instant now);
+  template <class Ask = wire::AskExtents>
+  std::optional<Ask> take_question(Instant now);
 
   // Nothing unless it is valid and news.
   std::optional<Answer> on_answer(const wire::SignedExtent& answer, const wire::Roster& roster);
+  // Likewise. It is news if it has more findings than any before.
+  using Verify = std::function<std::optional<wire::Finding>(ByteView)>;
+  std::optional<Findings> on_answer(const wire::Survey& survey, const Verify& verify);
 
  private:
   struct Call {

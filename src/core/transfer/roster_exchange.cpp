@@ -68,6 +68,9 @@ void RosterFetch::ask_for(Part part, HolderId holder, wire::Channel& channel) {
 
 bool RosterFetch::on_piece(HolderId holder, wire::Channel& channel, const RosterPiece& piece) {
   const auto& [serial, part, offset] = piece.place;
+  // A relay also sends unasked, to a client that has lost it.
+  if (!needs_pools_ && is_relay(holder) && part == Part::edition)
+    transfers_.try_emplace({holder, part});
   const auto found = transfers_.find({holder, part});
   if (found == transfers_.end() || serial != serial_of(part) || offset != found->second.size()) {
     return false;

@@ -28,9 +28,10 @@ void Stock::drop_other_forecasts(uint32_t forecast) {
   drop_if([&](const Page& page) { return page.forecast != forecast; });
 }
 
-bool Stock::has_page(uint32_t forecast, uint32_t number) const {
-  return std::ranges::any_of(
+ledger::BlockPtr Stock::page(uint32_t forecast, uint32_t number) const {
+  const auto found = std::ranges::find_if(
       pages_, [&](const Page& page) { return page.forecast == forecast && page.number == number; });
+  return found != pages_.end() ? found->block : nullptr;
 }
 
 std::optional<std::vector<const ledger::Block*>> Stock::pages(const wire::PageRange& range) const {

@@ -21,7 +21,11 @@ class Stock {
   // Drops the pages of this forecast below `oldest`.
   void trim(uint32_t forecast, uint32_t oldest);
   void drop_other_forecasts(uint32_t forecast);
-  bool has_page(uint32_t forecast, uint32_t number) const;
+  bool has_page(uint32_t forecast, uint32_t number) const {
+    return page(forecast, number) != nullptr;
+  }
+  // Null if it is not held.
+  ledger::BlockPtr page(uint32_t forecast, uint32_t number) const;
   // In order; nothing unless it has them all.
   std::optional<std::vector<const ledger::Block*>> pages(const wire::PageRange& range) const;
 
@@ -31,6 +35,7 @@ class Stock {
   void expect_at_least(size_t bytes) {
     expected_bytes_ = std::min(std::max(bytes, expected_bytes_), page_bytes_);
   }
+  size_t expected_bytes() const { return expected_bytes_; }
   // The forecast is wrong or out of date.
   void expect_nothing() { expected_bytes_ = 0; }
 

@@ -6,7 +6,6 @@
 #pragma once
 
 #include "wire/messages.h"
-#include "wire/tip_age.h"
 
 namespace tessera::wire {
 
@@ -35,33 +34,10 @@ struct Full {
   TESSERA_FIELDS(nonce, padding)
 };
 
-// Why a client needs the relay that it polls.
-enum class Need : uint8_t {
-  unsaid,
-  only_relay,  // No other serves it.
-  blocks,      // Another answers its polls, but is not seen to bring it blocks.
-  none,
-};
-
-// A poll says it by its edition, which then lacks kEditionMark. The 0.5.0 relays and clients that
-// know the middle two say and take them so.
-inline constexpr uint64_t kNeedsBlocksEdition = 2;
-inline constexpr uint64_t kNeedsNothingEdition = 3;
-
-inline void say(Need need, Poll& poll) {
-  if (need == Need::only_relay) poll.edition = std::max<uint64_t>(poll.edition & ~kEditionMark, 1);
-  if (need == Need::blocks) poll.edition = kNeedsBlocksEdition;
-  if (need == Need::none) poll.edition = kNeedsNothingEdition;
-}
-
+// A client of 0.5.0 that has no other relay makes its edition even, and would else get no block.
 inline Need need_of(const Poll& poll) {
-  if (poll.edition == 0 || (poll.edition & kEditionMark) != 0) return Need::unsaid;
-  if (poll.edition == kNeedsNothingEdition) return Need::none;
-  return poll.edition == kNeedsBlocksEdition ? Need::blocks : Need::only_relay;
-}
-
-inline bool has_edition(const Poll& poll, uint64_t edition) {
-  return (poll.edition | kEditionMark) == (edition | kEditionMark);
+  if (poll.need != Need::unsaid && poll.need <= Need::none) return poll.need;
+  return poll.edition != 0 && poll.edition % 2 == 0 ? Need::only_relay : Need::unsaid;
 }
 
 }  // namespace tessera::wire

@@ -67,6 +67,9 @@ enum class Type : uint8_t {
   rival_notice = 0x67,
   ask_extents = 0x68,
   extent = 0x69,
+  ask_survey = 0x6a,
+  survey = 0x6b,
+  alive = 0x6f,
   ask_next_roster = 0x64,
   branch_page = 0x6c,
   branch_taken = 0x6d,
@@ -75,6 +78,7 @@ enum class Type : uint8_t {
   ask_sizes = 0x78,
   sizes = 0x79,
   page_push = 0x6e,
+  signed_pages = 0x66,
   hold_lanes = 0x74,
   lanes_held = 0x75,
   stripe_follows = 0x76,
@@ -99,6 +103,7 @@ enum class Type : uint8_t {
   long_detour = 0x47,
   usage = 0x48,
   ask_vote = 0x58,
+  lives = 0x59,
   path_probe = 0x5b,
   path_echo = 0x5c,
   tally = 0x5d,
@@ -130,7 +135,7 @@ constexpr bool is_slow_path_type(uint8_t type) { return (type & kSlowPathMask) =
 // What may come without a pass. A pool must submit while it hears nothing. An upload draws no
 // reply, is of no use without its token, and comes from a carrier's address on a one-way path.
 constexpr bool may_be_blind(Type type, bool pool) {
-  return type == Type::upload || (pool && type == Type::offer);
+  return type == Type::upload || (pool && (type == Type::offer || type == Type::alive));
 }
 
 // IPv4 addresses are held in their IPv6-mapped form.

@@ -28,6 +28,11 @@ struct PageInfo {
   uint32_t sketch_bytes = 0;
 };
 
+struct FollowTerms {
+  uint32_t recipe_bytes = 0;  // of transactions that a neighbour's recipe may include
+  TESSERA_FIELDS(recipe_bytes)
+};
+
 // From a subscriber, for kSubscriptionLife.
 struct Follow {
   static constexpr Type kType = Type::forecast;
@@ -39,7 +44,9 @@ struct Follow {
   Wish wish = Wish::stop;
   PageRange held;
   uint16_t rtt_ms = 0;  // The farthest are pushed a block first.
-  TESSERA_FIELDS(wish, held, rtt_ms)
+  // If they are there, its lists come as SignedPages. A serving port takes none without.
+  std::optional<FollowTerms> terms{};
+  TESSERA_FIELDS(wish, held, rtt_ms, terms)
 };
 
 struct PageList {

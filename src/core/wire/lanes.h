@@ -6,8 +6,9 @@
 
 namespace tessera::wire {
 
-// An object needs eight stripes at most. Smaller ones come with up to two to spare. Those of the
-// largest would take a fifth of all uplinks, and some client would still lack a third.
+// An object needs eight stripes at most. Smaller ones come with up to two to spare. For the
+// largest, a client with a wide line holds further ranks, and stops those that it turns out not to
+// need.
 inline constexpr size_t kLanes = 8;
 inline constexpr size_t kSpareLanes = 2;
 

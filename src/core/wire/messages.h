@@ -45,12 +45,21 @@ struct Welcome {
 
 // Following.
 
+// Why a client needs the relay that it polls, in case that drains: see drain.h.
+enum class Need : uint32_t {
+  unsaid,      // Any unknown value means the same.
+  only_relay,  // No other serves it.
+  blocks,      // Another answers its polls, but is not seen to bring it blocks.
+  none,
+};
+
 struct Poll {
   static constexpr Type kType = Type::poll;
   uint64_t nonce = 0;
-  uint64_t edition = 0;       // of the announcement that the client has from this relay
+  Need need = Need::unsaid;
+  uint32_t edition = 0;       // of the announcement that the client has from this relay
   ledger::Work heard_work{};  // the most that it has heard from this relay
-  TESSERA_FIELDS(nonce, edition, heard_work)
+  TESSERA_FIELDS(nonce, need, edition, heard_work)
 };
 
 // A slow path refreshes its announcement once a period. When that is past due, it may have stopped.
@@ -184,6 +193,14 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
+// For a line that drops longer bursts: so many datagrams at a time, so far apart. It can only slow
+// a reply down. A relay's cache heeds it while it has room to.
+struct Spacing {
+  uint8_t datagrams = 0;
+  uint16_t gap_us = 0;
+  TESSERA_FIELDS(datagrams, gap_us)
+};
+
 // Asks for bytes of a block's body or sketch. Sent as Type::request it goes to a relay's cache, and
 // as Type::archive_request to its store; pools, peers and serving clients take either.
 //
@@ -198,7 +215,8 @@ struct Request {
   uint8_t lost = 0;          // 255ths of it that make good what was lost from this supplier
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
-  TESSERA_FIELDS(block, token, part, lost, patience_ms, ranges)
+  std::optional<Spacing> spacing{};
+  TESSERA_FIELDS(block, token, part, lost, patience_ms, ranges, spacing)
 
   bool withdraws() const { return ranges.empty(); }
   std::span<const Range> range_span() const { return {ranges.data(), ranges.size()}; }
@@ -211,7 +229,12 @@ struct UploadRequest {
   static constexpr Type kType = Type::request;
   Request request;
   uint32_t received = 0;  // new bytes of the block so far, so that the client knows who hears it
-  TESSERA_FIELDS(request, received)
+
+  // It has no spacing, since a relay can as well ask more often.
+  static auto fields(auto& self) {
+    auto& [block, token, part, lost, patience_ms, ranges, spacing] = self.request;
+    return std::tie(block, token, part, lost, patience_ms, ranges, self.received);
+  }
 };
 
 inline uint16_t to_wire_ms(Duration duration) {
@@ -256,13 +279,21 @@ inline constexpr uint32_t kMaxRequestBytes = 4 * kTrainPieces * kPieceBytes;
 
 // Submitting.
 
+// Whose block a pool offers. It decides the pool's share of the mining power.
+enum class Claim : uint8_t {
+  mined,
+  unknown,    // It is news from the pool's node, which does not say who mined it.
+  passed_on,  // It is nobody's news, or is carried for a neighbour.
+};
+
 struct Offer {
   static constexpr Type kType = Type::offer;
   BlockInfo info;
   uint64_t nonce = 0;  // for receipts; 0 asks for none
   bool data_follows = false;
   uint16_t rtt_ms = 0;  // as the client has measured it, which a relay cannot before it must ask
-  TESSERA_FIELDS(info, nonce, data_follows, rtt_ms)
+  std::optional<Claim> claim{};  // only from a pool to a relay
+  TESSERA_FIELDS(info, nonce, data_follows, rtt_ms, claim)
 };
 
 struct OfferStatus {

@@ -16,8 +16,10 @@ struct Enlist {
   Endpoint port{};  // Only its number counts. The address is always the sender's.
   uint32_t mbit = 0;
   uint64_t answer = 0;  // to the latest Challenge
+  // Of the clients that have a relay, so that its daily budget lasts. Absent if none.
+  std::optional<uint8_t> turned_away_percent{};
 
-  TESSERA_FIELDS(port, mbit, answer)
+  TESSERA_FIELDS(port, mbit, answer, turned_away_percent)
 };
 inline constexpr Duration kListingLife = 100s;
 

@@ -11,7 +11,7 @@ inline constexpr Follow::Wish kReportForPushes{3};
 // A PageList, and a slice of the sketch of its last page. All slices come in one train.
 struct PagePush {
   static constexpr Type kType = Type::page_push;
-  // About 550 transactions. A larger page is only listed, and waits its turn in the Order.
+  // About 550 transactions. A relay only lists a larger page, which waits its turn in the Order.
   static constexpr size_t kMostSlices = 4;
   PageList list;
   uint16_t offset = 0;

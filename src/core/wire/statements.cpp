@@ -8,6 +8,8 @@
 #include "wire/checkpoint.h"
 #include "wire/extent.h"
 #include "wire/manifest.h"
+#include "wire/signed_pages.h"
+#include "wire/survey.h"
 #include "wire/validated.h"
 
 namespace tessera::wire {
@@ -78,6 +80,12 @@ std::optional<Receipt> peek_answer(ByteView signed_receipt) {
   return peek<Receipt>(signed_receipt);
 }
 
+template Bytes sign(const Life&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Life> peek(ByteView);
+template bool signed_by<Life>(ByteView, const ledger::ChainParams&, const PublicKey&);
+template Bytes sign(const Finding&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Finding> peek(ByteView);
+template std::optional<Finding> verify(ByteView, const Roster&);
 template Bytes sign(const Withholding&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Withholding> peek(ByteView);
 template std::optional<Withholding> verify(ByteView, const Roster&);
@@ -92,6 +100,8 @@ template std::optional<Manifest> peek(ByteView);
 template std::optional<Manifest> verify(ByteView, const Roster&);
 template Bytes sign(const Validation&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Validation> verify(ByteView, const Roster&);
+template Bytes sign(const Pagination&, const ledger::ChainParams&, const SecretKey&);
+template std::optional<Pagination> verify(ByteView, const Roster&);
 template Bytes sign(const Catalogue&, const ledger::ChainParams&, const SecretKey&);
 template std::optional<Catalogue> peek(ByteView);
 template std::optional<Catalogue> verify(ByteView, const Roster&);

@@ -47,16 +47,20 @@ struct Holdings {
 struct Announcement {
   static constexpr uint8_t kKind = 1;
   RelayId relay = 0;
-  uint64_t seq = 0;      // grows with every signature, across restarts
-  uint64_t edition = 0;  // drawn anew whenever anything but seq and time changes
+  uint64_t seq = 0;  // grows with every signature, across restarts
+  // Since when it has announced its tip, or seen a peer with it: the low bits of its wall clock.
+  uint32_t tip_since_ms = 0;
+  uint32_t edition = 0;  // odd, and drawn anew whenever anything but seq and time changes
   int64_t time_ms = 0;   // the relay's wall clock
   uint64_t heard = 0;    // bit I: it hears relay I; its own bit is set
   uint8_t roster_size = 0;
   uint32_t port_mbit = 0;  // clients spread themselves in proportion
   bool crowded = false;    // It has far more clients than planned, or a strained port.
   Holdings holdings;
-  TESSERA_FIELDS(relay, seq, edition, time_ms, heard, roster_size, port_mbit, crowded, holdings)
+  TESSERA_FIELDS(relay, seq, tip_since_ms, edition, time_ms, heard, roster_size, port_mbit, crowded,
+                 holdings)
 
+  Duration tip_age() const { return (static_cast<uint32_t>(time_ms) - tip_since_ms) * 1ms; }
   bool hears_half() const { return 2 * std::popcount(heard) >= roster_size; }
   bool hears_all() const { return std::popcount(heard) >= roster_size; }
 };

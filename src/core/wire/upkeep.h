@@ -13,8 +13,8 @@ namespace tessera::wire {
 
 inline constexpr std::array kRiderTypes{
     Type::subscribe, Type::forecast, Type::ask_next_roster, Type::ask_neighbours, Type::hold_lanes,
-    Type::report,    Type::call};
-// Of all riders together. One of each type that a client sends takes 220 at most.
+    Type::report,    Type::call,     Type::alive,           Type::ask_survey};
+// Of all riders together. One that finds no room goes in a datagram of its own.
 inline constexpr size_t kMostRiderBytes = 256;
 
 // With no riders it is a Poll.

@@ -31,6 +31,11 @@ class BlockCollector {
   void on_headers(const std::vector<ledger::Header>& headers);
   // Returns whether they were only read ahead.
   bool on_scouted(const std::vector<ledger::Header>& headers) { return scout_.on_headers(headers); }
+  // Before its header is given to on_headers().
+  void on_compact(CompactBlock block) { queue_.on_compact(std::move(block)); }
+  std::optional<Bytes> on_transactions(ByteView payload) const {
+    return queue_.on_transactions(payload);
+  }
   void on_block(const ledger::BlockPtr& block, Instant now);
   void on_missing(const ledger::Hash& block) { queue_.on_missing(block); }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "bridge/compact_block.h"
 #include "bridge/ports.h"
 #include "runner/submit_window.h"
 
@@ -13,6 +14,8 @@ class BlockQueue {
  public:
   // A node may silently ignore a request, as for a block that it has pruned.
   static constexpr Duration kNodePatience = 60s;
+  // For `blocktxn`, which a pruned bcoin never sends. The block is then asked for whole.
+  static constexpr Duration kCompactPatience = 500ms;
 
   BlockQueue(NodePort& node, RelayPort& relays, Errand errand)
       : node_(node), relays_(relays), errand_(errand) {}
@@ -24,6 +27,11 @@ class BlockQueue {
   void list(const ledger::Hash& block, const ledger::Work& work);
   // For a block that came unasked. It is ignored if there is no room.
   void expect(const ledger::Hash& block);
+  // If it is listed next, its transactions are asked for. A node gives those at once, and a whole
+  // block only when it has validated that.
+  void on_compact(CompactBlock block);
+  // The bytes of the block that this `blocktxn` completes, if any. Throws Hangup.
+  std::optional<Bytes> on_transactions(ByteView payload) const;
   // Returns whether the block was asked for. It then counts as submitted.
   bool take(const ledger::Block& block, Instant now);
   void on_missing(const ledger::Hash& block);
@@ -50,8 +58,15 @@ class BlockQueue {
     Stage stage = Stage::listed;
     ledger::Work work;
   };
+  struct Compact {
+    CompactBlock block;
+    bool is_asked = false;
+    Instant due = kNever;
+  };
 
   bool has_room() const;
+  bool awaits_compact() const;
+  void ask(const ledger::Hash& block, std::vector<Item>& whole, Instant now);
 
   NodePort& node_;
   RelayPort& relays_;
@@ -63,6 +78,7 @@ class BlockQueue {
   std::deque<ledger::Hash> requested_;
   runner::SubmitWindow window_;
   Instant progressed_{};
+  std::optional<Compact> compact_;
 };
 
 }  // namespace tessera::bridge

@@ -61,6 +61,11 @@ class Bridge::Impl {
     asio::post(io_, [this, take = std::move(take)] { take(coordinator_.summary()); });
   }
 
+  // The client's thread answers at once that it knows no such block.
+  void probe(std::function<void()> on_alive) {
+    runner().fetch({}, [this, on_alive = std::move(on_alive)] { asio::post(io_, on_alive); });
+  }
+
   runner::Runner& runner() { return coordinator_.runner(); }
 
   Ports ports() const {
@@ -111,6 +116,7 @@ void Bridge::stop() { impl_->stop(); }
 void Bridge::summarise(std::function<void(const Summary&)> take) {
   impl_->summarise(std::move(take));
 }
+void Bridge::probe(std::function<void()> on_alive) { impl_->probe(std::move(on_alive)); }
 runner::Runner& Bridge::runner() { return impl_->runner(); }
 Bridge::Ports Bridge::ports() const { return impl_->ports(); }
 

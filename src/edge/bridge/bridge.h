@@ -40,10 +40,10 @@ struct Options {
   bool send_all_transactions = false;
   // With a pool's key: send ahead, as private, what is new in each template that passes through.
   bool send_templates = false;
-  // Gives pool software an empty template on a new tip until the node has its own. That gains the
-  // node's whole time to validate, 6% of a pool's work with bcoin. It is off because the pool then
-  // mines on one relay's word for up to 5 s, and a block found meanwhile earns no fees. Turn it on
-  // for software that long-polls or takes ZeroMQ: see journal/instant-templates.md.
+  // Gives pool software a template on a new tip until the node has its own. That gains the node's
+  // whole time to validate, 6% of a pool's work with bcoin. It is off because the pool then mines
+  // on one relay's word for up to 5 s. Turn it on if the pool trusts the relays' operators that
+  // far: see journal/instant-templates.md.
   bool instant_templates = false;
 };
 
@@ -78,6 +78,9 @@ class Bridge {
   void stop();
   // From any thread. `take` is called on the bridge's.
   void summarise(std::function<void(const Summary&)> take);
+
+  // From any thread. `on_alive` is called once both the client's thread and the bridge's have run.
+  void probe(std::function<void()> on_alive);
 
   // For addresses given with port 0.
   Ports ports() const;

@@ -16,6 +16,7 @@ namespace {
 
 namespace asio = boost::asio;
 using monitor::Response;
+using nlohmann::json;
 
 // No error is longer, and a result may be far too long to parse in passing.
 constexpr size_t kMostErrorBytes = 1024;
@@ -38,9 +39,11 @@ bool names(const PoolCall& call, const std::optional<ledger::Hash>& tip) {
 }  // namespace
 
 CallRouter::CallRouter(const asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
-                       Herald herald, bool has_pool, Handlers handlers)
+                       TemplateFiller filler, Herald herald, bool has_pool, Handlers handlers)
     : nodes_(nodes),
       handover_(std::move(handover)),
+      passwords_(executor, std::bind_front(&Handover::on_denied, &handover_)),
+      filler_(std::move(filler)),
       herald_(std::move(herald)),
       has_pool_(has_pool),
       handlers_(std::move(handlers)),
@@ -57,8 +60,9 @@ void CallRouter::on_tip(const NewTip& tip, bool noticed) {
   review();
 }
 
-void CallRouter::on_own_block(const ledger::Header& header) {
-  handover_.on_own_block(header);
+void CallRouter::on_own_block(const ledger::BlockPtr& block) {
+  handover_.on_own_block(block->header());
+  filler_.on_own_block(block);
   review();
 }
 
@@ -87,16 +91,21 @@ void CallRouter::update(Errand& errand) const {
     errand.tried.clear();
 }
 
-std::optional<Response> CallRouter::lend(const PoolCall& call, const Caller& caller) {
+std::optional<json> CallRouter::lend(const PoolCall& call, const Caller& caller) {
   const Instant now = monotonic_now();
-  if (call.asks_for_tip || call.asks_for_height) {
-    if (const auto tip = handover_.lend_tip(caller.id, now))
-      return call.asks_for_tip ? call.result(tip->hash.hex()) : call.result(tip->height);
-  } else if (call.template_terms) {
-    if (const auto fields = handover_.lend_template(caller.id, *call.template_terms, now))
-      return call.result(*fields);
-  }
-  return std::nullopt;
+  if (call.template_terms) return handover_.lend_template(caller.id, *call.template_terms, now);
+  if (call.asks_for_info) return handover_.lend_info(caller.id, call.method, now);
+  if (!call.asks_for_tip && !call.asks_for_height && !call.asks_for_hash_at) return std::nullopt;
+  const std::optional<NodeTip> tip = handover_.lend_tip(caller.id, now);
+  if (!tip || tip->height != call.asks_for_hash_at.value_or(tip->height)) return std::nullopt;
+  return std::optional<json>(std::in_place,
+                             call.asks_for_height ? json(tip->height) : json(tip->hash.hex()));
+}
+
+// One node's password must not open another's mempool.
+const NodeRpc& CallRouter::source_for(const Caller& caller) {
+  const NodeRpc* own = passwords_.node_of(caller.id);
+  return own != nullptr ? *own : nodes_.choose_only().rpc;
 }
 
 bool CallRouter::must_wait(Errand& errand) const {
@@ -110,6 +119,25 @@ bool CallRouter::must_wait(Errand& errand) const {
 // If it is the caller who has cancelled, the next co_await throws.
 asio::awaitable<void> CallRouter::await_news() {
   co_await news_.async_wait(asio::as_tuple(asio::use_awaitable));
+}
+
+asio::awaitable<std::optional<Response>> CallRouter::answer_on_loan(const PoolCall& call,
+                                                                    const Caller& caller) {
+  if (!lend(call, caller)) co_return std::nullopt;
+  const Instant until = monotonic_now() + kTimeForBody;
+  co_await passwords_.confirm(caller.id);
+  std::optional<json> result = lend(call, caller);
+  if (!call.template_terms) co_return result ? std::optional(call.result(*result)) : std::nullopt;
+  for (; result && monotonic_now() < until &&
+         filler_.awaits_body(source_for(caller), handover_.lent_tip());
+       result = lend(call, caller))
+    co_await await_news();
+  if (!result) co_return std::nullopt;
+  const NewTip& tip = handover_.lent_tip();
+  const ledger::Amount reward = result->at("coinbasevalue");
+  auto [text, fees] = filler_.fill(std::move(*result), source_for(caller), tip, call.opening());
+  handlers_.on_lent({tip.hash, *call.template_terms, reward, fees});
+  co_return PoolCall::closed(std::move(text));
 }
 
 // A long call for anything but work would start anew with each block, so it stays while it can.
@@ -163,7 +191,8 @@ asio::awaitable<CallRouter::Attempt> CallRouter::route(const PoolCall& call, con
   const std::string& text = call.long_poll.empty() ? call.for_node : call.without_poll;
   Attempt failure;  // The answer, if no node does better.
   for (;;) {
-    if (std::optional<Response> lent = lend(call, caller)) co_return Attempt{std::move(*lent)};
+    std::optional<Response> lent = co_await answer_on_loan(call, caller);
+    if (lent) co_return Attempt{std::move(*lent)};
     if (must_wait(errand)) {
       co_await await_news();
       continue;
@@ -199,10 +228,11 @@ bool CallRouter::may_be_over(const Poll& poll) {
          nodes_.is_outdone(*poll.from.node) || lend(poll.call, poll.caller);
 }
 
+// With no time limit it runs beside route(), which sees to a loan itself.
 asio::awaitable<void> CallRouter::await_change(const Poll& poll, Instant until) {
   const auto state = [&] { return std::pair(best_tip_, poll.from.node); };
-  for (const auto before = state();
-       state() == before && monotonic_now() < until && !lend(poll.call, poll.caller);)
+  for (const auto before = state(); state() == before && monotonic_now() < until &&
+                                    (until == kNever || !lend(poll.call, poll.caller));)
     co_await await_news();
 }
 
@@ -252,13 +282,35 @@ asio::awaitable<CallRouter::Attempt> CallRouter::long_poll(const PoolCall& call,
   co_return std::visit([](Attempt& made) { return std::move(made); }, first);
 }
 
+asio::awaitable<void> CallRouter::await_end_of_loan() {
+  while (handover_.lent()) co_await await_news();
+}
+
+// An answer about the old tip will do.
+asio::awaitable<void> CallRouter::ask_for_model(const PoolCall& call, const Caller& caller) {
+  using asio::experimental::awaitable_operators::operator||;
+  const auto first =
+      co_await (attempt(call, caller, nodes_.choose_only(), call.for_node) || await_end_of_loan());
+  if (first.index() == 0) learn_info(call, caller, std::get<0>(first));
+}
+
+void CallRouter::learn_info(const PoolCall& call, const Caller& caller, const Attempt& made) {
+  if (!call.asks_for_info || made.node == nullptr || !handover_.lends()) return;
+  if (std::optional<rpc::Answer> answer = rpc::parse_answer(made.response.body);
+      answer && !answer->error)
+    handover_.on_info(caller.id, call.method, std::move(answer->result));
+}
+
 void CallRouter::learn(const PoolCall& call, const Caller& caller, const Attempt& made) {
-  asio::post(news_.get_executor(), [this, terms = *call.template_terms, caller = caller.id, made] {
+  asio::post(news_.get_executor(), [this, terms = *call.template_terms, caller = caller.id,
+                                    authorization = caller.authorization, made] {
     const std::optional<NodeTemplate> read = read_template(made.response.body);
     if (!read) return;
     const TemplateHead& head = read->head;
     if (const auto id = head.fields.find("longpollid"); id != head.fields.end() && id->is_string())
       poll_ids_.push_front({id->get<std::string>(), made.node, head.parent});
+    if (authorization && handover_.lends())
+      passwords_.on_served(caller, *authorization, made.node->rpc);
     handover_.on_template(caller, terms, head, monotonic_now());
     reminder_.on_template({head.parent, head.height - 1});
     review();
@@ -266,10 +318,29 @@ void CallRouter::learn(const PoolCall& call, const Caller& caller, const Attempt
   });
 }
 
+asio::awaitable<bool> CallRouter::may_defer(const PoolCall& call, const Caller& caller) {
+  if (call.method != "preciousblock") co_return false;
+  co_await passwords_.confirm(caller.id);
+  co_return handover_.lend_tip(caller.id, monotonic_now()) && names(call, handover_.lent());
+}
+
+asio::awaitable<bool> CallRouter::await_loan(ledger::Hash block, Handover::Caller caller,
+                                             Instant until) {
+  while (handover_.lends() && monotonic_now() < until) {
+    if (handover_.awaits(block) && handover_.lend_tip(caller, monotonic_now()) &&
+        handover_.lent() == block)
+      co_return true;
+    co_await await_news();
+  }
+  co_return false;
+}
+
 asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Caller& caller) {
   // What was last seen may be from before a pause.
   if (handover_.is_waiting()) review();
   while (names(call, handover_.lent())) co_await await_news();
+  if (call.asks_for_info && !lend(call, caller) && handover_.lend_tip(caller.id, monotonic_now()))
+    co_await ask_for_model(call, caller);
   const Instant overdue = call.long_poll.empty() ? monotonic_now() + kLongestHold : kNever;
   Attempt made;
   if (!rpc::is_repeatable(call.method)) {
@@ -286,6 +357,7 @@ asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Caller&
   } else if (call.depends_on_tip && made.node != nullptr) {
     if (monotonic_now() > overdue) reminder_.on_overdue(made.tip.value_or(made.node->tip().hash));
     if (call.template_terms && made.tip) learn(call, caller, made);
+    learn_info(call, caller, made);
   }
   co_return std::move(made.response);
 }

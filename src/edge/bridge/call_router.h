@@ -12,8 +12,11 @@
 // Everything happens on the executor's thread.
 #pragma once
 
+#include "bridge/fee_account.h"
 #include "bridge/herald.h"
+#include "bridge/password_watch.h"
 #include "bridge/pool_call.h"
+#include "bridge/template_filler.h"
 
 namespace tessera::bridge {
 
@@ -21,9 +24,13 @@ class CallRouter {
  public:
   // For a node to reach a new tip. ckpool gave up on a call after 5 s in its older versions.
   static constexpr Duration kLongestHold = 4s;
+  // For the body of a lent tip, without which its template is empty. Some software keeps that until
+  // the next block, which costs as much as a wait of 2 s.
+  static constexpr Duration kTimeForBody = 500ms;
 
   struct Handlers {
     std::function<bool()> is_fresh;
+    std::function<void(const LentTemplate&)> on_lent;
     std::function<void(const Handover::EndedLoan&)> on_loan_ended;
     std::function<void(const NodeTemplate&)> on_template;  // Once the pool has been answered.
   };
@@ -33,22 +40,33 @@ class CallRouter {
   struct Caller {
     Handover::Caller id;
     Ask ask;
+    std::optional<std::string> authorization;  // Nothing if the bridge has checked the password.
   };
 
   // Without `has_pool`, no call will come.
   CallRouter(const boost::asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
-             Herald herald, bool has_pool, Handlers handlers);
+             TemplateFiller filler, Herald herald, bool has_pool, Handlers handlers);
 
   void on_restart();
   // `noticed`: a notice tells of it.
   void on_tip(const NewTip& tip, bool noticed);
-  void on_own_block(const ledger::Header& header);
+  void on_own_block(const ledger::BlockPtr& block);
   void on_refused(const ledger::Hash& block, bool by_all);
-  // Call it when the nodes or the client's status have changed, and a few times a second.
+  // Call it when the nodes or the client's status have changed, when a body has come, and a few
+  // times a second.
   void review();
+  TemplateFiller& filler() { return filler_; }
+  const TemplateFiller& filler() const { return filler_; }
 
   // There must be a node. Both arguments must outlast it.
   boost::asio::awaitable<monitor::Response> answer(const PoolCall& call, const Caller& caller);
+  // Whether the call only tells the node to prefer the lent tip. It may then be answered at once,
+  // and go to the node when the loan has ended.
+  boost::asio::awaitable<bool> may_defer(const PoolCall& call, const Caller& caller);
+  // Whether a call for work now gets it on this block, without waiting for a node. If the relays
+  // have yet to tell of the block, it waits for that.
+  boost::asio::awaitable<bool> await_loan(ledger::Hash block, Handover::Caller caller,
+                                          Instant until);
 
  private:
   // Where a template with this long poll id came from.
@@ -78,7 +96,11 @@ class CallRouter {
   };
 
   void update(Errand& errand) const;
-  std::optional<monitor::Response> lend(const PoolCall& call, const Caller& caller);
+  // The result, with a template still empty.
+  std::optional<nlohmann::json> lend(const PoolCall& call, const Caller& caller);
+  const NodeRpc& source_for(const Caller& caller);
+  boost::asio::awaitable<std::optional<monitor::Response>> answer_on_loan(const PoolCall& call,
+                                                                          const Caller& caller);
   bool must_wait(Errand& errand) const;
   boost::asio::awaitable<void> await_news();
   boost::asio::awaitable<void> await_better(Errand& errand, const RpcNodes::Node& node);
@@ -90,10 +112,15 @@ class CallRouter {
   boost::asio::awaitable<Attempt> keep_open(Poll& poll);
   boost::asio::awaitable<Attempt> watch(Poll& poll);
   boost::asio::awaitable<Attempt> long_poll(const PoolCall& call, const Caller& caller);
+  boost::asio::awaitable<void> await_end_of_loan();
+  boost::asio::awaitable<void> ask_for_model(const PoolCall& call, const Caller& caller);
+  void learn_info(const PoolCall& call, const Caller& caller, const Attempt& made);
   void learn(const PoolCall& call, const Caller& caller, const Attempt& made);
 
   RpcNodes& nodes_;
   Handover handover_;
+  PasswordWatch passwords_;
+  TemplateFiller filler_;
   Reminder reminder_;
   Herald herald_;
   const bool has_pool_;

@@ -26,6 +26,10 @@ void write_neighbour_metrics(const runner::Snapshot& client, monitor::Metrics& m
                 "Sent from the serving port since midnight UTC", client.serving->sent_bytes_today);
   metrics.gauge("tessera_bridge_serving_budget_bytes", "The most that it sends in a day",
                 client.serving->budget_bytes);
+  metrics.gauge(
+      "tessera_bridge_turned_away_ratio",
+      "Of the clients that have a relay, those that get no blocks so that the budget lasts",
+      client.serving->turned_away_percent / 100.0);
   metrics.counter("tessera_bridge_served_bytes_total", "Sent from the serving port",
                   client.serving->sent_bytes);
   metrics.counter("tessera_bridge_carried_blocks_total",
@@ -43,6 +47,27 @@ void write_standing_metrics(const runner::Snapshot& client, monitor::Metrics& me
                   std::ranges::count(client.troubles, kind, &runner::Trouble::kind),
                   {{"kind", std::string(to_string(kind))}});
   }
+}
+
+void write_risk_metrics(const client::Risk& risk, monitor::Metrics& metrics) {
+  metrics.gauge("tessera_bridge_safe_height", "Confirmations count up to this height",
+                risk.safe_height);
+  for (const auto hold : client::Risk::kHolds) {
+    metrics.gauge("tessera_bridge_hold", "1 for why the safe height stands still",
+                  risk.hold == hold, {{"reason", std::string(to_string(hold))}});
+  }
+  if (risk.dark_mining_percent) {
+    metrics.gauge("tessera_bridge_dark_mining_percent",
+                  "Of the mining power, what the relays do not hear; absent while unknown",
+                  *risk.dark_mining_percent);
+  }
+  const client::Risk::Rival rival = risk.rival.value_or(client::Risk::Rival{});
+  metrics.gauge("tessera_bridge_rival_length", "The blocks of a close rival branch, or 0",
+                rival.length);
+  if (!risk.rival) return;
+  metrics.gauge("tessera_bridge_rival_fork_height", "Of the last block that it shares",
+                rival.fork_height);
+  metrics.gauge("tessera_bridge_rival_behind", "The blocks that it is behind", rival.behind);
 }
 
 }  // namespace
@@ -71,6 +96,7 @@ void write_client_metrics(const runner::Snapshot& client, monitor::Metrics& metr
   }
   write_neighbour_metrics(client, metrics);
   write_standing_metrics(client, metrics);
+  write_risk_metrics(client.risk.value_or(client::Risk{}), metrics);
   metrics.counter("tessera_bridge_received_bytes_total", "All from relays and other clients",
                   client.traffic.received_bytes);
   metrics.counter("tessera_bridge_sent_bytes_total", "All to relays and other clients",

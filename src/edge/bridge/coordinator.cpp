@@ -247,9 +247,11 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
           {[this] { router_.review(); },
            [this](const ledger::Hash& block, bool by_all) { router_.on_refused(block, by_all); }}),
       router_(io.get_executor(), rpc_nodes_, Handover(chain_, params(), options.instant_templates),
+              TemplateFiller(chain_, params()),
               Herald(io.get_executor(), rpc_nodes_, chain_, params().witness_time, notifier_),
               options.rpc.has_value(),
               {[this] { return runner_.snapshot().status == client::Status::fresh; },
+               std::bind_front(&FeeAccount::on_lent, &fees_),
                std::bind_front(&Coordinator::on_loan_ended, this),
                std::bind_front(&Coordinator::on_template, this)}),
       collector_(io.get_executor(), rpc_nodes_, chain_, params().witness_time,
@@ -262,6 +264,10 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
                 if (const auto node = nodes_.find(wanted.peer); node != nodes_.end())
                   node->second->take(std::move(transaction), wanted.announced);
               }),
+      forecast_(io.get_executor(), rpcs_of(rpc_nodes_),
+                {std::bind_front(&TransactionReader::has_read, &reader_),
+                 [this] { return count_nodes(&Peer::takes_transactions) > 0; },
+                 [this](auto good) { drive_all([&](Peer& peer) { peer.offer(good); }); }}),
       ahead_(io.get_executor(), rpcs_of(rpc_nodes_), send_all_transactions_,
              [this](AheadSender::Transactions transactions, client::Audience audience) {
                for (const ledger::TxPtr& each : transactions) seen_.add(each->wtxid());
@@ -269,6 +275,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
              }),
       gains_(client.state) {
   if (options.rpc && !rpc_nodes_.empty()) notifier_.follow_nodes();
+  if (instant_templates_) read_mempools(options.node_rpc);
   if (const auto stored = runner_.stored_tip()) {
     notifier_.set_stored_tip(*stored);
     router_.on_restart();
@@ -316,9 +323,11 @@ void Coordinator::drive(uint64_t node, const std::function<void(Peer&)>& action)
   try {
     Peer& peer = *found->second->peer;
     const bool was_ready = peer.ready();
+    const bool took_transactions = peer.takes_transactions();
     if (action) action(peer);
     peer.advance(monotonic_now());
     had_node_ |= peer.is_node();
+    if (peer.takes_transactions() && !took_transactions) forecast_.on_node_connected();
     if (peer.ready() && !was_ready) {
       found->second->log_connection();
       find_rpcs_at_ = kLongAgo;
@@ -357,7 +366,8 @@ void Coordinator::tick() {
   }
   update_in_step();
   drive_all({});
-  if (monotonic_now() >= find_rpcs_at_ && count_nodes(&Peer::is_node) > 0)
+  if (monotonic_now() >= find_rpcs_at_ &&
+      (count_nodes(&Peer::is_node) > 0 || !client.hidden.empty()))
     co_spawn(io_, find_rpcs_of_peers(), asio::detached);
   arrivals_.advance(nodes_that_are_up(), monotonic_now());
   router_.review();
@@ -386,6 +396,7 @@ void Coordinator::on_block(const ledger::BlockPtr& block, const ledger::Entry& e
   note_new_tip(entry);  // It may have come by another way than an announcement.
   asio::post(io_, [this, block, &entry, now = monotonic_now(), way = way_of_last_block()] {
     const bool is_new = chain_.add_block(block, entry);
+    if (instant_templates_) router_.review();
     const bool is_side = is_new && entry.work <= chain_.tip().work;
     if (is_new || entry.work > chain_.tip().work)
       arrivals_.on_validated(entry, way, now, wall_now(), status_.has_value());
@@ -594,6 +605,9 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   options.rejected = rejected_.on_submitting(block->header(), may_be_pools) && way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
+  // A node without RPC does not say whether it has peers.
+  options.has_other_way =
+      a_node_hears_peers_ || std::cmp_greater(count_nodes(&Peer::is_node), rpcs_of_peers_.size());
   options.claim = pool_blocks_.was_given(block->hash()) ? wire::Claim::mined : wire::Claim::unknown;
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done, way, header = block->header(),

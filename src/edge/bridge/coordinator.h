@@ -10,7 +10,9 @@
 #include "bridge/call_router.h"
 #include "bridge/compare_peer.h"
 #include "bridge/connections.h"
+#include "bridge/forecast_screen.h"
 #include "bridge/gain_log.h"
+#include "bridge/mempool_reader.h"
 #include "bridge/peer.h"
 #include "bridge/pool_blocks.h"
 #include "bridge/quota.h"
@@ -51,6 +53,7 @@ class Coordinator : private client::Listener {
   class Node;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_page(const ledger::BlockPtr& page) override;
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
@@ -59,6 +62,7 @@ class Coordinator : private client::Listener {
   void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override;
   void on_unavailable(const ledger::Entry& entry) override;
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
+  void on_risk(const client::Risk& risk) override { notifier_.on_risk(risk); }
   void on_unconfirmed(const ledger::Hash& block) override;
   void on_held_alone(const ledger::Hash& block) override;
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override;
@@ -82,6 +86,7 @@ class Coordinator : private client::Listener {
   void record_tips_up_to(const ledger::Entry& tip, Instant heard);
   const ledger::Entry* settled_relays_tip() const;
   bool submit_from_rpc(ledger::BlockPtr block, bool foreign);
+  void read_mempools(const std::vector<rpc::NodeAccess>& nodes);
   void on_template(const NodeTemplate& passed);
   void on_loan_ended(const Handover::EndedLoan& loan);
   boost::asio::awaitable<void> record_loan(Handover::EndedLoan loan);
@@ -164,12 +169,16 @@ class Coordinator : private client::Listener {
   std::multimap<ledger::Hash, uint64_t> under_way_;  // each submission, and its lane
   RpcCollector collector_;
   std::set<const NodeRpc*> rpcs_of_peers_;
+  bool a_node_hears_peers_ = false;
   Instant find_rpcs_at_ = kLongAgo;
   TransactionReader reader_;
+  ForecastScreen forecast_;
   AheadSender ahead_;
   GainLog gains_;
+  FeeAccount fees_{io_.get_executor(), rpc_nodes_, gains_};
   boost::circular_buffer<ledger::Hash> recorded_{Arrivals::kKept};
   std::optional<ComparePeer> compare_peer_;
+  std::optional<MempoolReader> mempools_;
 };
 
 }  // namespace tessera::bridge

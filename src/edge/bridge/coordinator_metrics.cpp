@@ -33,6 +33,12 @@ void Coordinator::write_block_metrics(monitor::Metrics& metrics) const {
                     "Tips on which the pool had work before its node had them", count,
                     {{"end", end}});
   }
+  metrics.gauge("tessera_bridge_template_candidates",
+                "Transactions of a node's mempool that are ready for an instant template",
+                router_.filler().transactions());
+  metrics.counter("tessera_bridge_transactions_offered_total",
+                  "Transactions of forecasts that were announced to the nodes",
+                  forecast_.offered());
   for (const Way way : {Way::pool, Way::node}) {
     for (const Outcome outcome : {Outcome::won, Outcome::lost}) {
       metrics.gauge(

@@ -76,7 +76,21 @@ void Coordinator::on_tip_announced(const ledger::Entry& entry) {
   notifier_.on_tip_announced(entry);
 }
 
+void Coordinator::on_page(const ledger::BlockPtr& page) {
+  boost::asio::post(io_, [this, page] { forecast_.on_page(page); });
+}
+
+void Coordinator::read_mempools(const std::vector<rpc::NodeAccess>& nodes) {
+  mempools_.emplace(nodes, params(), [this](size_t node, std::shared_ptr<const Candidates> read) {
+    boost::asio::post(io_, [this, node, read = std::move(read)] {
+      router_.filler().on_read(std::next(rpc_nodes_.begin(), static_cast<ptrdiff_t>(node))->rpc,
+                               read);
+    });
+  });
+}
+
 void Coordinator::on_template(const NodeTemplate& passed) {
+  fees_.on_template(passed.head);
   std::vector<ledger::TxPtr> transactions = passed.take_unseen(seen_);
   if (transactions.empty()) return;
   runner_.add_transactions(transactions, kTemplatesSource);
@@ -129,14 +143,18 @@ bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 boost::asio::awaitable<void> Coordinator::find_rpcs_of_peers() {
   find_rpcs_at_ = monotonic_now() + kFindRpcsPeriod;
+  bool hears_peers = false;
   for (RpcNodes::Node& node : rpc_nodes_) {
     const NodePeers peers = co_await ask_peers(node.rpc);
     rpcs_of_peers_.erase(&node.rpc);
     if (peers.has_bridge) rpcs_of_peers_.insert(&node.rpc);
+    hears_peers |= peers.hears_another;
   }
+  a_node_hears_peers_ = hears_peers;
 }
 
 void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {
+  fees_.on_loan_ended(loan.tip.hash);
   co_spawn(io_, record_loan(loan), boost::asio::detached);
 }
 

@@ -16,6 +16,9 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr std::string_view kFolder = "gains";
+constexpr std::array kAmounts{std::pair{"reward", &Gain::reward},
+                              std::pair{"instant_fees", &Gain::instant_fees},
+                              std::pair{"nodes_fees", &Gain::nodes_fees}};
 
 // They sort by day.
 std::string file_name(WallTime time) {
@@ -28,6 +31,10 @@ std::string to_line(const Gain& gain) {
   if (gain.bridge_first) line["first"] = *gain.bridge_first ? "bridge" : "other_peer";
   if (gain.peer_lead) line["peer_lead_us"] = *gain.peer_lead / 1us;
   if (gain.instant) line["instant_us"] = *gain.instant / 1us;
+  if (gain.kept) line["kept_us"] = *gain.kept / 1us;
+  for (const auto& [key, field] : kAmounts) {
+    if (const std::optional<ledger::Amount>& amount = gain.*field) line[key] = *amount;
+  }
   return line.dump() + "\n";
 }
 
@@ -52,6 +59,11 @@ void merge_line(std::string_view text, std::map<ledger::Hash, Gain>& gains) {
   if (line.contains("first") && !gain.bridge_first) gain.bridge_first = line["first"] == "bridge";
   if (const auto us = number("peer_lead_us")) gain.peer_lead = duration(*us);
   if (const auto us = number("instant_us")) gain.instant = duration(*us);
+  if (const auto us = number("kept_us")) gain.kept = duration(*us);
+  for (const auto& [key, field] : kAmounts) {
+    if (const auto amount = number(key))
+      gain.*field = std::clamp<int64_t>(*amount, 0, ledger::kMaxMoney);
+  }
 }
 
 }  // namespace

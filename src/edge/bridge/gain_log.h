@@ -9,7 +9,7 @@
 
 #include "base/time.h"
 #include "bridge/quota.h"
-#include "ledger/work.h"
+#include "ledger/params.h"
 #include "runner/worker.h"
 
 namespace tessera::bridge {
@@ -25,6 +25,12 @@ struct Gain {
   // How long the pool had an instant template on it before a node had it. Negative if that was
   // called off.
   std::optional<Duration> instant;
+  // What that template paid, and the fees of the node's first on the same tip.
+  std::optional<ledger::Amount> reward;
+  std::optional<ledger::Amount> instant_fees;
+  std::optional<ledger::Amount> nodes_fees;
+  // From the end of the loan until the pool got another template.
+  std::optional<Duration> kept;
 };
 
 class GainLog {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "bridge/tip_answers.h"
+
 namespace tessera::bridge {
 
 void Handover::on_tip(const NewTip& tip, Instant now) {
@@ -28,8 +30,16 @@ void Handover::on_template(const Caller& caller, const std::string& terms, Templ
   models_[{caller, terms}] = {std::move(head), now};
 }
 
+void Handover::on_info(const Caller& caller, const std::string& method, nlohmann::json answer) {
+  if (infos_.size() == 2 * kMostModels && !infos_.contains({caller, method}))
+    infos_.erase(infos_.begin());
+  infos_[{caller, method}] = std::move(answer);
+}
+
 void Handover::on_denied(const Caller& caller) {
-  std::erase_if(models_, [&](const auto& each) { return each.first.first == caller; });
+  const auto is_callers = [&](const auto& each) { return each.first.first == caller; };
+  std::erase_if(models_, is_callers);
+  std::erase_if(infos_, is_callers);
 }
 
 // A tip that the relays do not know is placed by its height.
@@ -144,6 +154,14 @@ std::optional<NodeTip> Handover::lend_tip(const Caller& caller, Instant now) {
   lend_template(caller, last->first.second, now);
   if (!lent_) return std::nullopt;
   return NodeTip{lent_->tip.hash, lent_->tip.height};
+}
+
+std::optional<nlohmann::json> Handover::lend_info(const Caller& caller, const std::string& method,
+                                                  Instant now) {
+  const auto info = infos_.find({caller, method});
+  if (info == infos_.end() || !lend_tip(caller, now)) return std::nullopt;
+  const ledger::Entry* parent = chain_.find(lent_->tip.header.parent);
+  return parent != nullptr ? move_to_tip(info->second, lent_->tip, *parent) : std::nullopt;
 }
 
 std::optional<ledger::Hash> Handover::lent() const {

@@ -7,7 +7,7 @@
 // - Only while the client is fresh, and a node's own tip is the parent. So at most one block under
 //   the pool's has not been validated by its node.
 // - Never against a block of the pool's own, or below a template that it has had.
-// - Only to a caller whom a node has given a template, and has not denied one since.
+// - Only to a caller whom a node has given a template, and has not denied since: see PasswordWatch.
 // - The loan ends when a node has as much work. It is called off when a node refuses the tip, none
 //   has it after kTimeForNode, none answers, or the client is no longer fresh. Later tips do not
 //   prolong it, and no tip is lent twice.
@@ -57,19 +57,27 @@ class Handover {
   // `by_all`: no node is left that may yet take it.
   void on_refused(const ledger::Hash& block, bool by_all = true);
   void on_template(const Caller& caller, const std::string& terms, TemplateHead head, Instant now);
+  // A node's answer to `getmininginfo` or the like.
+  void on_info(const Caller& caller, const std::string& method, nlohmann::json answer);
   void on_denied(const Caller& caller);
   // `nodes` are those that answer.
   std::optional<EndedLoan> advance(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
 
+  bool lends() const { return lends_; }
   // There is a tip that no node has yet.
   bool is_waiting() const { return awaited_ && !awaited_->reached; }
+  bool awaits(const ledger::Hash& tip) const { return is_waiting() && awaited_->tip.hash == tip; }
   bool is_outdated(const ledger::Hash& tip) const;
   bool is_behind(const NodeTip& node) const { return !reaches(node, newest_); }
   // Nothing if the pool must have the node's answer.
   std::optional<nlohmann::json> lend_template(const Caller& caller, const std::string& terms,
                                               Instant now);
   std::optional<NodeTip> lend_tip(const Caller& caller, Instant now);
+  std::optional<nlohmann::json> lend_info(const Caller& caller, const std::string& method,
+                                          Instant now);
   std::optional<ledger::Hash> lent() const;
+  // There must be a loan.
+  const NewTip& lent_tip() const { return lent_.value().tip; }
 
  private:
   struct Awaited {
@@ -100,8 +108,9 @@ class Handover {
   std::optional<Awaited> lent_;     // that or an earlier one
   ledger::Hash last_lent_;
   boost::circular_buffer<ledger::Header> own_{16};
-  NodeTip mined_on_;                                        // by the node's last template
-  std::map<std::pair<Caller, std::string>, Model> models_;  // also by their terms
+  NodeTip mined_on_;                                                // by the node's last template
+  std::map<std::pair<Caller, std::string>, Model> models_;          // also by their terms
+  std::map<std::pair<Caller, std::string>, nlohmann::json> infos_;  // and method
 };
 
 }  // namespace tessera::bridge

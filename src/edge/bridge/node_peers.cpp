@@ -12,20 +12,18 @@ using nlohmann::json;
 
 // A node that is validating a block answers late, and has not failed.
 constexpr Duration kAnswerTime = 10s;
+// A node pings its peers every two minutes.
+constexpr Duration kLongestQuiet = 130s;
 
-json field(const json& object, const char* name) {
-  return object.contains(name) ? object[name] : json();
-}
-
-// Amounts come in coins. More than 1,000 of them is no fee.
+// More than 1,000 coins is no fee.
 int64_t units_of(const json& coins) {
-  return coins.is_number() ? std::llround(std::clamp(coins.get<double>(), 0.0, 1e3) * 1e8) : 0;
+  return std::clamp<int64_t>(amount_in(coins).value_or(0), 0, 1000 * ledger::kCoin);
 }
 
 // Only Bitcoin Core names the network. Its peers on Tor may have a loopback address.
 bool is_on_own_network(const json& peer) {
   if (peer.contains("network")) return peer["network"] == "not_publicly_routable";
-  const json text = field(peer, "addr");
+  const json& text = member(peer, "addr");
   const auto address = wire::parse_endpoint(text.is_string() ? text.get<std::string_view>() : "");
   return address && scope_of(*address) == wire::Scope::local;
 }
@@ -38,14 +36,18 @@ boost::asio::awaitable<NodePeers> ask_peers(NodeRpc& node) {
   const rpc::Answer answer = co_await node.look_up("getpeerinfo", "", kAnswerTime);
   NodePeers peers;
   if (!answer.result.is_array()) co_return peers;
+  const double quiet_since = to_seconds(wall_now().time_since_epoch() - kLongestQuiet);
   for (const json& peer : answer.result) {
-    const json agent = field(peer, "subver");
+    const json& agent = member(peer, "subver");
     const std::string_view name = agent.is_string() ? agent.get<std::string_view>() : "";
     peers.has_bridge |= name == kAgent;
-    if (name.empty() || name == kAgent || field(peer, "relaytxes") == false ||
+    const json heard = member(peer, "lastrecv");
+    peers.hears_another |=
+        name != kAgent && (!heard.is_number() || heard.get<double>() > quiet_since);
+    if (name.empty() || name == kAgent || member(peer, "relaytxes") == false ||
         is_on_own_network(peer))
       continue;
-    const int64_t rate = units_of(field(peer, "minfeefilter"));
+    const int64_t rate = units_of(member(peer, "minfeefilter"));
     peers.least_fee_rate = std::min(rate, peers.least_fee_rate.value_or(rate));
   }
   co_return peers;
@@ -54,8 +56,8 @@ boost::asio::awaitable<NodePeers> ask_peers(NodeRpc& node) {
 boost::asio::awaitable<bool> pays(NodeRpc& node, ledger::Hash txid, int64_t fee_rate) {
   const rpc::Answer entry =
       co_await node.look_up("getmempoolentry", fmt::format("{:?}", txid.hex()), kAnswerTime);
-  const json size = field(entry.result, "vsize");
-  const int64_t fee = units_of(field(field(entry.result, "fees"), "base"));
+  const json& size = member(entry.result, "vsize");
+  const int64_t fee = units_of(member(member(entry.result, "fees"), "base"));
   co_return size.is_number_unsigned() &&
       1000 * fee >= fee_rate* std::min(size.get<int64_t>(), int64_t{1} << 24);
 }

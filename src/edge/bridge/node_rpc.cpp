@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "rpc/credentials.h"
+#include "rpc/json.h"
 
 namespace tessera::bridge {
 namespace {
@@ -23,6 +24,8 @@ constexpr std::array kOwnFailures{
 // Bitcoin Core's code, and bcoin's.
 constexpr std::array<int64_t, 2> kNotFound{-5, -1};
 constexpr size_t kMostReasonBytes = 200;
+// bcoin takes 20 ms over so many, and a block may be waiting behind them.
+constexpr size_t kBatchCalls = 100;
 
 // Bitcoin Core gives BIP 22's words. bcoin and btcd put "rejected: " before theirs.
 NodeVerdict::Kind kind_of(std::string_view text) {
@@ -54,7 +57,45 @@ std::string_view text_in(const rpc::Answer& answer) {
 
 std::string quoted(const ledger::Hash& block) { return fmt::format("{:?}", block.hex()); }
 
+std::string call_text(const char* method, std::string_view params, size_t id = 1) {
+  return fmt::format(R"({{"id":{},"method":"{}","params":[{}]}})", id, method, params);
+}
+
+// Each answer's id is its place in `results`. Returns whether it is a batch's answer.
+bool read_batch(std::string_view body, std::vector<nlohmann::json>& results) {
+  nlohmann::json answers = rpc::parse_json(body).value_or(nullptr);
+  if (!answers.is_array()) return false;
+  for (nlohmann::json& answer : answers) {
+    const nlohmann::json& id = member(answer, "id");
+    if (id.is_number_unsigned() && id < results.size()) {
+      nlohmann::json& result = results[id.get<size_t>()];
+      result = std::move(answer["result"]);
+    }
+  }
+  return true;
+}
+
 }  // namespace
+
+std::optional<ledger::Amount> amount_in(const nlohmann::json& coins) {
+  if (!coins.is_number()) return std::nullopt;
+  // Whole coins are taken off first, so that the product is exact to well within a unit.
+  double whole = 0;
+  const double fraction = std::modf(coins.get<double>(), &whole);
+  constexpr ledger::Amount kMostCoins = ledger::kMaxMoney / ledger::kCoin;
+  if (std::abs(whole) > kMostCoins) return std::nullopt;
+  return std::llround(whole) * ledger::kCoin + std::llround(fraction * ledger::kCoin);
+}
+
+ledger::TxPtr transaction_in(const nlohmann::json& text) {
+  if (!text.is_string()) return nullptr;
+  return ledger::parse_transaction(from_hex(text.get<std::string_view>()).value_or(Bytes{}));
+}
+
+const nlohmann::json& member(const nlohmann::json& object, const char* key) {
+  static const nlohmann::json kNone;
+  return object.contains(key) ? object[key] : kNone;
+}
 
 NodeVerdict NodeVerdict::of(const monitor::Response& response) {
   const auto answer = rpc::parse_answer(response.body);
@@ -138,18 +179,48 @@ asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string
   co_return verdict;
 }
 
+asio::awaitable<std::string> NodeRpc::body_for(std::string text, Duration timeout) {
+  monitor::Request request{.repeatable = true};
+  request.body = std::move(text);
+  try {
+    monitor::Response response = co_await call(std::move(request), timeout);
+    co_return std::move(response.body);
+  } catch (const rpc::NoAnswer& error) {
+    spdlog::debug("the node at {} did not answer: {}", name(), error.what());
+    co_return std::string();
+  }
+}
+
 asio::awaitable<rpc::Answer> NodeRpc::look_up(const char* method, std::string params,
                                               Duration timeout) {
-  monitor::Request request{.repeatable = true};
-  request.body = fmt::format(R"({{"id":1,"method":"{}","params":[{}]}})", method, params);
-  rpc::Answer answer;
-  try {
-    const monitor::Response response = co_await call(std::move(request), timeout);
-    answer = rpc::parse_answer(response.body).value_or(rpc::Answer{});
-  } catch (const rpc::NoAnswer& error) {
-    spdlog::debug("the node at {} did not answer {}: {}", name(), method, error.what());
+  const std::string body = co_await answer_to(method, params, timeout);
+  co_return rpc::parse_answer(body).value_or(rpc::Answer{});
+}
+
+asio::awaitable<std::string> NodeRpc::answer_to(const char* method, std::string_view params,
+                                                Duration timeout) {
+  return body_for(call_text(method, params), timeout);
+}
+
+asio::awaitable<std::vector<nlohmann::json>> NodeRpc::look_up_each(const char* method,
+                                                                   std::vector<std::string> params,
+                                                                   Duration timeout) {
+  std::vector<nlohmann::json> results(params.size());
+  for (size_t first = 0; first < params.size(); first += kBatchCalls) {
+    const size_t end = std::min(first + kBatchCalls, params.size());
+    std::string batch;
+    for (size_t i = first; i < end; ++i)
+      batch.append(i == first ? "[" : ",").append(call_text(method, params[i], i));
+    const std::string body = co_await body_for(batch + "]", timeout);
+    if (read_batch(body, results)) continue;
+    // Its answer may have been too large, and not every server takes a batch.
+    for (size_t i = first; i < end; ++i) {
+      rpc::Answer answer = co_await look_up(method, params[i], timeout);
+      if (!failure_.empty()) co_return results;
+      results[i] = std::move(answer.result);
+    }
   }
-  co_return answer;
+  co_return results;
 }
 
 asio::awaitable<std::optional<bool>> NodeRpc::has_block(ledger::Hash block, Duration timeout) {

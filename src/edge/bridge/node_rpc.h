@@ -38,6 +38,13 @@ struct NodeVerdict {
   bool has_block() const { return kind == Kind::accepted || kind == Kind::known; }
 };
 
+// A node states amounts in coins. Nothing unless it is a number within all the money, either way.
+std::optional<ledger::Amount> amount_in(const nlohmann::json& coins);
+// Null unless it is one in hexadecimal.
+ledger::TxPtr transaction_in(const nlohmann::json& text);
+// Null unless it is an object that has this member.
+const nlohmann::json& member(const nlohmann::json& object, const char* key);
+
 class NodeRpc {
  public:
   // Throws InputError if the credentials' file is there and cannot be used.
@@ -66,6 +73,13 @@ class NodeRpc {
   // none comes.
   boost::asio::awaitable<rpc::Answer> look_up(const char* method, std::string params,
                                               Duration timeout);
+  // The same call with each of these, in batches. A result is null where there is none.
+  boost::asio::awaitable<std::vector<nlohmann::json>> look_up_each(const char* method,
+                                                                   std::vector<std::string> params,
+                                                                   Duration timeout);
+  // The answer as it is written, for one that is too long to parse.
+  boost::asio::awaitable<std::string> answer_to(const char* method, std::string_view params,
+                                                Duration timeout);
 
   std::string name() const { return url_.server.text(); }
   // Empty if the bridge has no credentials for it.
@@ -74,6 +88,8 @@ class NodeRpc {
   const std::string& failure() const { return failure_; }
 
  private:
+  // Empty if no answer comes.
+  boost::asio::awaitable<std::string> body_for(std::string text, Duration timeout);
   boost::asio::awaitable<monitor::Response> post(monitor::Request& request, Duration timeout);
 
   const rpc::Url url_;

@@ -53,11 +53,13 @@ void Peer::on_message(std::string_view command, Bytes payload, Instant now) {
   if (command == "pong") return sender_.on_pong(Reader(payload).get<uint64_t>(), now);
   if (command == "getheaders") return on_locator(locator(), true, now);
   if (command == "getblocks") return on_locator(locator(), false, now);
-  if (command == "getdata") return sender_.on_getdata(items(), now);
+  if (command == "getdata") return sender_.on_getdata(offers_.on_getdata(items()), now);
   if (command == "inv") return on_inventory(items());
   if (command == "notfound") return on_missing(items(), now);
   if (command == "tx") return transactions_.on_transaction(std::move(payload), now);
-  if (command == "cmpctblock") return on_compact_block(payload);
+  if (command == "cmpctblock")
+    return on_compact_block(or_hang_up(parse_compact_block(payload), command), now);
+  if (command == "blocktxn") return on_block_transactions(payload, now);
   if (command == "getblocktxn") {
     return sender_.on_missing_transactions(or_hang_up(parse_missing_transactions(payload), command),
                                            now);
@@ -106,9 +108,9 @@ ledger::Height Peer::height() const {
 void Peer::begin() {
   ready_ = true;
   if (version_->protocol >= Version::kWithSendHeaders) node_.send("sendheaders", {});
-  // The bridge serves compact blocks, and takes whole ones: a node is near.
+  // Bitcoin Core sends such a peer each new block before it has validated that.
   if (version_->protocol >= Version::kWithCompactBlocks && version_->has_witnesses()) {
-    node_.send("sendcmpct", encode(CompactMode{}));
+    node_.send("sendcmpct", encode(CompactMode{.high_bandwidth = true}));
   }
   if (!version_->has_witnesses()) {
     collector_.do_without_witnesses();
@@ -172,12 +174,22 @@ void Peer::on_missing(const std::vector<Item>& items, Instant now) {
   }
 }
 
-// The bridge asks for none, so it is only an announcement.
-void Peer::on_compact_block(ByteView payload) {
-  Reader in(payload);
-  const auto header = in.get<ledger::Header>();
-  if (!in.ok()) throw Hangup("its cmpctblock message is malformed");
+void Peer::on_compact_block(CompactBlock block, Instant now) {
+  const ledger::Header header = block.header;
+  if (!block.missing.positions.empty()) {
+    collector_.on_compact(std::move(block));
+    return on_headers({header});
+  }
+  // It is whole, and a node may hang up on a request for no transactions.
+  const bool is_next = relays_.chain().find(header.parent) != nullptr;
+  if (is_next && ledger::has_claimed_work(header, header.hash(), relays_.params()))
+    on_body(block.join({}).value(), now);
   on_headers({header});
+}
+
+void Peer::on_block_transactions(ByteView payload, Instant now) {
+  if (std::optional<Bytes> bytes = collector_.on_transactions(payload))
+    on_body(std::move(*bytes), now);
 }
 
 void Peer::on_headers(std::vector<ledger::Header> headers) {

@@ -6,6 +6,7 @@
 #include "bridge/lag_watch.h"
 #include "bridge/refill.h"
 #include "bridge/transaction_collector.h"
+#include "bridge/transaction_offers.h"
 
 namespace tessera::bridge {
 
@@ -51,6 +52,9 @@ class Peer {
     refill_.on_withheld(block);
   }
   void on_refilled(const client::SubmitResult& result) { refill_.on_submitted(result); }
+  void offer(std::span<const ledger::TxPtr> transactions) {
+    if (takes_transactions()) offers_.offer(transactions);
+  }
 
   void advance(Instant now);
 
@@ -59,6 +63,10 @@ class Peer {
   // Whether it has shown that it keeps a chain. Pool software may connect only to hear of blocks,
   // and then neither lags nor stands in for a node that has gone.
   bool is_node() const { return ready_ && keeps_chain_; }
+  // Any other hangs up on a peer that announces one.
+  bool takes_transactions() const {
+    return is_node() && version_->wants_transactions && version_->has_witnesses();
+  }
   // Whether it has been told that old blocks are lacking, and has not gone on since.
   bool may_have_refused() const;
   Instant last_heard() const { return heard_; }
@@ -84,7 +92,8 @@ class Peer {
   void warn_if_stranded(Instant now);
   void on_inventory(const std::vector<Item>& items);
   void on_missing(const std::vector<Item>& items, Instant now);
-  void on_compact_block(ByteView payload);
+  void on_compact_block(CompactBlock block, Instant now);
+  void on_block_transactions(ByteView payload, Instant now);
   void on_headers(std::vector<ledger::Header> headers);
   void on_body(Bytes bytes, Instant now);
   void note_held(const ledger::Hash& block, bool just_now);
@@ -96,6 +105,7 @@ class Peer {
   BlockCollector collector_;
   Refill refill_;
   TransactionCollector transactions_;
+  TransactionOffers offers_{node_};
   LagWatch lag_;
 
   std::optional<Version> version_;

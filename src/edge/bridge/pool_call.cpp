@@ -53,12 +53,6 @@ std::string text_of(const json& value) {
   return value.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-// Null if there is none.
-const json& member(const json& object, const char* key) {
-  static const json kNone;
-  return object.contains(key) ? object[key] : kNone;
-}
-
 std::optional<std::string_view> block_text(const json& call) {
   const json& params = member(call, "params");
   const json& hex = params.is_array() && !params.empty() ? params[0] : member(params, "hexdata");
@@ -170,6 +164,10 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
     const json& params = member(fields, "params");
     call.asks_for_tip = call.method == "getbestblockhash" && params.empty();
     call.asks_for_height = call.method == "getblockcount" && params.empty();
+    call.asks_for_info =
+        params.empty() && (call.method == "getmininginfo" || call.method == "getblockchaininfo");
+    if (call.method == "getblockhash" && params.size() == 1 && params.front().is_number_unsigned())
+      call.asks_for_hash_at = params.front();
     call.depends_on_tip = depends_on_tip(call.method);
     if (call.method == "getblocktemplate") read_template_terms(call, params);
     if (!call.long_poll.empty()) {
@@ -209,9 +207,15 @@ monitor::Response PoolCall::answer(const BlockStanding& standing) const {
 }
 
 monitor::Response PoolCall::result(const json& value) const {
-  return to_response(
-      200, fmt::format(R"({{{},"id":{},"result":{}}})", version_2 ? kVersion2 : R"("error":null)",
-                       id, text_of(value)));
+  return closed(opening() + text_of(value));
+}
+
+std::string PoolCall::opening() const {
+  return fmt::format(R"({{{},"id":{},"result":)", version_2 ? kVersion2 : R"("error":null)", id);
+}
+
+monitor::Response PoolCall::closed(std::string text) {
+  return to_response(200, std::move(text += '}'));
 }
 
 monitor::Response PoolCall::error(RpcError code, std::string_view message) const {

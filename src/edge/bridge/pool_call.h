@@ -52,6 +52,8 @@ struct PoolCall {
   std::optional<monitor::Response> refusal;
   bool asks_for_tip = false;     // for its hash alone
   bool asks_for_height = false;  // alone
+  bool asks_for_info = false;    // See tip_answers.h.
+  std::optional<ledger::Height> asks_for_hash_at;
   bool depends_on_tip = false;
   // Set if it asks for a template: all that the template depends on.
   std::optional<std::string> template_terms;
@@ -62,6 +64,9 @@ struct PoolCall {
   bool asks_for_work() const { return asks_for_tip || template_terms; }
   monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(const nlohmann::json& value) const;
+  // For a long result, which is written only once: what precedes it, and the answer from both.
+  std::string opening() const;
+  static monitor::Response closed(std::string text);
   monitor::Response error(RpcError code, std::string_view message) const;
 };
 

@@ -5,6 +5,7 @@
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/bind_cancellation_slot.hpp>
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
@@ -83,16 +84,17 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
       answers[call] = request.calls[call].answer(standing);
     std::exchange(reply, nullptr)(request.join(std::exchange(answers, {})));
   }
-  // A pool asks for a new template as soon as it has its answer, so that waits for the node too.
-  // But a slow node must not make a saved block look lost.
+  // A pool asks for a new template as soon as it has its answer, so that waits for the node too,
+  // unless the bridge lends the block. But a slow node must not make a saved block look lost.
   void answer_if_only_the_node_is_late() {
     const auto is_saved = [](const auto& block) { return block.second.is_saved(); };
     const auto is_for_node = [](const PoolCall& call) { return !call.for_node.empty(); };
-    if (monotonic_now() >= due && std::ranges::all_of(blocks, is_saved) &&
+    if ((is_lent || monotonic_now() >= due) && std::ranges::all_of(blocks, is_saved) &&
         std::ranges::none_of(request.calls, is_for_node)) {
       answer();
     }
   }
+  Handover::Caller caller() const { return ledger::sha256(bytes_of_text(head.authorization)); }
   auto await_news(Duration longest) {
     news.expires_after(longest);
     return news.async_wait(asio::as_tuple(asio::use_awaitable));
@@ -101,6 +103,7 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
   const PoolRequest request;
   const size_t bytes;
   const Instant due = monotonic_now() + kPatience;
+  bool is_lent = false;   // its last block
   monitor::Request head;  // The body is empty.
   monitor::Reply reply;
   asio::steady_timer overdue;
@@ -152,6 +155,7 @@ void PoolServer::start(const ExchangePtr& exchange) {
   if (exchange->has_block()) {
     exchange->overdue.expires_after(kPatience);
     exchange->overdue.async_wait([exchange](auto) { exchange->answer_if_only_the_node_is_late(); });
+    co_spawn(io_, answer_at_loan(exchange), asio::detached);
   }
   std::list<ExchangePtr>& waiting = exchange->has_block() ? with_block_ : others_;
   make_room(waiting, exchange->bytes);
@@ -178,7 +182,7 @@ void PoolServer::make_room(std::list<ExchangePtr>& waiting, size_t bytes) {
 
 void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
   const ledger::Hash& hash = call.block->hash();
-  coordinator_.router().on_own_block(call.block->header());
+  coordinator_.router().on_own_block(call.block);
   standing.is_duplicate =
       coordinator_.chain().find(hash) != nullptr || std::ranges::count(succeeded_, hash) > 0;
   const Instant until = monotonic_now() + kOfferTime;
@@ -227,6 +231,18 @@ bool PoolServer::on_submitted(client::SubmitResult result) {
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+asio::awaitable<void> PoolServer::answer_at_loan(ExchangePtr exchange) {
+  const ledger::Hash last = exchange->request.calls[exchange->blocks.rbegin()->first].block->hash();
+  const Handover::Caller caller = exchange->caller();
+  const Instant until = exchange->due;
+  const std::weak_ptr<Exchange> weak = std::exchange(exchange, nullptr);
+  const bool is_lent = co_await coordinator_.router().await_loan(last, caller, until);
+  exchange = weak.lock();
+  if (!exchange) co_return;
+  exchange->is_lent = is_lent;
+  exchange->answer_if_only_the_node_is_late();
+}
+
 asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
   size_t answer_bytes = 0;
   for (size_t i = 0; i < exchange.request.calls.size(); ++i) {
@@ -241,8 +257,15 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
     const CallRouter::Ask ask = [&](NodeRpc& node, const std::string& text) {
       return pass_on(exchange, call, node, text);
     };
-    const CallRouter::Caller caller{ledger::sha256(bytes_of_text(exchange.head.authorization)),
-                                    ask};
+    CallRouter::Caller caller{exchange.caller(), ask};
+    if (!has_password_) caller.authorization = exchange.head.authorization;
+    const bool is_deferred = co_await coordinator_.router().may_defer(call, caller);
+    if (is_deferred && exchange.request.calls.size() == 1) {
+      answer = call.result(nullptr);
+      exchange.answer();
+      co_await coordinator_.router().answer(call, caller);
+      break;
+    }
     answer = co_await coordinator_.router().answer(call, caller);
     answer_bytes += answer.body.size();
   }

@@ -57,6 +57,7 @@ class PoolServer {
   void offer(const Offer& offer);
   // Returns whether that is the end of it.
   bool on_submitted(client::SubmitResult result);
+  boost::asio::awaitable<void> answer_at_loan(ExchangePtr exchange);
   boost::asio::awaitable<void> serve(Exchange& exchange);
   boost::asio::awaitable<void> settle_block(Exchange& exchange, size_t call);
   boost::asio::awaitable<void> give_block(Exchange& exchange, size_t index, Gift& gift);

@@ -67,6 +67,7 @@ std::optional<Version> parse_version(ByteView payload) {
   const ByteView agent = ledger::read_sized(in);
   version.agent.assign(agent.begin(), agent.end());
   version.height = in.get<uint32_t>();
+  version.wants_transactions = in.rest().empty() || in.get<uint8_t>() != 0;
   if (!in.ok() || agent.size() > kMaxAgentBytes) return std::nullopt;
   return version;  // Later versions may add fields.
 }

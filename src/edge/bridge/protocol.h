@@ -51,7 +51,7 @@ struct Version {
   std::string agent;
   ledger::Height height = 0;
   uint32_t protocol = kOwn;
-  bool wants_transactions = true;  // It is only written.
+  bool wants_transactions = true;
 
   bool has_witnesses() const { return (services & kServesWitnesses) != 0; }
 };

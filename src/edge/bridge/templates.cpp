@@ -11,6 +11,8 @@ namespace tessera::bridge {
 namespace {
 
 using nlohmann::json;
+using rpc::unquoted;
+using rpc::value_of;
 
 // Soft forks change their state at retargets, and on regtest at these heights.
 constexpr ledger::Height kRegtestWindow = 144;
@@ -30,19 +32,6 @@ bool is_understood(std::string_view key, const json& value) {
   return std::ranges::count(kOthers, key) > 0 ||
          (std::ranges::count(kNumbers, key) > 0 && value.is_number_unsigned() &&
           value.get<uint64_t>() <= uint64_t{ledger::kMaxMoney});
-}
-
-// Empty unless it is a string.
-std::string_view unquoted(std::string_view text) {
-  return text.size() >= 2 && text.front() == '"' ? text.substr(1, text.size() - 2) : "";
-}
-
-// `members` are an object's keys and values in turn. Empty if there is none.
-std::string_view value_of(const std::vector<std::string_view>& members, std::string_view key) {
-  for (size_t i = 0; i + 1 < members.size(); i += 2) {
-    if (unquoted(members[i]) == key) return members[i + 1];
-  }
-  return "";
 }
 
 void read_transactions(std::string_view list, NodeTemplate& into) {
@@ -105,20 +94,22 @@ std::string_view doubt_of(const TemplateHead& model, const NewTip& tip, const le
   return "";
 }
 
-std::string empty_commitment() {
-  const ledger::Hash zero;
-  return to_hex(ledger::kCommitmentPrefix) +
-         to_hex(ledger::witness_commitment({zero}, zero.bytes).bytes);
-}
-
 }  // namespace
 
+std::string commitment_script(std::vector<ledger::Hash> wtxids) {
+  const ledger::Hash nonce;
+  return to_hex(ledger::kCommitmentPrefix) +
+         to_hex(ledger::witness_commitment(std::move(wtxids), nonce.bytes).bytes);
+}
+
 NewTip NewTip::of(const ledger::Entry& entry, const ledger::HeaderTree& tree) {
-  uint32_t least_time = tree.median_time(&entry) + 1;
+  const uint32_t median_time = tree.median_time(&entry);
+  uint32_t least_time = median_time + 1;
   const ledger::Height interval = tree.params().retarget_interval;
   if ((entry.height + 1) % (interval != 0 ? interval : kRegtestWindow) == 0)
     least_time = std::max(least_time + kMostTimeWarp, entry.header.time) - kMostTimeWarp;
-  return {entry.hash, entry.header, entry.height, entry.work, tree.next_bits(&entry), least_time};
+  return {entry.hash, entry.header, entry.height, entry.work, tree.next_bits(&entry),
+          least_time, median_time};
 }
 
 // The JSON parser would take 30 ms over a full template, so it is given only the head.
@@ -187,7 +178,7 @@ EmptyTemplate empty_template(const TemplateHead& model, Duration age, const NewT
   fields["target"] = ledger::target_of(tip.next_bits).value_or(ledger::Work{}).hex();
   fields["coinbasevalue"] = chain.reward_at(tip.height + 1);
   fields["transactions"] = json::array();
-  replace("default_witness_commitment", empty_commitment());
+  replace("default_witness_commitment", commitment_script({ledger::Hash{}}));
   replace("longpollid", long_poll_id(tip.hash));
   replace("submitold", false);
   return {std::move(fields), ""};

@@ -30,6 +30,7 @@ struct NewTip {
   ledger::Work work;
   uint32_t next_bits = 0;
   uint32_t least_time = 0;
+  uint32_t median_time = 0;
 
   static NewTip of(const ledger::Entry& entry, const ledger::HeaderTree& tree);
 };
@@ -62,6 +63,9 @@ std::optional<ledger::Hash> glimpse_hash(std::string_view answer, std::string_vi
 
 // No node takes it for its own tip, so a long poll with it that reaches one ends at once.
 std::string long_poll_id(const ledger::Hash& tip);
+
+// A template's `default_witness_commitment`. The first of `wtxids` stands for the coinbase.
+std::string commitment_script(std::vector<ledger::Hash> wtxids);
 
 struct EmptyTemplate {
   nlohmann::json fields;   // Null if it cannot be sure of them.

@@ -26,9 +26,7 @@ boost::asio::awaitable<void> TransactionReader::read(Wanted wanted) {
     if (read_.contains(wanted.txid) || !node->failure().empty()) continue;
     const rpc::Answer answer = co_await node->look_up(
         "getrawtransaction", fmt::format("{:?}", wanted.txid.hex()), kReadTime);
-    if (!answer.result.is_string()) continue;
-    ledger::TxPtr transaction = ledger::parse_transaction(
-        from_hex(answer.result.get<std::string_view>()).value_or(Bytes{}));
+    ledger::TxPtr transaction = transaction_in(answer.result);
     if (!transaction || transaction->txid() != wanted.txid) continue;
     read_.add(wanted.txid);
     on_read_(wanted, std::move(transaction));

@@ -28,6 +28,7 @@ class TransactionReader {
       : executor_(std::move(executor)), nodes_(std::move(nodes)), on_read_(std::move(on_read)) {}
 
   void want(const Wanted& wanted);
+  bool has_read(const ledger::Hash& txid) const { return read_.contains(txid); }
 
  private:
   boost::asio::awaitable<void> read(Wanted wanted);

@@ -9,8 +9,9 @@
 #include "client/chain/unsurpassed.h"
 #include "client/diagnoser.h"
 #include "client/egress.h"
-#include "client/forecast_follower.h"
+#include "client/forecast/forecast_side.h"
 #include "client/freshness.h"
+#include "client/life_signs.h"
 #include "client/neighbour_side.h"
 #include "client/relays/relay_list.h"
 #include "client/relays/subscriptions.h"
@@ -37,6 +38,9 @@ constexpr uint64_t kRequestsPerTip = 4;
 // While the answers change nothing. They still outlast that.
 constexpr uint64_t kReviewsPerRollCall = 4;
 
+// A pool that is large enough to matter has another block by then, which tries the way again.
+constexpr Duration kFailureMemory = 1h;
+
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
@@ -54,7 +58,7 @@ Context make_context(const Options& options, Egress& outbox, transfer::Assembler
           listener,
           entropy,
           stamps,
-          std::make_shared<transfer::Link>(options.memory.downlink_bytes_per_s),
+          std::make_shared<transfer::Line>(options.memory.downlink_bytes_per_s),
           now - options.randomness.back() * 4ms};
 }
 
@@ -99,6 +103,8 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_offer_status(size_t index, transfer::Source& source, const wire::OfferStatus& status,
                        Instant now);
   void take_block(const ledger::BlockPtr& block, const Entry& entry, Instant now);
+  void add_riders(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
+                  Instant now);
   void doubt_relays(Instant now);
   void update_budget(Instant now);
   Instant advance_all(Instant now, WallTime wall);
@@ -131,11 +137,11 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     const ledger::Work& floor = progress_.record().values().floor;
     if (entry.work > std::max({announced_work_, progress_.tip().work, floor})) {
       announced_work_ = entry.work;
+      if (neighbours_.has_any()) egress_.on_replies(kRequestsPerTip);
       if ((neighbours_.all().neighbourhood().answering() > 0 || neighbours_.one_way()) &&
           (subscriptions_.adrift(now) || neighbours_.hops(now) != 0)) {
-        egress_.on_replies(kRequestsPerTip);
         // Its pages have stopped, and a neighbour's sketch would cost a round trip to show that.
-        context_.assembler.stock().expect_nothing();
+        if (!forecast_.follower().upstream().parent) context_.assembler.stock().expect_nothing();
       }
       context_.listener.on_tip_announced(entry);
     }
@@ -170,6 +176,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
     anchoring_.on_page(id, page);
   }
+  void on_refused(ledger::HeaderVerdict verdict) override { diagnoser_.on_refused(verdict); }
   void on_tree_replaced(ledger::HeaderTree old, Instant now);
   void request(const ledger::Hash& block);
   void adopt_own_block(const Entry& entry, Instant now);
@@ -183,13 +190,11 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Progress progress_;
   Freshness freshness_;
   transfer::Fetcher fetcher_;
-  Diagnoser diagnoser_{context_, contacts_, tree_, freshness_, fetcher_.counters()};
   RouteWatch route_watch_;
   transfer::Tracker tracker_;
   Anchoring anchoring_{tree_, options_, tracker_, progress_,
                        std::bind_front(&Impl::on_tree_replaced, this)};
   Subscriptions subscriptions_;
-  ForecastFollower forecast_{context_};
   UplinkProbe uplink_;
   Uploads uploads_;
   CatchUpOffers catch_up_offers_;
@@ -215,7 +220,11 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   bool found_a_relay_ = false;
   NeighbourSide neighbours_;
   LaneSide lanes_{{context_, tree_, progress_, fetcher_, tracker_, neighbours_.all()}};
+  ForecastSide forecast_{{context_, subscriptions_, fetcher_, tracker_, neighbours_.all()}};
+  Diagnoser diagnoser_{context_,           contacts_, tree_, freshness_, neighbours_.all().chain(),
+                       fetcher_.counters()};
   SelfReport self_report_;
+  LifeSigns life_signs_;
 };
 
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -234,9 +243,23 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, lanes_, contacts_due_},
                   now),
-      self_report_(context_, progress_, freshness_, now) {
+      self_report_(context_, progress_, freshness_, now),
+      life_signs_(context_, contacts_, neighbours_, now) {
   require_a_way(*options_.roster);
+  context_.before_poll = std::bind_front(&Impl::add_riders, this);
   relay_list_.follow_roster(now);
+}
+
+void Client::Impl::add_riders(const Contact& contact, transfer::Source& path,
+                              wire::WaitingRiders& riders, Instant now) {
+  self_report_.ride(contacts_, contact, path, riders, now);
+  if (!options_.follow || contact.best_source(now) != &path || contact.carrier_of(path)) return;
+  life_signs_.ride(contact, path, riders, now);
+  if (!contact.hears_half() || !contact.takes_upkeep(now)) return;
+  if (const auto ask =
+          neighbours_.all().surveyor().take_rider(contact.announcement()->crowded, now);
+      ask && !riders.add(*ask))
+    path.channel.send(*ask);
 }
 
 void Client::Impl::require_a_way(const wire::Roster& roster) const {
@@ -284,7 +307,9 @@ bool Client::Impl::receive(const wire::Path& path, ByteView datagram, Instant ar
   }
   const std::optional<wire::Sealed> sealed = wire::Sealed::split(datagram);
   if (!sealed || !sealed->to_client()) return false;
-  if (neighbours_.may_arrive_by(path) && neighbours_.from_neighbour(*sealed, arrived)) return true;
+  if (neighbours_.may_arrive_by(path) &&
+      (forecast_.from_neighbour(*sealed, arrived) || neighbours_.from_neighbour(*sealed, arrived)))
+    return true;
   for (size_t i = 0; i < contacts_.size(); ++i) {
     if (contacts_[i].sources().empty() || !contacts_[i].authenticates(*sealed)) continue;
     return receive_sealed(i, path, *sealed, arrived);
@@ -296,8 +321,11 @@ bool Client::Impl::receive_data(const wire::Path& path, ByteView payload, Instan
   Reader in(payload);
   wire::DataHeader header;
   wire::decode(in, header);
-  if (!neighbours_.may_arrive_by(path) && fetcher_.is_neighbours(header.token)) return false;
-  if (fetcher_.on_data(payload, arrived) || forecast_.on_data(payload, arrived)) return true;
+  ForecastFollower& pages = forecast_.follower();
+  if (!neighbours_.may_arrive_by(path) &&
+      (fetcher_.is_neighbours(header.token) || pages.is_neighbours(header.token)))
+    return false;
+  if (fetcher_.on_data(payload, arrived) || pages.on_data(payload, arrived)) return true;
   Contact* pusher = subscriptions_.nearest();
   if (pusher != nullptr && pusher->on_stray_data(path, header.token, arrived))
     contacts_due_ = kLongAgo;
@@ -310,6 +338,7 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
   const transfer::SourcePtr& source = contact.source_for(path);
   if (neighbours_.from_relay(contact.id(), *source, sealed, now)) return true;
   if (lanes_.receive(*source, sealed, now)) return true;
+  if (forecast_.from_relay(contact, *source, sealed, now)) return true;
   if (roster_watch_.receive(contact.id(), source->channel, sealed)) return true;
   return wire::dispatch(
       sealed,
@@ -322,6 +351,9 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         const bool was_usable = source->usable;
         if (contact.on_poll_reply(sealed, reply, now)) on_polled_news(index, now);
         if (source->usable && !was_usable) on_relay_found(now);
+        if (reply.state == wire::PollReply::State::unproven && contact.mended() == now) {
+          for (Contact& other : contacts_) other.on_line_back(now);
+        }
         contacts_due_ = kLongAgo;
       },
       [&](const wire::Notice& notice) {
@@ -349,16 +381,8 @@ bool Client::Impl::receive_sealed(size_t index, const wire::Path& path, const wi
         if (said && std::ranges::count(said->holdings.sides, notice.info.header.hash()) > 0)
           tracker_.on_manifest(contact.id(), notice.info, source, now, notice.recipe_bytes);
       },
-      [&](const wire::PageList& list) {
-        subscriptions_.on_wave(contact.id(), list.wave_ms * 1ms);
-        forecast_.on_list(contact, *source, list, now);
-      },
-      [&](const wire::PagePush& push) {
-        subscriptions_.on_wave(contact.id(), push.list.wave_ms * 1ms);
-        forecast_.on_push(contact, *source, push, now);
-      },
       [&](const wire::RequestStatus& status) {
-        if (fetcher_.on_status(status, now) || forecast_.on_status(status, now)) return;
+        if (fetcher_.on_status(status, now) || forecast_.follower().on_status(status, now)) return;
         withdraw_unwanted(status, source->channel);
       },
       [&](const wire::Headers& headers) { tracker_.on_headers(contact.id(), headers, now); },
@@ -508,13 +532,13 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
   if (wants(entry)) uploads_.keep(download.block(), download.info());
   if (download.info().sketch_bytes > 0) subscriptions_.on_gaps(download.novel());
   if (job.urgent) lanes_.receiver().on_download_ended(download, neighbours_.hops(now) != 0);
+  if (job.urgent) forecast_.on_download_ended(download, now);
   take_block(download.block(), entry, now);
 }
 
 // A hijack takes many relays at once, and the far ones are the last to be missed. One that
 // drops only blocks misses none, and each download of a long run would have to find that out.
 void Client::Impl::doubt_relays(Instant now) {
-  const bool has_neighbours = neighbours_.all().neighbourhood().answering() > 0;
   const bool is_late = neighbours_.lacks_a_block_for_long(now);
   const Contact* lost = nullptr;
   for (const Contact& contact : contacts_) {
@@ -524,10 +548,12 @@ void Client::Impl::doubt_relays(Instant now) {
   }
   for (const Contact& contact : contacts_) {
     for (const transfer::SourcePtr& source : contact.sources()) {
+      // A carrier is found only after the cut.
       const bool cut = lost != nullptr && !contact.outlived(*lost) &&
+                       (!contact.carrier_of(*source) || contact.failing(now)) &&
                        source->delivered <= lost->last_answered() + kPollPeriod;
       const bool barren = is_late && !source->delivers(now) && !source->is_busy(now);
-      source->doubted = has_neighbours && (cut || barren);
+      source->doubted = neighbours_.has_any() && (cut || barren);
     }
   }
 }
@@ -638,11 +664,13 @@ void Client::Impl::review(Instant now) {
                freshness_.disowned_until() != kNever) {
       neighbours_.all().call_roll();
     }
-    lanes_.review(turn_, subscriptions_.nearest(), forecast_.holds_pages(), neighbours_.hops(now),
-                  now);
+    lanes_.review(turn_, subscriptions_.nearest(), forecast_.follower().holds_pages(),
+                  neighbours_.hops(now), now);
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   self_report_.review(route_watch_.route(), contacts_, neighbours_.all().chain(), now);
+  const bool uploads_fail = submitter_.stuck(now) || now < submitter_.failed_at() + kFailureMemory;
+  life_signs_.review({!submitter_.idle(), uploads_fail || diagnoser_.says_blocks_fail()}, now);
   neighbours_.review(turn_++, now);
 }
 
@@ -695,16 +723,17 @@ Instant Client::Impl::advance(Instant now, WallTime wall) {
 }
 
 Instant Client::Impl::advance_all(Instant now, WallTime wall) {
-  const uint64_t answers = fetcher_.counters().answers + forecast_.counters().answers;
+  const uint64_t answers = fetcher_.counters().answers + forecast_.follower().counters().answers;
   egress_.on_replies(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
+  life_signs_.set_time(now, wall);
   Instant next = advance_uplink(now);
   if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
   const WallTime latest = wall + neighbours::kMostClockLag;
   tracker_.advance(now, latest);
   next = std::min(next, anchoring_.advance(now, latest));
-  if (fetches_blocks(now)) forecast_.pause(now);
-  context_.downlink->set_backlog(tracker_.backlog(now), now);
+  if (fetches_blocks(now)) forecast_.follower().pause(now);
+  context_.downlink->set_bulk(tracker_.fetches_backlog(now));
   stripes_due_ = lanes_.receiver().advance(now);
   if (!fetcher_.jobs().empty()) doubt_relays(now);
   next = std::min(next, fetcher_.advance(now));
@@ -722,7 +751,7 @@ Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   next = std::min(next, neighbours_.advance(now, wall));
   uploads_.meter(now);
   if (options_.forecasts) {
-    next = std::min(next, forecast_.advance(subscriptions_.nearest(), fetches_blocks(now), now));
+    next = std::min(next, forecast_.advance(fetches_blocks(now), now));
   }
   // Reviews ride on polls, so that an idle client wakes for nothing else.
   if (review_at_ <= now + kReviewDelay) next = std::min(next, review_at_);
@@ -767,6 +796,7 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 void Client::leave(Instant now) {
   impl_->egress_.set_time(now);
   impl_->self_report_.leave(impl_->contacts_, impl_->neighbours_.all().chain(), now);
+  impl_->life_signs_.leave(now);
 }
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
@@ -879,6 +909,15 @@ bool Client::is_answered_by(const ledger::Hash& block, wire::RelayId relay, Inst
   return impl_->submitter_.is_answered_by(block, relay, now);
 }
 
+std::optional<DarkMining> Client::dark_mining(Instant now) const {
+  const auto found = impl_->neighbours_.all().surveyor().conclusion(now);
+  return found ? std::optional(DarkMining{found->asked, found->unheard}) : std::nullopt;
+}
+bool Client::is_known_silent(const Client& asker, Instant now) const {
+  const auto& [findings, asked] = asker.impl_->neighbours_.all().surveyor().findings();
+  return impl_->life_signs_.is_denied_by(findings, asked, now);
+}
+
 std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }
 std::optional<ServingView> Client::serving(Instant now) const {
   return impl_->neighbours_.serving(now);
@@ -887,7 +926,7 @@ std::optional<uint32_t> Client::hops(Instant now) const { return impl_->neighbou
 
 Counters Client::counters() const {
   Counters counters{impl_->fetcher_.counters(), impl_->datagrams_, impl_->dropped_,
-                    impl_->forecast_.counters().data_bytes};
+                    impl_->forecast_.follower().counters().data_bytes};
   const transfer::FetchCounters& pushed = impl_->lanes_.receiver().counters();
   counters.data_bytes += pushed.data_bytes;
   counters.neighbour_bytes += pushed.neighbour_bytes;

@@ -22,7 +22,7 @@
 #include "wire/channel.h"
 #include "wire/endpoint.h"
 #include "wire/statements.h"
-#include "wire/unclaimed.h"
+#include "wire/survey.h"
 
 namespace tessera::client {
 
@@ -44,6 +44,8 @@ struct SubmitResult {
   std::string reason;
 };
 
+struct Risk;
+
 // Called from inside receive() and advance(). A callback must not call the client. JoinedClient and
 // runner::Reporter pass each one on.
 class Listener {
@@ -57,6 +59,9 @@ class Listener {
   // A relay tells a pool that it has validated this block, and is storing it: see wire/validated.h.
   // Nothing of the header is checked, and it may be old news.
   virtual void on_validated(const ledger::Header& /*header*/) {}
+  // A page of a relay's forecast, by whatever way it came. All its transactions but the first are
+  // public and expected soon, on that relay's word. Several pages may have the same one.
+  virtual void on_page(const ledger::BlockPtr& /*page*/) {}
   // The tip moved to a held block with strictly more work. Its ancestors normally come first; when
   // they take over two seconds, the tip goes ahead.
   virtual void on_tip(const ledger::Entry& /*entry*/) {}
@@ -109,6 +114,8 @@ class Listener {
   virtual void on_first_debt() {}
   // Only from a runner with a state, before all else: the most work that it has had as its tip.
   virtual void on_resumed(const ledger::Work& /*work*/) {}
+  // Only from a runner: see client/risk.h.
+  virtual void on_risk(const Risk& /*risk*/) {}
   // The header tree was replaced by one with another root: one near the tip, or an older one.
   // Earlier entries stay valid, but are not linked to later ones. `tip` is the present tip's new
   // entry, or `root` if that is not in the new tree. on_header is not called for what the tree
@@ -161,6 +168,7 @@ struct Serving {
   std::optional<uint16_t> outside_port;
   // The most that leaves it from one midnight UTC to the next. The default is under 1 TB a month.
   double gb_per_day = 30;
+  Duration day_begins{};  // After midnight UTC. The lab moves it, to play any hour of a day.
 };
 
 struct Options {
@@ -216,6 +224,8 @@ struct SubmitOptions {
   bool foreign = false;
   // Relays have rejected it or an ancestor, so it is foreign even if it was once claimed.
   bool rejected = false;
+  // A node that hears its peers has it too, and may get it out.
+  bool has_other_way = false;
   // How it counts toward the pool's mining power.
   wire::Claim claim = wire::Claim::mined;
 };
@@ -262,6 +272,14 @@ struct KeptRun {
   Instant heard;
 };
 
+// The mining power that the relays do not hear. No one relay can raise or lower it.
+struct DarkMining {
+  Instant as_of;  // The relays signed for it after this.
+  wire::Unheard unheard{};
+
+  uint8_t percent() const { return unheard.back(); }
+};
+
 struct NeighbourView {
   wire::Endpoint address{};
   bool answers = false;
@@ -281,6 +299,8 @@ struct ServingView {
   std::vector<wire::Endpoint> dependents;  // Their way to the relays is this client.
   uint64_t sent_bytes_today = 0;
   uint64_t budget_bytes = 0;  // for a day
+  // Of the clients that have a relay, those that it turns away so that the budget lasts.
+  uint8_t turned_away_percent = 0;
 };
 
 struct Counters : transfer::FetchCounters {
@@ -385,6 +405,10 @@ class Client {
   // By then the network tells of this submitted block, if blind pushes have got it out. kNever
   // until they begin.
   Instant word_due(const ledger::Hash& block) const;
+  // Nothing while too few relays have lately said it, or two disagree.
+  std::optional<DarkMining> dark_mining(Instant now) const;
+  // What the relays have told `asker` shows that a blind push of this pool's would reach none.
+  bool is_known_silent(const Client& asker, Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;

@@ -14,6 +14,11 @@ constexpr Duration kDrought = 3s;
 // Requests that get nothing are repeated more often than this.
 constexpr Duration kStillAsking = 10s;
 
+bool breaks_a_rule(ledger::HeaderVerdict verdict) {
+  using enum ledger::HeaderVerdict;
+  return verdict != ok && verdict != known && verdict != parent_unknown && verdict != too_early;
+}
+
 }  // namespace
 
 void Diagnoser::on_datagram(ByteView datagram, bool taken, Instant arrived) {
@@ -22,11 +27,16 @@ void Diagnoser::on_datagram(ByteView datagram, bool taken, Instant arrived) {
     supplied_ = arrived;
 }
 
+void Diagnoser::on_refused(ledger::HeaderVerdict verdict) {
+  if (breaks_a_rule(verdict)) refused_ = verdict;
+}
+
 void Diagnoser::advance(Instant now, WallTime wall) {
   if (std::exchange(timeouts_, fetching_.timeouts) != fetching_.timeouts) timed_out_ = now;
   const std::optional<Status> status = freshness_.status();
   if (!status) return;
   const bool new_status = !told_ || told_->status != *status;
+  if (new_status && status == Status::fresh) refused_.reset();
   if (told_) told_->proven_until = freshness_.proven_until();
   if (!new_status && now < review_at_) return;
   review_at_ = now + kReviewPeriod;
@@ -54,16 +64,23 @@ Diagnosis Diagnoser::diagnose(Status status, Instant now, WallTime wall) const {
     return found;
   }
   if (!overdue) return of_relays(status, now);
-  const Reason reason = why_overdue(*overdue, now, wall);
-  return {status, reason, fmt::format("block {}: {}", overdue->tip.hash().hex(), explain(reason))};
+  ledger::HeaderVerdict verdict = tree_.check(overdue->tip, wall);
+  if (verdict == ledger::HeaderVerdict::parent_unknown) verdict = refused_.value_or(verdict);
+  const Reason reason = why_overdue(*overdue, verdict, now, wall);
+  std::string detail = fmt::format("block {}: {}", overdue->tip.hash().hex(), explain(reason));
+  if (reason == Reason::other_chain)
+    detail += fmt::format("; at it or below, {}", to_string(verdict));
+  return {status, reason, detail};
 }
 
 Diagnosis Diagnoser::of_relays(Status status, Instant now) const {
   std::map<Reason, std::vector<unsigned>, std::greater<>> relays;
   for (const Contact& contact : contacts_) {
-    const Reason reason = status != Status::fresh ? contact.trouble(now)
-                          : contact.key_refused() ? Reason::unknown_pool_key
-                                                  : Reason::none;
+    Reason reason = status != Status::fresh ? contact.trouble(now)
+                    : contact.key_refused() ? Reason::unknown_pool_key
+                                            : Reason::none;
+    if (reason == Reason::no_answer && chain_.says_behind(contact.id(), now))
+      reason = Reason::relay_behind;
     if (reason != Reason::none && contact.listed()) relays[reason].push_back(contact.id());
   }
   if (relays.empty() && status == Status::fresh) return {status};
@@ -77,19 +94,21 @@ Diagnosis Diagnoser::of_relays(Status status, Instant now) const {
   return {status, relays.begin()->first, fmt::to_string(fmt::join(findings, "; "))};
 }
 
-Reason Diagnoser::why_overdue(const Freshness::Overdue& overdue, Instant now, WallTime wall) const {
+Reason Diagnoser::why_overdue(const Freshness::Overdue& overdue, ledger::HeaderVerdict verdict,
+                              Instant now, WallTime wall) const {
   const ledger::Header& tip = overdue.tip;
   using enum ledger::HeaderVerdict;
-  const ledger::HeaderVerdict verdict = tree_.check(tip, wall);
   // An early tip's parent is often unknown because it was early too.
   const WallTime dated{std::chrono::seconds(tip.time)};
   const bool early = dated > wall + std::chrono::seconds(tree_.params().max_future_s);
   if (verdict == too_early || (verdict == parent_unknown && early)) return Reason::clock_behind;
-  if (verdict != ok && verdict != known && verdict != parent_unknown) return Reason::other_chain;
+  if (breaks_a_rule(verdict)) return Reason::other_chain;
   if (overdue.lone) return Reason::claimed_by_one_relay;
   const bool asking = verdict == parent_unknown || now < timed_out_ + kStillAsking;
-  return asking && now > supplied_ + kDrought ? Reason::small_datagrams_only
-                                              : Reason::block_overdue;
+  // Through a server, a long queue looks the same as a narrow path.
+  const bool direct = now < freshness_.direct_until();
+  return asking && direct && now > supplied_ + kDrought ? Reason::small_datagrams_only
+                                                        : Reason::block_overdue;
 }
 
 }  // namespace tessera::client

@@ -28,8 +28,9 @@ constexpr double kLossyFactor = 4;
 // look like such a line to all their clients at once.
 constexpr double kLossySearchFactor = 2;
 constexpr Duration kCreditLife = 1s;
-// The least rate brings two tokens in this time.
-constexpr Duration kRequestGap = 400ms;
+// The least rate brings two tokens in this time. Of a search's rate, loans take a quarter at most.
+constexpr Duration kLongestLoanGap = 400ms;
+constexpr double kTokensPerLoan = 8;
 // One for each stripe.
 constexpr uint64_t kMostEarned = 8;
 
@@ -39,8 +40,9 @@ constexpr double kLeftByRequests = 8;
 constexpr double kLeftByUpkeep = 12;
 
 double left_by(Type type) {
-  constexpr std::array kUpkeep{Type::hello,    Type::ask_neighbours,  Type::enlist,
-                               Type::forecast, Type::ask_next_roster, wire::HoldLanes::kType};
+  constexpr std::array kUpkeep{Type::hello,     Type::ask_neighbours,  Type::enlist,
+                               Type::forecast,  Type::ask_next_roster, wire::HoldLanes::kType,
+                               Type::ask_survey};
   constexpr std::array kRequests{Type::request, Type::archive_request, Type::subscribe};
   if (std::ranges::count(kUpkeep, type) > 0) return kLeftByUpkeep;
   if (std::ranges::count(kRequests, type) > 0) return kLeftByRequests;
@@ -82,11 +84,12 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
   const double for_carriers = carried(kFirstCarriersTried) + carried(kCarriersTried + 1);
-  return {
-      factor * kLeastPerS + (duties.served ? 0 : search_factor * sweep) + chain +
-          carried(OneWay::swept_in(kPollPeriod, duties.neighbours) + 1) / to_seconds(kPollPeriod),
-      search_factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers,
-      duties.has_carrier ? 0 : for_carriers};
+  const double search = chain + carried(OneWay::swept_in(kPollPeriod, duties.neighbours) + 1) /
+                                    to_seconds(kPollPeriod);
+  return {factor * kLeastPerS + (duties.served ? 0 : search_factor * sweep) + search,
+          search_factor * (kLeastDepth + 2 * addresses) + 3 * neighbours + for_carriers,
+          duties.has_carrier ? 0 : for_carriers,
+          std::min(kLongestLoanGap, from_seconds(kTokensPerLoan / std::max(search, 1.0)))};
 }
 
 void Egress::set_duties(const Duties& duties) {
@@ -110,13 +113,13 @@ Instant Egress::probe_at() const { return room_at(kLeftByUpkeep + budget_.for_ca
 Instant Egress::takes_request_at() const {
   return earned_ > 0
              ? kLongAgo
-             : std::min(room_at(kLeftByRequests + budget_.for_carriers), asked_ + kRequestGap);
+             : std::min(room_at(kLeftByRequests + budget_.for_carriers), asked_ + budget_.loan_gap);
 }
 
 bool Egress::is_question(ByteView datagram) {
   constexpr std::array kAnswers{Type::data,           Type::greeting, Type::upload,
                                 Type::request_status, Type::filler,   Type::marked_tx_data,
-                                Type::ask_stripe,     Type::witness};
+                                Type::ask_stripe,     Type::witness,  Type::alive};
   const std::optional<Type> type = wire::type_of(datagram);
   return type && (datagram[1] & wire::kToClient) == 0 && std::ranges::count(kAnswers, *type) == 0;
 }
@@ -147,7 +150,8 @@ void Egress::send_train(const wire::Path& path, ByteView train, size_t stride) {
     if (asks && earned_ > 0) {
       --earned_;
     } else if (spent_ + static_cast<double>(count) <= most ||
-               ((asks || of_blocks) && now_ >= (asks ? asked_ : asked_of_blocks_) + kRequestGap)) {
+               (asks && now_ >= asked_ + budget_.loan_gap) ||
+               (of_blocks && now_ >= asked_of_blocks_ + kLongestLoanGap)) {
       spent_ += static_cast<double>(count);
     } else if (!insisted) {
       dropped_ += count;

@@ -9,13 +9,14 @@
 //    line's own.
 // 4. Each kind leaves a part of the bucket to the next: probes and upkeep, then requests for
 //    data, then polls and questions about blocks, and last offers and the way through neighbours.
-//    But a request for data and a question about blocks may each borrow a token every 400 ms, and
-//    the first eight tokens that requests earn are kept for requests. So a search for neighbours
-//    cannot starve a download.
+//    But a request for data and a question about blocks may each borrow a token every 400 ms, or
+//    more often in a search, and the first eight tokens that requests earn are kept for requests.
+//    So a search for neighbours cannot starve a download.
 //    And a regular poll, of which each path has one in a period, leaves even if there is no token:
 //    a relay that has lost its disk may need this client's witness, which answers its silence.
 // 5. Answers and block data are no questions. A SendQueue paces those. Nor is what the client
-//    carries for others, which its Carrier rations, or an AskStripe: an Inflow bounds those.
+//    carries for others, which its Carrier rations, or an AskStripe, which an Inflow bounds, or
+//    a sign of life, of which each way has one in a review.
 //
 // Invariant: over any time, the questions sent are at most the depth and two, plus the rate for
 // that time, plus the answers taken in it and the credit that was left from before, plus the
@@ -46,6 +47,7 @@ class Egress final : public wire::Outbox {
     double per_s = 0;
     double depth = 0;
     double for_carriers = 0;  // of that depth, which straight polls and all below them leave
+    Duration loan_gap{};
   };
   static Budget budget_for(const Duties& duties);
   static bool is_question(ByteView datagram);

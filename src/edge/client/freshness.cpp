@@ -3,7 +3,6 @@
 #include "client/timers.h"
 #include "transfer/tracking/proven_work.h"
 #include "wire/nonce_tree.h"
-#include "wire/tip_age.h"
 
 namespace tessera::client {
 namespace {
@@ -91,7 +90,7 @@ void Freshness::on_told(size_t relay, const wire::Announcement& announcement, In
   Tip& tip = its.tips.back();
   if (its.tips.size() == known || tip.work != holdings.work) return;
   tip.dated = true;
-  tip.born = signed_after - wire::tip_age(announcement);
+  tip.born = signed_after - announcement.tip_age();
   tip.due = std::max(its.last_word(), tip.born) + kLongestUnheard;
   if (known == 0 || its.tips[known - 1].work < tip.work_below())
     tip.untold_due = its.last_word() + kLongestUnheard;
@@ -104,7 +103,7 @@ void Freshness::on_dated(size_t relay, const wire::Announcement& announcement,
   if (tips.size() < 2 || tips.back().header != announcement.holdings.tip.header) return;
   Tip& before = tips[tips.size() - 2];
   if (before.work != tips.back().work_below()) return;
-  const Instant born = signed_after - wire::tip_age(announcement);
+  const Instant born = signed_after - announcement.tip_age();
   Until until = Until::of(born + kWordLife, announcement.hears_half());
   // Where a poll between has proved nothing, the relay may have been behind.
   const Until polled = before.undated.emplace(before.undated.value_or(before.proven));

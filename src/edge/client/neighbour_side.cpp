@@ -77,7 +77,10 @@ NeighbourSide::NeighbourSide(const Parts& parts, Instant now)
     port.port = options.serve->outside_port.value_or(port.port);
     neighbours_.serve(port, options.serve->mbit,
                       {static_cast<uint64_t>(options.serve->gb_per_day * 1e9),
-                       {options.memory.served_day, options.memory.served_bytes}});
+                       {options.memory.served_day, options.memory.served_bytes},
+                       Reader(ledger::sha256({options.randomness, bytes_of_text("budget")}).bytes)
+                           .get<uint64_t>(),
+                       options.serve->day_begins});
     // It answers for all of its stock that it has received it, and passes such offers on.
     neighbours::Server* server = neighbours_.server();
     parts.uploads.set_reserve(
@@ -309,9 +312,24 @@ bool NeighbourSide::way_fails(Instant now) const {
   return is_in_want(now) || parts_.submitter.stalled(now - kChainsTime);
 }
 
+// Word of a new tip has come, and no request gets to anyone who has it. That is how a one-way path
+// first shows, up to a second and a half before lost polls and attestations would.
+bool NeighbourSide::tip_is_out_of_reach(Instant now) const {
+  const auto is_stuck = [&](const transfer::Fetcher::Job& job) {
+    if (!job.urgent || job.offerer) return false;
+    const transfer::Feeds& feeds = job.download->feeds();
+    const auto is_busy = [&](const transfer::Feed& feed) { return feed.source->is_busy(now); };
+    return (job.download->unanswered() || (now >= direct_until() && !feeds.a_neighbour_holds())) &&
+           std::ranges::none_of(feeds, is_busy);
+  };
+  return std::ranges::any_of(parts_.fetcher.jobs(), is_stuck) && !has_chain(now);
+}
+
 std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
   std::vector<wire::Path> carriers;
-  const bool relays_fail = now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
+  const bool urgent = tip_is_out_of_reach(now);
+  const bool relays_fail =
+      urgent || now >= direct_until() || parts_.submitter.stuck(now - kChainsTime);
   if (!relays_fail) return carriers;
   // A relay's own push spares a hop, so the few pools always seek a one-way path. A server keeps
   // one that it has, since its neighbours' chains may lead through it. Any client keeps it while it
@@ -321,7 +339,7 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
           ? one_way() || parts_.freshness.direct_until() != kLongAgo
           : one_way() && (neighbours_.server() != nullptr || !parts_.submitter.idle() ||
                           !has_chain(now) || loser_sought_since_ != kNever);
-  if (!prefers && !way_fails(now)) return carriers;
+  if (!prefers && !urgent && !way_fails(now)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.
     if (!is_stand_in(member->address())) carriers.push_back(member->source->channel.path);
@@ -451,7 +469,8 @@ std::optional<ServingView> NeighbourSide::serving(Instant now) const {
                      .carried_blocks = server->offers.carried(),
                      .dependents = server->dependents(now),
                      .sent_bytes_today = server->port.budget().spent(),
-                     .budget_bytes = server->port.budget().limit()};
+                     .budget_bytes = server->port.budget().limit(),
+                     .turned_away_percent = server->port.budget().turned_away_percent()};
 }
 
 std::optional<uint32_t> NeighbourSide::hops(Instant now) const {

@@ -63,6 +63,8 @@ class NeighbourSide final : neighbours::Host {
 
   neighbours::Neighbours& all() { return neighbours_; }
   const neighbours::Neighbours& all() const { return neighbours_; }
+  // They need not answer.
+  bool has_any() const { return !neighbours_.neighbourhood().members().empty(); }
   neighbours::RelaysTip relays_tip() const override;
   std::vector<NeighbourView> views() const;
   std::optional<ServingView> serving(Instant now) const;
@@ -120,6 +122,7 @@ class NeighbourSide final : neighbours::Host {
     parts_.anchoring.reach_back_for_others(height.value_or(UINT32_MAX));
   }
 
+  bool tip_is_out_of_reach(Instant now) const;
   size_t index_of(wire::RelayId relay) const;
 
   Parts parts_;

@@ -90,10 +90,7 @@ std::optional<Hop> NextHops::toward(const wire::CarriedHead& head, const wire::E
     return Hop{next->source->channel.path};
   }
   if (own == nullptr) return std::nullopt;
-  if (own_works && !carrier && contact->last_polled() < now - kPollPeriod) {
-    contact->poll_unless_polled_since(now - kPollPeriod, now);
-    contacts_due_ = kLongAgo;
-  }
+  if (own_works && !carrier && contact->carry_toward(now)) contacts_due_ = kLongAgo;
   return Hop{carrier.value_or(own->channel.path), !carrier};
 }
 

@@ -7,7 +7,8 @@
 //    sends nothing round in circles.
 // 4. If none knows a way, to the guide. With no guide it goes to the relay all the same, which may
 //    be reached though it is not heard.
-// 5. No answer comes back by a carrier, so it polls a hop that it uses and has not heard lately.
+// 5. No answer comes back by a carrier, so it polls a hop that it uses: a relay as if it relied on
+//    that, and a neighbour that it has not heard lately.
 // 6. A neighbour that it does not hear may yet have a way. So while it is asked to carry toward a
 //    relay that neither it nor another neighbour reaches, it tries those as its own carriers.
 //

@@ -23,9 +23,8 @@ SelfReport::SelfReport(Context& context, const Progress& progress, const Freshne
       freshness_(freshness),
       tag_(secret_for("tag", context.options)),
       leap_ds_(secret_for("leap", context.options) % kLongestLeapDs),
-      started_(now) {
-  context.before_poll = std::bind_front(&SelfReport::ride, this);
-}
+      started_(now),
+      probed_(now) {}
 
 // It then waits for the next poll or review.
 Duration SelfReport::period() const {
@@ -68,13 +67,14 @@ wire::Report SelfReport::report(Said route, const wire::Session& session, Durati
   return report;
 }
 
-void SelfReport::ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
-                      Instant now) {
+void SelfReport::ride(const std::deque<Contact>& contacts, const Contact& contact,
+                      transfer::Source& path, wire::WaitingRiders& riders, Instant now) {
   if (!contact.subscribed() || contact.carrier_of(path)) return;
   Instant& reported = reported_.try_emplace(contact.id(), kLongAgo).first->second;
   if (now < reported + period()) return;
   reported = now;
-  const wire::Report rider = report(Said::relay, path.channel.session, path.path.rtt(), now);
+  const wire::ReportWithReach rider{report(Said::relay, path.channel.session, path.path.rtt(), now),
+                                    reach(contacts, now)};
   if (!riders.add(rider)) path.channel.send(rider);
 }
 
@@ -123,11 +123,70 @@ std::optional<wire::Call> SelfReport::call(const std::deque<Contact>& contacts, 
   return call;
 }
 
-void SelfReport::review(std::optional<Route> route, const std::deque<Contact>& contacts,
+// An address that has never answered may be of a family for which this host has no route.
+wire::Reach SelfReport::reach(const std::deque<Contact>& contacts, Instant now) const {
+  using Mark = wire::Reach::Mark;
+  uint64_t working = 0;  // Bit I: some route from local address I answers.
+  const auto bit_of = [](const wire::Path& route) { return uint64_t{1} << route.local % 64; };
+  for (const Contact& contact : contacts) {
+    for (size_t i = 0; i < contact.routes().size(); ++i) {
+      if (contact.reach()[i].mark(now) == Mark::reached) working |= bit_of(contact.routes()[i]);
+    }
+  }
+  const wire::Roster& roster = *context_.options.roster;
+  wire::Reach reach{.roster = wire::Reach::digest_of(roster)};
+  Instant latest_loss = kLongAgo;
+  const auto mark_of = [&](const Contact& contact, const wire::Endpoint& address) {
+    Instant lost = kLongAgo;
+    for (size_t i = 0; i < contact.routes().size(); ++i) {
+      const wire::Path& route = contact.routes()[i];
+      const ReachLog::Route& its = contact.reach()[i];
+      if (route.remote != address) continue;
+      if (its.mark(now) == Mark::reached) return Mark::reached;
+      if (its.mark(now) == Mark::lost &&
+          (its.answered != kLongAgo || (working & bit_of(route)) != 0))
+        lost = std::max(lost, its.missed_since);
+    }
+    latest_loss = std::max(latest_loss, lost);
+    return lost != kLongAgo ? Mark::lost : Mark::untried;
+  };
+  size_t index = 0;
+  for (const wire::RosterRelay& relay : roster.relays) {
+    const auto contact = std::ranges::find_if(
+        contacts, [&](const Contact& each) { return each.listed() && each.id() == relay.id; });
+    for (const wire::Endpoint& address : relay.addresses)
+      reach.set_mark(index++,
+                     contact != contacts.end() ? mark_of(*contact, address) : Mark::untried);
+  }
+  if (latest_loss != kLongAgo) reach.lost_ds = static_cast<uint32_t>((now - latest_loss) / 100ms);
+  return reach;
+}
+
+// Clients begin with different routes.
+void SelfReport::probe(std::deque<Contact>& contacts, Instant now) {
+  if (now < probed_ + ReachLog::kSuspectsGap) return;
+  std::optional<std::tuple<bool, Instant, uint64_t, Contact*, size_t>> first;
+  for (Contact& contact : contacts) {
+    for (size_t i = 0; i < contact.routes().size(); ++i) {
+      const ReachLog::Route& its = contact.reach()[i];
+      const Duration gap = its.misses > 0 ? ReachLog::kSuspectsGap : ReachLog::kProbeGap;
+      if (now < std::max(its.probe_at(), probed_ + gap) || !contact.can_probe(i, now)) continue;
+      const std::tuple each(its.misses != 1, its.asked,
+                            wire::siphash({tag_, i}, bytes_of(contact.id())), &contact, i);
+      if (!first || each < *first) first = each;
+    }
+  }
+  if (!first || !context_.outbox.has_spare_tokens()) return;
+  std::get<Contact*>(*first)->probe(std::get<4>(*first), now);
+  probed_ = now;
+}
+
+void SelfReport::review(std::optional<Route> route, std::deque<Contact>& contacts,
                         const neighbours::Chain& chain, Instant now) {
   if (freshness_.status() == Status::fresh) leaps_at_ = std::min(leaps_at_, now + kMemory);
   if (!context_.options.follow) return;
   context_.call = call(contacts, now);
+  if (route == Route::relay) probe(contacts, now);
   if (now < reported_detour_ + period()) return;
   if (route != Route::one_way && route != Route::neighbours) return;
   // A client with both kinds of way has no guide while its carriers are the quicker.

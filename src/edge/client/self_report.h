@@ -11,7 +11,8 @@
 //    Relays need the uptime only to leave out the blocks from before the start. So once a client
 //    has been fresh, and has stopped reporting those, its uptime leaps ahead by a secret time.
 // 6. While no relay answers directly, it has the contacts send a wire::Call with some of their
-// polls.
+//    polls.
+// 7. A report that rides on a poll also says which of the relays' addresses answer: see ReachLog.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -37,7 +38,9 @@ class SelfReport {
   // That holds too for one that is claimed only later, though it may have come back meanwhile.
   void on_unclaimed(const ledger::Hash& block, Instant now) { unclaimed_.push_back({block, now}); }
   void on_claimed(const ledger::Hash& block);
-  void review(std::optional<Route> route, const std::deque<Contact>& contacts,
+  void ride(const std::deque<Contact>& contacts, const Contact& contact, transfer::Source& path,
+            wire::WaitingRiders& riders, Instant now);
+  void review(std::optional<Route> route, std::deque<Contact>& contacts,
               const neighbours::Chain& chain, Instant now);
   // Its silence from now on is no loss.
   void leave(const std::deque<Contact>& contacts, const neighbours::Chain& chain,
@@ -46,11 +49,11 @@ class SelfReport {
  private:
   Duration period() const;
   std::optional<wire::Call> call(const std::deque<Contact>& contacts, Instant now) const;
-  void ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
-            Instant now);
   // `rtt` is that of the way to the relay.
   wire::Report report(wire::Report::Route route, const wire::Session& session, Duration rtt,
                       Instant now) const;
+  wire::Reach reach(const std::deque<Contact>& contacts, Instant now) const;
+  void probe(std::deque<Contact>& contacts, Instant now);
   bool send_one_way(wire::Report::Route route, const std::deque<Contact>& contacts,
                     Instant now) const;
   bool send_by_guide(wire::Report::Route route, const std::deque<Contact>& contacts,
@@ -67,6 +70,7 @@ class SelfReport {
   boost::circular_buffer<std::pair<ledger::Hash, Instant>> unclaimed_{16};
   std::map<wire::RelayId, Instant> reported_;
   Instant reported_detour_ = kLongAgo;
+  Instant probed_;
 };
 
 }  // namespace tessera::client

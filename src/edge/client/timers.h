@@ -9,7 +9,8 @@
 //                                                             or to confirm the end of a gap
 //  2  hello         Admission         hello, join             kHelloRetry, or urgent, or in doubt
 //  3  review        Client            all upkeep; see below   kReviewPeriod, with the next poll
-//  4  follow        ForecastFollower  follow, page requests   kFollowPeriod; kFollowRetry, doubling
+//  4  follow        ForecastFollower  follow, page requests   kFollowPeriod, or 2 s at a neighbour;
+//                                                             kFollowRetry, doubling
 //  5  first offer   Submission        offer, upload           kHeadStart, kOfferWidening, or the
 //                                                             end of another taker's lease
 //  6  offer         Submission        offer                   Retry, up to kHeadStart or twice that
@@ -18,7 +19,7 @@
 //  9  transactions  GossipSender      a list of ids           after 10 ms; 50 ms doubling to 1.6 s
 // 10  handover      Handover          a hidden line's offer   once for each line, after 1 s or more
 // 11  request       Download          request, withdrawal     the path's timeout, then Retry; or
-//                                                             when a push is overdue
+//                                                             when a push or a reply is overdue
 // 12  rest          Download          request                 20 ms doubling, or a third of the
 //                                                             wait, after a supplier's refusal
 // 13  describe      BlockTable        describe                Retry, to ever more holders
@@ -48,6 +49,9 @@
 //     Renew the subscriptions                         Subscriptions  kReviewsPerRenewal
 //     Ask for the next roster                         RosterWatch    3; 1 with no relay in reach
 //     Report by a detour                              SelfReport     7; 4 for a pool
+//     Probe a route that no poll has lately taken     SelfReport     8; 3 after a miss
+//     Give a sign of life by detours, or blindly      LifeSigns      1
+//     Ask for a survey, if no poll takes that         Surveyor       2
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered
 //     Poll the guide while news is open               Neighbours     3
@@ -60,7 +64,7 @@
 //     Ask after a gap, while a relay is missing       Anchoring      6; more at first
 //
 // Pacers are not counted, since they only delay what an event or a timer above has called for:
-// Egress, Link, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
+// Egress, Line, CatchUpWindow, Questions, the SendQueues of uploads and of the serving port,
 // TransactionSender, WordDesk, Pusher, and the waves of Watchers.
 #pragma once
 
@@ -76,6 +80,7 @@ inline constexpr Duration kReviewDelay = 50ms;
 inline constexpr uint64_t kReviewsPerRenewal = 9;
 
 inline constexpr Duration kFollowPeriod = wire::kSubscriptionLife / 4;
+inline constexpr Duration kNeighbourFollowPeriod = 2s;
 inline constexpr Duration kFollowRetry = 250ms;
 // While more pages are on their way, those that have come share a report.
 inline constexpr Duration kReportDelay = 200ms;

@@ -1,9 +1,8 @@
 #include "client_cli/follow.h"
 
-#include <nlohmann/json.hpp>
-
 #include "base/log.h"
 #include "bridge/client_metrics.h"
+#include "client_cli/api/api.h"
 #include "client_cli/block_file.h"
 #include "client_cli/ordered/ordered_stream.h"
 #include "client_cli/output.h"
@@ -17,10 +16,10 @@ namespace {
 // A reader that takes longer has stalled.
 constexpr Duration kReaderPatience = 250ms;
 
-class Printer : public client::Listener {
+class Printer : public EventLines {
  public:
   Printer(const FollowOptions& options, const runner::Options& client)
-      : options_(options), notifier_(options.notify, client) {}
+      : EventLines(options.more), options_(options), notifier_(options.notify, client) {}
 
   // It must exist while the runner runs.
   void print_to(Output& output, const runner::Runner& runner) {
@@ -34,27 +33,16 @@ class Printer : public client::Listener {
 
   void on_tip_announced(const ledger::Entry& entry) override {
     notifier_.on_tip_announced(entry);
-    if (!options_.headers) return;
-    print({{"event", "header"},
-           {"hash", entry.hash.hex()},
-           {"height", entry.height},
-           {"work", entry.work.hex()},
-           {"parent", entry.header.parent.hex()},
-           {"header", to_hex(bytes_of(entry.header))}});
+    EventLines::on_tip_announced(entry);
   }
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override {
     notifier_.on_block(block, entry);
-    if (!options_.block_events) return;
-    print({{"event", "block"}, {"hash", entry.hash.hex()}, {"height", entry.height}});
+    EventLines::on_block(block, entry);
   }
 
   void on_tip(const ledger::Entry& entry) override {
-    tip_ = entry.hash;
-    print({{"event", "tip"},
-           {"hash", entry.hash.hex()},
-           {"height", entry.height},
-           {"work", entry.work.hex()}});
+    EventLines::on_tip(entry);
     notifier_.on_tip(entry);
   }
 
@@ -66,63 +54,35 @@ class Printer : public client::Listener {
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }
 
   void on_diagnosis(const client::Diagnosis& diagnosis) override {
-    nlohmann::ordered_json line{{"event", "status"}};
-    line.update(to_json(diagnosis));
-    print(line);
+    EventLines::on_diagnosis(diagnosis);
     notifier_.on_diagnosis(diagnosis);
   }
 
-  void on_roster(const wire::RosterPtr& roster) override {
-    print({{"event", "roster"}, {"serial", roster->serial()}});
+  void on_risk(const client::Risk& risk) override {
+    EventLines::on_risk(risk);
+    notifier_.on_risk(risk);
   }
 
   void on_status(client::Status status) override { notifier_.on_status(status); }
 
   void on_route(client::Route route) override {
-    print({{"event", "route"}, {"via", to_string(route)}, {"hash", tip_hash()}});
+    EventLines::on_route(route);
     notifier_.on_route(route);
   }
 
-  void on_trouble(const runner::Trouble& trouble) {
-    nlohmann::ordered_json line{{"event", "trouble"}};
-    line.update(to_json(trouble));
-    line["ended"] = trouble.ended;
-    line["hash"] = tip_hash();
-    print(line);
+  void on_trouble(const runner::Trouble& trouble) override {
+    EventLines::on_trouble(trouble);
     log_line("tessera-client: {}{}", trouble.ended ? "" : "warning: ", to_string(trouble));
     notifier_.on_trouble(trouble);
   }
 
-  void on_neighbours(const std::vector<wire::Endpoint>& known) override {
-    if (!options_.neighbour_events) return;
-    std::vector<std::string> addresses(known.size());
-    std::ranges::transform(known, addresses.begin(),
-                           [](const auto& each) { return wire::to_string(each); });
-    print({{"event", "neighbours"}, {"addresses", addresses}});
-  }
-
-  void on_announcement(const wire::Announcement& announcement) override {
-    if (!options_.announcements) return;
-    print({{"event", "announce"},
-           {"relay", announcement.relay},
-           {"hash", announcement.holdings.tip.header.hash().hex()},
-           {"work", announcement.holdings.work.hex()},
-           {"time_ms", announcement.time_ms},
-           {"seq", announcement.seq}});
-  }
-
  private:
-  // Released readers may take it that each line but `status` has a hash.
-  nlohmann::ordered_json tip_hash() const {
-    return tip_ ? nlohmann::ordered_json(tip_->hex()) : nullptr;
-  }
-  void print(const nlohmann::ordered_json& line) { print_text(line.dump()); }
+  void print(const Line& line) override { print_text(line.dump()); }
 
   const FollowOptions& options_;
   notify::Notifier notifier_;
   Output* output_ = nullptr;
   const runner::Runner* runner_ = nullptr;
-  std::optional<ledger::Hash> tip_;
 };
 
 monitor::Response page(std::string_view target, const runner::Snapshot& client) {
@@ -156,10 +116,17 @@ void follow(runner::Options options, const FollowOptions& follow) {
   options.listener_is_done = [&] { return printer.is_done(); };
   options.on_trouble = std::bind_front(&Printer::on_trouble, &printer);
   const std::filesystem::path state = options.state;
+  const Api::Options served{
+      .address = follow.api.value_or(wire::Endpoint{}),
+      .more = follow.more,
+      .blocks = options.blocks,
+      .witness_time = options.roster->chain.witness_time,
+      .report = [&](const auto& give) { give(status_report(running->snapshot())); }};
   runner::Runner runner(std::move(options), printer);
   running = &runner;
-  const StatusSocket status(state,
-                            [&](const auto& give) { give(status_report(runner.snapshot())); });
+  const StatusSocket status(state, served.report);
+  std::optional<Api> api;
+  if (follow.api) api.emplace(runner, served);
   std::optional<monitor::Server> pages;
   if (follow.metrics) {
     pages.emplace(*follow.metrics,

@@ -1,6 +1,7 @@
 // `tessera-client follow`: prints what the client learns, as JSON lines.
 #pragma once
 
+#include "client_cli/event_lines.h"
 #include "client_cli/ordered/readers_place.h"
 #include "notify/notifier.h"
 #include "runner/runner.h"
@@ -8,15 +9,13 @@
 namespace tessera::client_cli {
 
 struct FollowOptions {
-  bool announcements = false;
-  bool block_events = false;
-  bool headers = false;
-  bool neighbour_events = false;
+  MoreLines more;
   std::filesystem::path mempool;
   notify::Options notify;
   bool ordered = false;
   ReadersPlace place;
   std::optional<wire::Endpoint> metrics;
+  std::optional<wire::Endpoint> api;
 };
 
 // Returns after SIGINT or SIGTERM.

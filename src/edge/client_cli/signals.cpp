@@ -1,11 +1,12 @@
 #include "client_cli/signals.h"
 
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
+#include <condition_variable>
 #include <csignal>
 
 #include "base/hangup.h"
@@ -41,18 +42,17 @@ void reap_orphans(int /*signal*/) {
   errno = error;
 }
 
-// See sd_notify(3). Without this word systemd starts it again, so a failure needs no other answer.
-void tell_systemd_ready() {
+// See sd_notify(3). Without a word systemd starts it again, so a failure needs no other answer. The
+// socket is opened with the first word, since descriptors may run out later, and never waits.
+void tell_systemd(std::string_view word) {
   const char* variable = std::getenv("NOTIFY_SOCKET");
   if (variable == nullptr) return;
+  static const int kSocket = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
   std::string path = variable;
   if (path.starts_with('@')) path[0] = 0;
-  using Protocol = boost::asio::local::datagram_protocol;
-  boost::asio::io_context io;
-  boost::system::error_code ignored;
-  Protocol::socket(io, Protocol())
-      .send_to(boost::asio::buffer(std::string_view("READY=1")), Protocol::endpoint(path), 0,
-               ignored);
+  const boost::asio::local::datagram_protocol::endpoint systemd(path);
+  sendto(kSocket, word.data(), word.size(), 0, systemd.data(),
+         static_cast<socklen_t>(systemd.size()));
 }
 
 }  // namespace
@@ -71,12 +71,29 @@ Signals::Signals(runner::Runner& runner) {
     handle_stop_by_ending();
     target.load()->stop();
   });
-  tell_systemd_ready();
+  tell_systemd("READY=1");
 }
 
 Signals::~Signals() {
   handle_stop_by_ending();
   std::signal(SIGHUP, SIG_IGN);
+}
+
+Watchdog::Watchdog(Probe probe) {
+  constexpr int kSignsInLimit = 4;
+  const char* limit_us = std::getenv("WATCHDOG_USEC");
+  const Duration period =
+      (limit_us != nullptr ? std::strtol(limit_us, nullptr, 10) : 0) * 1us / kSignsInLimit;
+  if (period <= 0s) return;
+  thread_ = std::jthread([period, probe = std::move(probe)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any pause;
+    while (!stop.stop_requested()) {
+      probe([] { tell_systemd("WATCHDOG=1"); });
+      pause.wait_for(lock, stop, period, [] { return false; });
+    }
+  });
 }
 
 }  // namespace tessera::client_cli

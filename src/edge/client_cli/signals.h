@@ -2,6 +2,8 @@
 // one ends the process at once. SIGHUP has the runner read the roster again.
 #pragma once
 
+#include <thread>
+
 #include "runner/runner.h"
 
 namespace tessera::client_cli {
@@ -15,6 +17,17 @@ class Signals {
   // Takes a SIGHUP that was held, too, and tells systemd that it may now send one.
   explicit Signals(runner::Runner& runner);
   ~Signals();
+};
+
+// Under systemd with WatchdogSec, it gives a sign of life whenever a probe comes back.
+class Watchdog {
+ public:
+  using Probe = std::function<void(std::function<void()> on_alive)>;
+
+  explicit Watchdog(Probe probe);
+
+ private:
+  std::jthread thread_;
 };
 
 }  // namespace tessera::client_cli

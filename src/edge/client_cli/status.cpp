@@ -33,16 +33,19 @@ bool all_is_well(const runner::Snapshot& snapshot) {
 
 }  // namespace
 
+void answer_with_status(const StatusSocket::Reporter& reporter, const monitor::Reply& reply) {
+  reporter([reply](const Json& report) {
+    reply({200, report.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"});
+  });
+}
+
 StatusSocket::StatusSocket(const std::filesystem::path& state, Reporter reporter)
     : path_(state / kSocketName) {
   if (state.empty()) return;
   try {
     server_.emplace(path_, [reporter = std::move(reporter)](const monitor::Request& /*request*/,
                                                             const monitor::Reply& reply) {
-      reporter([reply](const Json& report) {
-        reply(
-            {200, report.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"});
-      });
+      answer_with_status(reporter, reply);
     });
   } catch (const std::runtime_error& error) {
     log_line("tessera-client: {}; `status` cannot ask this client", error.what());

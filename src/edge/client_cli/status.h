@@ -24,6 +24,8 @@ class StatusSocket {
   std::optional<monitor::Server> server_;
 };
 
+void answer_with_status(const StatusSocket::Reporter& reporter, const monitor::Reply& reply);
+
 // How a client reaches the relays if they do not answer. The most useful come first.
 struct Detours {
   std::vector<wire::Endpoint> neighbours;

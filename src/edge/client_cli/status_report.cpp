@@ -159,6 +159,20 @@ void add_neighbour(Page& page, const Json& neighbour) {
   page.field("round trip", neighbour.at("rtt_ms"), " ms");
 }
 
+// A client of an earlier release has none.
+void add_risk(Page& page, const Json& report) {
+  if (!report.contains("safe_height")) return;
+  page.field("safe height", report.at("safe_height"));
+  page.field("deposits held for", report.at("hold"));
+  const Json& dark = report.at("dark_mining_percent");
+  page.field("dark mining power", dark.is_null() ? "unknown" : dark.dump() + "%");
+  if (const Json& rival = report.at("rival"); !rival.is_null()) {
+    page.field("rival branch",
+               fmt::format("{} blocks above height {}, {} behind", rival.at("length").dump(),
+                           rival.at("fork_height").dump(), rival.at("behind").dump()));
+  }
+}
+
 // "height 7: 12:00:01.250 UTC", and whatever is added.
 void add_block(Page& page, const Json& block, std::string_view more) {
   const int64_t came_ms = block.at("came_ms");
@@ -198,6 +212,19 @@ void add_own_blocks(Page& page, const Json& own) {
 
 }  // namespace
 
+Json to_json(const client::Risk& risk) {
+  Json rival;
+  if (risk.rival) {
+    rival = {{"fork_height", risk.rival->fork_height},
+             {"length", risk.rival->length},
+             {"behind", risk.rival->behind}};
+  }
+  return {{"safe_height", risk.safe_height},
+          {"dark_mining_percent", or_null(risk.dark_mining_percent)},
+          {"rival", rival},
+          {"hold", risk.hold != client::Risk::Hold::none ? Json(to_string(risk.hold)) : Json()}};
+}
+
 Json to_json(const runner::Trouble& trouble) {
   return {{"kind", to_string(trouble.kind)}, {"detail", trouble.detail}};
 }
@@ -216,6 +243,7 @@ Json status_report(const runner::Snapshot& snapshot) {
   report["troubles"] = Json::array();
   for (const auto& each : snapshot.troubles) report["troubles"].push_back(to_json(each));
   report["tip"] = {{"hash", snapshot.tip.hex()}, {"height", snapshot.height}};
+  report.update(to_json(snapshot.risk.value_or(client::Risk{})));
   report["roster_serial"] = snapshot.roster_serial;
   report["hops"] = or_null(snapshot.hops);
   report["received_bytes"] = snapshot.traffic.received_bytes;
@@ -227,6 +255,7 @@ Json status_report(const runner::Snapshot& snapshot) {
                          {"carried_blocks", serving->carried_blocks},
                          {"sent_bytes_today", serving->sent_bytes_today},
                          {"budget_bytes", serving->budget_bytes},
+                         {"turned_away_percent", serving->turned_away_percent},
                          {"dependents", Json::array()}};
     for (const wire::Endpoint& address : serving->dependents)
       report["serving"]["dependents"].push_back(wire::to_string(address));
@@ -285,6 +314,7 @@ std::string as_text(const Json& report) {
   page.field("nodes", report.value("nodes", Json()));
   page.field("tip", report.at("tip").at("hash"));
   page.field("height", report.at("tip").at("height"));
+  add_risk(page, report);
   if (const Json& serial = report.at("roster_serial"); serial > 0)
     page.field("roster serial", serial);
   if (const Json& hops = report.at("hops"); hops > 0)
@@ -298,6 +328,8 @@ std::string as_text(const Json& report) {
     page.field("carried", serving->at("carried_blocks"), " block(s) toward the relays", 2);
     page.field("sent today", serving->at("sent_bytes_today"), " bytes", 2);
     page.field("daily budget", serving->at("budget_bytes"), " bytes", 2);
+    if (const Json away = serving->value("turned_away_percent", Json(0)); away != 0)
+      page.field("so that it lasts, turns away", away, "% of the clients that have a relay", 2);
     const Json& dependents = serving->at("dependents");
     page.field("the way to the relays for", dependents.size(), " client(s)", 2);
     for (const Json& address : dependents) page.field("client", address, "", 4);

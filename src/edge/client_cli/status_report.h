@@ -11,6 +11,7 @@ namespace tessera::client_cli {
 
 // `state`, with `reason` and `detail` if anything is wrong.
 nlohmann::ordered_json to_json(const client::Diagnosis& diagnosis);
+nlohmann::ordered_json to_json(const client::Risk& risk);
 nlohmann::ordered_json to_json(const runner::Trouble& trouble);
 nlohmann::ordered_json status_report(const runner::Snapshot& snapshot);
 nlohmann::ordered_json status_report(const runner::Snapshot& snapshot,

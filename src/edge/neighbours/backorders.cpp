@@ -40,7 +40,7 @@ std::vector<wire::Channel> Backorders::on_block(const ledger::Block& block, Inst
   if (const auto turn = turns_.find(block.hash()); turn != turns_.end()) {
     turn->second.ends = now + kWaitForRequest;
     turn->second.bytes = block.bytes().size();
-    budget_.spend(DailyBudget::Use::data, turn->second.network, block.bytes().size());
+    budget_.spend(DailyBudget::Use::data, turn->second.network, block.bytes().size(), now);
   }
   rests_.erase(block.hash());
   std::vector<wire::Channel> askers;

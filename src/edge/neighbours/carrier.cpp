@@ -144,7 +144,9 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
     const std::optional<wire::Sealed> sealed = wire::Sealed::split(carried.rest);
     if (!sealed || sealed->to_client()) return false;
     const bool is_from_a_pause = ran_ && abs(now - *ran_) > kShortestPause;
-    if (is_from_a_pause && sealed->type() == wire::Type::poll) return false;
+    if (is_from_a_pause &&
+        (sealed->type() == wire::Type::poll || sealed->type() == wire::Type::alive))
+      return false;
     room = on_question(*sealed, network, now);
   }
   const bool known = port_.knows(wire::network_of(path.remote), now);

@@ -80,6 +80,7 @@ std::optional<wire::Attestation> Chain::on_attested(Neighbour* from, const wire:
     request->best = merit;
     request->batch.answer(attested.attestation, attested.branch, hops);
   }
+  behind_[attestation->relay] = merit.vouches ? kLongAgo : request->sent;
   if (!merit.vouches) return std::nullopt;
   setup_.host.on_attested(*attestation, request->sent, arrived);
   if (attestation->work < request->work) lagged_[attestation->relay] = arrived;
@@ -183,7 +184,10 @@ void Chain::ask(Neighbour& neighbour, const wire::Nonce& root, bool overdue, Ins
   if (!overdue && (guide_ != nullptr || neighbour.has_session(now))) return;
   // A restart there, or a new port here, may have ended the session.
   neighbour.doubt_session();
-  neighbourhood_.poll_within(neighbour, &neighbour == guide_ ? kRoundPeriod : kRegreeting);
+  // The poll of one that was given up has no repeat of its own, and one loss must not decide.
+  const bool again = neighbour.given_up() && overdue && now < overdue_at() + kRoundPeriod;
+  const Duration gap = again ? kSearchGap : &neighbour == guide_ ? kRoundPeriod : kRegreeting;
+  neighbourhood_.poll_within(neighbour, gap);
 }
 
 // The nearest, unless it has lately failed to answer, or attested an old tip. That would keep

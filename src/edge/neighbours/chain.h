@@ -53,6 +53,10 @@ class Chain {
   Instant attested() const { return attested_; }
   // A relay has lately attested that it does not hear all others.
   bool tells_of_a_split(Instant now) const { return now < split_ + wire::kWordLife; }
+  // That relay has lately attested that its peers have work which it and this client lack.
+  bool says_behind(wire::RelayId relay, Instant now) const {
+    return behind_.contains(relay) && now < behind_.at(relay) + wire::kWordLife;
+  }
   // A search has had its time, and found nothing.
   bool fails(Instant now) const { return now >= overdue_at(); }
 
@@ -106,6 +110,7 @@ class Chain {
   transfer::Pacer questions_{8};  // a second: a full neighbourhood in 4 s
   // When each last let an answer become overdue, or attested less than the client had.
   std::map<wire::RelayId, Instant> lagged_;
+  std::map<wire::RelayId, Instant> behind_;
   std::optional<wire::RelayId> relay_asked_;  // in the last round
   Duration latency_{};
   Neighbour* guide_ = nullptr;

@@ -12,6 +12,12 @@ static_assert(3 * kReviewsPerRenewal * 1s < wire::kListingLife);
 // Anyone on the path may repeat a challenge.
 constexpr Duration kLeastAnswerGap = 20ms;
 
+wire::Enlist Enlister::request(uint64_t answer) const {
+  wire::Enlist enlist{{.port = port_.port}, mbit_, answer};
+  if (const uint8_t percent = budget_.turned_away_percent()) enlist.turned_away_percent = percent;
+  return enlist;
+}
+
 bool Enlister::asks_by(const wire::Path& path, Instant now) const {
   // A port on [::] takes both families.
   if (is_ipv4(port_) != is_ipv4(path.remote) && (is_ipv4(port_) || !is_wildcard(port_)))

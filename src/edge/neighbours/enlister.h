@@ -7,6 +7,7 @@
 // challenge comes.
 #pragma once
 
+#include "neighbours/daily_budget.h"
 #include "neighbours/setup.h"
 
 namespace tessera::neighbours {
@@ -14,8 +15,8 @@ namespace tessera::neighbours {
 class Enlister {
  public:
   // `port`: the local address of the serving port, with the number by which others reach it.
-  Enlister(const Setup& setup, const wire::Endpoint& port, double mbit)
-      : setup_(setup), port_(port), mbit_(static_cast<uint32_t>(mbit)) {}
+  Enlister(const Setup& setup, const wire::Endpoint& port, double mbit, const DailyBudget& budget)
+      : setup_(setup), port_(port), mbit_(static_cast<uint32_t>(mbit)), budget_(budget) {}
 
   // It came to the serving port, from this address of the relay.
   void on_challenge(wire::RelayId relay, const wire::Endpoint& from,
@@ -36,11 +37,12 @@ class Enlister {
   using Key = std::pair<wire::RelayId, bool>;  // and whether it is over IPv4
 
   bool asks_by(const wire::Path& path, Instant now) const;
-  wire::Enlist request(uint64_t answer) const { return {{.port = port_.port}, mbit_, answer}; }
+  wire::Enlist request(uint64_t answer) const;
 
   const Setup& setup_;
   wire::Endpoint port_;
   uint32_t mbit_;
+  const DailyBudget& budget_;
   uint8_t owned_stripe_ = 0;
   std::map<Key, Standing> standings_;
 };

@@ -43,8 +43,8 @@ Neighbours::Neighbours(Setup setup, bool follows, bool finds)
 void Neighbours::serve(const wire::Endpoint& address, double mbit, DailyBudget budget) {
   bodies_.keep_statements();
   server_ = std::make_unique<Server>(
-      setup_, chain_, roll_, std::bind_front(&Neighbours::ways_to_words, this), bodies_, address,
-      mbit, std::move(budget),
+      setup_, chain_, roll_, surveyor_, std::bind_front(&Neighbours::ways_to_words, this), bodies_,
+      address, mbit, std::move(budget),
       [this](const wire::Offer& offer, Instant now) { pass_up(offer, now); });
 }
 
@@ -57,6 +57,7 @@ bool Neighbours::from_relay(wire::RelayId relay, const wire::Endpoint& from,
       },
       [&](const wire::SignedSizes& sizes) { on_sizes(nullptr, sizes, now); },
       [&](const wire::SignedExtent& extent) { on_extent(extent, now); },
+      [&](const wire::Survey& survey) { on_survey(survey, now); },
       [&](const wire::Word& word) { bodies_.on_word(relay, word, now); },
       [&](const wire::Attested& attested) { on_attested(nullptr, attested, now); });
 }
@@ -83,6 +84,9 @@ bool Neighbours::from_neighbour(Neighbour& neighbour, const wire::Sealed& sealed
       },
       [&](const wire::SignedExtent& extent) {
         if (neighbour.may_have_checked(now)) on_extent(extent, now);
+      },
+      [&](const wire::Survey& survey) {
+        if (neighbour.may_have_checked(now)) on_survey(survey, now);
       },
       [&](const wire::Word& word) { bodies_.on_word(neighbour.holder(), word, now); },
       [&](const wire::Descriptions& said) {
@@ -120,6 +124,11 @@ void Neighbours::on_extent(const wire::SignedExtent& extent, Instant now) {
   if (server_) server_->port.set_time(now);
   if (const auto answer = roll_.on_answer(extent, *setup_.roster))
     setup_.tracker.on_extent(answer->extent, answer->asked, setup_.roster);
+}
+
+void Neighbours::on_survey(const wire::Survey& survey, Instant now) {
+  if (server_) server_->port.set_time(now);
+  surveyor_.on_survey(survey);
 }
 
 void Neighbours::on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now) {
@@ -169,7 +178,12 @@ std::vector<transfer::Source*> Neighbours::ways_up(Instant now) const {
 }
 
 void Neighbours::pass_up(wire::Offer offer, Instant now) {
-  for (transfer::Source* way : ways_up(now)) {
+  std::vector<transfer::Source*> ways = ways_up(now);
+  // Each relay answers with three receipts, which must not crowd out the blocks that this lacks.
+  const bool lacks_blocks =
+      !setup_.fetcher.jobs().empty() || setup_.host.relays_tip().work > setup_.host.tip().work;
+  if (lacks_blocks && !ways.empty()) ways = {ways[setup_.entropy.word() % ways.size()]};
+  for (transfer::Source* way : ways) {
     offer.rtt_ms = wire::to_wire_ms(way->path.rtt());
     way->channel.send(offer);
   }
@@ -318,7 +332,7 @@ void Neighbours::review(uint64_t turn, Instant now) {
   lines_.review(now);
   // Attestations show that any other Have has been lost.
   if (Neighbour* guide = chain_.guide(); guide != nullptr && news_.awaits_any(now))
-    neighbourhood_.poll_within(*guide, 2 * kPollingRest);
+    neighbourhood_.poll_within(*guide, kPollingRest);
   if (const wire::AskSizes doubts = bodies_.take_doubts(); !doubts.blocks.empty()) {
     for (transfer::Source* way : ways_to_words(now)) way->channel.send(doubts);
   }
@@ -346,7 +360,7 @@ Instant Neighbours::advance(Instant now, WallTime wall) {
   if (const std::optional<wire::AskExtents> question = roll_.take_question(now)) {
     for (transfer::Source* way : ways_to_words(now)) way->channel.send(*question);
   }
-  next = std::min({next, roll_.due(), turns_at});
+  next = std::min({next, roll_.due(), surveyor_.advance(follows_, in_reach, now), turns_at});
   if (neighbourhood_.members().empty()) return next;
   // A stalled block needs sessions that work, which a new port or a restart may have ended.
   if (stalled) poll_close();

@@ -39,6 +39,8 @@ class Neighbours {
   Neighbourhood& neighbourhood() { return neighbourhood_; }
   const Neighbourhood& neighbourhood() const { return neighbourhood_; }
   const Chain& chain() const { return chain_; }
+  Surveyor& surveyor() { return surveyor_; }
+  const Surveyor& surveyor() const { return surveyor_; }
   double herd_seconds_per_byte() const { return finder_.herd_seconds_per_byte(); }
   Bodies& bodies() { return bodies_; }
   const Bodies& bodies() const { return bodies_; }
@@ -72,6 +74,7 @@ class Neighbours {
  private:
   void on_attested(Neighbour* from, const wire::Attested& attested, Instant now);
   void on_extent(const wire::SignedExtent& extent, Instant now);
+  void on_survey(const wire::Survey& survey, Instant now);
   void on_denied(Neighbour& neighbour, const ledger::Hash& block, Instant now);
   void on_sizes(const Neighbour* from, const wire::SignedSizes& sizes, Instant now);
   std::vector<transfer::Source*> ways_up(Instant now) const;
@@ -96,6 +99,7 @@ class Neighbours {
   Neighbourhood neighbourhood_{setup_, [this](const Neighbour& gone) { chain_.forget(gone); }};
   Chain chain_{setup_, neighbourhood_};
   transfer::RollCall roll_{[this] { return setup_.entropy.word(); }};
+  Surveyor surveyor_{setup_, neighbourhood_, chain_};
   Finder finder_{setup_, neighbourhood_};
   Lines lines_{setup_, neighbourhood_};
   Bodies bodies_{setup_};

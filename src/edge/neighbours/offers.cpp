@@ -163,7 +163,7 @@ Offers::Place* Offers::find_place(const wire::Channel& channel, const wire::Bloc
   }
   *place = {network, hash, offered,
             std::make_shared<transfer::Source>(
-                transfer::Source{channel, std::make_shared<transfer::Link>(), true}),
+                transfer::Source{channel, std::make_shared<transfer::Line>(), true}),
             now};
   return &*place;
 }

@@ -5,9 +5,9 @@
 namespace tessera::neighbours {
 namespace {
 
-// So many for new blocks, and as many behind those for old ones.
+// So many for new blocks, and as many behind those for old ones and again for pages.
 constexpr size_t kSteps = 13;
-constexpr size_t kLanes = 2 * kSteps;
+constexpr size_t kLanes = 3 * kSteps;
 // A block that lies this far below the tip is old.
 constexpr ledger::Height kOldDepth = 16;
 // The first lane is for a network that has lately asked for under two stripes of the usual block.
@@ -17,6 +17,12 @@ constexpr Duration kMemory = 10s;
 constexpr size_t kStepsBehindTip = 4;
 // A host beside a busy node wakes this late.
 constexpr Duration kMostBurst = 50ms;
+
+// Among the kSteps of its kind.
+transfer::Lane lane_for(double asked_bytes, size_t first) {
+  const auto steps = static_cast<uint64_t>(asked_bytes / kFirstLaneBytes);
+  return static_cast<transfer::Lane>(std::min<size_t>(std::bit_width(steps) + first, kSteps - 1));
+}
 
 }  // namespace
 
@@ -31,13 +37,27 @@ Requests::Requests(const Setup& setup, ServingPort& port, Stock& stock)
                     .most_burst = kMostBurst}),
       asked_bytes_(kMemory),
       asked_passed_bytes_(kMemory),
-      asked_old_bytes_(kMemory) {}
+      asked_old_bytes_(kMemory),
+      asked_page_bytes_(kMemory) {}
 
 void Requests::drop_unstocked() {
   queue_.cancel_if([&](transfer::Lane, const auto& reply) { return !stock_.holds(reply.block()); });
 }
 
-void Requests::on_request(wire::Channel& asker, const wire::Request& request, Instant now) {
+void Requests::push(wire::Channel& to, const transfer::SendPlanPtr& plan,
+                    transfer::Transmission::Opening opening, Instant now) {
+  wire::Outbox* const own = std::exchange(to.outbox, &port_.data_outbox());
+  transfer::Transmission push(to, plan, transfer::push_token(to.session, plan->prepared().hash()),
+                              std::move(opening));
+  to.outbox = own;
+  push.bytes_per_s = uplink_.rate_for(to.path, now);
+  const wire::Network network = wire::network_of(to.path.remote);
+  queue_.push(std::move(push), lane_for(asked_bytes_.of(network, now), kFirstLane));
+  asked_bytes_.charge(network, plan->datagrams() * wire::kPieceBytes, now);
+}
+
+void Requests::on_request(wire::Channel& asker, const wire::Request& request,
+                          const transfer::PreparedBlockPtr& page, Instant now) {
   using State = wire::RequestStatus::State;
   if (request.withdraws()) {
     uplink_.on_withdrawal(asker, request.token);
@@ -47,14 +67,17 @@ void Requests::on_request(wire::Channel& asker, const wire::Request& request, In
   const ledger::Entry* entry = setup_.tree.find(request.block);
   const bool old = entry != nullptr && entry->height + kOldDepth <= setup_.host.tip().height;
   const bool passed = !old && entry != nullptr && entry->height < setup_.host.tip().height;
-  Usage& asked_bytes = old ? asked_old_bytes_ : passed ? asked_passed_bytes_ : asked_bytes_;
-  const auto steps = static_cast<uint64_t>(asked_bytes.of(network, now) / kFirstLaneBytes);
+  Usage& asked_bytes = page     ? asked_page_bytes_
+                       : old    ? asked_old_bytes_
+                       : passed ? asked_passed_bytes_
+                                : asked_bytes_;
   const size_t first =
       (uplink_.is_repair(asker, request, now) ? 0 : kFirstLane) + (passed ? kStepsBehindTip : 0);
-  const auto lane = static_cast<transfer::Lane>(
-      (old ? kSteps : 0) + std::min<size_t>(std::bit_width(steps) + first, kSteps - 1));
+  const size_t behind = page ? 2 * kSteps : old ? kSteps : 0;
+  const auto lane =
+      static_cast<transfer::Lane>(behind + lane_for(asked_bytes.of(network, now), first));
 
-  transfer::PreparedBlockPtr block = stock_.find(request.block);
+  transfer::PreparedBlockPtr block = page ? page : stock_.find(request.block);
   if (!block || !transfer::ranges_fit(request.range_span(), block->bytes(request.part).size()))
     return asker.send(wire::RequestStatus{request.token, State::uncached});
 
@@ -66,7 +89,7 @@ void Requests::on_request(wire::Channel& asker, const wire::Request& request, In
 
   wire::Channel data = asker;
   data.outbox = &port_.data_outbox();
-  if ((old || passed) && data.path.source == wire::kByStream)
+  if ((page || old || passed) && data.path.source == wire::kByStream)
     data.path.source = wire::kByStreamLast;
   const auto standing = std::make_shared<const wire::Request>(request);
   transfer::Transmission reply(data, request, block);

@@ -7,6 +7,7 @@
 //    counted apart, and start four steps behind. So are old ones, which come after all others.
 // 3. Loss lowers the port's rate, by the rules of Uplink.
 // 4. A request beyond the DailyBudget is refused as if the queue were as long as can be.
+// 5. Pages of the forecast come last of all. A new block drops their requests, and goes first.
 #pragma once
 
 #include "neighbours/serving_port.h"
@@ -22,7 +23,12 @@ class Requests {
 
   Requests(const Setup& setup, ServingPort& port, Stock& stock);
 
-  void on_request(wire::Channel& asker, const wire::Request& request, Instant now);
+  // `page`: the one that it asks for, if it is of a page.
+  void on_request(wire::Channel& asker, const wire::Request& request,
+                  const transfer::PreparedBlockPtr& page, Instant now);
+  // Part of a new block, unasked.
+  void push(wire::Channel& to, const transfer::SendPlanPtr& plan,
+            transfer::Transmission::Opening opening, Instant now);
   // Or requests could keep any number of blocks in memory.
   void drop_unstocked();
   // Of a request from a network that has asked for little.
@@ -42,6 +48,7 @@ class Requests {
   Usage asked_bytes_;
   Usage asked_passed_bytes_;
   Usage asked_old_bytes_;
+  Usage asked_page_bytes_;
   Uplink uplink_{cap_};
 };
 

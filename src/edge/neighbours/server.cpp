@@ -10,6 +10,8 @@ namespace {
 
 // With a branch of a dozen hashes, and framing.
 constexpr double kExtentBytes = 450;
+// While stripes are being pushed, which takes about this long.
+constexpr Duration kPagesPutOff = 300ms;
 
 Ration ration_for(wire::Type question) {
   using enum wire::Type;
@@ -22,20 +24,22 @@ Ration ration_for(wire::Type question) {
 
 }  // namespace
 
-Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysUp ways_up,
-               const Bodies& bodies, const wire::Endpoint& address, double mbit, DailyBudget budget,
-               PassUp pass_up)
+Server::Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, Surveyor& surveyor,
+               WaysUp ways_up, const Bodies& bodies, const wire::Endpoint& address, double mbit,
+               DailyBudget budget, PassUp pass_up)
     : port(setup.outbox, mbit, std::move(budget), {setup.entropy.word(), setup.entropy.word()}),
       stock(setup),
       backorders(setup, stock, port.budget().limit()),
       requests(setup, port, stock),
       watchers(setup, port, stock, requests),
       offers(setup, stock, bodies, std::move(pass_up)),
-      enlister(setup, address, mbit),
+      enlister(setup, address, mbit, port.budget()),
       words(setup, port, stock, bodies, std::move(ways_up)),
+      pages(setup, port, stock, bodies, requests, pusher),
       setup_(setup),
       chain_(chain),
-      roll_(roll) {}
+      roll_(roll),
+      surveyor_(surveyor) {}
 
 std::vector<wire::Endpoint> Server::dependents(Instant now) const {
   std::vector<wire::Endpoint> addresses = watchers.dependents(now);
@@ -64,6 +68,9 @@ bool Server::receive(const wire::Path& path, ByteView datagram, Instant arrived)
         port.budget().on_cut_off(wire::network_of(path.remote), arrived);
         chain_.on_ask(*channel, ask, port.cap().rate(), arrived);
       },
+      [&](const wire::AskSurvey& ask) {
+        surveyor_.on_ask(*channel, ask, port.cap().rate(), arrived);
+      },
       [&](const wire::AskExtents& ask) {
         const double quarter = port.cap().rate() / 4 * to_seconds(transfer::RollCall::kGap);
         roll_.on_ask(*channel, ask, static_cast<size_t>(quarter / kExtentBytes),
@@ -87,11 +94,8 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
            stock.holds_at_or_above(entry);
   };
   return wire::dispatch(
-      sealed,
-      [&](const wire::Request& request) {
-        backorders.on_requested(request.block);
-        requests.on_request(channel, request, now);
-      },
+      sealed, [&](const wire::Request& request) { on_request(channel, request, now); },
+      [&](const wire::Follow& follow) { pages.on_follow(channel, follow, now); },
       [&](const wire::Watch& watch) {
         watchers.on_watch(channel, watch, sealed.envelope.pass == wire::kWantsWays, now);
       },
@@ -124,6 +128,16 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
       [&](const wire::AskRoster& ask) { transfer::send_roster(channel, *setup_.roster, ask); },
       [&](const wire::Offer& offer) { offers.on_offer(channel, offer, now); },
       [&](const wire::RequestStatus& status) { offers.on_status(status, now); });
+}
+
+void Server::on_request(wire::Channel& channel, const wire::Request& request, Instant now) {
+  const transfer::PreparedBlockPtr page = request.withdraws() ? nullptr : pages.find(request.block);
+  if (page && !pusher.idle()) {
+    return channel.send(wire::RequestStatus{request.token, wire::RequestStatus::State::busy,
+                                            wire::to_wire_ms(kPagesPutOff)});
+  }
+  backorders.on_requested(request.block);
+  requests.on_request(channel, request, page, now);
 }
 
 void Server::send_chain(wire::Channel& channel, const wire::GetChain& request) {
@@ -162,7 +176,9 @@ Instant Server::advance(Instant now, WallTime wall) {
   port.budget().set_time(wall);
   carrier_.on_running(now);
   Instant next = offers.advance(now, wall + kMostClockLag);
-  // A head goes before the word of its block, which would make its receiver ask for the sketch.
+  // A recipe or a head goes before the word of its block, which would make its receiver ask for the
+  // sketch.
+  pages.advance(now);
   push(now);
   next = std::min({next, watchers.advance(now), backorders.advance(now, wall), words.advance(now)});
   return std::min(next, requests.advance(now));

@@ -8,6 +8,8 @@
 #include "neighbours/depository.h"
 #include "neighbours/enlister.h"
 #include "neighbours/offers.h"
+#include "neighbours/page_desk.h"
+#include "neighbours/surveyor.h"
 #include "neighbours/watchers.h"
 #include "neighbours/word_desk.h"
 #include "transfer/push/pusher.h"
@@ -18,9 +20,9 @@ namespace tessera::neighbours {
 
 class Server final : transfer::Pusher::Owner {
  public:
-  Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, WaysUp ways_up,
-         const Bodies& bodies, const wire::Endpoint& address, double mbit, DailyBudget budget,
-         PassUp pass_up);
+  Server(const Setup& setup, Chain& chain, transfer::RollCall& roll, Surveyor& surveyor,
+         WaysUp ways_up, const Bodies& bodies, const wire::Endpoint& address, double mbit,
+         DailyBudget budget, PassUp pass_up);
 
   // False if it is dropped.
   bool receive(const wire::Path& path, ByteView datagram, Instant arrived);
@@ -47,6 +49,7 @@ class Server final : transfer::Pusher::Owner {
   Offers offers;
   Enlister enlister;
   WordDesk words;
+  PageDesk pages;
 
  private:
   bool may_push(const wire::Channel& to, Instant now) const override {
@@ -57,11 +60,13 @@ class Server final : transfer::Pusher::Owner {
     requests.uplink().on_pushed(wire::network_of(to.path.remote), datagrams, now);
   }
   bool answer(wire::Channel& channel, const wire::Sealed& sealed, Instant now);
+  void on_request(wire::Channel& channel, const wire::Request& request, Instant now);
   void send_chain(wire::Channel& channel, const wire::GetChain& request);
 
   const Setup& setup_;
   Chain& chain_;
   transfer::RollCall& roll_;
+  Surveyor& surveyor_;
   Carrier carrier_{setup_, port};
   Depository depository_{port, offers};
 };

@@ -74,7 +74,7 @@ void ServingPort::charge(Ration kind, wire::Network network, size_t bytes, Insta
 bool ServingPort::admit_upload(const wire::Path& path, size_t bytes, Instant now) {
   const wire::Network network = wire::network_of(path.remote);
   if (!has_share(Ration::carried_upload, network, now) ||
-      !budget_.spend(DailyBudget::Use::other, network, bytes))
+      !budget_.spend(DailyBudget::Use::other, network, bytes, now))
     return false;
   charge(Ration::carried_upload, network, bytes, now);
   cap_.charge(bytes, now);
@@ -84,7 +84,7 @@ bool ServingPort::admit_upload(const wire::Path& path, size_t bytes, Instant now
 
 bool ServingPort::admit_carrying(bool is_new, size_t bytes) {
   const auto use = is_new ? DailyBudget::Use::unproven : DailyBudget::Use::other;
-  if (!budget_.spend(use, kAllOfferers, bytes)) return false;
+  if (!budget_.spend(use, kAllOfferers, bytes, now_)) return false;
   sent_bytes_ += bytes;
   return true;
 }
@@ -145,7 +145,7 @@ void ServingPort::emit(DailyBudget::Use use, const wire::Path& path, ByteView tr
   const bool paced = use == DailyBudget::Use::data;
   if (!paced && cap_.free_at() > now_ + kMostBacklog) return;
   const size_t bytes = transfer::wire_bytes(path, train, stride);
-  if (!budget_.spend(use, wire::network_of(path.remote), bytes)) return;
+  if (!budget_.spend(use, wire::network_of(path.remote), bytes, now_)) return;
   // A lowered rate binds only those who have lost data.
   const double weight = use == DailyBudget::Use::unproven ? cap_.rate() / cap_.ceiling() : 1;
   if (!paced) cap_.charge(static_cast<size_t>(weight * static_cast<double>(bytes)), now_);

@@ -97,7 +97,7 @@ struct Setup {
   wire::Outbox& outbox;
   wire::Entropy& entropy;
   transfer::Assembler& assembler;
-  std::shared_ptr<transfer::Link> downlink;
+  std::shared_ptr<transfer::Line> downlink;
   const ledger::HeaderTree& tree;
   transfer::Fetcher& fetcher;
   transfer::Tracker& tracker;

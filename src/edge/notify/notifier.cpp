@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/log.h"
 #include "notify/publisher.h"
 
 namespace tessera::notify {
@@ -42,6 +43,7 @@ Notifier::Notifier(const Options& options, const runner::Options& client)
       on_stale_("--on-stale", options.on_stale, Hook::Runs::each),
       on_route_("--on-route", options.on_route, Hook::Runs::each),
       on_trouble_("--on-trouble", options.on_trouble, Hook::Runs::each),
+      on_risk_("--on-risk", options.on_risk, Hook::Runs::each),
       hashes_{!options.zmq.empty()},
       headers_(hashes_),
       bodies_(hashes_),
@@ -53,7 +55,8 @@ Notifier::Notifier(const Options& options, const runner::Options& client)
 Notifier::~Notifier() {
   publisher_.reset();  // A successor may want its port meanwhile.
   const Instant deadline = monotonic_now() + kTimeToFinish;
-  const auto hooks = {&on_header_, &on_tip_, &on_newest_tip_, &on_stale_, &on_route_, &on_trouble_};
+  const auto hooks = {&on_header_, &on_tip_,     &on_newest_tip_, &on_stale_,
+                      &on_route_,  &on_trouble_, &on_risk_};
   for (const Hook* hook : hooks) hook->announce_stop();
   for (Hook* hook : hooks) hook->drain(deadline);
 }
@@ -241,6 +244,21 @@ void Notifier::on_status(client::Status status) {
   variables["TESSERA_STATE"] = to_string(status);
   variables["TESSERA_REASON"] = to_string(reason_);
   on_stale_.trigger(std::move(variables));
+}
+
+void Notifier::on_risk(const client::Risk& risk) {
+  using enum client::Risk::Hold;
+  const client::Risk::Hold before = std::exchange(hold_, risk.hold);
+  if (before == hold_) return;
+  // The status tells of the client's own troubles.
+  const auto is_news = [](client::Risk::Hold hold) { return hold != none && hold != not_fresh; };
+  if (is_news(before) || is_news(hold_)) log_line("{}", to_string(risk));
+  Hook::Variables variables = tip_variables(tip_);
+  variables["TESSERA_HOLD"] = hold_ != none ? to_string(hold_) : "";
+  variables["TESSERA_SAFE_HEIGHT"] = std::to_string(risk.safe_height);
+  variables["TESSERA_DARK_MINING_PERCENT"] =
+      risk.dark_mining_percent ? std::to_string(*risk.dark_mining_percent) : "";
+  on_risk_.trigger(std::move(variables));
 }
 
 void Notifier::on_route(client::Route route) {

@@ -22,6 +22,7 @@ struct Options {
   std::string on_route;
   std::string on_trouble;
   std::string zmq;
+  std::string on_risk;
 };
 
 // The tip on which a bridge's nodes give work to pool software.
@@ -44,6 +45,7 @@ class Notifier : public client::Listener {
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override { reason_ = diagnosis.reason; }
   void on_status(client::Status status) override;
+  void on_risk(const client::Risk& risk) override;
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble);
   void on_resumed(const ledger::Work& work) override;
@@ -99,6 +101,8 @@ class Notifier : public client::Listener {
   Hook on_stale_;
   Hook on_route_;
   Hook on_trouble_;
+  Hook on_risk_;
+  client::Risk::Hold hold_ = client::Risk::Hold::none;
   client::Reason reason_ = client::Reason::none;
 
   mutable std::recursive_mutex publishing_;  // for the rest

@@ -26,11 +26,9 @@ PortTrial::Copy PortTrial::on_send(const wire::Endpoint& to, ByteView datagram, 
     return Copy::none;
 
   const bool begins = now >= begun_ + (hears ? kRestWhileHeard : kLength);
-  if (begins) {
-    begun_ = now;
-    for (Silent& each : silent_) each.tried = false;
-  }
-  if (now >= begun_ + kLength || std::exchange(silent->tried, true)) return Copy::none;
+  if (begins) begun_ = now;
+  if (now >= begun_ + kLength || silent->tried >= begun_) return Copy::none;
+  silent->tried = now;
   return begins ? Copy::from_new_trial_port : Copy::from_trial_port;
 }
 
@@ -39,9 +37,10 @@ void PortTrial::on_heard(const wire::Endpoint& from, Instant now) {
   std::erase_if(silent_, [&](const Silent& each) { return each.peer == from; });
 }
 
-bool PortTrial::wins_by(const wire::Endpoint& from) {
+bool PortTrial::wins_by(const wire::Endpoint& from, Instant now) {
   const auto silent = std::ranges::find(silent_, from, &Silent::peer);
-  if (silent == silent_.end() || !silent->tried) return false;
+  if (silent == silent_.end() || silent->tried < begun_ || now >= silent->tried + kLength)
+    return false;
   silent_.clear();
   return true;
 }

@@ -9,7 +9,8 @@
 // new one. The socket moves only if such a peer answers there.
 //
 // A move costs a round trip at each peer. Whoever is on the path to one of them can bring it about,
-// but only once in kRestWhileHeard while another is heard.
+// but only once in kRestWhileHeard while another is heard. A late answer does not count, or a liar
+// could keep its own until a block comes.
 #pragma once
 
 #include <vector>
@@ -35,7 +36,7 @@ class PortTrial {
   // For each that comes to the socket's own port.
   void on_heard(const wire::Endpoint& from, Instant now);
   // For each that comes to the trial's port. True if the socket is to move there.
-  bool wins_by(const wire::Endpoint& from);
+  bool wins_by(const wire::Endpoint& from, Instant now);
 
  private:
   struct Silent {
@@ -43,7 +44,7 @@ class PortTrial {
     Instant since;
     Instant asked;
     uint32_t questions = 0;
-    bool tried = false;  // in the last trial
+    Instant tried = kLongAgo;
   };
 
   std::vector<Silent> silent_;  // They were asked within kRestWhileHeard, and not heard since.

@@ -75,7 +75,7 @@ void Reporter::on_block(const ledger::BlockPtr& block, const ledger::Entry& entr
   if (keeper_ != nullptr)
     batch_.keeps.emplace_back([this, &entry] { keeper_->on_block(nullptr, entry); });
   const bool is_history = first_tip_ && entry.work < first_tip_->work;
-  batch_.calls.push_back({[this, block, &entry] { listener_.on_block(block, entry); },
+  batch_.calls.push_back({[this, block, &entry] { tell_both(&Listener::on_block, block, entry); },
                           is_history ? Call::Of::history : Call::Of::block, entry.work});
 }
 
@@ -86,8 +86,8 @@ void Reporter::on_validated(const ledger::Header& header) {
 void Reporter::on_tip_announced(const ledger::Entry& entry) {
   if (std::exchange(is_new_, false)) first_tip_ = entry;
   // The rest of this step may rebuild the whole block, and miners wait.
-  if (at_once()) return listener_.on_tip_announced(entry);
-  soon([this, &entry] { listener_.on_tip_announced(entry); });
+  if (at_once()) return tell_both(&Listener::on_tip_announced, entry);
+  soon([this, &entry] { tell_both(&Listener::on_tip_announced, entry); });
 }
 
 bool Reporter::is_stored(const ledger::Entry& tip) const {
@@ -153,15 +153,19 @@ void Reporter::on_diagnosis(const client::Diagnosis& diagnosis) {
     batch_.keeps.emplace_back([this, diagnosis = diagnosis] { keeper_->on_diagnosis(diagnosis); });
 }
 
+void Reporter::on_risk(const client::Risk& risk) {
+  soon([this, risk] { tell_both(&Listener::on_risk, risk); });
+}
+
 void Reporter::on_route(client::Route route) {
-  soon([this, route] { listener_.on_route(route); });
+  soon([this, route] { tell_both(&Listener::on_route, route); });
 }
 
 void Reporter::on_announcement(const wire::Announcement& announcement) {
   const auto copy = std::make_shared<wire::Announcement>(announcement);
   if (keeper_ != nullptr)
     batch_.keeps.emplace_back([this, copy] { keeper_->on_announcement(*copy); });
-  soon([this, copy] { listener_.on_announcement(*copy); });
+  soon([this, copy] { tell_both(&Listener::on_announcement, *copy); });
 }
 
 void Reporter::on_submitted(const client::SubmitResult& result) {
@@ -188,6 +192,13 @@ void Reporter::on_unconfirmed(const ledger::Hash& block) {
   soon([this, block] { listener_.on_unconfirmed(block); });
 }
 
+// A listener that has fallen behind misses the pages that the client has dropped meanwhile.
+void Reporter::on_page(const ledger::BlockPtr& page) {
+  soon([this, kept = std::weak_ptr(page)] {
+    if (const ledger::BlockPtr held = kept.lock()) listener_.on_page(held);
+  });
+}
+
 void Reporter::on_held_alone(const ledger::Hash& block) {
   soon([this, block] { listener_.on_held_alone(block); });
 }
@@ -203,19 +214,19 @@ void Reporter::on_header(const ledger::Entry& entry) {
 }
 
 void Reporter::on_neighbours(const std::vector<wire::Endpoint>& known) {
-  soon([this, known] { listener_.on_neighbours(known); });
+  soon([this, known] { tell_both(&Listener::on_neighbours, known); });
 }
 
 void Reporter::on_roster(const wire::RosterPtr& roster) {
   batch_.flushes = true;
   record([this, roster](HeaderLog& /*log*/) { state_->keep(roster); });
-  later([this, roster] { listener_.on_roster(roster); });
+  later([this, roster] { tell_both(&Listener::on_roster, roster); });
 }
 
 void Reporter::on_unavailable(const ledger::Entry& entry) {
   if (keeper_ != nullptr)
     batch_.keeps.emplace_back([this, &entry] { keeper_->on_unavailable(entry); });
-  soon([this, &entry] { listener_.on_unavailable(entry); });
+  soon([this, &entry] { tell_both(&Listener::on_unavailable, entry); });
 }
 
 void Reporter::on_gap(ledger::Height first, ledger::Height last) {
@@ -296,7 +307,7 @@ void Reporter::count_chain(const ledger::Work& work) {
 void Reporter::tell_status(const std::optional<client::Diagnosis>& diagnosis) {
   if (!diagnosis) return;
   const auto before = std::exchange(told_diagnosis_, diagnosis);
-  if (before != diagnosis) listener_.on_diagnosis(*diagnosis);
+  if (before != diagnosis) tell_both(&Listener::on_diagnosis, *diagnosis);
   if (!before || before->status != diagnosis->status) listener_.on_status(diagnosis->status);
 }
 

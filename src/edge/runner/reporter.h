@@ -31,10 +31,12 @@ class Reporter : public client::Listener {
   ~Reporter() override;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_page(const ledger::BlockPtr& page) override;
   void on_validated(const ledger::Header& header) override;
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
+  void on_risk(const client::Risk& risk) override;
   void on_route(client::Route route) override;
   void on_announcement(const wire::Announcement& announcement) override;
   void on_submitted(const client::SubmitResult& result) override;
@@ -67,6 +69,9 @@ class Reporter : public client::Listener {
   void count_no_tips() { counts_tips_ = false; }
   void count_tip(const ledger::Work& work);
 
+  void set_observer(Observer& observer) { observer_ = &observer; }
+  Observer& observer() const { return *observer_; }
+
   bool at_once() const { return delivery_ == Runner::Delivery::at_once; }
   // Runs `call` where the listener is: behind what waits for the disk, or ahead of it.
   void later(Worker::Task call) { batch_.calls.push_back({std::move(call)}); }
@@ -75,6 +80,10 @@ class Reporter : public client::Listener {
     batch_.calls.push_back({std::move(call), Call::Of::tip, tip.work});
   }
   void soon(Worker::Task call);
+  // On the disk's thread, with the next batch. Only with a state.
+  void write_soon(Worker::Task write) {
+    record([write = std::move(write)](HeaderLog& /*log*/) { write(); });
+  }
   void remember(client::Memory memory) { batch_.memory = {std::move(memory), debts_}; }
 
   void renew_diagnosis(const client::Diagnosis& diagnosis) { status_.renew(diagnosis); }
@@ -120,6 +129,11 @@ class Reporter : public client::Listener {
     bool holds(Call::Of kind) const { return std::ranges::count(calls, kind, &Call::of) > 0; }
   };
 
+  template <class Member, class... Values>
+  void tell_both(Member call, const Values&... values) {
+    (observer_->*call)(values...);
+    (listener_.*call)(values...);
+  }
   void record(std::function<void(HeaderLog&)> write);
   bool is_stored(const ledger::Entry& tip) const;
   bool is_listener_done() const { return !listener_is_done_ || listener_is_done_(); }
@@ -147,6 +161,8 @@ class Reporter : public client::Listener {
   const std::function<void(std::string_view)> on_state_error_;
   const std::function<bool()> listener_is_done_;
   client::Listener& listener_;
+  Observer nobody_;
+  Observer* observer_ = &nobody_;
   Keeper* const keeper_;
   const Runner::Delivery delivery_;
   const Worker::Task on_failure_;

@@ -7,6 +7,7 @@
 #include "base/warm_heap.h"
 #include "runner/hidden_addresses.h"
 #include "runner/reporter.h"
+#include "runner/risk_file.h"
 #include "runner/sockets.h"
 #include "runner/submit_queue.h"
 #include "runner/tip_guard.h"
@@ -125,6 +126,7 @@ class Runner::Impl : public Reporter {
     const std::scoped_lock lock(mutex_);
     Snapshot snapshot = snapshot_;
     add_status(snapshot);
+    snapshot.risk = risk_;
     snapshot.tip = stored_tip_.hash;
     snapshot.height = stored_tip_.height;
     snapshot.work = stored_tip_.work;
@@ -222,7 +224,7 @@ class Runner::Impl : public Reporter {
     if (at_once() && !options_.catch_up) return;
     tip_work_ = last_tip_->work;
     has_news_ = true;
-    if (guard_) guard_->note(*last_tip_);
+    guard_ ? guard_->note(*last_tip_) : soon([this, tip = last_tip_] { observer().on_tip(*tip); });
     repeat_tip(*std::exchange(last_tip_, nullptr), monotonic_now());
   }
 
@@ -253,6 +255,7 @@ class Runner::Impl : public Reporter {
     if (monotonic_now() >= housekeeping_due_) keep_house();
     if (has_news_) take_snapshot();  // Before the listener hears of it.
     if (const auto diagnosis = client_.diagnosis()) renew_diagnosis(*diagnosis);
+    review_risk();
     tell_stored_tips();
     flush(monotonic_now());
     for (const auto& hidden : hidden_) hidden->flush(monotonic_now());
@@ -289,6 +292,27 @@ class Runner::Impl : public Reporter {
     take_snapshot();
   }
 
+  // A fall goes ahead of the disk, and so of the lines of the tip that has caused it.
+  void review_risk() {
+    if (!options_.follow) return;
+    const Instant now = monotonic_now();
+    const ledger::Entry& tip = client_.tip();
+    const std::optional<client::Diagnosis> users = status().at(now);
+    const client::RiskWatch::Memory before = risk_watch_.memory();
+    const std::optional<client::Risk> risk = risk_watch_.update(
+        {client_.headers(), tip, users ? std::optional(users->status) : std::nullopt,
+         status().has_told_chain(tip.work), client_.dark_mining(now)},
+        now);
+    if (risk_file_ && risk_watch_.memory() != before)
+      write_soon([this, memory = risk_watch_.memory()] { risk_file_->write(memory); });
+    if (risk == risk_) return;
+    {
+      const std::scoped_lock lock(mutex_);
+      risk_ = risk;
+    }
+    on_risk(risk.value());
+  }
+
   void tell_later_tips() {
     later_tips_due_ = kNever;
     for (const ledger::Hash& tip : std::exchange(later_tips_, {})) {
@@ -308,7 +332,10 @@ class Runner::Impl : public Reporter {
   }
 
   void tell_stored(const ledger::Entry& tip) {
-    if (options_.on_tip_stored) with_tip(tip, [this, tip] { options_.on_tip_stored(tip); });
+    with_tip(tip, [this, tip] {
+      if (options_.on_tip_stored) options_.on_tip_stored(tip);
+      observer().on_tip(tip);
+    });
   }
 
   void show_tip(const ledger::Entry& tip) {
@@ -348,7 +375,10 @@ class Runner::Impl : public Reporter {
     if (std::exchange(hint_, snapshot_.hint).empty() && !hint_.empty()) log_line("hint: {}", hint_);
     for (const Trouble& trouble :
          troubles_.update({snapshot_.route, paths, snapshot_.serving, found}, now)) {
-      if (options_.on_trouble) soon([this, trouble] { options_.on_trouble(trouble); });
+      soon([this, trouble] {
+        observer().on_trouble(trouble);
+        if (options_.on_trouble) options_.on_trouble(trouble);
+      });
     }
     snapshot_.troubles = troubles_.told();
   }
@@ -488,6 +518,11 @@ class Runner::Impl : public Reporter {
   ledger::Work tip_work_;  // as told in this run
   std::optional<TipGuard> guard_;
   uint32_t roster_serial_ = (state_ ? state_->roster() : options_.roster)->serial();
+  const std::unique_ptr<RiskFile> risk_file_ =
+      state_ && options_.follow ? std::make_unique<RiskFile>(options_.state) : nullptr;
+  client::RiskWatch risk_watch_{options_.risk,
+                                risk_file_ ? risk_file_->stored() : client::RiskWatch::Memory{}};
+  std::optional<client::Risk> risk_;
   TroubleWatch troubles_;
   std::vector<Trouble> hosts_troubles_;
   std::string_view hint_;
@@ -513,6 +548,7 @@ Runner::Runner(Options options, client::Listener& listener, Delivery delivery) {
 
 Runner::~Runner() = default;
 
+void Runner::set_observer(Observer& observer) { impl_->set_observer(observer); }
 void Runner::run() { impl_->run(); }
 void Runner::stop() noexcept { impl_->stop(); }
 bool Runner::is_stopping() const { return impl_->is_stopping(); }
@@ -556,6 +592,10 @@ void Runner::send_ahead(std::vector<ledger::TxPtr> transactions, client::Audienc
 
 void Runner::reach_back() {
   impl_->post([impl = impl_.get()] { impl->client().reach_back(); });
+}
+
+void Runner::look_at_headers(std::function<void(const ledger::HeaderTree&)> look) {
+  impl_->post([impl = impl_.get(), look = std::move(look)] { look(impl->client().headers()); });
 }
 
 void Runner::set_troubles(std::vector<Trouble> troubles) {

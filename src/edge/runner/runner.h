@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "client/risk.h"
 #include "runner/troubles.h"
 #include "tcp/options.h"
 #include "transfer/mempool.h"
@@ -43,6 +44,15 @@ class Keeper : public client::Listener {
                                              const ledger::HeaderTree* stored) = 0;
   // On the disk's thread, after each batch of writes.
   virtual Kept commit() = 0;
+};
+
+// A second listener, for a part of the program that only passes news on. It hears on_block,
+// on_unavailable, on_tip_announced, on_diagnosis, on_risk, on_route, on_roster, on_announcement and
+// on_neighbours just before the listener does, and on_tip once no restart can tell of less work.
+// It must not block, or keep an entry.
+class Observer : public client::Listener {
+ public:
+  virtual void on_trouble(const Trouble& /*trouble*/) {}
 };
 
 struct Options {
@@ -105,6 +115,7 @@ struct Options {
   // Only with Delivery::at_once: it follows each on_tip, once no restart can tell of less work. The
   // entry is valid only during the call, and may not be linked to its ancestors.
   std::function<void(const ledger::Entry&)> on_tip_stored;
+  client::Risk::Limits risk;
 };
 
 // Every datagram of every socket, with its IP and UDP headers.
@@ -145,6 +156,7 @@ struct Snapshot {
   std::optional<size_t> tcp_clients;  // if it serves by TCP
   // What to do if nothing answers at all. Otherwise empty.
   std::string_view hint;
+  std::optional<client::Risk> risk;  // Nothing in the first moments.
 };
 
 // Every member but run() may be called from any thread, from the listener too, and before run().
@@ -168,6 +180,8 @@ class Runner {
   Runner(Options options, client::Listener& listener, Delivery delivery = Delivery::after_disk);
   ~Runner();
 
+  // Only before run(), which it must outlast.
+  void set_observer(Observer& observer);
   // Returns after stop(), when all is on disk and delivered. Throws what the listener throws, and
   // if the disk fails. Call it once.
   void run();
@@ -197,6 +211,8 @@ class Runner {
   void fetch(const ledger::Hash& block, std::function<void()> if_unknown = {});
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
+  // Calls `look` on the receiving thread, which it must not hold up.
+  void look_at_headers(std::function<void(const ledger::HeaderTree&)> look);
   // What the runner's host finds wrong now, to be told like its own troubles.
   void set_troubles(std::vector<Trouble> troubles);
 

@@ -96,6 +96,7 @@ std::vector<Sockets::Local> Sockets::open_udp(const Options& options) {
 Sockets::Sockets(const Options& options)
     : locals_(open_udp(options)),
       serves_(options.serve.has_value()),
+      naps_(!serves_ && !options.pool_key && options.hidden_bind.empty()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(make_outbox()),
       tcp_(options, locals()) {
@@ -161,14 +162,16 @@ void Sockets::try_other_port(Local& local, const wire::Endpoint& to, ByteView da
 
 void Sockets::wait(Instant deadline) {
   const Instant now = monotonic_now();
-  const Duration left = std::max(deadline, now) - now;
-  const timespec timeout{left / 1s, (left % 1s).count()};
   polled_.assign(1, {waker_.get(), POLLIN});
   for (const Local& local : locals_) {
-    polled_.push_back({local.socket.get(), POLLIN});
+    const bool naps = now < local.nap.until();
+    if (naps) deadline = std::min(deadline, local.nap.until());
+    polled_.push_back({naps ? -1 : local.socket.get(), POLLIN});
     polled_.push_back({local.other.get(), POLLIN});
   }
   tcp_.watch(polled_);
+  const Duration left = std::max(deadline, now) - now;
+  const timespec timeout{left / 1s, (left % 1s).count()};
   if (ppoll(polled_.data(), polled_.size(), &timeout, nullptr) < 0 && errno != EINTR &&
       errno != ENOMEM) {
     throw_errno("cannot wait for datagrams");
@@ -194,6 +197,7 @@ void Sockets::drain_into(client::JoinedClient& client) {
     }
     const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
       local.trial.on_heard(from, arrived);
+      if (naps_) local.nap.on_datagram(datagram, arrived);
       pass_on({from, static_cast<uint16_t>(index)}, datagram, arrived);
     };
     for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
@@ -207,7 +211,7 @@ void Sockets::drain_into(client::JoinedClient& client) {
 void Sockets::drain_other(size_t index, const tcp::Take& take) {
   Local& local = locals_[index];
   const auto on_datagram = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
-    if (local.on_trial && local.trial.wins_by(from)) {
+    if (local.on_trial && local.trial.wins_by(from, arrived)) {
       outbox_.flush();
       std::swap(local.socket, local.other);
       local.on_trial = false;

@@ -5,6 +5,7 @@
 
 #include "client/hidden/joined_client.h"
 #include "net/udp.h"
+#include "runner/nap.h"
 #include "runner/port_trial.h"
 #include "runner/tcp_side.h"
 
@@ -45,6 +46,7 @@ class Sockets final : public wire::Outbox {
     // The trial's socket, or else the former one, to which peers push until they learn of the move.
     Descriptor other;
     bool on_trial = false;
+    Nap nap{};
   };
 
   static std::vector<Local> open_udp(const Options& options);
@@ -55,6 +57,7 @@ class Sockets final : public wire::Outbox {
 
   std::vector<Local> locals_;
   bool serves_;
+  bool naps_;  // Others wait for a server, and a pool's milliseconds are dear.
   Descriptor waker_;
   std::vector<pollfd> polled_;
   net::Receiver receiver_{net::Receiver::Unit::trains};

@@ -1,5 +1,5 @@
-// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor),
-// `signed-roster`, and `memory`, which holds the tickets and is therefore private. A
+// A client's state directory: `headers` (see HeaderLog), `floor` (see WorkFloor), `risk` (see
+// RiskFile), `signed-roster`, and `memory`, which holds the tickets and is therefore private. A
 // power cut at any moment leaves all usable. One process uses it at a time.
 #pragma once
 

@@ -93,6 +93,11 @@ Instant UserStatus::deadline(Instant now) const {
   return next != recent_tips_.end() ? next->due : now + kOverdueAfter;
 }
 
+bool UserStatus::has_told_chain(const ledger::Work& work) const {
+  const std::scoped_lock lock(mutex_);
+  return std::min(tip_told_, chain_told_) >= work;
+}
+
 bool UserStatus::has_told_a_tip() const {
   const std::scoped_lock lock(mutex_);
   return tip_told_ != ledger::Work{};

@@ -50,6 +50,7 @@ class UserStatus {
 
   std::optional<client::Diagnosis> at(Instant now) const;
   bool has_told_a_tip() const;
+  bool has_told_chain(const ledger::Work& work) const;
   // When the next tip that it has not heard of is overdue, or one that came now would be.
   Instant deadline(Instant now) const;
 

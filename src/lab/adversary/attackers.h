@@ -14,7 +14,7 @@ struct Contact {
   wire::Channel channel;
   bool admitted = false;
   std::optional<wire::BlockInfo> tip;
-  uint64_t edition = 0;
+  uint32_t edition = 0;
   std::optional<wire::JoinSecret> join;
   Instant next_poll = kLongAgo;
 };

@@ -302,7 +302,7 @@ Forgery::Forgery(Bytes block, const ledger::Work& work, ledger::Height height,
     : body(std::move(block)), info(transfer::describe_bytes(body, 0)), hash(info.header.hash()) {
   const wire::Announcement claim{.relay = roster.relays[0].id,
                                  .seq = UINT32_MAX + uint64_t{height},
-                                 .edition = info.digests[0],
+                                 .edition = static_cast<uint32_t>(info.digests[0]),
                                  .heard = UINT64_MAX,
                                  .roster_size = static_cast<uint8_t>(roster.relays.size()),
                                  .holdings = {.tip = info, .height = height, .work = work}};

@@ -1,1 +1,1 @@
-tessera_library(check tessera_scenario nlohmann_json::nlohmann_json)
+tessera_library(check tessera_scenario tessera_client nlohmann_json::nlohmann_json)

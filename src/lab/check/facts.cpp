@@ -30,6 +30,12 @@ bool releases(Record::Kind kind) {
   return kind == submit || kind == given || kind == held;
 }
 
+void note_status(const Record& record, ClientFacts& facts) {
+  set_from(record.at, record.state == client::Status::stale, facts.stale);
+  set_from(record.at, record.state == client::Status::fresh, facts.fresh);
+  if (record.state != client::Status::stale) facts.admitted = std::min(facts.admitted, record.at);
+}
+
 }  // namespace
 
 Duration ClientFacts::reached(const ledger::Work& work) const {
@@ -132,9 +138,7 @@ void Facts::note(const Record& record) {
       client().tips.push_back(&record);
       break;
     case Kind::status:
-      set_from(record.at, record.state == client::Status::stale, client().stale);
-      set_from(record.at, record.state == client::Status::fresh, client().fresh);
-      if (record.state != client::Status::stale) earliest(client().admitted);
+      note_status(record, client());
       break;
     case Kind::neighbours:
     case Kind::hidden_neighbours:
@@ -143,6 +147,9 @@ void Facts::note(const Record& record) {
     case Kind::left_hidden:
       earliest(hidden[{record.who, record.seq}].exposed);
       left_hidden[record.block].insert(record.seq);
+      break;
+    case Kind::hold:
+      holders[record.reason].insert(record.who);
       break;
     case Kind::neighbour_traffic:
       neighbour_bytes += record.amount;

@@ -76,6 +76,7 @@ struct Facts {
   scenario::HiddenOutcomes hidden;
   // The blocks that left from a hidden address, and from which.
   std::map<ledger::Hash, std::set<uint64_t>> left_hidden;
+  std::map<std::string, std::set<uint32_t>> holders;   // of deposits, by reason
   std::vector<std::vector<const Record*>> statements;  // By relay: `announce` and `sign`.
   std::vector<const Record*> stray_results;            // of no submission that was open
   std::unordered_map<ledger::Hash, const Record*> prefix;

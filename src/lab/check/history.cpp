@@ -41,7 +41,7 @@ struct Layout {
 };
 
 // In the order of Record::Kind. The kinds from `mined` on are never in a file.
-constexpr std::array<Layout, 27> kLayouts{{
+constexpr std::array<Layout, 28> kLayouts{{
     {"submit", "pool", kBlock | kParent | kWork | kValid, "bytes"},
     {"given", "relay", kBlock},
     {"saved", nullptr, kBlock | kRelays},
@@ -69,6 +69,7 @@ constexpr std::array<Layout, 27> kLayouts{{
     {"hidden_neighbours", "client", kSeq | kServers | kPorts},
     {"left_hidden", "client", kSeq | kBlock},
     {"exposed", "client", kReason},
+    {"hold", "client", kReason},
 }};
 // In the order of client::Status.
 constexpr std::array<std::string_view, 3> kStates{"fresh", "isolated", "stale"};

@@ -39,6 +39,7 @@ struct Record {
     hidden_neighbours,  // client, seq, servers, ports: as `neighbours`, for that hidden address
     left_hidden,        // client, seq, block: the block leaves from that hidden address
     exposed,            // client, reason: a pool gave an address away, and had no need to
+    hold,               // client, reason: why its safe height stands still from now on, or "none"
     // The lab's runs have none of these. See Conditions::sees_inside.
     mined,       // block, parent, work, valid, bytes: it exists, whoever comes to offer it
     withdrawn,   // client, block: the submitter stopped, or ran out of the time that it was given

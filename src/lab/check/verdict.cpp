@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "check/backlog.h"
 #include "check/roster_rule.h"
+#include "client/risk.h"
 
 namespace tessera::check {
 namespace {
@@ -181,6 +182,15 @@ std::pair<double, Json> describe_sends(const Facts& facts, double deliveries) {
   return {rounded(all), by_type};
 }
 
+Json describe_holds(const Facts& facts) {
+  Json holds;
+  for (const client::Risk::Hold hold : client::Risk::kHolds) {
+    const std::string reason(to_string(hold));
+    holds[reason] = facts.holders.contains(reason) ? facts.holders.at(reason).size() : 0;
+  }
+  return holds;
+}
+
 Json summarise(const Verdict& verdict, const Measurements& measured) {
   const scenario::Scenario& scenario = verdict.duties.plan.scenario;
   Json blocks = Json::array();
@@ -249,7 +259,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
       {"flood_packets_per_s", std::llround(measured.flood_packets_per_s)},
       {"process_clients", std::ranges::count(verdict.facts.clients, true, &ClientFacts::process)},
       {"processes_time_to_all_ms", worst("processes_time_to_all_ms")},
-      {"falsely_stale_clients", count_false_alarms(verdict.duties)}};
+      {"falsely_stale_clients", count_false_alarms(verdict.duties)},
+      {"holding_clients", describe_holds(verdict.facts)}};
   summary.update(measured.details);
   summary["relay_ases"] = verdict.duties.plan.relay_ases;
   summary["backlog"] = describe_backlog(verdict.duties);

@@ -216,7 +216,8 @@ void Clients::record(const swarm::Record& seen) {
                               Kind::roster,
                               Kind::hidden_neighbours,
                               Kind::left_hidden,
-                              Kind::exposed};
+                              Kind::exposed,
+                              Kind::hold};
   check::Record record{.kind = kKinds.at(static_cast<size_t>(seen.kind)),
                        .state = seen.status,
                        .who = seen.client,

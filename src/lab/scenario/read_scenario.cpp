@@ -50,6 +50,10 @@ ClientClass& add_class(const Table& table, Scenario& scenario, bool pool) {
                     .clients_per_address = table.get("clients_per_address", 1U, 1U, kMostNodes),
                     .addresses = table.get("addresses", 1U, 1U, kMostAddresses)};
   if (const auto join = table.find("join_at_s")) group.join_at = read_seconds(*join);
+  if (const auto spent = table.find("budget_spent_percent")) {
+    if (group.serving_percent == 0) spent->fail("needs a serving_percent");
+    group.budget_spent_percent = table.get("budget_spent_percent", 0.0, 0.0, 100.0);
+  }
   group.knows_chain = table.get("knows_chain", true);
   if (!group.knows_chain && !group.join_at) table.find("knows_chain")->fail("needs join_at_s");
   if (const auto access = table.find("access_ms"); access && !scenario.map) {
@@ -83,7 +87,7 @@ std::vector<uint32_t> apportion(uint32_t total, const std::vector<double>& share
 void read_node_classes(const Table& top, Scenario& scenario) {
   scenario.nodes = top.at("nodes").between(0U, kMostNodes);
   const std::vector<Table> tables =
-      top.tables("client_class", class_keys({"share", "serving_percent"}));
+      top.tables("client_class", class_keys({"share", "serving_percent", "budget_spent_percent"}));
   if (tables.empty()) {
     scenario.classes.push_back(
         {.name = "nodes", .count = scenario.nodes, .relays = all_of(scenario.relays)});

@@ -55,6 +55,7 @@ struct ClientClass {
   uint32_t mtu = 0;
   Range known_tx_percent;
   double serving_percent = 0;
+  std::optional<double> budget_spent_percent{};  // So much of its servers' day has gone.
   RelaySet relays = 0;
   uint32_t clients_per_address = 1;
   uint32_t addresses = 1;

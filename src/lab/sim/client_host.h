@@ -81,6 +81,8 @@ class ClientHost final : client::Listener, wire::Outbox {
   const client::JoinedClient& joined() const { return *client_; }
   std::optional<client::Status> status() const { return status_; }
   bool holds(const Block& block) const { return held_.contains(block.hash); }
+  // The pages of forecasts that it has reported.
+  const std::set<ledger::Hash>& pages() const { return pages_; }
   // The last one that it reported, across restarts that kept its state.
   const Block* tip() const { return tip_; }
   // Null until the submission has ended.
@@ -91,6 +93,7 @@ class ClientHost final : client::Listener, wire::Outbox {
 
  private:
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
+  void on_page(const ledger::BlockPtr& page) override { pages_.insert(page->hash()); }
   void on_tip_announced(const ledger::Entry& entry) override;
   void on_tip(const ledger::Entry& entry) override;
   void on_status(client::Status status) override;
@@ -130,6 +133,7 @@ class ClientHost final : client::Listener, wire::Outbox {
   std::optional<client::Status> status_;
   std::map<ledger::Hash, client::SubmitResult> results_;
   std::set<ledger::Hash> unconfirmed_;
+  std::set<ledger::Hash> pages_;
 
   // What survives a restart.
   client::Memory memory_;

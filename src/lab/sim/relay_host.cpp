@@ -277,6 +277,7 @@ void RelayHost::harm_disk(DiskFault fault, const Block* victim) {
   world_.trace.event("r{}'s disk is {}", id_, kFaults.at(static_cast<size_t>(fault)));
   const ledger::Work written = most_work_on_disk();
   if (fault == DiskFault::empty) disk_ = {};
+  if (fault == DiskFault::empty) overview_.clear();
   if (fault == DiskFault::old) disk_ = backup_;
   if (fault == DiskFault::flipped_byte)
     victim ? disk_.flip_byte_of(victim->block->bytes()) : disk_.flip_byte(world_.random.roll());
@@ -356,6 +357,12 @@ void RelayHost::run(Worker worker, std::function<void()> work, std::function<voi
   slow_process_.post_after(effect - world_.now(), std::move(work));
   slow_process_.post_after(free_at - world_.now(),
                            [this, done = std::move(done)] { done(clock_.now()); });
+}
+
+void RelayHost::keep(Memo memo, const Bytes& record, const OnWritten& done) {
+  if (memo != Memo::overview) return;
+  overview_ = record;
+  done({});
 }
 
 void RelayHost::on_given(const ledger::Hash& block, Instant /*last_byte*/) {

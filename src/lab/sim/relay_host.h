@@ -83,6 +83,12 @@ class RelayHost final : slowpath::Host {
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
   void on_announced(const wire::Announcement& announcement) override;
 
+  // Of the memos it keeps only the overview, at once and apart from the disk.
+  ByteView kept(Memo memo) const override {
+    return memo == Memo::overview ? overview_ : ByteView();
+  }
+  void keep(Memo memo, const Bytes& record, const OnWritten& done) override;
+
   store::MemoryDisk copy_of_disk() const;
   ledger::Work most_work_on_disk() const;
   ledger::Work floor_on_disk() const;
@@ -106,6 +112,7 @@ class RelayHost final : slowpath::Host {
   Port mesh_;
   store::MemoryDisk disk_;
   store::MemoryDisk backup_;
+  Bytes overview_;
   bool disk_full_ = false;
   bool device_fails_ = false;
   std::optional<Duration> outage_;

@@ -6,13 +6,14 @@
 #include "wire/carried.h"
 #include "wire/catalogue.h"
 #include "wire/neighbour_messages.h"
-#include "wire/page_push.h"
+#include "wire/signed_pages.h"
 #include "wire/small_blocks.h"
 
 namespace tessera::sim {
 namespace {
 
 std::optional<wire::PageList> pages_listed_in(const Packet& packet) {
+  if (const auto pages = sealed_message<wire::SignedPages>(packet)) return pages->push.list;
   const auto push = sealed_message<wire::PagePush>(packet);
   return push ? push->list : sealed_message<wire::PageList>(packet);
 }

@@ -57,6 +57,11 @@ class ChargingAssembler final : public SharedAssembler {
     venue_.charge(model::cost::kClientSignature);
     return SharedAssembler::verify_attestation(signed_attestation, roster);
   }
+  std::optional<wire::Finding> verify_finding(ByteView signed_finding,
+                                              const wire::Roster& roster) override {
+    venue_.charge(model::cost::kClientSignature);
+    return SharedAssembler::verify_finding(signed_finding, roster);
+  }
   std::optional<wire::Manifest> verify_manifest(ByteView signed_manifest,
                                                 const wire::Roster& roster) override {
     venue_.charge(model::cost::kClientSignature);

@@ -1,6 +1,7 @@
 #include "swarm/hosted_client.h"
 
 #include "base/error.h"
+#include "client/risk.h"
 #include "swarm/charging_assembler.h"
 #include "swarm/delivery_log.h"
 
@@ -32,6 +33,12 @@ client::Options options_of(const SharedState& shared, ClientId id,
                           .memory = spec.knows_prefix ? shared.memory() : client::Memory{}};
   if (spec.serves_mbit)
     options.serve = {static_cast<uint16_t>(spec.addresses.size()), *spec.serves_mbit};
+  if (options.serve && spec.day) {
+    const auto began = shared.setup.venue->wall() - spec.day->gone;
+    options.memory.served_day = std::chrono::floor<std::chrono::days>(began);
+    options.memory.served_bytes = spec.day->served_bytes;
+    options.serve->day_begins = began - options.memory.served_day;
+  }
   return options;
 }
 
@@ -98,7 +105,9 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
   }
   Instant advance(Instant now) override {
     const Instant middleman_due = middleman_ ? middleman_->advance(now) : kNever;
-    return std::min(middleman_due, client_.advance(now, shared_.setup.venue->wall()));
+    const Instant due = client_.advance(now, shared_.setup.venue->wall());
+    if (now >= risk_due_) review_risk(now);
+    return std::min(middleman_due, due);
   }
   client::JoinedClient* client() override { return &client_; }
   std::vector<model::Exchange> exchanges(Instant origin) const override {
@@ -128,6 +137,14 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
   using Kind = Record::Kind;
 
   Instant now() const { return shared_.setup.venue->now(); }
+  // As an exchange with the default limits would. It wakes no client, since each polls as often.
+  void review_risk(Instant now) {
+    risk_due_ = now + 500ms;
+    const auto risk = risk_.update(
+        {client_.headers(), client_.tip(), client_.status(), true, client_.dark_mining(now)}, now);
+    if (risk && std::exchange(hold_, risk->hold) != risk->hold)
+      shared_.log.add({.kind = Kind::hold, .client = id_, .reason = std::string(to_string(hold_))});
+  }
   // What it does for others as a server is no part of its own wait.
   bool logs(const wire::Path& path) const {
     return deliveries_.lacks_a_block() && path.local != serving_port_;
@@ -200,6 +217,9 @@ class LibraryClient final : public HostedClient, client::Listener, wire::Outbox 
   wire::Outbox& link_;
   std::vector<std::unique_ptr<HiddenNode>> hidden_;
   client::JoinedClient client_;
+  client::RiskWatch risk_{{}, {}};
+  client::Risk::Hold hold_ = client::Risk::Hold::none;
+  Instant risk_due_ = kLongAgo;
 };
 
 }  // namespace

@@ -35,6 +35,8 @@ std::optional<Record> read_record(const nlohmann::json& line, ClientId id) {
   if (event == "status") {
     return Record{.kind = Kind::status, .client = id, .status = status_named(line.at("state"))};
   }
+  if (event == "risk" && line.at("hold").is_string())
+    return Record{.kind = Kind::hold, .client = id, .reason = line.at("hold")};
   if (event == "roster")
     return Record{.kind = Kind::roster, .client = id, .seq = line.at("serial")};
   if (event != "block" && event != "tip" && event != "announce") return std::nullopt;

@@ -24,6 +24,12 @@ struct LinkSpec {
   uint64_t reachable = UINT64_MAX;  // bit I: there is a path to relay I
 };
 
+// How far a server is into its day when the run begins, and what it has sent so far.
+struct DaySoFar {
+  Duration gone{};
+  uint64_t served_bytes = 0;
+};
+
 struct ClientSpec {
   // Its local addresses; the swarm picks the ports. Clients may share an address, as behind a NAT.
   std::vector<wire::Endpoint> addresses;
@@ -34,6 +40,7 @@ struct ClientSpec {
   MakeMiddleman middleman;            // may be empty; if not, the client is never a process
   bool joins_later = false;           // it does nothing until Swarm::join()
   bool knows_prefix = true;           // else it starts with no headers and no memory
+  std::optional<DaySoFar> day{};      // With it, the client is never a process.
   // Of a pool. They follow `addresses`, and share their link.
   std::vector<wire::Endpoint> hidden_addresses;
   // Another host runs it. It is here only as a neighbour, and needs fixed ports.
@@ -111,6 +118,7 @@ struct Record {
     hidden_neighbours,  // as `neighbours`, for the hidden address number `seq`
     left_hidden,        // client, seq, block
     exposed,            // client, reason
+    hold,               // client, reason: as client::Risk has it
   };
   Kind kind = Kind::have;
   Instant at;  // read when it happened

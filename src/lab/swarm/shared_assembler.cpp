@@ -204,6 +204,12 @@ std::optional<wire::Attestation> SharedChecks::verify_attestation(ByteView bytes
   });
 }
 
+std::optional<wire::Finding> SharedChecks::verify_finding(ByteView bytes,
+                                                          const wire::Roster& roster) {
+  return verify_once(findings_, bytes, roster,
+                     [&] { return wire::verify<wire::Finding>(bytes, roster); });
+}
+
 std::optional<wire::Manifest> SharedChecks::verify_manifest(ByteView bytes,
                                                             const wire::Roster& roster) {
   return verify_once(manifests_, bytes, roster,

@@ -34,6 +34,7 @@ class SharedChecks {
 
   std::optional<wire::Announcement> verify(ByteView bytes, const wire::Roster& roster);
   std::optional<wire::Attestation> verify_attestation(ByteView bytes, const wire::Roster& roster);
+  std::optional<wire::Finding> verify_finding(ByteView bytes, const wire::Roster& roster);
   std::optional<wire::Manifest> verify_manifest(ByteView bytes, const wire::Roster& roster);
   SharedObjects& objects() { return objects_; }
   // For a block that lasts as long as this does.
@@ -60,6 +61,7 @@ class SharedChecks {
   AllThreadsAttestations* all_threads_;
   Verified<wire::Announcement> announcements_;
   Verified<wire::Attestation> attestations_;
+  Verified<wire::Finding> findings_;
   Verified<wire::Manifest> manifests_;
   SharedObjects objects_;
   SharedRecipes recipes_;
@@ -88,6 +90,10 @@ class SharedAssembler : public transfer::Assembler {
   std::optional<wire::Attestation> verify_attestation(ByteView signed_attestation,
                                                       const wire::Roster& roster) override {
     return checks_.verify_attestation(signed_attestation, roster);
+  }
+  std::optional<wire::Finding> verify_finding(ByteView signed_finding,
+                                              const wire::Roster& roster) override {
+    return checks_.verify_finding(signed_finding, roster);
   }
   ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::PartBuffer& body) override;
   std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,

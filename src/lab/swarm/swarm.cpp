@@ -52,7 +52,8 @@ std::vector<bool> choose_processes(const Setup& setup) {
   std::vector<ClientId> others;
   for (ClientId id = 0; id < setup.clients.size(); ++id) {
     const ClientSpec& client = setup.clients[id];
-    if (client.pool_key || client.middleman || (client.serves_mbit && !setup.process_namespaces))
+    if (client.pool_key || client.middleman || client.day ||
+        (client.serves_mbit && !setup.process_namespaces))
       continue;
     (client.serves_mbit ? serving : others).push_back(id);
   }

@@ -3,6 +3,7 @@
 // A port must pass two tests, in bits and in packets alike: one block within the deadline, and
 // every block and poll for ever. Serving neighbours count for the first alone. They are volunteers,
 // and a port that relied on them for its mean load would fall behind without bound once they left.
+// They give each block no more than their daily budgets can give to every block.
 // Every figure follows from Load::rate_needed(), so that none contradicts another.
 #include <fmt/format.h>
 
@@ -31,10 +32,10 @@ constexpr double kNoticesPerBlock = 3;
 // To a peer and from it, every 150 ms.
 constexpr double kHeartbeatsPerSecond = 2 / 0.15;
 constexpr uint64_t kLargestCrowd = uint64_t{1} << 50;
-// For the expected time. A sketch has 8 bytes for a transaction of 370. Ports are nine tenths
+// For the expected time. Ports are nine tenths
 // useful in a herd. The last client has a home line, and waits for the way in, a request and a
 // repair.
-constexpr double kSketchPercent = 2.2;
+constexpr double kSketchPercent = 100 * transfer::kHeadPart;
 constexpr double kUsefulPart = 0.9;
 constexpr double kHomeLineMbit = 50;
 constexpr double kRoundTripsSeconds = 3 * 0.16;
@@ -58,13 +59,16 @@ struct Load {
   }
   // However fast the neighbours are, each relay's port carries one copy.
   double rate_needed(double up, double crowd = 0) const {
-    const double burst = std::max(each, (total(crowd) - neighbours * deadline_s) / up);
+    const double helped = std::min(neighbours * deadline_s, affordable);
+    const double burst = std::max(each, (total(crowd) - helped) / up);
     return std::max(mean(up, crowd), upkeep(up, crowd) + burst / deadline_s);
   }
   // For one block. Infinite if the upkeep alone fills the port.
   double seconds(double up) const {
     const double room = port - upkeep(up, 0);
-    return room > 0 ? std::max(each / room, total(0) / (up * room + neighbours)) : INFINITY;
+    if (room <= 0) return INFINITY;
+    return std::max(
+        {each / room, total(0) / (up * room + neighbours), (total(0) - affordable) / (up * room)});
   }
 
   double clients;
@@ -76,6 +80,7 @@ struct Load {
   // Each second, for a peer. They are too small to count in bits.
   double heartbeats = 0;
   double neighbours;  // All of them, each second.
+  double affordable;  // All of them, for each block.
   double port;        // All of one relay's together.
 };
 
@@ -94,6 +99,13 @@ class Ports {
     const double whole = command.block_bytes;
     const double lacking = whole * (1 - command.known_tx_percent / 100);
     const double servers = std::floor(command.clients * command.serving_percent / 100);
+    const double pace = transfer::even_pace(command.serve_gb_per_day * 1e9);
+    if (servers > 0) {
+      gb_per_day_needed =
+          command.serve_gb_per_day / pace *
+          transfer::pace_needed(whole / command.interval_s, command.known_tx_percent / 100,
+                                command.clients / servers);
+    }
     mbit = {.clients = static_cast<double>(command.clients),
             .deadline_s = command.deadline_s,
             .interval_s = command.interval_s,
@@ -101,13 +113,16 @@ class Ports {
             .each = in_mbit(lacking),
             .poll = (kPollReplyBytes + framing_bytes) * kMbitPerByte,
             .neighbours = servers * command.serve_mbit,
+            .affordable = servers * pace * command.interval_s * kMbitPerByte,
             .port = command.port_mbit * command.fronts_per_relay};
     packets = mbit;
     packets.whole = in_packets(whole);
     packets.each = in_packets(lacking);
     packets.poll = 2;
     packets.heartbeats = kHeartbeatsPerSecond;
-    packets.neighbours *= lacking > 0 ? packets.each / mbit.each : packets.whole / mbit.whole;
+    const double per_mbit = lacking > 0 ? packets.each / mbit.each : packets.whole / mbit.whole;
+    packets.neighbours *= per_mbit;
+    packets.affordable *= per_mbit;
     packets.port = command.port_packets_per_s.value_or(INFINITY) * command.fronts_per_relay;
   }
 
@@ -137,6 +152,7 @@ class Ports {
   }
 
   double framing_bytes;
+  std::optional<double> gb_per_day_needed;  // by each server, to turn nobody away
   Load mbit{};
   Load packets{};
 };
@@ -181,6 +197,19 @@ std::string describe_relays_up(const CapacityCommand& command, const Ports& port
   return render(table);
 }
 
+std::string describe_budgets(const CapacityCommand& command, const Ports& ports, Json& json) {
+  json["serve_gb_per_day_needed"] = json["budgets_suffice"] = nullptr;
+  if (!ports.gb_per_day_needed) return "";
+  const double needed = std::ceil(*ports.gb_per_day_needed * 10) / 10;
+  const bool suffice = command.serve_gb_per_day >= needed;
+  json["serve_gb_per_day_needed"] = needed;
+  json["budgets_suffice"] = suffice;
+  return fmt::format(
+      "Volunteers' budgets of {:g} GB a day {}: each needs {:g} GB, half of it for hijacks.\n{}",
+      command.serve_gb_per_day, suffice ? "suffice" : "do not suffice", needed,
+      suffice ? "" : "They turn clients away all day, and the relays' ports carry the rest.\n");
+}
+
 }  // namespace
 
 Output CapacityCommand::run() const {
@@ -203,6 +232,7 @@ Output CapacityCommand::run() const {
       "framing\non each datagram. Serving neighbours add {:g} Gbit/s to the ports.\n\n{}\n",
       clients, 100 - known_tx_percent, block_bytes, mbit.total(0) / 1000, ports.framing_bytes,
       mbit.neighbours / 1000, describe_relays_up(*this, ports, output.json["by_relays_up"]));
+  output.text += describe_budgets(*this, ports, output.json);
   output.text += fmt::format(
       "With ports of {:g} Mbit/s{}, {}.\n"
       "A crowd of over {} further clients, each taking every block whole, makes someone late\n"

@@ -4,6 +4,7 @@
 #include "plan_cli/inputs.h"
 #include "plan_cli/threat.h"
 #include "routing/synthetic.h"
+#include "transfer/push/daily_need.h"
 
 namespace tessera::plan {
 
@@ -27,6 +28,7 @@ struct PlaceCommand {
   Names required;
   Names excluded;
   Names allowed;
+  bool pinned = false;
   Threat threat;
   Output run() const;
 };
@@ -78,6 +80,7 @@ struct CapacityCommand {
   double ipv6_percent = 0;
   double serving_percent = 0;
   double serve_mbit = 200;
+  double serve_gb_per_day = transfer::kUsualGbPerDay;
   bool no_forecasts = false;
   Output run() const;
 };
@@ -85,6 +88,7 @@ struct CapacityCommand {
 struct RoutersCommand {
   std::string sites;
   std::string out;
+  std::optional<std::string> roster;
   Output run() const;
 };
 

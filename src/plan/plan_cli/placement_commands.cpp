@@ -1,6 +1,7 @@
 // The commands that choose and rate a placement.
 #include <algorithm>
 
+#include "base/error.h"
 #include "plan_cli/commands.h"
 #include "routing/placement.h"
 
@@ -63,8 +64,9 @@ Output rate(const AsGraph& graph, const Clients& clients, const Placement& hosts
       describe_hosts(graph, hosts), connectivity, full ? ": a full mesh" : "", render(scores),
       percent(worst.direct));
   if (!transit.empty()) {
-    output.text += fmt::format("Unsafe: a customer's route outranks the mesh's at {}.\n",
-                               as_list(graph.asns(transit)));
+    output.text += fmt::format(
+        "Unsafe until `routers` has pinned it: a customer's route outranks the mesh's at {}.\n",
+        as_list(graph.asns(transit)));
   }
   if (clients.census.empty()) {
     output.text += "For reach, give a row for each prefix: asn,family,length,nodes.\n";
@@ -75,6 +77,19 @@ Output rate(const AsGraph& graph, const Clients& clients, const Placement& hosts
   return output;
 }
 
+// The highest at which the search finds any mesh, or else 1. For that, a tiny sample will do.
+uint32_t best_connectivity(const AsGraph& graph, const Demand& demand, MeshRules rules) {
+  for (rules.connectivity = rules.relays - 1; rules.connectivity > 1U; --*rules.connectivity) {
+    try {
+      place(graph, demand, rules, {{64, 1}, 1, 1}, 0);
+      break;
+    } catch (const InputError&) {
+      continue;
+    }
+  }
+  return *rules.connectivity;
+}
+
 }  // namespace
 
 Output PlaceCommand::run() const {
@@ -83,7 +98,11 @@ Output PlaceCommand::run() const {
   const Clients clients = inputs.load_clients(graph);
   MeshRules rules{relays, connectivity, ases_named(graph, "--require", required),
                   ases_named(graph, "--exclude", excluded)};
+  rules.pinned = pinned;
   if (!allowed.empty()) rules.allowed = ases_named(graph, "--only", allowed);
+  // Those who rent out servers seldom make a full mesh.
+  if (pinned && !connectivity)
+    rules.connectivity = best_connectivity(graph, clients.demand(), rules);
   const Placement hosts = place(graph, clients.demand(), rules, kThorough, inputs.seed, progress);
   Output output = rate(graph, clients, hosts, threat, inputs.seed, progress);
   for (const auto& [as, reason] : unusable_hosts(graph, rules)) {

@@ -77,6 +77,8 @@ void add_options(CLI::App& app, PlaceCommand& command) {
   add_ases(app, "--require", command.required, "Hosts that must be used");
   add_ases(app, "--exclude", command.excluded, "Hosts that must not be used");
   add_ases(app, "--only", command.allowed, "Choose among these hosts only");
+  app.add_flag("--pinned", command.pinned,
+               "Allow hosts with customers, which must then pin the routes: see `routers`");
   add_threat(app, command.threat);
 }
 
@@ -139,6 +141,8 @@ void add_options(CLI::App& app, CapacityCommand& command) {
                  "Clients that serve their neighbours")
       ->check(kPercent);
   app.add_option("--serve-mbit", command.serve_mbit, "The rate of each")->check(kPositive);
+  app.add_option("--serve-gb-per-day", command.serve_gb_per_day, "The daily budget of each")
+      ->check(kPositive);
   app.add_flag("--no-forecasts", command.no_forecasts,
                "Expect clients to fetch what they lack only after the block");
 }
@@ -147,6 +151,8 @@ void add_options(CLI::App& app, RoutersCommand& command) {
   app.add_option("--sites", command.sites, "A CSV file: role, asn, prefix, router[, peers_with]")
       ->required();
   app.add_option("--out", command.out, "The folder to write to")->required();
+  app.add_option("--roster", command.roster,
+                 "Check the sheet against this roster, and also write roas.json");
 }
 
 template <class Command>

@@ -8,6 +8,7 @@
 #include <boost/asio/ip/network_v4.hpp>
 #include <boost/asio/ip/network_v6.hpp>
 #include <charconv>
+#include <functional>
 
 #include "routing/sheet.h"
 
@@ -270,6 +271,22 @@ const Address& nearest(const std::vector<Address>& addresses, const Address& to)
 
 std::vector<RouterSite> read_router_sites(const std::filesystem::path& path) {
   return SiteReader(path).read();
+}
+
+std::set<std::string> prefixes_inside(const RouterSite& site, std::span<const RouterSite> sites) {
+  const auto is_part = [&](const std::string& part, const std::string& whole) {
+    return site.ipv4 ? ip::make_network_v4(part).is_subnet_of(ip::make_network_v4(whole))
+                     : ip::make_network_v6(part).is_subnet_of(ip::make_network_v6(whole));
+  };
+  std::set<std::string> inside;
+  for (const RouterSite& other : sites) {
+    if (other.asn == site.asn || other.ipv4 != site.ipv4) continue;
+    for (const std::string& prefix : other.prefixes) {
+      if (std::ranges::any_of(site.prefixes, std::bind_front(is_part, prefix)))
+        inside.insert(prefix);
+    }
+  }
+  return inside;
 }
 
 std::set<std::string> routes_into_link(const Address& ours, const Address& theirs,

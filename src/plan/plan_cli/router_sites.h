@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ std::vector<RouterSite> read_router_sites(const std::filesystem::path& path);
 // choice, those addresses meet that share the longest prefix, since they are on one link.
 std::vector<std::pair<Address, Address>> sessions_between(const RouterSite& ours,
                                                           const RouterSite& theirs);
+
+// The other sites' prefixes that are parts of this site's.
+std::set<std::string> prefixes_inside(const RouterSite& site, std::span<const RouterSite> sites);
 
 // The members of a BIRD prefix set with every route that could draw packets off the link between
 // these two addresses, which may be the same. Those are the link's prefix and its parts. If its

@@ -9,8 +9,10 @@
 #include <fmt/ranges.h>
 
 #include "base/save_file.h"
+#include "config/roster_file.h"
 #include "plan_cli/commands.h"
 #include "plan_cli/front_routes.h"
+#include "plan_cli/roster_check.h"
 
 namespace tessera::plan {
 namespace {
@@ -29,6 +31,8 @@ constexpr std::string_view kPreamble =
 # 5. What they learn has a local preference of 1000. Check that your export filters give it to
 #    your customers, and to peers and providers only if that neighbour is a customer.
 
+# This AS's prefixes and links, with their parts.
+{own}
 function tessera_more_specific()
 {{
 {tests}  return false;
@@ -38,6 +42,9 @@ function tessera_more_specific()
 // BIRD compares `preference` before any BGP attribute; BGP's default is 100. The local preference
 // carries the choice to the AS's other routers. The pinned route hides all others, so NO_EXPORT
 // would leave the AS's customers with none.
+//
+// A neighbour may announce parts of its prefixes, but none that is another's or a link's: hosts and
+// links are often numbered from a larger prefix.
 //
 // A switch can stop forwarding with its ports up. The hold time finds that with nothing more in
 // bird.conf, where BFD needs one instance and no second. A busy router may miss five keepalives.
@@ -56,7 +63,8 @@ protocol bgp tessera_as{their_asn}_{family}{suffix} {{
     preference 150;
     next hop self;
     import filter {{
-      if net !~ [ {their_prefixes} ] then reject;
+      if net !~ [ {their_parts} ] then reject;
+      if net !~ [ {their_prefixes} ] && ({others}net ~ tessera_own_{family}) then reject;
       if bgp_path.first != {their_asn} || bgp_path.last != {their_asn} then reject;
       bgp_local_pref = 1000;
       accept;
@@ -71,7 +79,7 @@ protocol bgp tessera_as{their_asn}_{family}{suffix} {{
 )";
 
 constexpr std::string_view kTest = R"(  if net.type = NET_IP{version} then {{
-    if net ~ [ {with_parts}{links} ] &&
+    if (net ~ [ {with_parts} ] || net ~ tessera_own_ipv{version}) &&
        net !~ [ {whole} ] then return true;
   }}
 )";
@@ -101,23 +109,30 @@ struct Fragment {
         const std::optional<int> length = link_length_at(ours, our_router);
         links.merge(routes_into_link(our_router, their_router,
                                      length ? length : link_length_at(theirs, their_router)));
+        const std::set<std::string> others = prefixes_inside(theirs, sites);
         const std::string suffix = ++number > 1 ? fmt::format("_{}", number) : "";
         sessions += fmt::format(
             kSession, fmt::arg("family", ours.ipv4 ? "ipv4" : "ipv6"), fmt::arg("suffix", suffix),
             fmt::arg("our_asn", ours.asn), fmt::arg("our_router", our_router.to_string()),
             fmt::arg("our_prefixes", with_parts(ours.prefixes)), fmt::arg("their_asn", theirs.asn),
             fmt::arg("their_router", their_router.to_string()),
-            fmt::arg("their_prefixes", with_parts(theirs.prefixes)));
+            fmt::arg("their_parts", with_parts(theirs.prefixes)),
+            fmt::arg("their_prefixes", fmt::to_string(fmt::join(theirs.prefixes, ", "))),
+            fmt::arg("others",
+                     others.empty() ? "" : fmt::format("net ~ [ {} ] || ", with_parts(others))));
       }
     }
     sessions += sessions_with_fronts(ours);
     std::string link_lines;
-    for (const std::string& link : links) link_lines += ",\n               " + link;
+    for (const std::string& link : links) link_lines += ",\n  " + link;
+    own_sets += fmt::format("define tessera_own_ipv{} = [\n  {}{}\n];\n", ours.ipv4 ? 4 : 6,
+                            with_parts(ours.prefixes), link_lines);
     tests += fmt::format(kTest, fmt::arg("version", ours.ipv4 ? 4 : 6),
-                         fmt::arg("with_parts", with_parts(guarded)), fmt::arg("links", link_lines),
+                         fmt::arg("with_parts", with_parts(guarded)),
                          fmt::arg("whole", fmt::to_string(fmt::join(guarded, ", "))));
   }
 
+  std::string own_sets;
   std::string tests;
   std::string sessions;
   std::set<Asn> pinned;
@@ -129,6 +144,9 @@ Output RoutersCommand::run() const {
   const std::vector<RouterSite> all = read_router_sites(sites);
   std::set<Asn> asns;
   for (const RouterSite& site : all) asns.insert(site.asn);
+
+  std::vector<std::string> notes;
+  if (roster) notes = check_against(all, *config::load_roster(*roster));
 
   std::filesystem::create_directories(out);
   Output output{{{"files", Json::array()}}};
@@ -143,6 +161,7 @@ Output RoutersCommand::run() const {
     }
     const auto path = std::filesystem::path(out) / fmt::format("AS{}.conf", asn);
     save_file(path, bytes_of_text(fmt::format(kPreamble, fmt::arg("asn", asn),
+                                              fmt::arg("own", fragment.own_sets),
                                               fmt::arg("tests", fragment.tests)) +
                                   fragment.sessions));
     const std::vector pinned(fragment.pinned.begin(), fragment.pinned.end());
@@ -162,6 +181,14 @@ Output RoutersCommand::run() const {
     }
   }
   output.text = render(table) + "\nEach file starts with the steps to install it.\n";
+  if (!roster) return output;
+  const auto path = std::filesystem::path(out) / "roas.json";
+  save_file(path, bytes_of_text(roas_of(all, wall_now()).dump(2) + "\n"));
+  output.json.update({{"roas", path.string()}, {"notes", notes}});
+  output.text += fmt::format(
+      "The sheet has every address of the roster. Have each prefix's holder sign its ROA in {}.\n",
+      path.string());
+  for (const std::string& note : notes) output.text += fmt::format("Note: {}.\n", note);
   return output;
 }
 

@@ -43,6 +43,10 @@ uint32_t disjoint_paths(const AsGraph& graph, std::span<const AsId> hosts, size_
   }
 }
 
+bool has_unsafe_customers(const AsGraph& graph, const MeshRules& rules, AsId as) {
+  return !rules.pinned && !graph.customers(as).empty();
+}
+
 void check_rules(const AsGraph& graph, const MeshRules& rules) {
   if (rules.connectivity.value_or(0) >= rules.relays) {
     throw InputError(
@@ -56,9 +60,11 @@ void check_rules(const AsGraph& graph, const MeshRules& rules) {
     if (std::ranges::count(rules.excluded, as) > 0) {
       throw InputError("AS{} is both required and excluded", graph.asn(as));
     }
-    if (!graph.customers(as).empty()) {
-      throw InputError("AS{} is required, but has customers, whose routes would outrank the mesh's",
-                       graph.asn(as));
+    if (has_unsafe_customers(graph, rules, as)) {
+      throw InputError(
+          "AS{} is required, but has customers, whose routes would outrank the mesh's "
+          "unless that is --pinned",
+          graph.asn(as));
     }
     for (const AsId other : rules.required) {
       const bool full = rules.connectivity.value_or(rules.relays - 1) == rules.relays - 1;
@@ -89,7 +95,7 @@ std::vector<AsId> eligible(const AsGraph& graph, const MeshRules& rules, uint32_
   for (const AsId as : rules.excluded) allowed[as] = false;
   std::vector<AsId> ases;
   for (AsId as = 0; as < graph.size(); ++as) {
-    if (allowed[as] && graph.customers(as).empty()) ases.push_back(as);
+    if (allowed[as] && !has_unsafe_customers(graph, rules, as)) ases.push_back(as);
   }
   keep_core(graph, ases, connectivity);
   std::ranges::stable_sort(ases, std::greater{}, [&](AsId as) {
@@ -125,9 +131,11 @@ std::vector<std::pair<AsId, std::string>> unusable_hosts(const AsGraph& graph,
     std::string reason;
     if (std::ranges::count(rules.excluded, as) > 0) {
       reason = "is also excluded";
-    } else if (!graph.customers(as).empty()) {
-      reason = fmt::format("has customers, such as AS{}, whose routes would outrank the mesh's",
-                           graph.asn(graph.customers(as)[0]));
+    } else if (has_unsafe_customers(graph, rules, as)) {
+      reason = fmt::format(
+          "has customers, such as AS{}, whose routes would outrank the mesh's "
+          "unless that is --pinned",
+          graph.asn(graph.customers(as)[0]));
     } else if (peers < needed) {
       const std::string missing = missing_peerings(graph, as, stubs);
       reason = fmt::format("peers with {} of the possible hosts and needs {}{}{}", peers, needed,

@@ -17,6 +17,8 @@ struct MeshRules {
   std::vector<AsId> required;
   std::vector<AsId> excluded;
   std::optional<std::vector<AsId>> allowed;  // Beside the required ones. Default: any.
+  // Hosts pin their routes to each other above any customer's, so they may have customers.
+  bool pinned = false;
 };
 
 // The fewest hosts whose loss disconnects the others' peering; for a full mesh, all but one.
@@ -28,7 +30,8 @@ std::vector<std::pair<AsId, std::string>> unusable_hosts(const AsGraph& graph,
 // For an error: a line for each of them, and for each of the others that lacks a peering.
 std::string explain_allowed_hosts(const AsGraph& graph, const MeshRules& rules);
 
-// ASes without customers that have enough peers of that kind. Sets of them are given by place.
+// ASes that the rules allow, and that have enough peers of that kind. Sets of them are given by
+// place.
 class Candidates {
  public:
   using Members = std::vector<uint32_t>;

@@ -121,6 +121,14 @@ std::set<Found, std::greater<>> search_all(const Search& search, std::span<const
 Placement place(const AsGraph& graph, const Demand& demand, const MeshRules& rules,
                 const SearchEffort& effort, uint64_t seed, const Progress& progress) {
   const Candidates candidates(graph, rules);
+  const auto no_mesh = [&] {
+    return InputError(
+        "found no {} ASes{} whose peering is {}-connected; ask for fewer relays or "
+        "a lower connectivity, or allow more hosts{}",
+        rules.relays, rules.pinned ? "" : " without customers", candidates.connectivity(),
+        explain_allowed_hosts(graph, rules));
+  };
+  if (candidates.ases().size() < rules.relays) throw no_mesh();
   std::mt19937_64 random(seed);
   const Coverage coverage(graph, demand, candidates.ases(), effort.sample, random, progress);
   const Search search(candidates, coverage);
@@ -134,12 +142,7 @@ Placement place(const AsGraph& graph, const Demand& demand, const MeshRules& rul
     finalists.push_back(candidates.hosts(mesh.members));
     std::ranges::sort(finalists.back(), {}, [&](AsId as) { return graph.asn(as); });
   }
-  if (finalists.empty()) {
-    throw InputError(
-        "found no {} ASes without customers whose peering is {}-connected; ask for fewer relays or "
-        "a lower connectivity, or allow more hosts{}",
-        rules.relays, candidates.connectivity(), explain_allowed_hosts(graph, rules));
-  }
+  if (finalists.empty()) throw no_mesh();
   if (finalists.size() == 1) return finalists[0];
   const std::vector<Score> scores = score(graph, demand, finalists, Ties::kToAttacker, progress);
   const auto best = std::ranges::max_element(

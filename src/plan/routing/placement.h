@@ -1,10 +1,10 @@
 // Chooses the ASes that host the relays.
 //
-// Hosts have no customers and peer with each other, so nobody can offer one of them a better route
-// to another. Among such meshes the search looks for the one that keeps most clients, one way and
-// both ways, with ties to the attacker. It grows a mesh greedily from each of many first hosts, and
-// then swaps hosts while that helps. The result is good, not proven best. It depends on the seed
-// and not on the number of cores.
+// Hosts peer with each other, and have no customers or pin their routes, so nobody can offer one of
+// them a better route to another. Among such meshes the search looks for the one that keeps most
+// clients, one way and both ways, with ties to the attacker. It grows a mesh greedily from each of
+// many first hosts, and then swaps hosts while that helps. The result is good, not proven best. It
+// depends on the seed and not on the number of cores.
 #pragma once
 
 #include "routing/coverage.h"

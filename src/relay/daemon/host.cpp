@@ -20,6 +20,7 @@ namespace {
 using slowpath::Written;
 
 constexpr auto kOverviewFile = "overview";
+constexpr auto kClientsFile = "clients";
 constexpr auto kCertificateFile = "certificate";
 constexpr auto kOlderHeadersFile = "older-headers";
 
@@ -74,6 +75,7 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
            {data_dir_ / "laggards", config.roster->chain, "the list of peers that catch up"},
            {data_dir_ / "owed", config.roster->chain, "the note that it has lost blocks"}}},
       overview_(read_memo(data_dir_ / kOverviewFile, overview::kMostRecordBytes)),
+      clients_(read_memo(data_dir_ / kClientsFile, overview::kMostRecordBytes)),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
@@ -143,6 +145,7 @@ void Host::keep_candidate(const std::function<Bytes()>& record, const OnWritten&
 }
 
 ByteView Host::kept(Memo memo) const {
+  if (memo == Memo::clients) return clients_;
   return memo == Memo::overview ? overview_ : memos_.at(static_cast<size_t>(memo)).found();
 }
 
@@ -153,6 +156,8 @@ Bytes Host::read_older_headers() const {
 Written Host::write(Memo memo, ByteView record) {
   if (memo == Memo::overview)
     return overview_log_.attempt([&] { write_file(data_dir_ / kOverviewFile, record, 0600); });
+  if (memo == Memo::clients)
+    return clients_log_.attempt([&] { write_file(data_dir_ / kClientsFile, record, 0600); });
   if (memo == Memo::certificate)
     return certificate_log_.attempt([&] { write_file(data_dir_ / kCertificateFile, record); });
   if (memo == Memo::older_headers)
@@ -160,7 +165,7 @@ Written Host::write(Memo memo, ByteView record) {
   return memos_.at(static_cast<size_t>(memo)).write(data_dir_, record);
 }
 
-void Host::write_overview(ByteView record) { std::ignore = write(Memo::overview, record); }
+void Host::write_last(Memo memo, ByteView record) { std::ignore = write(memo, record); }
 
 void Host::keep(Memo memo, const Bytes& record, const OnWritten& done) {
   write_on(witness_, [this, memo, record] { return write(memo, record); }, done);

@@ -48,7 +48,7 @@ class Host final : public slowpath::Host {
   Bytes read_older_headers() const override;
   void keep(Memo memo, const Bytes& record, const OnWritten& done) override;
   // For the process's end. It waits for the disk, and a failure is only logged.
-  void write_overview(ByteView record);
+  void write_last(Memo memo, ByteView record);
   // Empty if there is none, or it cannot be read: the peers then give another.
   Bytes stored_certificate() const;
 
@@ -75,6 +75,8 @@ class Host final : public slowpath::Host {
   KeptRecord candidate_;
   std::array<KeptRecord, 5> memos_;
   Bytes overview_;  // as it was at the start
+  Bytes clients_;   // likewise
+  WriteLog clients_log_{"the list of clients' addresses"};
   WriteLog overview_log_{"the history of blocks and incidents"};
   WriteLog older_headers_log_{"the chain of headers below the snapshot"};
   WriteLog certificate_log_{"the checkpoint's certificate"};

@@ -48,8 +48,20 @@ void add_network(monitor::Metrics& metrics, const Status& status) {
   each("tessera_network_incident_nodes", "Nodes in them.", network["incident_nodes"], "route");
   each("tessera_network_incident_mining_ratio", "The share of the mining power in them.",
        network["incident_mining"], "route");
+  metrics.gauge("tessera_network_dark_mining_ratio",
+                "The share of the mining power that this relay tells clients is dark.",
+                network["dark_mining_percent"].get<double>() / 100);
   each("tessera_network_incident_as_clients", "Clients in them, for the ten ASes with most.",
        network["incident_ases"], "asn");
+  const char* const help = "1 for a relay's prefix that clients have lost. A bare 0 if none is.";
+  if (network["lost_prefixes"].empty()) metrics.gauge("tessera_network_prefix_lost", help, 0);
+  size_t own = 0;
+  for (const Status& lost : network["lost_prefixes"]) {
+    own += lost["relay"] == status["relay"] ? 1 : 0;
+    metrics.gauge("tessera_network_prefix_lost", help, 1,
+                  {{"relay", lost["relay"].dump()}, {"prefix", lost["prefix"]}});
+  }
+  metrics.gauge("tessera_relay_lost_prefixes", "Its prefixes that clients have lost.", own);
   metrics.include({family_of(network["waits"])});
   for (const Status& relay : network["relays"]) {
     if (relay["id"] != status["relay"] || !relay["heard"]) continue;

@@ -8,6 +8,7 @@
 #include "daemon/overview_desk.h"
 #include "overview/views/document.h"
 #include "overview/views/page.h"
+#include "overview/views/paths_view.h"
 #include "overview/views/watchlist.h"
 
 namespace tessera::daemon {
@@ -48,6 +49,15 @@ int show_incidents(const Looking& looking, Duration span) {
     const Json found{{"incidents", incidents_of(record, span)}};
     print(looking, found, overview::describe_incidents(found["incidents"]));
   });
+}
+
+int show_paths(const Looking& looking) {
+  return ask_relay(looking.config_file, {.target = std::string(kPathsPage)}, 30s,
+                   [&](const std::string& body) {
+                     const Json paths = Json::parse(body);
+                     print(looking, {{"paths", paths}}, overview::describe_paths(paths));
+                     return EXIT_SUCCESS;
+                   });
 }
 
 int show_block(const Looking& looking, const std::string& hash) {

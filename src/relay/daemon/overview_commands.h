@@ -18,6 +18,7 @@ struct Looking {
 Duration parse_since(const std::string& text);
 
 int show_incidents(const Looking& looking, Duration span);
+int show_paths(const Looking& looking);
 int show_block(const Looking& looking, const std::string& hash);
 // Also writes `page`, unless that is empty.
 int show_report(const Looking& looking, Duration span, const std::filesystem::path& page);

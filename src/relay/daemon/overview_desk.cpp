@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "overview/views/findings.h"
+#include "overview/views/paths_view.h"
 
 namespace tessera::daemon {
 
@@ -31,6 +31,8 @@ void OverviewDesk::watch(Overview& overview) {
 }
 
 monitor::Response OverviewDesk::page(std::string_view target, const Overview& overview) {
+  if (target == kPathsPage)
+    return {200, paths_of(overview, monotonic_now(), wall_now()).dump(), "application/json"};
   const auto part = target == kFindingsPage ? Overview::Part::findings : Overview::Part::prefixes;
   const Bytes bytes = to_bytes(overview.record(part, monotonic_now(), wall_now()));
   return {200, {bytes.begin(), bytes.end()}, "application/octet-stream"};

@@ -11,6 +11,8 @@ namespace tessera::daemon {
 // Each is a Record.
 inline constexpr std::string_view kFindingsPage = "/findings";
 inline constexpr std::string_view kPrefixesPage = "/prefixes";
+// It is JSON.
+inline constexpr std::string_view kPathsPage = "/paths";
 
 class OverviewDesk {
  public:
@@ -20,7 +22,7 @@ class OverviewDesk {
   // Tells of each incident that has begun or ended.
   void watch(overview::Overview& overview);
   static bool has_page(std::string_view target) {
-    return target == kFindingsPage || target == kPrefixesPage;
+    return target == kFindingsPage || target == kPrefixesPage || target == kPathsPage;
   }
   static monitor::Response page(std::string_view target, const overview::Overview& overview);
 

@@ -134,6 +134,8 @@ void add_overview_commands(CLI::App& app, Arguments& args) {
   with_since(command(
       "incidents", "Show who has lost the relays, in the whole network",
       [&](const Looking& looking) { return show_incidents(looking, parse_since(args.since)); }));
+  command("paths", "Show which of the relays' addresses the clients reach, and where each is lost",
+          show_paths);
   command("block", "Show how a block reached the relays and the clients",
           [&](const Looking& looking) { return show_block(looking, args.block); })
       ->add_option("HASH", args.block)

@@ -18,6 +18,7 @@
 #include "daemon/edition_search.h"
 #include "daemon/feed_server.h"
 #include "daemon/forget_verdicts.h"
+#include "daemon/hop_watch.h"
 #include "daemon/opening.h"
 #include "daemon/overview_desk.h"
 #include "daemon/pages.h"
@@ -86,8 +87,12 @@ class SlowDaemon {
     chain_.begin_closing();
     host_.stop_workers();
     if (!logic_) return;
-    host_.write_overview(to_bytes(
-        logic_->overview().record(overview::Overview::Part::all, monotonic_now(), wall_now())));
+    using Memo = slowpath::Host::Memo;
+    if (config_.roster->serial() > 0)
+      host_.write_last(Memo::clients, logic_->clients_record(monotonic_now()));
+    host_.write_last(Memo::overview,
+                     to_bytes(logic_->overview().record(overview::Overview::Part::all,
+                                                        monotonic_now(), wall_now())));
   }
 
   // Returns the exit code.
@@ -119,6 +124,7 @@ class SlowDaemon {
   void drain_mesh(uint16_t local) {
     const auto take = [&](const wire::Path& path, ByteView datagram, Instant arrived) {
       if (TwinSearch::takes(datagram)) return twins_.receive(path, datagram, arrived);
+      hops_.overhear(path, datagram, receiver_.hop_limit(), arrived);
       editions_.overhear(path, datagram, arrived);
       snapshots_.overhear(path, datagram, arrived);
       if (snapshots_.takes(datagram)) {
@@ -346,6 +352,7 @@ class SlowDaemon {
         make_status(config_, report(), shared_, &chain_,
                     mesh_.failures() + shared_.front_send_failures, host_.stage_times(), disk_use_);
     status["addresses"] = addresses();
+    status["mesh_ways"] = hops_.status(monotonic_now());
     const std::optional<wire::RelayId> peer = draining_peer();
     status["draining_peer"] = peer ? Status(*peer) : Status();
     if (logic_ && (request.target == "/status" || request.target == "/metrics"))
@@ -442,6 +449,7 @@ class SlowDaemon {
   Host host_{config_, chain_, mailbox_, resources_.editions_file(), opening_};
   PeerChannels peers_{config_, resources_.keyring(), mesh_};
   TwinSearch twins_{config_, peers_, mesh_, shared_.started};
+  HopWatch hops_{config_, peers_, mesh_sockets_};
   EditionSearch editions_{config_, peers_, host_};
   Snapshots snapshots_{{config_, chain_, peers_, shared_.port, host_, mailbox_, logic_}};
   Scrub scrub_{chain_};

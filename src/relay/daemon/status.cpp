@@ -14,7 +14,7 @@ namespace {
 
 using fastpath::Verdict;
 
-// As in the alert TesseraLargePoolSilent.
+// As in the alert TesseraMiningCutOff.
 constexpr int kPoolSilentSeconds = 45;
 
 Status counts_of(const std::map<std::string_view, uint64_t>& counts) {
@@ -305,6 +305,7 @@ Status make_status(const settings::RelayConfig& config, const slowpath::Report& 
           {"drained", drained},
           {"mempool_transactions", report.mempool_transactions},
           {"listed_servers", report.listed_servers},
+          {"volunteers_turn_away_percent", report.turned_away_percent},
           {"quarantined_blocks", report.quarantined_blocks},
           {"unjudged_blocks", report.unjudged_blocks},
           {"validated_notes", config.validator ? Status(notes_of(config).string()) : Status()},
@@ -410,6 +411,12 @@ std::string describe(const Status& status) {
       std::ranges::any_of(carried, [](const Status& count) { return count != 0; })) {
     row("carried", fmt::format("nodes {}, pools {}: they reach this relay only through neighbours",
                                carried["node"].dump(), carried["pool"].dump()));
+  }
+  if (const double away = status.value("volunteers_turn_away_percent", 0.0); away >= 1) {
+    row("servers",
+        fmt::format("{} listed, whose daily budgets are short: they turn away {:.0f}% of "
+                    "the clients that have a relay",
+                    status["listed_servers"].dump(), away));
   }
   for (const Status& pool : status["pools"]) {
     row("pool", describe_pool(pool));

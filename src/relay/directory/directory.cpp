@@ -1,5 +1,7 @@
 #include "directory/directory.h"
 
+#include <boost/container/small_vector.hpp>
+
 namespace tessera::directory {
 namespace {
 
@@ -25,11 +27,17 @@ size_t count_at_host(const auto& servers, const wire::Endpoint& port) {
 
 // The place of a server, drawn by host and then among that host's.
 size_t draw_from(const auto& servers, uint64_t lot) {
-  std::map<uint64_t, std::vector<size_t>> hosts;
-  for (size_t i = 0; i < servers.size(); ++i) hosts[host_word(servers[i].port)].push_back(i);
-  const std::vector<size_t>& own =
-      std::next(hosts.begin(), static_cast<ptrdiff_t>(lot % hosts.size()))->second;
-  return own[lot / hosts.size() % own.size()];
+  wire::List<std::pair<uint64_t, size_t>, Directory::kMostInNetwork> by_host;
+  for (const auto& server : servers) by_host.emplace_back(host_word(server.port), by_host.size());
+  std::ranges::sort(by_host);
+  wire::List<size_t, Directory::kMostInNetwork + 1> starts;
+  for (size_t i = 0; i < by_host.size(); ++i) {
+    if (i == 0 || by_host[i].first != by_host[i - 1].first) starts.push_back(i);
+  }
+  const size_t hosts = starts.size();
+  starts.push_back(by_host.size());
+  const size_t host = lot % hosts;
+  return by_host[starts[host] + lot / hosts % (starts[host + 1] - starts[host])].second;
 }
 
 // Visits up to `count` entries from `place` on, round the end.
@@ -50,18 +58,19 @@ class Directory::Draw {
   Draw(const Directory& directory, Network asker, uint64_t id, Instant now)
       : directory_(directory), asker_(asker), id_(id), now_(now) {}
 
-  void add(Network network) {
-    const std::vector<Server>& servers = directory_.networks_.at(network);
+  void add(const Listed& listed) {
+    const auto& [network, servers] = listed;
     const double rank = static_cast<double>(candidates_.size() + 1);
-    candidates_.push_back({rank / weight_of(now_ - servers.front().listed), network, &servers});
+    candidates_.push_back(
+        {{rank / weight_of(now_ - servers.front().listed), rank}, network, &servers});
   }
 
   // One server of each network, and then further ones while there is room.
   template <class List>
   void fill(List& list, const wire::NeighbourList& taken) {
-    std::ranges::stable_sort(candidates_, {}, &Candidate::score);
+    std::ranges::sort(candidates_, {}, &Candidate::turn);
     for (size_t round = 0; round < kMostInNetwork; ++round) {
-      for (const auto& [score, network, servers] : candidates_) {
+      for (const auto& [turn, network, servers] : candidates_) {
         if (list.size() == list.capacity()) return;
         if (round >= servers->size()) continue;
         const size_t first = draw_from(*servers, directory_.hash(asker_, network));
@@ -76,7 +85,7 @@ class Directory::Draw {
 
  private:
   struct Candidate {
-    double score;
+    std::pair<double, double> turn;
     Network network;
     const std::vector<Server>* servers;
   };
@@ -85,7 +94,7 @@ class Directory::Draw {
   Network asker_;
   uint64_t id_;
   Instant now_;
-  std::vector<Candidate> candidates_;
+  boost::container::small_vector<Candidate, 32> candidates_;
 };
 
 uint64_t Directory::hash(uint64_t a, uint64_t b) const {
@@ -97,17 +106,19 @@ uint64_t Directory::place_of_as(Network network) const {
   return hash(network >> ((network & wire::kIpv4Network) != 0 ? 32 : 16), 2);
 }
 
-void Directory::enter(Network network) {
-  ring_for(network)[place_of_as(network)][hash(network, 3)] = network;
+void Directory::enter(const Listed& listed) {
+  const Network network = listed.first;
+  ring_for(network)[place_of_as(network)][hash(network, 3)] = &listed;
 }
 
 void Directory::set_map(std::shared_ptr<const AsMap> map) {
   map_ = std::move(map);
   rings_ = {};
-  for (const auto& [network, servers] : networks_) enter(network);
+  for (const Listed& listed : networks_) enter(listed);
 }
 
-bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now) {
+bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, Instant now,
+                    uint8_t turned_away_percent) {
   const Network network = network_of(port);
   if (size_ == most_servers_ && !networks_.contains(network)) return false;
   std::vector<Server>& servers = networks_[network];
@@ -122,15 +133,25 @@ bool Directory::add(const wire::Endpoint& port, uint64_t owner, uint32_t mbit, I
       servers.erase(std::prev(newest.base()));
       --size_;
     }
-    if (servers.empty()) enter(network);
+    if (servers.empty()) enter(*networks_.find(network));
     server = servers.insert(servers.end(), {.port = port, .listed = now});
     ++size_;
   }
   mbit = std::min(mbit, kMostMbit);
   total_mbit_ = total_mbit_ - std::exchange(server->mbit, mbit) + mbit;
   server->owner = owner;
+  server->turned_away_percent = std::min<uint8_t>(turned_away_percent, 100);
   server->expires = now + wire::kListingLife;
   return true;
+}
+
+double Directory::turned_away_percent() const {
+  double mean = 0;
+  for (const auto& [network, servers] : networks_) {
+    for (const Server& server : servers)
+      mean += server.turned_away_percent / static_cast<double>(servers.size() * networks_.size());
+  }
+  return mean;
 }
 
 template <class Predicate>
@@ -157,8 +178,8 @@ void Directory::trim() {
   for (const AsRing& ring : rings_) {
     for (const auto& [place, networks] : ring) {
       std::vector<Server*> of_as;
-      for (const auto& [key, network] : networks) {
-        for (Server& server : networks_.at(network)) of_as.push_back(&server);
+      for (const auto& [key, listed] : networks) {
+        for (Server& server : networks_.at(listed->first)) of_as.push_back(&server);
       }
       std::ranges::stable_sort(of_as, {}, &Server::listed);
       for (size_t rank = 0; rank < of_as.size(); ++rank) ranked.emplace_back(rank, of_as[rank]);
@@ -177,15 +198,15 @@ void Directory::sweep(Instant now) {
 }
 
 // Of the same family, in order of the prefix that they share with it.
-std::vector<Network> Directory::closest_to(Network network, size_t count) const {
-  std::vector<Network> closest;
+std::vector<const Directory::Listed*> Directory::closest_to(Network network, size_t count) const {
+  std::vector<const Listed*> closest;
   auto above = networks_.lower_bound(network);
   auto below = std::make_reverse_iterator(above);
   while (closest.size() < count) {
     const Network up = above != networks_.end() ? above->first ^ network : UINT64_MAX;
     const Network down = below != networks_.rend() ? below->first ^ network : UINT64_MAX;
     if (std::min(up, down) >= wire::kIpv4Network) break;
-    closest.push_back(up < down ? above++->first : below++->first);
+    closest.push_back(up < down ? &*above++ : &*below++);
   }
   return closest;
 }
@@ -200,9 +221,9 @@ void Directory::sample(const wire::Endpoint& asker, uint64_t id, wire::Neighbour
   Draw near(*this, own, id, now);
   const size_t near_candidates = kCandidatesPerPlace * list.near.capacity();
   if (!map_ || !map_->find(own)) {
-    for (const Network network : closest_to(own, near_candidates)) near.add(network);
+    for (const Listed* listed : closest_to(own, near_candidates)) near.add(*listed);
   } else if (own_as != ring.end()) {
-    walk(own_as->second, place, near_candidates, [&](const auto& at) { near.add(at.second); });
+    walk(own_as->second, place, near_candidates, [&](const auto& at) { near.add(*at.second); });
   }
   near.fill(list.near, list);
 
@@ -212,8 +233,9 @@ void Directory::sample(const wire::Endpoint& asker, uint64_t id, wire::Neighbour
   for (size_t round = 0; round * ring.size() < list.far.capacity() && !ring.empty(); ++round) {
     walk(ring, hash(own, 5), far_candidates, [&](const auto& as) {
       if (ring.size() > list.far.capacity() && own_as != ring.end() && &as == &*own_as) return;
-      walk(as.second, hash(place, as.first + round), 1,
-           [&](const auto& at) { far.add(at.second); });
+      // Most ASes have one.
+      const uint64_t lot = as.second.size() > 1 ? hash(place, as.first + round) : 0;
+      walk(as.second, lot, 1, [&](const auto& at) { far.add(*at.second); });
     });
   }
   far.fill(list.far, list);

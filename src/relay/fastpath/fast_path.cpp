@@ -224,7 +224,7 @@ class FastPath::Impl {
     if (!bulletin.advertising(visit.now) || poll.heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
-    } else if (wire::has_edition(poll, bulletin.edition)) {
+    } else if (poll.edition == bulletin.edition) {
       reply.state = Reply::State::unchanged;
       reply.rest = behind.written();
     } else {

@@ -138,11 +138,8 @@ void Keyring::load_client_keys(ByteView keys) {
   });
 }
 
-std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endpoint& from,
-                                    Instant now) const {
-  if (sealed.to_client()) return std::nullopt;
-  const wire::Credential credential = sealed.credential();
-  std::optional<Sender> sender = keys_.read([&](const KeyTable& keys) -> std::optional<Sender> {
+std::optional<Sender> Keyring::find(const wire::Credential& credential) const {
+  return keys_.read([&](const KeyTable& keys) -> std::optional<Sender> {
     if (const KeyTable::Master* master = keys.master(credential.epoch)) {
       return Sender{.session = {credential, wire::derive_secret(master->secret, credential)}};
     }
@@ -150,6 +147,18 @@ std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endp
     if (credential.epoch != 0 || member == nullptr) return std::nullopt;
     return Sender{{{.id = credential.id}, member->secret}, member->kind, member->number};
   });
+}
+
+std::optional<wire::Session> Keyring::session_of(const wire::Credential& credential) const {
+  const std::optional<Sender> sender = find(credential);
+  return sender ? std::optional(sender->session) : std::nullopt;
+}
+
+std::optional<Sender> Keyring::open(const wire::Sealed& sealed, const wire::Endpoint& from,
+                                    Instant now) const {
+  if (sealed.to_client()) return std::nullopt;
+  const wire::Credential credential = sealed.credential();
+  std::optional<Sender> sender = find(credential);
   if (!sender || !sealed.authentic(sender->session.secret)) return std::nullopt;
   sender->proven = accepts(sealed.envelope.pass, from, credential.id, now);
   if (sender->proven) sender->proven_until = end_of(sealed.envelope.pass, now);

@@ -43,6 +43,8 @@ class Keyring {
   // The same for what may have been carried.
   std::optional<Sender> open_delivered(const wire::Sealed& sealed, const wire::Delivery& delivery,
                                        Instant now) const;
+  // Nothing if its key is no longer held or listed.
+  std::optional<wire::Session> session_of(const wire::Credential& credential) const;
   // That the session with this id has proven this host. It outlives a restart, and is never 0.
   uint64_t voucher_for(const wire::Endpoint& host, uint64_t id) const;
 
@@ -63,6 +65,8 @@ class Keyring {
   void copy_table(KeyTable& out) const;
 
  private:
+  std::optional<Sender> find(const wire::Credential& credential) const;
+
   wire::Secret pass_key_;
   Published<KeyTable> keys_;
 };

@@ -14,8 +14,11 @@ using Status = wire::RequestStatus::State;
 
 constexpr Lane kBegun = 0;
 constexpr Lane kPools = 1;
-constexpr Lane kPassing = 2;
-constexpr Lane kFirstSeniors = 3;
+constexpr Lane kPoolsBulk = 2;
+constexpr Lane kPassing = 3;
+constexpr Lane kFirstSeniors = 4;
+// A pool that has been pushed a block lacks less.
+constexpr uint32_t kLeastBulkDatagrams = 40;
 // A crowd of juniors can take this part from older juniors, where blocks come under 5 s apart.
 constexpr double kPassingPart = 0.125;
 // A fiftieth of a usual block.
@@ -46,18 +49,13 @@ bool is_forecast(Place place) {
   return place == Order::kPoolForecasts || place == Order::kForecasts;
 }
 
-Duration lead_of(Place place) {
-  if (place == Order::kPools) return Scheduler::kLead + Order::kPushLead;
-  return is_forecast(place) ? kForecastLead : Scheduler::kLead;
-}
-
 }  // namespace
 
 Scheduler::Scheduler(const Setup& setup) : setup_(setup) { table_.reserve(); }
 
 Lane Scheduler::lane_of(Place place, const wire::Credential& ticket) const {
   constexpr uint32_t kLastPart = Cohorts::kSeniorParts - 1;
-  if (place == Order::kPools) return kPools;
+  if (place == Order::kPools) return kPoolsBulk;
   if (place > Order::kSeniors) return kFirstSeniors + kLastPart + place - Order::kSeniors;
   return kFirstSeniors + std::min(setup_.state.cohorts.part_of(ticket.admitted), kLastPart);
 }
@@ -185,6 +183,7 @@ void Scheduler::move(Entry& entry, Place place) {
 // What is left of an overtaken block comes all at once, and at most once in a deadline. Newcomers
 // always have some left, so juniors pass no senior, and have an allowance of their own.
 Lane Scheduler::pass(const Job& job, Lane lane, uint32_t datagrams, Instant now) {
+  if (job.place == Order::kPools) return datagrams < kLeastBulkDatagrams ? kPools : lane;
   const Duration age = setup_.cache.age_of(job.due_from, now);
   const Place due = setup_.order.due_place(job.asker());
   // Whoever has been sent much of a block twice may still lack a little of it.
@@ -242,6 +241,12 @@ void Scheduler::tidy(Instant now) {
   table_.for_each_wait(current, now, [&](Lane lane, Duration wait) {
     waits_ms_[lane].store(wire::to_wire_ms(wait), std::memory_order_relaxed);
   });
+}
+
+Duration Scheduler::lead_of(const Entry& first, Instant now) const {
+  if (first.job.place != Order::kPools) return is_forecast(first.job.place) ? kForecastLead : kLead;
+  const bool yields = first.lane == kPoolsBulk && now < setup_.state.lanes_first_until.load();
+  return yields ? kLead : kLead + Order::kPushLead;
 }
 
 Instant Scheduler::next_start(const Entry& first, Instant now) const {
@@ -347,7 +352,7 @@ Scheduler::Turn Scheduler::take(Instant now) {
   if (now < rest_from_) return {.next = rest_from_};
   Turn turn;
   Entry* first = table_.first();
-  if (first != nullptr && next_start(*first, now) <= now + lead_of(first->job.place) &&
+  if (first != nullptr && next_start(*first, now) <= now + lead_of(*first, now) &&
       !steps_back(*first, now))
     turn = start(*first, now);
   idle_from_ = std::max({idle_from_, setup_.port.free_at(), now});
@@ -356,7 +361,7 @@ Scheduler::Turn Scheduler::take(Instant now) {
   if (first == nullptr || in_background(first->job.place)) busy_since_.reset();
   if (first == nullptr) return turn;
   const Instant free_at = next_start(*first, now);
-  const Duration lead = lead_of(first->job.place);
+  const Duration lead = lead_of(*first, now);
   turn.next = free_at <= now + lead ? now : free_at - lead + std::min(lead, kLead) / 2;
   return turn;
 }

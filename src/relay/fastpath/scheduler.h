@@ -1,6 +1,7 @@
 // Decides which standing request the port serves next. transfer::RequestTable has their rules.
 //
-// 1. Requests go by their askers' places in the Order, and within a place by arrival.
+// 1. Requests go by their askers' places in the Order, and within a place by arrival. Of pools'
+//    the small ones go first, and in a herd the others let the front's lanes begin.
 // 2. Seniors share one place for as long as their requests fit in 1.5 s of the port. Beyond that
 //    the youngest wait, so a crowd among the seniors takes little from its elders.
 //    Juniors likewise share the next place while they fit in half a second. A request that has
@@ -83,8 +84,9 @@ class Scheduler {
   using Table = transfer::RequestTable<Job>;
   using Entry = Table::Entry;
 
-  // A request that has begun, pools, those that pass, each part of the seniors, each later place.
-  static constexpr transfer::Lane kLanes = 2 + Order::kPlaces + Cohorts::kSeniorParts - 1;
+  // A request that has begun, pools' small ones and their others, those that pass, each part of
+  // the seniors, each later place.
+  static constexpr transfer::Lane kLanes = 3 + Order::kPlaces + Cohorts::kSeniorParts - 1;
   transfer::Lane lane_of(Place place, const wire::Credential& ticket) const;
   transfer::Pace pace(Instant now) const;
   Place last_timely() const;
@@ -97,6 +99,7 @@ class Scheduler {
   // The lane in which it may stand instead.
   transfer::Lane pass(const Job& job, transfer::Lane lane, uint32_t datagrams, Instant now);
   void tidy(Instant now);
+  Duration lead_of(const Entry& first, Instant now) const;
   Instant next_start(const Entry& first, Instant now) const;
   void steps_forward(Entry& entry, Instant now);
   bool steps_back(Entry& first, Instant now);

@@ -125,6 +125,8 @@ struct State {
   std::atomic<uint32_t> tickets{0};
   std::atomic<uint32_t> seniors{0};
   std::atomic<size_t> waiting{0};
+  // Until then the front is starting a herd down its lanes: see Scheduler.
+  std::atomic<Instant> lanes_first_until{kLongAgo};
   // The operator has asked this machine's front, or its whole relay, to drain.
   std::atomic<bool> drains{false};
   // From then on hellos and polls get no answer: see front/standing.h.

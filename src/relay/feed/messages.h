@@ -15,6 +15,7 @@
 #include "fastpath/holdouts.h"
 #include "fastpath/key_table.h"
 #include "gate/queue.h"
+#include "wire/signed_pages.h"
 #include "wire/usage.h"
 
 namespace tessera::feed {
@@ -256,9 +257,10 @@ struct OldBlock {
 struct Page {
   static constexpr Kind kKind = Kind::page;
   uint32_t number = 0;
+  wire::PageSeal seal;
   ByteView bytes;
   ByteView index;
-  TESSERA_FIELDS(number, bytes, index)
+  TESSERA_FIELDS(number, seal, bytes, index)
 };
 
 }  // namespace tessera::feed

@@ -1,5 +1,7 @@
 #include "front/followers.h"
 
+#include "transfer/page_lists.h"
+
 namespace tessera::front {
 namespace {
 
@@ -19,7 +21,7 @@ void Followers::on_follow(uint64_t key, wire::Channel& channel, const wire::Foll
   if (follow.wish == wire::Follow::Wish::list || !followers_.contains(key)) {
     const wire::PageList list = list_from(forecast_.first_lacking(follow.held));
     forecast_.keep_cached(list);
-    channel.send(list);
+    send(channel, list, {.is_signed = follow.terms.has_value()});
   }
   Follower& known = followers_[key];
   known = {channel, follow, now + wire::kSubscriptionLife,
@@ -48,26 +50,15 @@ wire::PageList Followers::list_from(uint32_t start) const {
   return list;
 }
 
-void Followers::push(wire::Channel& channel, uint32_t start) const {
-  const wire::PageList list = list_from(start);
-  wire::DatagramBuffer buffer;
-  Writer bare(buffer);
-  wire::encode(bare, wire::PagePush{list});
-  const size_t room = wire::kMaxPayload - bare.written().size();
+void Followers::send(wire::Channel& channel, const wire::PageList& list, Form form) const {
   const auto count = static_cast<uint32_t>(list.pages.size());
-  const ByteView sketch = count > 0 && count <= wire::kUnreportedPages
+  const ByteView sketch = form.pushes && count > 0 && count <= wire::kUnreportedPages
                               ? forecast_.sketch(list.start + count - 1)
                               : ByteView();
-  if (sketch.empty() || sketch.size() > wire::PagePush::kMostSlices * room)
-    return channel.send(list);
-  for (size_t at = 0; at < sketch.size(); at += room) {
-    const size_t rest = sketch.size() - at;
-    const wire::PagePush slice{list, static_cast<uint16_t>(at),
-                               static_cast<uint8_t>((rest - 1) / room),
-                               sketch.subspan(at, std::min(rest, room))};
-    // With one stride, the queue joins them into a train.
-    channel.outbox->send_train(channel.path, channel.seal(buffer, slice), wire::kMaxDatagram);
-  }
+  if (!form.is_signed)
+    return transfer::send_list(channel, list, sketch, wire::PagePush::kMostSlices);
+  const wire::SignedPages pages{forecast_.seal_of(list), 0, list.current.end, {list}};
+  transfer::send_list(channel, pages, sketch, wire::PagePush::kMostSlices);
 }
 
 // One that is behind is also told of retired pages, or it would go on to fetch what has been mined.
@@ -83,9 +74,10 @@ void Followers::tell(Occasion occasion, Instant now) {
     if (!everyone && held.forecast == current.forecast && held.end >= current.end) continue;
     if (occasion == Occasion::reminder && follower.takes_pushes && !reports_are_due) continue;
     const uint32_t start = forecast_.first_lacking(held);
-    const bool pushes = occasion == Occasion::new_page && follower.takes_pushes;
-    lists_.push({follower.channel, nullptr, 0, [this, start, pushes](wire::Channel& channel) {
-                   pushes ? push(channel, start) : channel.send(list_from(start));
+    const Form form{occasion == Occasion::new_page && follower.takes_pushes,
+                    follower.said.terms.has_value()};
+    lists_.push({follower.channel, nullptr, 0, [this, start, form](wire::Channel& channel) {
+                   send(channel, list_from(start), form);
                  }});
   }
   remind_at_ = reports_are_due ? kNever : now + std::max(kFirstReminder, now - told_at_);

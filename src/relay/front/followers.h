@@ -36,8 +36,13 @@ class Followers {
     bool takes_pushes = false;
   };
 
+  struct Form {
+    bool pushes = false;  // the last page's sketch
+    bool is_signed = false;
+  };
+
   wire::PageList list_from(uint32_t start) const;
-  void push(wire::Channel& channel, uint32_t start) const;
+  void send(wire::Channel& channel, const wire::PageList& list, Form form) const;
   enum class Occasion : uint8_t { new_page, new_wave, retirement, reminder };
   void tell(Occasion occasion, Instant now);
 

@@ -8,8 +8,8 @@ namespace tessera::front {
 // An outlook that still waits may be of another forecast than this page. The next one follows.
 void Pages::on_page(const feed::Page& page) {
   next_outlook_.reset();
-  next_pages_[page.number] =
-      ledger::Block::from_index({page.bytes.begin(), page.bytes.end()}, page.index);
+  next_pages_[page.number] = {
+      ledger::Block::from_index({page.bytes.begin(), page.bytes.end()}, page.index), page.seal};
 }
 
 void Pages::on_outlook(const feed::Outlook& outlook) {
@@ -23,12 +23,16 @@ bool Pages::catch_up() {
   const bool another = next->current.forecast != outlook_.current.forecast;
   while (!pages_.empty() && (another || outlook_.oldest < next->oldest)) drop_oldest();
   const bool changed = std::exchange(outlook_, *next).current != next->current;
-  while (end() < outlook_.current.end) add(next_pages_.at(end()));
+  while (end() < outlook_.current.end) {
+    const auto& [block, seal] = next_pages_.at(end());
+    add(block, seal);
+  }
   next_pages_.clear();
   return changed;
 }
 
-void Pages::add(const ledger::BlockPtr& block) {
+void Pages::add(const ledger::BlockPtr& block, const wire::PageSeal& seal) {
+  seals_.push_back(seal);
   located_ = nullptr;
   const auto& transactions = block->transactions();
   for (uint32_t position = 1; position < transactions.size(); ++position) {
@@ -51,6 +55,7 @@ void Pages::drop_oldest() {
     }
   }
   pages_.pop_front();
+  seals_.pop_front();
   ++outlook_.oldest;
 }
 
@@ -68,6 +73,12 @@ wire::PageList Pages::list_from(uint32_t start) const {
     list.pages.push_back(transfer::page_info(at(number++).info()));
   }
   return list;
+}
+
+wire::PageSeal Pages::seal_of(const wire::PageList& list) const {
+  if (list.pages.empty()) return {};
+  const size_t first = list.start - outlook_.oldest;
+  return {seals_[first].relay, seals_[first].link, seals_[first + list.pages.size() - 1].signature};
 }
 
 void Pages::keep_cached(const wire::PageList& list) {

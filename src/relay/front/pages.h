@@ -32,6 +32,7 @@ class Pages {
   // The first current page that a follower with these lacks.
   uint32_t first_lacking(const wire::PageRange& held) const;
   wire::PageList list_from(uint32_t start) const;
+  wire::PageSeal seal_of(const wire::PageList& list) const;
   // Puts a list's pages back in the cache, if blocks have pushed them out.
   void keep_cached(const wire::PageList& list);
 
@@ -47,15 +48,16 @@ class Pages {
     return pages_[number - outlook_.oldest];
   }
   const Places* places_of(const ledger::Hash& wtxid) const;
-  void add(const ledger::BlockPtr& block);
+  void add(const ledger::BlockPtr& block, const wire::PageSeal& seal);
   void drop_oldest();
 
   fastpath::Cache& cache_;
   feed::Outlook outlook_;
   std::deque<transfer::PreparedBlock> pages_;
+  std::deque<wire::PageSeal> seals_;  // one for each
   boost::unordered_flat_map<uint64_t, Places> places_;
   std::optional<feed::Outlook> next_outlook_;
-  std::map<uint32_t, ledger::BlockPtr> next_pages_;
+  std::map<uint32_t, std::pair<ledger::BlockPtr, wire::PageSeal>> next_pages_;
   mutable ledger::BlockPtr located_;
   mutable std::vector<const Places*> locations_;
 };

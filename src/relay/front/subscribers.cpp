@@ -28,6 +28,9 @@ constexpr Duration kLongestWave = 150ms;
 // By then a node's first relay has told it, unless that one has failed. A node that hears from its
 // second relay first asks for what is about to be pushed to it.
 constexpr Duration kBackupDelay = 250ms;
+// By then enough servers have a stripe to feed the others. Pools that were pushed nothing would
+// hold the busiest port for half a second before that.
+constexpr Duration kLanesFirst = 350ms;
 // A recipe with 2% of a block, its repair data and its notices.
 constexpr size_t kTypicalPushDatagrams = 32;
 
@@ -175,15 +178,20 @@ void Subscribers::tell_one(Subscriber& subscriber, transfer::SendPlanPtr plan,
   context_.port.on_sent(datagrams);
   queue.push(
       {subscriber.channel, std::move(plan), token,
-       [this, announcement = news_->announcement, datagrams, tail, recipe, rival,
+       [this, queued = news_->announcement, work = news_->work, now, datagrams, tail, recipe, rival,
         twice](wire::Channel& channel) {
          // The gate would drop the request that it draws.
          if (datagrams == 0 && context_.fast.sheds(channel.session.credential.admitted, now_))
            return;
-         if (recipe > 0) return send_recipe_notice(channel, *announcement, recipe, rival);
-         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement->size();
+         // A client takes a notice for just signed, and counts P8's time from its tip's age.
+         std::optional<fastpath::Bulletin> latest;
+         if (now_ > now + wire::kRefreshPeriod) latest = context_.cache.bulletin();
+         const bool renewed = latest && latest->size > 0 && latest->silence.floor == work;
+         const ByteView announcement = renewed ? latest->announcement() : ByteView(*queued);
+         if (recipe > 0) return send_recipe_notice(channel, announcement, recipe, rival);
+         const size_t spare = wire::kDataBytes - wire::kBareNoticeBytes - announcement.size();
          const wire::Padding padding{static_cast<uint16_t>(datagrams > 0 ? spare : 0)};
-         const wire::Notice notice{datagrams > 0, tail, padding, *announcement};
+         const wire::Notice notice{datagrams > 0, tail, padding, announcement};
          twice ? channel.send_twice(notice) : channel.send(notice);
        }});
 }
@@ -227,7 +235,9 @@ void Subscribers::tell(Bytes signed_announcement, const ledger::Work& work,
     news_->plans.emplace(std::move(*tip), told.get(), forecast_);
   }
   tell_pools(herd, now);
-  if (herd) news_->plans.reset();
+  if (!herd) return;
+  news_->plans.reset();
+  context_.fast.lanes_first_until = now + kLanesFirst;
 }
 
 // A recipe needs no answer. A pool that is sent other data asks for nothing more if that comes

@@ -281,8 +281,11 @@ std::map<std::string, Share> BlockLog::shares(const wire::Roster& roster, const 
   const auto ppm = [&](double count) {
     return static_cast<uint32_t>(std::lround(1e6 * count / total));
   };
+  double unclaimed = total;
+  for (const auto& [pool, count] : blocks) unclaimed -= count - unknown[pool];
   std::map<std::string, Share> shares;
-  for (const auto& [pool, count] : blocks) shares[pool] = {ppm(count), {ppm(unknown[pool])}};
+  for (const wire::RosterPool& pool : roster.pools)
+    shares[pool.name] = {ppm(blocks[pool.name]), {ppm(unknown[pool.name])}, {ppm(unclaimed)}};
   return shares;
 }
 

@@ -260,7 +260,8 @@ std::vector<Census::Succession> Census::find_heirs(Instant now) {
 Share Census::mining_of(const Client& client) const {
   const Site& site = sites_.at(client.tag);
   const uint32_t sites = std::max(by_pool_.of(mark_of(site.pool)), 1U);
-  return {site.mining.ppm / sites, {site.mining.unknown_ppm.value / sites}};
+  return {
+      site.mining.ppm / sites, {site.mining.unknown_ppm.value / sites}, site.mining.unclaimed_ppm};
 }
 
 uint32_t Census::in_largest_as() const {

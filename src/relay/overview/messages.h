@@ -3,7 +3,7 @@
 #pragma once
 
 #include "wire/networks.h"
-#include "wire/report.h"
+#include "wire/reach.h"
 
 namespace tessera::overview {
 
@@ -68,6 +68,21 @@ struct CallsNews {
   wire::List<wire::Call, 72> calls;
 
   TESSERA_FIELDS(calls)
+};
+
+// What clients have said of the relays' addresses. It is a CallsNews of no calls, with more behind.
+struct ReachNews {
+  static constexpr wire::Type kType = wire::Type::calls_news;
+  struct Word {
+    uint64_t tag = 0;  // as in a Sighting
+    wire::Reach reach;
+
+    TESSERA_FIELDS(tag, reach)
+  };
+  CallsNews none;
+  wire::List<Word, 14> words;  // So many of the longest fit.
+
+  TESSERA_FIELDS(none, words)
 };
 
 // Goes with the News of a relay that has fronts on other machines, or that drains.

@@ -41,6 +41,8 @@ void Overview::set_roster(wire::RosterPtr roster) {
   roster_ = std::move(roster);
   witnesses_.set_roster(*roster_);
   blame_.set_roster(roster_);
+  paths_.set_roster(roster_);
+  mining_.set_roster(*roster_);
   pools_.clear();
   for (const wire::RosterPool& pool : roster_->pools) pools_[mark_of(pool.name)] = pool.name;
   std::vector<uint64_t> dismissed;
@@ -134,6 +136,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
   passages_ = std::exchange(repeats_, {});
   witnesses_.review(now);
   blame_.advance(now);
+  paths_.advance(now);
   blocks_.advance(now);
   for (const auto& [gone, heir] : census_.find_heirs(now)) blocks_.on_restart(gone, heir);
   for (Incident& changed : incidents_.review(now)) {
@@ -143,6 +146,7 @@ void Overview::tick(const Vitals& vitals, Instant now) {
 }
 
 void Overview::merge(const Record& record) {
+  if (!std::exchange(has_merged_, true)) mining_.adopt(record.miners.value);
   incidents_.merge(record);
   blocks_.merge(record.history, record.now);
   set_roster(roster_);
@@ -186,6 +190,7 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
     return record;
   }
   record.history = blocks_.history();
+  record.miners.value = mining_.miners();
   record.clients.reserve(census_.size());
   for (const Client& client : census_.clients()) {
     if (!answers_for(client)) continue;

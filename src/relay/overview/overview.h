@@ -1,5 +1,5 @@
 // One relay's view of the whole network, for its operator: who has lost the relays, and how each
-// block fared. Nothing in the protocol acts on it.
+// block fared. Nothing in the protocol acts on it, but for mining.h.
 //
 // Each relay passes on to all its peers what it sees at first hand, and each draws its own
 // conclusions from all of that. So there is no leader, and nothing is summed twice. With 70,000
@@ -11,6 +11,8 @@
 
 #include "overview/block_log.h"
 #include "overview/incidents.h"
+#include "overview/mining.h"
+#include "overview/paths.h"
 
 namespace tessera::overview {
 
@@ -27,7 +29,10 @@ class Overview {
   void set_roster(wire::RosterPtr roster);
   void set_map(std::shared_ptr<const directory::AsMap> map) { census_.set_map(std::move(map)); }
   // It counts until the relays have seen a day of blocks.
-  void set_pool_percent(PoolPercent shares) { stated_shares_ = std::move(shares); }
+  void set_pool_percent(PoolPercent shares) {
+    mining_.set_stated(shares);
+    stated_shares_ = std::move(shares);
+  }
 
   // What this relay sees. The report's tag is revealed, and `pool` is empty for a node.
   void on_report(const wire::Report& report, wire::Network network, std::string_view pool,
@@ -50,8 +55,9 @@ class Overview {
 
   // The incidents that have begun or ended since the last call.
   std::vector<Incident> take_changes() { return std::exchange(changes_, {}); }
-  // It grows with each such change.
-  uint64_t changes() const { return change_count_; }
+  // It grows with each such change, and each of a large pool's.
+  uint64_t changes() const { return change_count_ + mining_.changes(); }
+  bool has_merged() const { return has_merged_; }
 
   enum class Part : uint8_t {
     all,       // for a disk or a peer
@@ -63,6 +69,10 @@ class Overview {
   const Witnesses& witnesses() const { return witnesses_; }
   const Incidents& incidents() const { return incidents_; }
   const BlockLog& blocks() const { return blocks_; }
+  Paths& paths() { return paths_; }
+  const Paths& paths() const { return paths_; }
+  Mining& mining() { return mining_; }
+  const Mining& mining() const { return mining_; }
   // Reports of clients for which the census had no room.
   uint64_t uncounted() const { return uncounted_; }
   void check() const;
@@ -83,8 +93,11 @@ class Overview {
   Census census_;
   Witnesses witnesses_;
   Blame blame_{census_, witnesses_};
+  Paths paths_{census_, witnesses_};
   BlockLog blocks_;
   Incidents incidents_;
+  Mining mining_;
+  bool has_merged_ = false;
   std::vector<Incident> changes_;
   uint64_t change_count_ = 0;
   uint64_t uncounted_ = 0;

@@ -23,18 +23,23 @@ struct Added {
   T value{};
 };
 
-// Of the mining power, in parts per million. Alerts go by `ppm`, the most that it may be.
+// Of the mining power, in parts per million. Alerts go by `ppm`, which is an estimate.
 struct Share {
   uint32_t ppm = 0;
-  Added<uint32_t> unknown_ppm;  // the part that may be other miners'
+  Added<uint32_t> unknown_ppm;    // the part that may be other miners'
+  Added<uint32_t> unclaimed_ppm;  // all that no pool claims, and so may be this one's
 
   uint32_t least_ppm() const { return ppm - std::min(ppm, unknown_ppm.value); }
+  uint32_t most_ppm() const {
+    return std::max(ppm, std::min(least_ppm() + unclaimed_ppm.value, 1'000'000U));
+  }
   void add(const Share& other) {
     ppm += other.ppm;
     unknown_ppm.value += other.unknown_ppm.value;
+    unclaimed_ppm.value = std::max(unclaimed_ppm.value, other.unclaimed_ppm.value);
   }
 
-  TESSERA_FIELDS(ppm, unknown_ppm)
+  TESSERA_FIELDS(ppm, unknown_ppm, unclaimed_ppm)
 };
 
 // The best first. The first three are wire::Report's.
@@ -269,6 +274,20 @@ struct Vanished {
   TESSERA_FIELDS(tag, heard)
 };
 
+// A pool, as mining.h knows it.
+struct Miner {
+  enum class State : uint8_t { heard, dark, left, only_submits };
+  std::string pool;
+  State state = State::heard;
+  Instant heard;
+  uint32_t mined = 0;
+  uint32_t seen = 0;    // blocks of anyone's
+  int64_t life_ms = 0;  // of its latest sign of life
+  Instant life_at;      // when that was made
+
+  TESSERA_FIELDS(pool, state, heard, mined, seen, life_ms, life_at)
+};
+
 struct Record {
   Instant now;
   int64_t wall_ms = 0;  // the same moment
@@ -279,10 +298,11 @@ struct Record {
   std::deque<Incident> incidents;  // the oldest first
   History history;
   Added<std::vector<Vanished>> vanished;
+  Added<std::vector<Miner>> miners;
 
   int64_t wall_ms_at(Instant time) const { return wall_ms + (time - now) / 1ms; }
 
-  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished)
+  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished, miners)
 };
 
 // Above what the fullest tables take.

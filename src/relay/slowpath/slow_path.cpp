@@ -9,7 +9,9 @@
 #include "slowpath/clients/listing.h"
 #include "slowpath/clients/pool_watch.h"
 #include "slowpath/clients/roster_census.h"
+#include "slowpath/clients/roster_push.h"
 #include "slowpath/clients/small_blocks.h"
+#include "slowpath/clients/survey_desk.h"
 #include "slowpath/forecast/transaction_intake.h"
 #include "slowpath/intake/body_votes.h"
 #include "slowpath/intake/early_checks.h"
@@ -17,12 +19,10 @@
 #include "slowpath/mesh/certifier.h"
 #include "slowpath/mesh/early_witnesses.h"
 #include "slowpath/mesh/lookout.h"
-#include "slowpath/mesh/right_of_way.h"
 #include "slowpath/mesh/roster_watch.h"
 #include "wire/dispatch.h"
 #include "wire/drain.h"
 #include "wire/recent_seals.h"
-#include "wire/unclaimed.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -91,6 +91,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   }
   const ledger::HeaderTree& tree() const { return inventory_.tree(); }
   Listing& listing() { return listing_; }
+  const RosterPush& roster_push() const { return roster_push_; }
   Lookout& lookout() { return lookout_; }
   void count_drop(std::string_view reason) {
     if (!reason.empty()) ++drops_[reason];
@@ -161,7 +162,6 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   transfer::Tracker tracker_{inventory_.tree(), fetcher_, *this, true};
   transfer::SendQueue to_peers_{context_.port, {}};  // It waits for nothing else on the port.
   Mesh mesh_{context_, inventory_, tracker_};
-  RightOfWay right_of_way_{mesh_, context_.port};
   Detours detours_{context_, mesh_};
   Resync resync_;
   Forecast forecast_{context_, mempool_};
@@ -198,7 +198,10 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Certifier certifier_{context_, inventory_, mesh_};
   RosterWatch roster_watch_{context_, mesh_};
   RosterCensus census_{context_.roster(), context_.limits.subscribers};
+  RosterPush roster_push_;
   Lookout lookout_;
+  LifeDesk lives_{context_, mesh_, lookout_.overview().mining()};
+  SurveyDesk surveys_{context_, mesh_, lookout_.overview().mining(), lives_};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -212,6 +215,7 @@ SlowPath::Impl::Impl(Setup setup, Instant now)
       inventory_(context_.chain),
       resync_(context_, inventory_, mesh_, detours_, floor_, now),
       pools_(context_, now),
+      roster_push_(context_, now),
       lookout_(context_, mesh_, now),
       last_advance_(now),
       tip_moved_(now) {
@@ -314,6 +318,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
   if (is_costly_repeat(*sealed, path)) return "repeated";
   const bool carried = delivery.voucher.has_value();
   if (pool && sender->proven) pools_.on_heard(sender->member, carried, now);
+  if (pool && lives_.from_pool(*sealed, *sender, carried, now)) return "";
 
   wire::Channel channel{.outbox = &context_.fronts,
                         .path = path,
@@ -325,8 +330,10 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
       wire::dispatch(
           *sealed,
           [&](const wire::Offer& offer) {
-            if (pool) pools_.on_offer(sender->member, offer.info.header.hash(), claim_of(offer));
-            intake_.on_client_offer(*sender, channel, wire::without_mark(offer), now);
+            if (pool)
+              pools_.on_offer(sender->member, offer.info.header.hash(),
+                              offer.claim.value_or(wire::Claim::unknown));
+            intake_.on_client_offer(*sender, channel, offer, now);
           },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& /*terms*/) {
@@ -346,8 +353,9 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
             headers_.answer(channel, context_.roster(), ask, now);
           },
           [&](const wire::AskNextRoster& ask) {
-            if (census_.on_ask(channel, ask, now))
-              headers_.answer(channel, context_.roster(), ask.next(), now);
+            if (!census_.on_ask(channel, ask, now)) return;
+            roster_push_.on_ask(channel, ask.held_serial, now);
+            headers_.answer(channel, context_.roster(), ask.next(), now);
           },
           [&](const wire::AskCheckpoint& ask) {
             headers_.answer(channel, certifier_.certificate(), ask, now);
@@ -363,6 +371,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
           },
           [&](const wire::AskAttestation& ask) { attester_.on_ask(channel, ask, now); },
           [&](const wire::AskExtents& ask) { extents_.on_ask(channel, ask, now); },
+          [&](const wire::AskSurvey& ask) { surveys_.on_ask(channel, ask, now); },
           [&](const wire::AskSizes& ask) {
             receipts_.vouch(channel, Party::of(*sender, path.remote), ask, now);
           },
@@ -418,7 +427,6 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
       [&](const wire::Testimony& testimony) { resync_.on_testimony(peer, testimony, now); });
   if (restarting) return "";
   if (by_detour || peer.paths.empty()) return "unexpected";
-  if (sealed->type() == Type::request) peer.requested = now;
   if (fetches(sealed->type())) peer.fetched = now;
   const bool taken =
       from_anyone(*sealed, *sender, peer.channel(), now) ||
@@ -442,6 +450,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::Votes& votes) { certifier_.on_votes(peer, votes); },
           [&](const wire::AskExtents& ask) { extents_.on_ask(peer, ask); },
           [&](const wire::SignedExtent& answer) { extents_.on_answer(answer); },
+          [&](const wire::AskSurvey& ask) { surveys_.on_ask(peer, ask, now); },
+          [&](const wire::Survey& answer) { surveys_.on_answer(peer, answer); },
+          [&](const wire::Lives& lives) { lives_.on_lives(lives, now); },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) {
             Mesh::read_clock(peer, notice, now);
@@ -503,7 +514,6 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));
   next = std::min({next, to_peers_.advance(now), mesh_.advance(now)});
   context_.fronts.set_peers_heard(mesh_.peers_heard());
-  next = std::min(next, right_of_way_.advance(inventory_.tip().work, now));
   next = std::min(next, resync_.advance(quarantine_.validating(), now));
   audit_.advance(resync_.done(), floor_.trusted(), older_, now);
   rejected_.advance(now);
@@ -513,6 +523,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   listing_.advance(now);
   next = std::min(next, attester_.advance(now));
   next = std::min(next, extents_.advance(now));
+  next = std::min(next, lives_.advance(announcer_.hears_half(), now));
+  next = std::min(next, surveys_.advance(lookout_.knows_the_past(now), now));
   const feed::Vitals fronts = context_.fronts.total(now);
   if (!fronts.strained && !fronts.pushing && !quarantine_.validating())
     next = std::min(next, forecast_.advance(fronts.followers, now));
@@ -522,6 +534,7 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   if (resync_.done()) next = std::min(next, older_.advance(mesh_.heard_mask(), now));
   roster_watch_.advance(now);
   census_.advance(now);
+  next = std::min(next, roster_push_.advance(now));
   load_.advance({context_.fronts.most_nodes(now), listing_.servers()}, now);
   next = std::min(
       next, lookout_.advance(vitals(fronts), fronts.pushing || quarantine_.validating(), now));
@@ -547,6 +560,7 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   roster_watch_.reload();
   census_.reload(context_.roster());
   lookout_.overview().set_roster(context_.identity.roster);
+  lives_.reload();
   announcer_.on_reload();
 }
 
@@ -576,6 +590,7 @@ Report SlowPath::Impl::report(Instant now) const {
                 .seniors = fronts.seniors,
                 .limits = load_.limits(),
                 .listed_servers = listing_.servers(),
+                .turned_away_percent = listing_.turned_away_percent(),
                 .mempool_transactions = mempool_.size(),
                 .quarantined_blocks = quarantine_.size(),
                 .unjudged_blocks = quarantine_.unjudged(),
@@ -617,6 +632,7 @@ void SlowPath::set_as_map(std::shared_ptr<const directory::AsMap> map) {
 }
 
 overview::Overview& SlowPath::overview() const { return impl_->lookout().overview(); }
+Bytes SlowPath::clients_record(Instant now) const { return impl_->roster_push().record(now); }
 Report SlowPath::report(Instant now) const { return impl_->report(now); }
 std::optional<ledger::Height> SlowPath::height_on_best_chain(const Hash& block) const {
   return impl_->height_on_best_chain(block);

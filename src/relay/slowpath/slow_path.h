@@ -93,7 +93,8 @@ class Host {
     owed,
     overview,
     certificate,
-    older_headers
+    older_headers,
+    clients
   };
   virtual ByteView kept(Memo /*memo*/) const { return {}; }
   virtual Bytes read_older_headers() const { return {}; }  // on a worker
@@ -193,6 +194,7 @@ struct Report {
   bool crowded = false;
   std::vector<Limit> limits;
   size_t listed_servers = 0;
+  double turned_away_percent = 0;  // by those, so that their budgets last
   size_t mempool_transactions = 0;
   size_t quarantined_blocks = 0;
   size_t unjudged_blocks = 0;  // of those: side blocks that the external validator would not judge
@@ -218,6 +220,8 @@ class SlowPath {
   Report report(Instant now) const;
   // Of the whole network.
   overview::Overview& overview() const;
+  // Memo::clients, for a host that is about to end.
+  Bytes clients_record(Instant now) const;
   std::optional<ledger::Height> height_on_best_chain(const ledger::Hash& block) const;
   // Of that peer's best chain, the highest block that is held. The tip, if that chain is unknown.
   ledger::Hash last_held_of(wire::RelayId peer) const;

@@ -48,7 +48,7 @@ struct Options {
   // Replaces the built-in transaction rules and the coin set.
   std::shared_ptr<Validator> validator;
   // 0 keeps every block. Otherwise at least this many below the tip are kept, and about twice as
-  // many at most; no branch can start below the oldest.
+  // many at most, or as many bytes as the coins take; no branch can start below the oldest.
   ledger::Height retain_blocks = 0;
   // Several simulated relays may share one, so that each signature is checked once.
   std::shared_ptr<SignatureCache> signature_cache;
@@ -59,6 +59,8 @@ struct Options {
   uint64_t batch_bytes = 32 << 20;
   // A damaged database is built again from an image that is at most this old: a week.
   ledger::Height checkpoint_blocks = 20'000;
+  // An image of up to this size is written for each pruning, however little that frees.
+  uint64_t cheap_image_bytes = 128 << 20;
   // Told, on any thread, of each step that can take long, such as "reading the block log".
   std::function<void(std::string_view step)> on_step = [](std::string_view) {};
   // Told, on any thread, why the coin database that was in use is being built again.

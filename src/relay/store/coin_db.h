@@ -9,6 +9,7 @@
 // first, and throws CoinDamage for as long as that shows.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "base/workers.h"
@@ -75,7 +76,7 @@ class CoinDb {
   // No Version may be in use during these. After close(), open() reads from the device.
   void close();
   void clear();
-  // What its files take, with the table that the last write had to give up.
+  // What its files take, with the table that the last write had to give up. Any thread.
   uint64_t bytes_taken() const;
 
  private:
@@ -88,7 +89,7 @@ class CoinDb {
   Disk& disk_;
   bool threads_;
   bool closed_ = false;
-  uint64_t given_up_bytes_ = 0;
+  std::atomic<uint64_t> given_up_bytes_ = 0;
   std::string prefix_;
   std::shared_ptr<MergeWatch> merges_;
   std::shared_ptr<Instance> instance_;

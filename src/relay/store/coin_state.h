@@ -79,6 +79,8 @@ class CoinState {
 
   // The block that the database stands at, if any.
   const Entry* stored_at() const { return stored_.at(); }
+  // About what an image takes, too.
+  uint64_t stored_bytes() const { return stored_.bytes_taken(); }
   // Or one of so many parts of a batch.
   bool has_batch(size_t parts = 1) const;
   // Moves the database towards the best block by whole batches, or else by what there is.

@@ -14,6 +14,8 @@ constexpr ledger::Height kRetryBlocks = 100;
 // In retentions. The next base is chosen a little after each pruning, so two are often passed.
 constexpr uint64_t kMostHeld = 3;
 constexpr uint64_t kMostHeldOnAFullDisk = 2;
+// The image, and as much again for the database and the blocks to grow meanwhile.
+constexpr uint64_t kImagesOfRoom = 2;
 // One part is 4 MiB of blocks, and less is not worth pruning.
 constexpr size_t kPartsOfABatch = 32;
 // The image, the database, the base, the logs.
@@ -150,6 +152,20 @@ void Housekeeper::write_image(const std::string& name, const Entry* at) {
   });
 }
 
+bool Housekeeper::pruning_pays() {
+  const std::optional<Location> tip = held_.location_of(held_.best());
+  if (was_full_ || options_.validator || !tip) return true;
+  const uint64_t held =
+      (tip->segment - held_.oldest_segment().value()) * options_.segment_bytes + tip->body;
+  const auto pays = [&] {
+    return coin_bytes_ <= std::max(held, options_.cheap_image_bytes) ||
+           records_.disk().room() < kImagesOfRoom * coin_bytes_;
+  };
+  if (!pays()) return false;
+  coin_bytes_ = coins_.stored_bytes();
+  return pays();
+}
+
 void Housekeeper::choose_deep_base() {
   const Entry* best = held_.best();
   const Entry* highest = ledger::HeaderTree::ancestor(best, best->height - options_.retain_blocks);
@@ -247,10 +263,9 @@ void Housekeeper::tend_images(uint64_t most_retentions) {
   const bool chosen = next_base_ && descends(held_.best(), next_base_);
   const bool ripe =
       chosen && (next_base_ == held_.base() || height >= next_base_->height + retained);
-  if (retained != 0 && !ripe && height - held_.base()->height > most_retentions * retained) {
-    choose_deep_base();
-  } else if (retained != 0 && !chosen) {
-    write_image(kNextBaseFile, held_.best());
+  const bool overdue = !ripe && height - held_.base()->height > most_retentions * retained;
+  if (retained != 0 && (overdue || !chosen) && pruning_pays()) {
+    overdue ? choose_deep_base() : write_image(kNextBaseFile, held_.best());
   } else if (retained != 0 && ripe && (next_base_ == held_.base() || move_base())) {
     store_base();
     remove_pruned_files();

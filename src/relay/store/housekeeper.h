@@ -7,6 +7,9 @@
 // image that is deep enough at once. Nothing here is needed for safety: what fails is tried again
 // later.
 //
+// An image can be far larger than the blocks that it replaces. So while the disk has room, none is
+// taken until the held blocks are as large as it will be.
+//
 // All that needs room. If the disk stays full, the indexes of the oldest logs make way for their
 // headers, which are smaller, and the base moves without an image. Until the next image is written,
 // the database is then the only copy of the coins.
@@ -57,6 +60,7 @@ class Housekeeper {
   void settle();
   void read_images();
   void write_image(const std::string& name, const ledger::Entry* at);
+  bool pruning_pays();
   void choose_deep_base();
   void tend_images(uint64_t most_retentions);
   bool move_base();
@@ -82,6 +86,7 @@ class Housekeeper {
   bool log_follows_base_;
   ledger::Height checkpoint_at_ = 0;
   ledger::Height next_try_ = 0;
+  uint64_t coin_bytes_ = 0;  // when they were last measured
 
   // Both since the last block that fitted.
   unsigned steps_on_full_disk_ = 0;

@@ -90,7 +90,7 @@ class DownloadStage {
   const PreparedBlock& prepared = *sample_prepared();
   Suppliers suppliers;
   std::deque<Supplier> all;
-  std::shared_ptr<Link> link = std::make_shared<Link>();
+  std::shared_ptr<Line> link = std::make_shared<Line>();
   bool urgent = true;
   FetchCounters counters;
   std::vector<Asked> asked;

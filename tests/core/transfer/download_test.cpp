@@ -126,7 +126,7 @@ TEST_F(Downloading, ARequestThatWasNeverAcknowledgedIsWithdrawnOnlyWhileTheBudge
   Source& relay = *add_relay(Manner::silent, 40ms).source;
   wire::Outbox* const stage = relay.channel.outbox;
   for (const bool spent : {false, true}) {
-    link = relay.link = std::make_shared<Link>();
+    link = relay.link = std::make_shared<Line>();
     asked.clear();
     start();
     run_for(10ms);
@@ -167,7 +167,7 @@ TEST_F(Downloading, ARelayCannotRenewItsPromiseUnasked) {
 }
 
 TEST_F(Downloading, RequestsThatStandSideBySideCountOnceAgainstANeighbour) {
-  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  link = std::make_shared<Line>(mbit_to_bytes_per_s(1000));
   add_neighbour(Manner::honest, 20ms).queue = 700ms;
   run_for(600ms);
   ASSERT_GT(asked.size(), 2U);
@@ -177,7 +177,7 @@ TEST_F(Downloading, RequestsThatStandSideBySideCountOnceAgainstANeighbour) {
 }
 
 TEST_F(Downloading, LittleIsInFlightUntilARelayHasToldItsQueueAndBehindAQueue) {
-  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  link = std::make_shared<Line>(mbit_to_bytes_per_s(1000));
   for (const Duration rtt : {20ms, 30ms}) add_relay(Manner::honest, rtt).queue = 300ms;
   run_for(19ms);
   EXPECT_GT(most_in_flight, 0U);
@@ -195,7 +195,7 @@ TEST_F(Downloading, InABacklogItLeavesANearRelayWithALongerQueueToOthers) {
 }
 
 TEST_F(Downloading, ANodeWithOneRelayAsksForAllOnceItHasHeardOfTheQueue) {
-  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  link = std::make_shared<Line>(mbit_to_bytes_per_s(1000));
   add_relay(Manner::honest, 20ms).queue = 300ms;
   add_relay(Manner::honest, 20ms).source->usable = false;
   run_for(19ms);
@@ -236,7 +236,7 @@ TEST_F(Downloading, InAHerdARelayThatReadsLateIsNotAskedAgain) {
 
 // Under new tokens the relay would charge it twice, and so put it behind any crowd.
 TEST_F(Downloading, ANodeWhoseOnlyRelayStallsInAHerdAsksForNoByteTwice) {
-  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  link = std::make_shared<Line>(mbit_to_bytes_per_s(1000));
   Supplier& relay = add_relay(Manner::honest, 20ms);
   relay.queue = 1s;
   run_for(10ms);
@@ -261,7 +261,7 @@ TEST_F(Downloading, ARequestIsWithdrawnOnceTheReplyThatItReplacedHasCome) {
 }
 
 TEST_F(Downloading, APoolAsksForAllAtOnce) {
-  link = std::make_shared<Link>(mbit_to_bytes_per_s(1000));
+  link = std::make_shared<Line>(mbit_to_bytes_per_s(1000));
   suppliers.first_in_line = true;
   add_relay(Manner::honest, 20ms);
   run_for(19ms);
@@ -286,7 +286,7 @@ TEST_F(Downloading, ANeighbourIsAskedOnlyIfItHasClaimedTheBlock) {
 }
 
 TEST_F(Downloading, AFarNeighbourFillsTheLineBeforeItHasAnswered) {
-  link = std::make_shared<Link>(mbit_to_bytes_per_s(50));
+  link = std::make_shared<Line>(mbit_to_bytes_per_s(50));
   add_neighbour(Manner::honest, 250ms);
   run_for(249ms);
   EXPECT_EQ(most_in_flight, body_bytes);

@@ -135,7 +135,7 @@ class Fetching : public testing::Test, Fetcher::Owner {
 
   bool lost() { return std::bernoulli_distribution(loss_)(random_); }
 
-  std::shared_ptr<Link> link_ = std::make_shared<Link>();
+  std::shared_ptr<Line> link_ = std::make_shared<Line>();
   Recorder requests_;
   uint32_t requests_seen_ = 0;
   std::multimap<Instant, Bytes> replies_;
@@ -157,7 +157,7 @@ TEST_F(Fetching, ShortRepliesThatComeOutOfOrderDoNotSlowTheLink) {
 TEST_F(Fetching, TakesNoRoundTripFromAnAnswerThatItsHostPassedInLate) {
   Recorder sent;
   const auto source = std::make_shared<Source>(
-      Source{{.outbox = &sent}, std::make_shared<Link>(), true, PathEstimator(40ms)});
+      Source{{.outbox = &sent}, std::make_shared<Line>(), true, PathEstimator(40ms)});
   fetcher_.fetch_from_relay(prepared_.info(), prepared_.hash(), source, {}, true, Instant{});
   fetcher_.advance(Instant{});
   const Bytes first = sent.take().front().second;
@@ -301,7 +301,7 @@ TEST(CheckedSegments, HoldOnlyTrueBytesAfterAFalseSketch) {
   Download download(info, prepared.hash(), assembler, counters, suppliers, Instant{});
   Recorder requests;
   const auto liar = std::make_shared<Source>(Source{
-      .channel = {.outbox = &requests}, .link = std::make_shared<Link>(), .neighbour = true});
+      .channel = {.outbox = &requests}, .link = std::make_shared<Line>(), .neighbour = true});
   download.add_claim(liar, {kRequestNumberMask}, Instant{});
   const auto push = [&](Part part, ByteView bytes, Range range) {
     Recorder out;
@@ -341,7 +341,7 @@ TEST(LatePushes, AreNotTakenForOneTrainOnASlowLink) {
   FetchCounters counters;
   const Suppliers suppliers{.first_in_line = true};
   Download download(prepared.info(), prepared.hash(), assembler, counters, suppliers, Instant{});
-  const auto source = std::make_shared<Source>(Source{.link = std::make_shared<Link>()});
+  const auto source = std::make_shared<Source>(Source{.link = std::make_shared<Line>()});
   const wire::DataHeader header{.part = Part::body, .left = 1, .token = kRequestNumberMask};
   download.add_claim(source, {header.token}, Instant{});
   Download::FullLinks full;

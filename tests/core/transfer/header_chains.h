@@ -36,7 +36,7 @@ struct FakeHolder {
   explicit FakeHolder(const ledger::HeaderTree& its_tree, Duration rtt = 40ms)
       : tree(&its_tree),
         source(std::make_shared<Source>(Source{.channel = {.outbox = &questions},
-                                               .link = std::make_shared<Link>(),
+                                               .link = std::make_shared<Line>(),
                                                .usable = true,
                                                .path = PathEstimator(rtt)})) {}
   FakeHolder(const FakeHolder&) = delete;

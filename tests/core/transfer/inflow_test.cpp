@@ -57,7 +57,7 @@ class Inflows : public testing::Test {
   const uint32_t pieces = body.layout().pieces();
   Instant now{1h};
   Recorder outbox;
-  SourcePtr source = std::make_shared<Source>(Source{{&outbox}, std::make_shared<Link>()});
+  SourcePtr source = std::make_shared<Source>(Source{{&outbox}, std::make_shared<Line>()});
   Lanes lanes{source->link};
   Assembler assembler;
   FetchCounters counters;
@@ -109,6 +109,106 @@ TEST_F(Inflows, LeaveRequestsOnlyTheRestOfTheLine) {
   const Instant before = source->link->free_at();
   send(open(), source->channel.session, 0, 100);
   EXPECT_EQ(source->link->free_at(), before + source->link->time_for(size_t{100} * kPieceBytes));
+}
+
+// A neighbour for each stripe, all of them busy, and a line of 200 Mbit/s.
+class InflowsFromMany : public testing::Test {
+ protected:
+  static constexpr Duration kLoad = 600ms;
+
+  InflowsFromMany() {
+    for (uint8_t host = 0; host < wire::kCodedStripes; ++host) {
+      const wire::Endpoint address{{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, 0, host}, 1};
+      sources.push_back(std::make_shared<Source>(Source{{&outbox, {address}}, line, true}));
+      sources.back()->neighbour = true;
+      sources.back()->path.on_rate(mbit_to_bytes_per_s(200));
+    }
+  }
+
+  // Returns the parents that have lanes.
+  std::vector<ParentPtr> settle(std::optional<uint8_t> owned = {}) {
+    std::vector<ParentPtr> parents;
+    for (int review = 0; review < 3; ++review, now += 1s) {
+      lanes.review({wire::Object::head, 0, owned, sources, nullptr, [] { return true; }}, false,
+                   now);
+      parents = lanes.parents();
+      std::erase_if(parents, [](const ParentPtr& each) { return each->told.lanes.empty(); });
+      for (const ParentPtr& each : parents) {
+        const auto count = static_cast<uint8_t>(each->told.lanes.size());
+        const uint16_t load = wire::to_wire_ms(kLoad);
+        lanes.on_held(*each->source, {each->told.serial, count, 0, 8000, load, load, load});
+      }
+    }
+    outbox.take();
+    return parents;
+  }
+  Inflow open() {
+    const auto cargo =
+        std::make_shared<Cargo>(wire::Manifest{.body = body.info()}, Bytes(1), wire::Object::body);
+    return {cargo, lanes, assembler, counters, now};
+  }
+  void deliver(Inflow& inflow, const ParentPtr& parent) {
+    const uint8_t stripe = parent->granted().front().stripe;
+    ASSERT_TRUE(inflow.on_follows(parent, {wire::Object::body, stripe, true}, now));
+    const uint64_t token = stripe_token(parent->source->channel.session, inflow.cargo()->manifest,
+                                        wire::Object::body, stripe);
+    inflow.on_data({{.token = token}, 0, *body.stripe(stripe), now, now}, true);
+  }
+  // For further stripes.
+  ptrdiff_t questions_within(Inflow& inflow, Duration time) {
+    for (const Instant end = now + time; now < end; now += 5ms) inflow.advance(true, now);
+    return std::ranges::count_if(outbox.take(), [&](const auto& sent) {
+      const auto ask = message_in<wire::AskStripe>(sent.second);
+      return !ask.ranges.empty() && owned_stripe(sent.first.remote) != ask.stripe;
+    });
+  }
+
+  const Bytes content = Bytes(1'500'000, 7);
+  const CodedObject body{nullptr, content};
+  Instant now{1h};
+  Recorder outbox;
+  std::shared_ptr<Line> line = std::make_shared<Line>(mbit_to_bytes_per_s(200));
+  std::vector<SourcePtr> sources;
+  Lanes lanes{line};
+  Assembler assembler;
+  FetchCounters counters;
+};
+
+TEST_F(InflowsFromMany, AServerHasTheObjectFromTheEarlierHalfAndStopsTheRest) {
+  const std::vector<ParentPtr> parents = settle(0);
+  ASSERT_EQ(parents.size(), wire::kCodedStripes);
+  Inflow inflow = open();
+  for (size_t place = 1; place < parents.size(); place += 2) deliver(inflow, parents[place]);
+  EXPECT_TRUE(inflow.cargo()->whole);
+  EXPECT_EQ(std::ranges::count_if(outbox.take(),
+                                  [](const auto& sent) {
+                                    return message_in<wire::AskStripe>(sent.second).kbit == 0;
+                                  }),
+            wire::kLanes);
+}
+
+TEST_F(InflowsFromMany, OnlyALeafWithAWideLineHoldsSpares) {
+  EXPECT_EQ(settle().size(), wire::kLanes);
+  line->start_over(mbit_to_bytes_per_s(1000));
+  EXPECT_GT(settle().size(), wire::kLanes);
+}
+
+TEST_F(InflowsFromMany, ALaneIsWaitedForUntilMostOthersHaveBegun) {
+  const std::vector<ParentPtr> parents = settle();
+  Inflow inflow = open();
+  deliver(inflow, parents[0]);
+  EXPECT_EQ(questions_within(inflow, kLoad / 4), 0);
+  for (size_t place = 1; place + 1 < parents.size(); ++place) deliver(inflow, parents[place]);
+  inflow.postpone(1s);
+  EXPECT_GT(questions_within(inflow, kLoad * 3 / 4), 0);
+}
+
+TEST_F(InflowsFromMany, QuestionsThatBringNothingDoNotHoldUpTheDownload) {
+  const std::vector<ParentPtr> parents = settle();
+  Inflow inflow = open();
+  deliver(inflow, parents[0]);
+  EXPECT_GT(questions_within(inflow, 2 * kLoad), 0);
+  EXPECT_LT(inflow.stalls_at(), now);
 }
 
 }  // namespace

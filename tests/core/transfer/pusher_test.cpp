@@ -248,6 +248,24 @@ TEST_F(PushingARun, AServersOwnStripesGoFirst) {
   EXPECT_EQ(order(), (Order{{1, 0}, {2, 0}, {1, 1}, {2, 1}}));
 }
 
+TEST_F(PushingARun, ServersGoFirstThenNarrowLinesThenWideOnesWhateverTheBlock) {
+  terms.line_kbit = 200'000;
+  hold(address(1), {1});
+  terms.line_kbit = 400'000;
+  hold(address(2), {2});
+  terms.line_kbit = 90'000;
+  hold(address(3), {3});
+  terms = {Object::body, wire::kLanes, 400'000, 0, UINT32_MAX};
+  hold(address(4), {4});
+  pusher.add(cargo(), now);
+  pusher.add(next_block(), now);
+  Order begun = order();
+  // A lane's second block waits for its rate.
+  std::erase_if(begun, [](const auto& each) { return each.first == 2 && each.second != 4; });
+  EXPECT_THAT(begun, testing::ElementsAre(std::pair(1, 4), std::pair(2, 4), std::pair(1, 3),
+                                          std::pair(1, 2), std::pair(1, 1)));
+}
+
 TEST_F(PushingARun, WhatIsAskedOfOneBlockGoesBeforeTheLanesOfTheNext) {
   hold(address(1), {0});
   pusher.add(cargo(), now);

@@ -24,7 +24,7 @@ TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
   Tracker tracker(tree, fetcher, *this, false);
   Recorder out;
   const auto relay = std::make_shared<Source>(
-      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)});
+      Source{wire::Channel{.outbox = &out}, std::make_shared<Line>(), true, PathEstimator(40ms)});
   Recorder to_neighbour;
   const auto neighbour = std::make_shared<Source>(*relay);
   neighbour->channel.outbox = &to_neighbour;
@@ -47,7 +47,7 @@ TEST_F(Tracking, AsksEverMoreRarelyAboutAStalledBlock) {
 TEST(HeaderReader, WithAGapLeftItAsksForThatAndNotPastTheEnd) {
   Recorder out;
   const Holder holder{{std::make_shared<Source>(
-      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)})}};
+      Source{wire::Channel{.outbox = &out}, std::make_shared<Line>(), true, PathEstimator(40ms)})}};
   HeaderReader reader({1, 0}, 20);
   for (int reply = 0; reply < 5; ++reply) {
     std::vector<wire::Cursor> asked;
@@ -62,7 +62,7 @@ TEST(HeaderReader, WithAGapLeftItAsksForThatAndNotPastTheEnd) {
 TEST(HeaderReader, APageThatWasOnlyOvertakenIsNotAskedForAgain) {
   Recorder out;
   const Holder holder{{std::make_shared<Source>(
-      Source{wire::Channel{.outbox = &out}, std::make_shared<Link>(), true, PathEstimator(40ms)})}};
+      Source{wire::Channel{.outbox = &out}, std::make_shared<Line>(), true, PathEstimator(40ms)})}};
   HeaderReader reader({1, 0}, 20);
   int questions = 0;
   const auto count = [&](wire::Cursor) { ++questions; };

@@ -84,6 +84,81 @@ TEST_F(PeerTest, ANodeFarBehindGetsHeadersThenBodiesInOrderAWindowAtATime) {
   EXPECT_THROW(wait(BlockSender::kFetchPatience), Hangup);
 }
 
+TEST_F(PeerTest, ABlockThatTheNodeStillValidatesIsTakenByItsTransactions) {
+  relays_have(all);
+  const auto blocks = mine_chain(miner, 2, {.bytes = 5000});
+  say("cmpctblock", encode_compact(*blocks[0], 7));
+  const auto missing = parse_missing_transactions(take("getblocktxn").at(0)).value();
+  EXPECT_EQ(missing.positions.size(), blocks[0]->transactions().size() - 1);
+  say("cmpctblock", encode_compact(*blocks[1], 7));
+  EXPECT_THAT(take("getdata"), IsEmpty());
+
+  const Bytes answer = encode_transactions(*blocks[0], missing.positions).value();
+  EXPECT_THROW(say("blocktxn", ByteView(answer).first(answer.size() - 1)), Hangup);
+  say("blocktxn", answer);
+  say("blocktxn", answer);
+  ASSERT_EQ(submitted.size(), 1);
+  EXPECT_EQ(body_of(submitted[0].first), body_of(blocks[0]));
+  EXPECT_THAT(take("getdata"), ElementsAre(items_of(Blocks(blocks).last(1))));
+}
+
+TEST_F(PeerTest, ACompactBlockIsAskedForWholeIfItsTransactionsDoNotCome) {
+  relays_have(all);
+  const auto blocks = mine_chain(miner, 1, {.bytes = 5000});
+  say("cmpctblock", encode_compact(*blocks[0], 7));
+  wait(BlockQueue::kCompactPatience - 1ms);
+  EXPECT_THAT(take("getdata"), IsEmpty());
+  wait(1ms);
+  wait(1s);
+  EXPECT_THAT(take("getdata"), ElementsAre(items_of(blocks)));
+  say("block", blocks[0]->bytes());
+  EXPECT_EQ(submitted.size(), 1);
+}
+
+TEST_F(PeerTest, ANodeGetsEachTransactionThatItWasOfferedOnceAndNoOther) {
+  const ledger::BlockPtr block = miner.mine({.bytes = 5000}).block;
+  const auto transaction = [&](size_t i) {
+    const ByteView bytes = block->bytes(block->transactions().at(i));
+    return ledger::parse_transaction({bytes.begin(), bytes.end()});
+  };
+  const ledger::TxPtr offered = transaction(1);
+  const ledger::TxPtr secret = transaction(2);
+  say("headers", headers_of({}));
+  say("tx", secret->bytes());
+  peer.offer({&offered, 1});
+  EXPECT_THAT(take("inv"),
+              ElementsAre(encode(std::vector<Item>{{Item::kTransaction, offered->txid()}})));
+
+  const Item stripped{Item::kTransaction, offered->txid()};
+  const Item whole{Item::kTransaction | Item::kWithWitnesses, offered->txid()};
+  const Item other{whole.type, secret->txid()};
+  say("getdata", encode(std::vector{stripped, whole, whole, other}));
+  EXPECT_THAT(take("tx"), ElementsAre(testing::ElementsAreArray(offered->bytes())));
+  EXPECT_THAT(take("notfound"), ElementsAre(encode(std::vector{stripped, whole, other})));
+
+  Stage blocks_only;
+  blocks_only.say("version", encode(Version{.services = Version::kServesWitnesses,
+                                            .nonce = 2,
+                                            .height = 1,
+                                            .wants_transactions = false},
+                                    {}));
+  blocks_only.say("verack");
+  blocks_only.peer.offer({&offered, 1});
+  EXPECT_TRUE(blocks_only.peer.is_node());
+  EXPECT_THAT(blocks_only.take("inv"), IsEmpty());
+}
+
+TEST_F(PeerTest, ACompactBlockWithOnlyACoinbaseNeedsNoRequest) {
+  relays_have(all.first(5));
+  const Bytes compact = encode_compact(*all[5], 7);
+  for (size_t size = 0; size < compact.size(); ++size)
+    EXPECT_FALSE(parse_compact_block(ByteView(compact).first(size))) << size;
+  say("cmpctblock", compact);
+  EXPECT_THAT(take("getblocktxn"), IsEmpty());
+  EXPECT_THAT(take("getdata"), IsEmpty());
+  EXPECT_EQ(submitted.at(0).first->hash(), all[5]->hash());
+}
+
 TEST_F(PeerTest, AReorganisationIsAnnouncedFromTheForkAndTheDelayIsMeasured) {
   relays_have(all);
   const ledger::Hash fork = miner.tip();
@@ -195,7 +270,8 @@ TEST_F(PeerTest, ANodeIsSentOnlyWhatItsVersionKnows) {
     stage.say("version", encode(Version{.services = 9, .nonce = 2, .protocol = protocol}, {}));
     stage.say("verack");
     EXPECT_EQ(stage.take("sendheaders").size(), protocol >= 70012 ? 1 : 0) << protocol;
-    EXPECT_EQ(stage.take("sendcmpct").size(), protocol >= 70014 ? 1 : 0) << protocol;
+    const Bytes mode = encode(CompactMode{.high_bandwidth = true});
+    EXPECT_EQ(stage.take("sendcmpct"), std::vector(protocol >= 70014 ? 1 : 0, mode)) << protocol;
   }
 }
 

@@ -298,7 +298,7 @@ TEST_F(Anchors, WithoutACertificateTheRostersSnapshotShortensTheReading) {
 TEST_F(Anchors, ACertificateThatTurnsUpEndsTheReading) {
   start();
   transfer::FakeHolder& relay = join(0, truth, 0);
-  relay.source->link = std::make_shared<transfer::Link>(20'000);
+  relay.source->link = std::make_shared<transfer::Line>(20'000);
   run_for(2s);
   ASSERT_GT(client->tree.size(), 300);
   relay.certificate = newest_of(truth, 2);

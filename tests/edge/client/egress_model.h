@@ -120,8 +120,8 @@ class EgressModel {
     std::array<bool, kKinds.size()> room{};
     std::ranges::transform(kKinds, room.begin(), [&](auto type) { return would_pass(type, now_); });
     // A request that borrows has room where the next kind has none.
-    const bool borrows = now_ >= requested_ + 400ms;
-    require(!borrows || room[1], "a request may go every 400 ms");
+    const bool borrows = now_ >= requested_ + std::min<Duration>(400ms, budget_.loan_gap);
+    require(!borrows || room[1], "a request may go every 400 ms, and sooner in a search");
     if (borrows && !room[2]) room[1] = false;
     require(std::ranges::is_sorted(room), "where a kind has room, each better one has");
     for (size_t i = 1; i < room.size(); ++i)

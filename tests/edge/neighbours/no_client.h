@@ -49,7 +49,7 @@ struct BareSetup {
   transfer::Fetcher fetcher{assembler, client, false};
   transfer::Tracker tracker{tree, fetcher, client, false};
   const Setup setup{
-      roster, locals,  false,   out,   entropy, assembler, std::make_shared<transfer::Link>(),
+      roster, locals,  false,   out,   entropy, assembler, std::make_shared<transfer::Line>(),
       tree,   fetcher, tracker, client};
 };
 

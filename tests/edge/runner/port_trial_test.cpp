@@ -53,14 +53,21 @@ TEST_F(PortTrials, TheyAreRareWhileSomePeerIsHeard) {
 
 TEST_F(PortTrials, OnlyAPeerThatIsSilentAtTheOldPortMovesTheSocket) {
   send(dead);
-  EXPECT_FALSE(trial.wins_by(dead)) << "It has not been sent a copy.";
+  EXPECT_FALSE(trial.wins_by(dead, now)) << "It has not been sent a copy.";
   ASSERT_EQ(trials_beside_a_live_peer(24).size(), 1U);
-  EXPECT_FALSE(trial.wins_by(live));
+  EXPECT_FALSE(trial.wins_by(live, now));
   PortTrial healed = trial;
   healed.on_heard(dead, now);
-  EXPECT_FALSE(healed.wins_by(dead));
-  EXPECT_TRUE(trial.wins_by(dead));
+  EXPECT_FALSE(healed.wins_by(dead, now));
+  EXPECT_TRUE(trial.wins_by(dead, now));
   EXPECT_EQ(trials_beside_a_live_peer(30), std::vector{29}) << "The next move must wait.";
+}
+
+TEST_F(PortTrials, AnAnswerThatIsHeldBackMovesNothing) {
+  ASSERT_EQ(trials_beside_a_live_peer(25).size(), 1U);
+  const Instant tried = now - 1s;
+  EXPECT_FALSE(trial.wins_by(dead, tried + PortTrial::kLength));
+  EXPECT_TRUE(trial.wins_by(dead, tried + PortTrial::kLength - 1ns));
 }
 
 }  // namespace

@@ -148,6 +148,24 @@ TEST_F(VirtualLab, ClientsCarryOnThroughNeighboursPastRoguesAndSilentServers) {
   EXPECT_EQ(metric(0, "listed_servers"), 12 + 3);
 }
 
+TEST_F(VirtualLab, LateInADayServersKeepTheirReserveAndTellOfAShortage) {
+  const auto late = [&](double interval_s) {
+    return play(fmt::format(R"(relays = 2
+        nodes = 60
+        client_class = [{{name = "servers", share = 0.1, serving_percent = 100, budget_spent_percent = 95}},
+                        {{name = "stranded", share = 0.9, relays = [1]}}]
+        pool_class = [{{count = 1}}]
+        blocks = {{count = 1, bytes = 100000, interval_s = {}}}
+        event = [{{at_s = -1, do = "kill", relays = [1]}}])",
+                            interval_s));
+  };
+  ASSERT_EQ(late(30), 0);
+  EXPECT_EQ(metric(0, "volunteers_turn_away_ratio"), 0);
+  ASSERT_EQ(late(2), 0);
+  EXPECT_GT(metric(0, "volunteers_turn_away_ratio"), 0.9);
+  EXPECT_EQ(summary()["reach_percent"], 100);
+}
+
 TEST_F(VirtualLab, TheGateMeetsEachDatagramOfAFloodAndACrowdIsServed) {
   ASSERT_EQ(play(R"(relays = 2
       nodes = 4

@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "base/files.h"
+#include "config/roster_file.h"
 #include "plan_cli/output.h"
 #include "plan_cli/shell.h"
 
@@ -55,6 +57,66 @@ TEST_F(Plan, PlaceFindsTheMeshAndScoresItAsScoreDoes) {
   EXPECT_EQ(placed["direct_percent"], 75);
   EXPECT_EQ(placed["unknown_ases"], Json::parse(R"([{"asn": 999, "weight": 2.0}])"));
   EXPECT_THAT(run_plan(folder_, score_).out, HasSubstr("AS999 (2)"));
+}
+
+TEST_F(Plan, PlaceTakesHostsWithCustomersOnlyIfTheyPin) {
+  const std::string place = "place --topology graph --clients clients.csv --relays 2 --only 1,2,21";
+  expect_refusal(place, "AS1 has customers");
+  expect_refusal(place + " --require 2", "--pinned");
+  const Json placed = json(place + " --require 2 --pinned");
+  EXPECT_EQ(placed["relays"], (Json{1, 2}));
+  EXPECT_EQ(placed["hosts_with_customers"], (Json{1, 2}));
+  const std::string row = "place --topology graph --clients clients.csv --relays 3 --only 11,12,20";
+  expect_refusal(row, "2-connected");
+  expect_refusal(row + " --pinned -k 2", "2-connected");
+  EXPECT_EQ(json(row + " --pinned")["connectivity"], 1);
+}
+
+class PlanWithRoster : public Plan {
+ protected:
+  PlanWithRoster() {
+    folder_.write("sites.csv",
+                  "role,asn,prefix,router,peers_with\n"
+                  "relay,64496,192.0.2.0/24 198.18.1.0/24,10.0.0.1,64497\n"
+                  "relay,64496,2001:db8::/48,2001:db8:f::1,\n"
+                  "relay,64497,198.51.100.0/24,10.0.0.2,\n"
+                  "relay,64498,198.19.0.0/24,10.0.0.3,\n"
+                  "pool,64500,203.0.112.0/23,10.0.0.4,\n");
+  }
+  // Each relay's address for clients, and that for the mesh.
+  void write_roster(const std::vector<std::pair<std::string, std::string>>& relays) {
+    wire::Roster roster{.chain = ledger::ChainParams::regtest()};
+    for (const auto& [address, mesh] : relays) {
+      roster.relays.push_back({static_cast<wire::RelayId>(roster.relays.size()),
+                               {wire::SecretKey(wire::SecretKey::random_seed()).public_key()},
+                               {wire::parse_endpoint(address + ":8400").value()},
+                               {wire::parse_endpoint(mesh + ":8401").value()}});
+    }
+    folder_.write("roster.toml", config::to_text(roster));
+  }
+
+  const std::string routers_ = "routers --sites sites.csv --out pinned --roster roster.toml";
+};
+
+TEST_F(PlanWithRoster, RoutersWritesARoaOfEachPrefixAndNamesWhatIsNotPinned) {
+  write_roster({{"[2001:db8::1]", "198.18.1.1"},
+                {"198.51.100.1", "198.51.100.1"},
+                {"198.19.0.1", "198.19.0.1"}});
+  EXPECT_THAT(
+      json(routers_)["notes"].get<std::vector<std::string>>(),
+      testing::ElementsAre(HasSubstr("192.0.2.0/24 of AS64496 has no address"),
+                           HasSubstr("203.0.112.0/23 gets no ROA"), HasSubstr("relays 0 and 2")));
+  const Json roas = Json::parse(read_text(folder_ / "pinned/roas.json"))["roas"];
+  EXPECT_EQ(roas.size(), 5);
+  EXPECT_THAT(roas, testing::Contains(
+                        Json{{"asn", 64496}, {"prefix", "2001:db8::/48"}, {"maxLength", 48}}));
+}
+
+TEST_F(PlanWithRoster, RoutersWritesNothingForASheetThatLacksAnAddress) {
+  write_roster({{"198.18.2.1", "192.0.2.1"}, {"198.51.100.1", "203.0.113.1"}});
+  expect_refusal(routers_, "relay 0's address 198.18.2.1:8400");
+  expect_refusal(routers_, "relay 1's mesh address 203.0.113.1:8401");
+  EXPECT_FALSE(exists(folder_ / "pinned"));
 }
 
 TEST_F(Plan, ReadsClientsAsSpreadsheetsSaveThem) {
@@ -281,6 +343,23 @@ TEST_F(Plan, CapacityExpectsMeasuredRunsWithinAQuarter) {
     EXPECT_NEAR(json("capacity " + flags)["by_relays_up"][0]["expected_s"], measured, measured / 4)
         << flags;
   }
+}
+
+TEST_F(Plan, CapacityCountsTheVolunteersDailyBudgets) {
+  const std::string network =
+      "capacity --clients 71000 --block-bytes 4000000 --known-tx-percent 62 --serving-percent 11";
+  const Json usual = json(network);
+  EXPECT_EQ(usual["budgets_suffice"], false);
+  EXPECT_EQ(usual["by_relays_up"][0]["meets_deadline"], false);
+  const double needed = usual["serve_gb_per_day_needed"];
+  const auto with = [&](double gb) {
+    return json(fmt::format("{} --serve-gb-per-day {}", network, gb));
+  };
+  EXPECT_EQ(with(needed)["budgets_suffice"], true);
+  EXPECT_EQ(with(needed)["by_relays_up"][0]["meets_deadline"], true);
+  EXPECT_EQ(with(needed - 0.2)["budgets_suffice"], false);
+  EXPECT_EQ(json("capacity --known-tx-percent 86 --serving-percent 30")["budgets_suffice"], true);
+  EXPECT_EQ(json("capacity")["budgets_suffice"], nullptr);
 }
 
 TEST_F(Plan, FrontsShareTheLoadOfTheirRelay) {

@@ -209,6 +209,20 @@ TEST_F(Serving, ServesPoolsThenSeniorsThenJuniorsByAge) {
   EXPECT_THAT(served, ElementsAre(5, 2, 3, 4, 1, 0));
 }
 
+TEST_F(Serving, OnlyAPoolsSmallRequestPassesTheLanesOfAHerd) {
+  Caller pool = member(pool_key, address_number(102));
+  state.lanes_first_until = now + 200ms;
+  const auto lanes = [&] { port.reserve_until(now + Order::kPushLead); };
+  lanes();
+  ask(pool);
+  fates.push_back({&pool, now, now + transfer::kAtOnce});
+  send(1, 2000, {{0, 10 * wire::kPieceBytes}});
+  run(190ms, lanes);
+  EXPECT_THAT(served, ElementsAre(1));
+  run(30ms, lanes);
+  EXPECT_THAT(served, ElementsAre(1, 0));
+}
+
 TEST_F(Serving, NothingThatAnAskerClaimsOrRepeatsGainsItAPlaceAndARepeatLosesNone) {
   std::vector<Caller> seniors = admit_many(4);
   run(3s);

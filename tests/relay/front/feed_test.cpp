@@ -22,11 +22,7 @@ void carry(feed::Line& from, feed::Line& to, size_t most = SIZE_MAX) {
   to.in.append(from.out.take(std::min(from.out.size(), most)));
 }
 
-wire::Poll saying(wire::Need need) {
-  wire::Poll poll;
-  say(need, poll);
-  return poll;
-}
+wire::Poll saying(wire::Need need) { return {.need = need}; }
 
 struct Machine : Rig {
   explicit Machine(Duration uptime) {
@@ -398,7 +394,7 @@ TEST_F(Feed, OverASlowLinkANewFrontServesAsSoonAsItHasTheTip) {
   const std::vector<ledger::Hash> blocks = publish_tips(feed::kBlocksAtHand);
   const ledger::BlockPtr page =
       transfer::make_page(miner::loose_transactions(*fastpath::Mint().next(100'000).block()));
-  for (uint32_t number = 0; number < 4; ++number) fronts.add_page(number, page);
+  for (uint32_t number = 0; number < 4; ++number) fronts.add_page(number, page, {});
   fronts.set_outlook({.current = {1, 0, 4}});
   a->bytes_per_turn = 12'500;  // 10 Mbit/s
   connect(*a, "a");
@@ -445,10 +441,10 @@ TEST_F(Feed, AFeedMayBeginBetweenAPageAndItsOutlook) {
   const auto next_page = [&] {
     return transfer::make_page(miner::loose_transactions(*mint.next(10'000).block()));
   };
-  fronts.add_page(0, next_page());
+  fronts.add_page(0, next_page(), {});
   fronts.set_outlook({.current = {1, 0, 1}});
   const ledger::BlockPtr second = next_page();
-  fronts.add_page(1, second);
+  fronts.add_page(1, second, {});
   connect(*a, "a");
   run(100ms);
   fronts.set_outlook({.current = {1, 0, 2}});

@@ -16,7 +16,7 @@ TEST(FrontPages, ABlockIsLocatedAnewWhenThePagesChangeDuringItsValidation) {
   EXPECT_EQ(pages.locate(block).at(2), nullptr);
 
   const ledger::BlockPtr page = transfer::make_page(miner::loose_transactions(*block));
-  pages.on_page({0, page->bytes(), page->index()});
+  pages.on_page({0, {}, page->bytes(), page->index()});
   pages.on_outlook({.current = {1, 0, 1}});
   pages.catch_up();
   ASSERT_NE(pages.locate(block).at(2), nullptr);

@@ -48,6 +48,7 @@ class Network {
           }
         });
   }
+  const wire::Roster& roster() const { return *roster_; }
   // Relay I is then at 198.18.I.1.
   void give_addresses() {
     for (wire::RosterRelay& relay : roster_->relays)

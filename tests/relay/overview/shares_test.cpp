@@ -58,6 +58,26 @@ TEST_F(Shares, ABlockThatOnePoolClaimsDoesNotCountForAnotherThatBroughtIt) {
   EXPECT_EQ(incidents().at(0)["mining_percent"], 50);
 }
 
+TEST_F(Shares, TheUpperEndHasEveryBlockThatThePoolMayHaveMined) {
+  Member& south = add(network(52), "south");
+  Member& west = add(network(54), "<b>west</b>");
+  // South gives its 40 only to its node: north's node brings 10 first, and neighbours 20.
+  for (int i = 0; i < 40; ++i) mine(i < 10 ? "south" : i < 20 ? "north" : "", false);
+  for (int i = 0; i < 60; ++i) mine(i < 5 ? west.pool : "north");
+  run(10s);
+  south.route.reset();
+  west.route.reset();
+  run(1min);
+  Json incident = incidents().at(0);
+  for (const std::string figure :
+       {"mining_percent", "silent_mining_percent", "worst_mining_percent"}) {
+    EXPECT_EQ(incident["least_" + figure], 5);
+    EXPECT_EQ(incident[figure], 15);
+    EXPECT_EQ(incident["most_" + figure], 45);
+  }
+  EXPECT_EQ(incident["sites"][0]["most_mining_percent"], 40);
+}
+
 TEST(Record, OfRelease050OpensWhole) {
   const auto folder =
       std::filesystem::path(TESSERA_SOURCE_DIR) / "tests/relay/overview/release-0.5.0";

@@ -33,6 +33,18 @@ class Tallies : public testing::Test, wire::Outbox {
       lowest = std::min(lowest, rate());
     }
   }
+  // So many peers hear nothing more, and say so. No tally gets through.
+  void deafen(wire::RelayId deaf, Duration span, bool starving = false) {
+    const Instant began = now_;
+    for (; now_ < began + span; now_ += kBeat) {
+      port.on_sent(static_cast<uint32_t>(std::min(rate(), demand) * kCeiling * to_seconds(kBeat) /
+                                         transfer::kWireBytesPerDatagram));
+      port.review(now_);
+      meter_.on_beat(now_);
+      for (wire::RelayId id = 0; id < deaf; ++id)
+        meter_.on_echo(id, began, now_ - began, starving, heard, now_);
+    }
+  }
   double rate() const { return port.rate() / kCeiling; }
 
   // Its own rules are off, so only the meter can lower the rate.
@@ -152,6 +164,27 @@ TEST_F(Tallies, ABriefOutageCutsNothing) {
   for (Peer& peer : peers) peer.path_loss = 0;
   run(2s);
   EXPECT_EQ(lowest, 1);
+}
+
+TEST_F(Tallies, MissedHeartbeatsCutAPortThatIsNotEvenFull) {
+  demand = 0.3;
+  deafen(3, 1s);
+  EXPECT_EQ(rate(), 1);
+  deafen(4, 600ms);
+  EXPECT_LT(rate(), 0.3);
+}
+
+TEST_F(Tallies, AndAFullOneOnlyIfThePeersLackItsTip) {
+  deafen(7, 1s);
+  EXPECT_EQ(rate(), 1);
+  deafen(7, 600ms, true);
+  EXPECT_LE(rate(), 0.5);
+}
+
+TEST_F(Tallies, TheyDoNotCutAnIdleOne) {
+  demand = 0;
+  deafen(7, 2s, true);
+  EXPECT_EQ(rate(), 1);
 }
 
 TEST_F(Tallies, WhatIsLostWhileThePortIsIdleCutsNothing) {

@@ -15,6 +15,9 @@ constexpr uint64_t kOfferer = 7;
 
 class SplitsTest : public testing::Test {
  protected:
+  explicit SplitsTest(const ledger::Block& its = *transfer::sample_prepared()->block())
+      : block(its) {}
+
   wire::Range range_of(size_t index) const {
     const ledger::BlockTx& transaction = block.transactions()[index];
     return {transaction.offset, transaction.offset + transaction.size};
@@ -45,7 +48,7 @@ class SplitsTest : public testing::Test {
     return splits.of(block, RangeSet(range_of(5)), kOfferer).ranges(block).ranges();
   }
 
-  const ledger::Block& block = *transfer::sample_prepared()->block();
+  const ledger::Block& block;
   transfer::Mempool mempool;
   RecentTransactions recent;
   Splits splits{mempool, recent};
@@ -117,6 +120,53 @@ TEST_F(SplitsTest, ANodesCountsOnlyIfItBroughtTheBlockAndIsNotFarTooLarge) {
               ElementsAre(range_of(5)));
   name(kOfferer, 17, node);
   EXPECT_THAT(split(), ElementsAre(range_of(17)));
+}
+
+// The relay lacks the first 600 KB.
+class LargeSplits : public SplitsTest {
+ protected:
+  static constexpr uint32_t kLacked = 600'000;
+
+  static const ledger::Block& large_block() {
+    constexpr size_t kBytes = 2'000'000;
+    static const ledger::BlockPtr mined =
+        miner::Miner(ledger::ChainParams::tessera(), {.seed = 1, .block_bytes = kBytes})
+            .mine({.bytes = kBytes})
+            .block;
+    return *mined;
+  }
+  LargeSplits() : SplitsTest(large_block()) {
+    for (size_t index = 0; const ledger::TxPtr& each : miner::loose_transactions(block)) {
+      if (range_of(++index).begin < kLacked) continue;
+      mempool.add(each, 0, {.is_public = true});
+      recent.add(each->wtxid(), {});
+    }
+  }
+  transfer::Split up_to(uint32_t end) const {
+    return {block, [&](const auto& each) { return each.offset < end; }};
+  }
+  transfer::Split chosen() const { return splits.of(block, RangeSet({0, kLacked}), kOfferer); }
+};
+
+TEST_F(LargeSplits, APoolsStandsIfItAddsLittle) {
+  name(kOfferer, up_to(kLacked + 100'000));
+  EXPECT_EQ(chosen(), up_to(kLacked + 100'000));
+}
+
+TEST_F(LargeSplits, APoolsThatWouldMakeTheHeadHalfAsLargeAgainGivesWay) {
+  name(kOfferer, up_to(kLacked + 300'000));
+  EXPECT_EQ(chosen(), up_to(kLacked));
+}
+
+TEST_F(LargeSplits, RelaysThatChoseAtOnceEndWithTheLeastUnlessThatIsFarLess) {
+  const transfer::Split own = up_to(kLacked + 300'000);
+  name(1, up_to(kLacked + 310'000), peer);
+  name(2, own, peer);
+  name(3, up_to(kLacked), peer);
+  EXPECT_EQ(splits.better_than(own, block), std::nullopt);
+  name(4, up_to(kLacked + 280'000), peer);
+  name(5, up_to(kLacked + 290'000), peer);
+  EXPECT_EQ(splits.better_than(own, block), up_to(kLacked + 280'000));
 }
 
 }  // namespace

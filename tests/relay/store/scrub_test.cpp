@@ -100,6 +100,36 @@ TEST(Retention, ThatIsNewPrunesAtOnceButNotAboveItsLimit) {
   }
 }
 
+TEST(Retention, TakesNoImageThatIsLargerThanTheBlocksWhileTheDiskHasRoom) {
+  Options options = small_files();
+  options.retain_blocks = 3;
+  options.checkpoint_blocks = 1000;
+  Rig rig(options);
+  rig.grow(200);
+  rig.options.cheap_image_bytes = 0;
+  rig.reopen();
+  rig.grow(10);
+  const auto bytes_of_files = [&](const std::string& prefix) {
+    uint64_t bytes = 0;
+    for (const std::string& name : rig.disk.list(prefix)) bytes += rig.disk.size(name);
+    return bytes;
+  };
+  int prunings = 0;
+  for (int block = 0; block < 200; ++block) {
+    const ledger::Height base = rig.chain->base().height;
+    const uint64_t logs = bytes_of_files("blocks-");
+    rig.grow(1);
+    if (rig.chain->base().height == base) continue;
+    ++prunings;
+    EXPECT_GT(logs, rig.disk.size("base") / 2) << block;
+  }
+  EXPECT_THAT(prunings, testing::AllOf(testing::Ge(1), testing::Le(10)));
+
+  rig.disk.set_capacity(rig.disk.used() + 3 * rig.disk.size("base") / 2);
+  rig.grow(10);
+  EXPECT_LE(rig.chain->held().size(), 10);
+}
+
 TEST(Retention, SparesBlocksForPeersOnlyUntilTheDiskIsFull) {
   Rig rig(pruning());
   rig.chain->spare_above(0);

@@ -20,14 +20,21 @@ bool NamedSplits::take(uint64_t namer, ByteView upload) {
 
 std::optional<Split> NamedSplits::of(const ledger::Block& block,
                                      std::optional<uint64_t> only) const {
+  std::vector<Split> all = all_of(block, only);
+  return all.empty() ? std::nullopt : std::optional(std::move(all.front()));
+}
+
+std::vector<Split> NamedSplits::all_of(const ledger::Block& block,
+                                       std::optional<uint64_t> only) const {
   const uint64_t token = Split::token_of(block.hash());
+  std::vector<Split> all;
   for (const Page& first : pages_) {
     if (first.token != token || first.offset != 0 || (only && first.namer != only)) continue;
     Bytes bits;
     while (const Page* page = find(token, first.namer, bits.size())) append(bits, page->bits);
-    if (bits.size() == Split::bytes_for(block)) return Split(std::move(bits));
+    if (bits.size() == Split::bytes_for(block)) all.emplace_back(std::move(bits));
   }
-  return std::nullopt;
+  return all;
 }
 
 }  // namespace tessera::transfer

@@ -15,6 +15,7 @@ class NamedSplits {
   bool take(uint64_t namer, ByteView upload);
   // The first that one sender has named in full; with `only`, that sender's.
   std::optional<Split> of(const ledger::Block& block, std::optional<uint64_t> only = {}) const;
+  std::vector<Split> all_of(const ledger::Block& block, std::optional<uint64_t> only = {}) const;
 
  private:
   struct Page {

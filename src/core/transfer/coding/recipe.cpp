@@ -1,5 +1,7 @@
 #include "transfer/coding/recipe.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 namespace tessera::transfer {
 namespace {
 
@@ -75,6 +77,35 @@ void RecipeWriter::name(const ledger::BlockTx& transaction) {
 Bytes RecipeWriter::finish() {
   end_run();
   return std::move(out_);
+}
+
+Bytes make_recipe(const ledger::Block& block, const wire::PageRange& range,
+                  std::span<const ledger::Block* const> pages, size_t most_included) {
+  const auto transactions = std::span(block.transactions()).subspan(1);
+  // No transaction has the number 0, which is the first page's coinbase.
+  boost::unordered_flat_map<ledger::Hash, uint32_t, std::hash<ledger::Hash>> numbers;
+  numbers.reserve(transactions.size());
+  for (const ledger::BlockTx& transaction : transactions) numbers.emplace(transaction.wtxid, 0);
+  size_t known_bytes = 0;
+  for (uint32_t number = 0; const ledger::Block* page : pages) {
+    for (const ledger::BlockTx& transaction : page->transactions()) {
+      const auto found = numbers.find(transaction.wtxid);
+      if (found != numbers.end() && std::exchange(found->second, number) == 0)
+        known_bytes += transaction.size;
+      ++number;
+    }
+  }
+  if (!worth_referring(known_bytes, block.bytes().size())) return {};
+  const bool includes = block.bytes().size() <= known_bytes + most_included;
+  RecipeWriter writer(block, range);
+  for (const ledger::BlockTx& transaction : transactions) {
+    if (const uint32_t number = numbers.at(transaction.wtxid); number > 0) {
+      writer.refer(number);
+    } else {
+      includes ? writer.include(transaction) : writer.name(transaction);
+    }
+  }
+  return writer.finish();
 }
 
 std::optional<std::vector<const ledger::Block*>> pages_of_recipe(ByteView bytes,

@@ -43,6 +43,12 @@ class RecipeWriter {
   uint32_t run_ = 0;
 };
 
+// For a client that holds these pages, which are those of `range`. What is on none is included if
+// all of that is within `most_included` bytes, and else named. Empty unless it is
+// worth_referring().
+Bytes make_recipe(const ledger::Block& block, const wire::PageRange& range,
+                  std::span<const ledger::Block* const> pages, size_t most_included);
+
 struct Recipe {
   struct Piece {
     uint32_t offset = 0;

@@ -33,6 +33,8 @@ class Split {
     return 2 * ((bits_.size() + wire::Split::kPageBytes - 1) / wire::Split::kPageBytes);
   }
 
+  auto operator<=>(const Split&) const = default;
+
  private:
   Bytes bits_;
 };

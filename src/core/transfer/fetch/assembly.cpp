@@ -1,5 +1,7 @@
 #include "transfer/fetch/assembly.h"
 
+#include "transfer/coding/page.h"
+
 namespace tessera::transfer {
 namespace {
 
@@ -64,6 +66,7 @@ uint32_t Assembly::write(Writer writer, bool stranger, Part part, uint32_t offse
                             : part == Part::body_repair ? Segments{}
                                                         : kAllSegments;
   writers_[writer].repairs |= part == Part::body_repair;
+  writers_[writer].fills |= part != Part::body && part != Part::body_repair;
   writers_[writer].stranger = stranger;
   changed_ = true;
   return fresh;
@@ -80,6 +83,20 @@ void Assembly::reserve(Segments segments, Writer writer) {
   examined_ &= ~mixed;
   ++revision_;
 }
+
+void Assembly::reopen_ranges(Segments segments) {
+  for_each_segment(segments, [&](size_t index) {
+    const Range segment = segment_range(info_.body_bytes, index);
+    if (!filled_) return body_.reopen(segment);
+    novel_.for_each_within(segment, [&](Range range) { body_.reopen(range); });
+  });
+  for (Contribution& each : writers_)
+    each.wrote &= each.fills && filled_ ? kAllSegments : ~segments;
+  examined_ &= ~segments;
+  ++revision_;
+}
+
+void Assembly::forget(Writer writer) { reopen_ranges(writers_.at(writer).wrote & ~checked_); }
 
 Segments Assembly::written_by_strangers() const {
   Segments segments = 0;
@@ -106,7 +123,7 @@ Segments Assembly::check_segments() {
   return whole & ~checked_;
 }
 
-Assembly::Failure Assembly::fail(Segments bad) {
+Assembly::Failure Assembly::blame(Segments bad) const {
   Failure failure{bad, (written_by_strangers() & bad) != 0};
   for (Writer writer = 0; writer < writers_.size(); ++writer) {
     Segments alone = writers_[writer].wrote & bad;
@@ -114,12 +131,35 @@ Assembly::Failure Assembly::fail(Segments bad) {
       alone &= other != writer ? ~writers_[other].wrote : kAllSegments;
     // A true sketch may fill a body wrongly by chance, which must not cost a client its relay.
     if (alone != 0 && (!filled_ || writers_[writer].stranger)) failure.liars.push_back(writer);
+    if ((writers_[writer].wrote & bad) != 0 && !writers_[writer].fills)
+      failure.suspects.push_back(writer);
+  }
+  if (!failure.liars.empty()) failure.suspects = failure.liars;
+  const auto is_strange_fill = [](const Contribution& each) { return each.fills && each.stranger; };
+  failure.keeps_fill = filled_ && bad != 0 && (bad & ~written_by_strangers()) == 0 &&
+                       (bad & refetched_[1]) == 0 &&
+                       std::ranges::none_of(writers_, is_strange_fill);
+  return failure;
+}
+
+Assembly::Failure Assembly::fail(Segments bad) {
+  Failure failure = blame(bad);
+  if (failure.keeps_fill) {
+    refetched_[1] |= refetched_[0] & bad;
+    refetched_[0] |= bad;
+    failures_ = std::max<uint8_t>(failures_, 1);
+    followed_.reset();
+    reopen_ranges(bad);
+    return failure;
   }
   // Without a sketch, the segments that are not whole yet are in no more doubt than before.
   const Segments again = filled_ ? static_cast<Segments>(~checked_) : bad;
   for_each_segment(again,
                    [&](size_t index) { body_.reopen(segment_range(info_.body_bytes, index)); });
-  for (Contribution& each : writers_) each.wrote &= ~(again | checked_);
+  for (Contribution& each : writers_) {
+    each.wrote &= ~(again | checked_);
+    each.fills = false;
+  }
   examined_ = checked_;
   failures_ += failures_ < kMostSketches ? 1 : 0;
   sketch_.reset();
@@ -164,7 +204,8 @@ std::optional<Assembly::Failure> Assembly::advance() {
     return fail(check_segments());
   }
   const Segments doubtful = written_by_strangers();
-  if (doubtful == 0) return std::nullopt;
+  // A page has no digests.
+  if (doubtful == 0 || is_page(info_.header)) return std::nullopt;
   const Segments bad = check_segments();
   return (bad & doubtful) != 0 ? std::optional(fail(bad)) : std::nullopt;
 }

@@ -7,7 +7,8 @@
 //    nothing is ever held against the block's hash.
 // 4. A segment that a stranger wrote to is checked as soon as it is whole.
 // 5. After a failure, what matched its digest is kept and all else is wanted again. Wrong bytes
-//    name their writer only if it was the only one.
+//    name their writer only if it was the only one. But what a relay's sketch or recipe gave is
+//    doubted only when a stranger's ranges beside it have failed three times.
 //
 // Invariants: checked() names only segments that match their digests; block() is the header's.
 #pragma once
@@ -24,6 +25,8 @@ class Assembly {
     Segments bad = 0;          // If none is, the description itself is of a bad body.
     bool by_stranger = false;  // One had a part in it.
     std::vector<Writer> liars;
+    std::vector<Writer> suspects;  // The liars, or else all who wrote ranges of those segments.
+    bool keeps_fill = false;
   };
 
   Assembly(const wire::BlockInfo& info, Assembler& assembler);
@@ -36,6 +39,8 @@ class Assembly {
   uint32_t write(Writer writer, bool stranger, wire::Part part, uint32_t offset, ByteView bytes);
   // Forgets what others have written to these segments, unless it is checked.
   void reserve(Segments segments, Writer writer);
+  // Wants again the unchecked segments that this one has written ranges of, but for a fill.
+  void forget(Writer writer);
   // Makes what it can of all that has been written.
   std::optional<Failure> advance();
 
@@ -61,6 +66,7 @@ class Assembly {
  private:
   struct Contribution {
     Segments wrote = 0;  // of the body as it now stands
+    bool fills = false;  // It has sent some of the sketch or recipe, so it has written to all.
     bool stranger = false;
     bool repairs = false;  // It has sent repair data of the body.
   };
@@ -69,6 +75,8 @@ class Assembly {
   Segments written_by_strangers() const;
   void on_filled(RangeSet unknown);
   Segments check_segments();
+  void reopen_ranges(Segments segments);
+  Failure blame(Segments bad) const;
   Failure fail(Segments bad);
 
   wire::BlockInfo info_;
@@ -83,6 +91,7 @@ class Assembly {
   bool filled_ = false;   // The body as it stands owes something to a sketch or a recipe.
   uint8_t failures_ = 0;
   uint32_t revision_ = 0;
+  std::array<Segments, 2> refetched_{};  // once and twice, beside the same fill
   Segments examined_ = 0;
   Segments checked_ = 0;
   ledger::BlockPtr block_;

@@ -38,7 +38,7 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assemb
 }
 
 Download::~Download() {
-  for (Flight& flight : flights_) expect_at_most(flight, 0);
+  for (Flight& flight : flights_) settle(flight);
 }
 
 bool Download::in_doubt() const {
@@ -86,8 +86,27 @@ bool Download::is_neighbours(uint64_t token) const {
       feeds_, [&](const Feed& feed) { return feed.source->neighbour && feed.has_token(token); });
 }
 
+void Download::withdraw_if(const std::function<bool(const Flight&)>& is_void, Instant now) {
+  for (size_t index = flights_.size(); index-- > 0;) {
+    if (is_void(flights_[index])) withdraw(index, now);
+  }
+}
+
 void Download::withdraw_all(Instant now) {
-  while (!flights_.empty()) withdraw(flights_.size() - 1, now);
+  withdraw_if([](const Flight&) { return true; }, now);
+}
+
+Segments Download::segments_in(const Flight& flight) const {
+  Segments segments = 0;
+  for (const Range& range : flight.ranges) segments |= segments_of(info_.body_bytes, range);
+  return segments;
+}
+
+bool Download::takes(const Feed& feed, wire::Part part, Range range) const {
+  if (failed_checks_ == 0 || sole_ == feed.id) return true;
+  return part == wire::Part::body && range.begin < range.end && range.end <= info_.body_bytes &&
+         (segments_of(info_.body_bytes, range) & suspect_) == 0 &&
+         std::ranges::count(flights_, feed.id, &Flight::feed) > 0;
 }
 
 void Download::take_checked(wire::Part part, uint32_t offset, ByteView bytes, Instant now) {
@@ -102,7 +121,7 @@ void Download::take_chunks(const Feed& feed, wire::Part part, Reader chunks, Ins
   uint32_t all = 0;
   for_each_chunk(chunks, [&](uint32_t offset, ByteView bytes) {
     all += static_cast<uint32_t>(bytes.size());
-    if (failed_checks_ == 0 || sole_ == feed.id)
+    if (takes(feed, part, {offset, offset + static_cast<uint32_t>(bytes.size())}))
       fresh += assembly_.write(feed.id + 1, neighbour, part, offset, bytes);
   });
   counters_.data_bytes += all;
@@ -125,9 +144,21 @@ void Download::on_failure(const Assembly::Failure& failure, Instant now) {
   ++counters_.failed_checks;
   ++failed_checks_;
   feeds_.in_herd = false;
-  withdraw_all(now);
+  // Otherwise the description or the sketch is in doubt, and with it all that has been asked for.
+  const bool goes_on = failure.by_stranger && !wants_sketch();
+  withdraw_if(
+      [&](const Flight& flight) {
+        return !goes_on || flight.pushed() ||
+               std::ranges::count(failure.suspects, flight.feed + 1) > 0;
+      },
+      now);
   sole_.reset();
-  if (!wants_sketch()) suspect_ |= failure.bad;
+  if (!wants_sketch() && !failure.keeps_fill) suspect_ |= failure.bad;
+  for (const Assembly::Writer writer : failure.suspects) {
+    if (writer == kPushes || !feeds_[writer - 1].source->neighbour || !goes_on) continue;
+    assembly_.forget(writer);
+    feeds_[writer - 1].source->backoff.wasted += kRetryLimit;
+  }
   for (const Assembly::Writer writer : failure.liars) {
     if (writer == kPushes) continue;
     Feed& feed = feeds_[writer - 1];
@@ -185,7 +216,12 @@ Instant Download::advance(Instant now, FullLinks& full, bool waits) {
     }
   }
   late_data_ = false;
-  Instant next = waits ? kNever : now < push_due_ ? push_due_ : request_more(now, full);
+  Instant next = waits ? kNever : push_due_;
+  if (!waits && now >= push_due_) {
+    next = request_more(now, full);
+    const Instant hedges_at = hedge(now);
+    next = hedges_at > now ? std::min(next, hedges_at) : advance(now, full);
+  }
   for (const Flight& flight : flights_) next = std::min(next, flight.deadline);
   return next;
 }
@@ -198,7 +234,8 @@ void Download::check() const {
     const uint32_t before = asked.bytes();
     for (const Range& range : flight.ranges) asked.add(range);
     assert(asked.bytes() == before + flight.bytes);
-    assert(!sole_ || sole_ == flight.feed);
+    assert(!sole_ || sole_ == flight.feed || !flight.waits() ||
+           (segments_in(flight) & suspect_) == 0);
   }
 }
 

@@ -5,12 +5,13 @@
 //    queue few requests are in flight, and behind one fewer. While nothing comes, one is.
 // 2. A request stands until it is served. Silence, or a promise that has run out, repeats it, which
 //    keeps its place. It moves only to a supplier that should be much quicker, and is withdrawn.
-// 3. What a supplier has lost of a reply is asked of it again, and reported as lost. The last
-//    request has a spare, which hardly queues and is not kept track of.
-// 4. After a failed check it has one supplier at a time, so that the next names the liar.
+// 3. What a supplier has lost of a reply is asked of it again, and reported as lost. Near the end,
+//    what is far or late is hedged: see hedges.cpp.
+// 4. After a failed check it asks one supplier at a time, so that the next names the liar. What it
+//    has already asked of those who had no part in the failure still counts.
 //
 // Invariants: no byte is in two requests; a source's and a link's bytes in flight are the sums over
-// the flights. requests.cpp sends, and replies.cpp takes the answers.
+// the flights. requests.cpp sends, replies.cpp takes the answers, and hedges.cpp covers mishaps.
 #pragma once
 
 #include "transfer/counters.h"
@@ -34,7 +35,7 @@ class Download {
  public:
   enum class State : uint8_t { running, done, failed };
   // The links that an earlier download is waiting for.
-  using FullLinks = std::vector<const Link*>;
+  using FullLinks = std::vector<const Line*>;
 
   // `suppliers` must outlive it. An `urgent` one, of a new tip, spends bytes to save round trips.
   Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assembler& assembler,
@@ -109,6 +110,9 @@ class Download {
  private:
   using Answer = wire::RequestStatus::State;
 
+  // A shorter queue is no herd.
+  static constexpr Duration kShortQueue = 50ms;
+
   // A request that stands, or a push that is under way.
   struct Flight {
     uint32_t feed = 0;
@@ -128,7 +132,7 @@ class Download {
     Instant promised = kLongAgo;
     Instant deadline;
     Instant limit = kNever;  // Nothing moves the deadline past this.
-    Link::Train train;
+    Line::Train train;
 
     bool pushed() const { return is_push_token(token); }
     bool waits() const { return !pushed() && train.received == 0; }
@@ -136,9 +140,13 @@ class Download {
   };
 
   void take_chunks(const Feed& feed, wire::Part part, Reader chunks, Instant arrived);
+  bool takes(const Feed& feed, wire::Part part, Range range) const;
+  void withdraw_if(const std::function<bool(const Flight&)>& is_void, Instant now);
+  Segments segments_in(const Flight& flight) const;
   void on_failure(const Assembly::Failure& failure, Instant now);
 
   void expect_at_most(Flight& flight, uint32_t bytes);
+  void settle(Flight& flight);
   void on_answer(Flight& flight, Duration wait, Instant arrived);
   void on_first_data(Flight& flight, Duration wait, Instant arrived);
   void on_promise(Flight& flight, Duration wait, Instant arrived);
@@ -153,12 +161,16 @@ class Download {
   void withdraw(size_t index, Instant now);
   bool would_collide(const Source& source, uint32_t bytes, Instant now) const;
   bool has_room(const Feed& feed, uint32_t bytes, Instant now) const;
-  void send_spare(const Flight& flight, wire::Request request, Instant now);
-  bool goes_twice(const Flight& flight) const;
   void send(Flight& flight, Instant now);
   void start_flight(Feed& feed, uint32_t bytes, Instant now);
   const RangeSet& unasked();
   Instant request_more(Instant now, FullLinks& full);
+
+  static bool loses_by_chance(const Source& source, Instant now);
+  std::optional<wire::Request> spare_for(const Flight& flight, wire::Request request, Instant now);
+  bool goes_twice(const Flight& flight, bool is_spared) const;
+  Instant hedge_at(const Flight& flight, Instant now);
+  Instant hedge(Instant now);
 
   wire::BlockInfo info_;
   ledger::Hash hash_;
@@ -184,6 +196,7 @@ class Download {
   bool repair_asked_ = false;
   bool answered_ = false;  // Data or a promise has come.
   uint32_t failed_checks_ = 0;
+  uint32_t hedges_ = 0;
   uint32_t moves_ = 0;  // from one queue to another
 
   Feeds feeds_;

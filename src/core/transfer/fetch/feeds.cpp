@@ -15,6 +15,9 @@ constexpr Duration kMemory = 5s;
 // choice. Beyond this, a relay that has failed would seem better than a busy one.
 constexpr Duration kLongestWeighed = 333ms;
 
+// To try a far supplier may cost as much.
+constexpr Duration kWorthTrying = 250ms;
+
 bool may_have(const Feed& feed) {
   return feed.source->usable &&
          (!feed.source->neighbour || feed.state != State::unknown || feed.denied != kLongAgo);
@@ -79,6 +82,24 @@ bool Feeds::a_neighbour_holds() const {
   });
 }
 
+// One slow path looks like a slow line. So the others are taken to be fast, and each is tried in
+// turn with one request.
+double Feeds::best_rate(Instant now, bool tries) const {
+  double known = 0;
+  bool untried = false;
+  bool trying = false;
+  for (const Feed& feed : feeds_) {
+    if (!may_have(feed)) continue;
+    const Source& source = *feed.source;
+    if (source.is_rated(now)) {
+      known = std::max(known, source.shown_rate);
+    } else {
+      (source.bytes_due > 0 ? trying : untried) = true;
+    }
+  }
+  return tries && untried && !trying ? std::max(known, Line::kAssumedRate) : known;
+}
+
 Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
   const Source& source = *feed.source;
   const Instant now = terms.now;
@@ -89,12 +110,28 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
     queue = std::max(queue, 2 * std::min(source.met.at(now).value_or(queue), kLongestWeighed));
   Duration cost = std::min(source.path.expected_time(), kMemory / 2) + queue +
                   source.time_for(source.bytes_due);
+  // The rest of the block would follow this way.
+  if (!source.neighbour && source.is_rated(now)) {
+    const double rest = terms.bytes / source.shown_rate;
+    const double best = terms.bytes / best_rate(now, from_seconds(rest) > kWorthTrying);
+    cost += from_seconds(std::max(rest - kRoughness * best, 0.0));
+  }
+  const auto has_sent_data = [&](const Feed& each) {
+    return each.source->neighbour && each.source->sent_data >= started_ && each.push_token == 0;
+  };
+  const auto has_failed = [&](const Feed& each) { return each.source->backoff.failed >= started_; };
   const bool spares_relays = in_herd || terms.futile > 0;
   if (source.neighbour ? !spares_relays : terms.futile == 0) cost += source.handicap;
   if (source.doubted || (!source.neighbour && spares_relays && a_neighbour_holds()))
     cost += kGrudge / 2;
+  // A hijack leaves many that are heard and not reached, and each would cost a timeout.
+  if (source.sent_data < started_ && std::ranges::any_of(feeds_, has_sent_data) &&
+      std::ranges::any_of(feeds_, has_failed))
+    cost += kWorthTrying;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);
+  // One of its stripes may have shown that since the download began.
+  if (source.lied && feed.state != State::lied) cost += kGrudge;
   const Instant denied = feed.state == State::unknown ? feed.denied : kLongAgo;
   // A try that comes to nothing costs a round trip, and a moment before the next.
   if (feed.state == State::unknown && (denied != kLongAgo || now < started_ + kMeshSpread))

@@ -5,11 +5,12 @@
 //   holds    It has claimed the block.
 //   lied     It alone sent wrong bytes. It is asked again only when nothing has come for a second.
 //
-// A supplier's cost is its round trip, its queue and a bounded charge for its failures. Once two
-// requests have come to nothing, those that have not failed go first, and then the others in turn.
-// So each bad supplier costs about one timeout. Whatever it answers, it also falls behind the
-// others by the time for which it has been asked in vain. That has no bound, so bad suppliers
-// cannot take turns for ever, and one honest holder is enough.
+// A supplier's cost is its round trip, its queue, what a far slower path than another's adds to the
+// rest of the block, and a bounded charge for its failures. Once two requests have come to nothing,
+// those that have not failed go first, and then the others in turn. So each bad supplier costs
+// about one timeout. Whatever it answers, it also falls behind the others by the time for which it
+// has been asked in vain. That has no bound, so bad suppliers cannot take turns for ever, and one
+// honest holder is enough.
 #pragma once
 
 #include "transfer/fetch/source.h"
@@ -31,6 +32,9 @@ struct Feed {
   uint32_t lost = 0;          // datagrams, not yet reported
   uint8_t lot = 0;            // differs between receivers, sources and blocks
   bool archive = false;
+  // The first request that was given up in silence. Its reply may only be late.
+  uint64_t abandoned_token = 0;
+  Line::Train abandoned{};
 
   bool has_token(uint64_t other) const {
     return is_push_token(other) ? other == push_token
@@ -55,6 +59,7 @@ class Feeds {
     bool by_lot = false;
     bool backlog = false;  // Queues then last, so each is taken to be as it was met.
     const Feed* but = nullptr;
+    uint32_t bytes = 0;  // that are still to be asked for
   };
   struct Choice {
     Feed* feed = nullptr;
@@ -92,6 +97,8 @@ class Feeds {
   bool in_herd = false;
 
  private:
+  double best_rate(Instant now, bool tries) const;
+
   ledger::Hash block_;
   Instant started_;
   std::vector<Feed> feeds_;

@@ -44,6 +44,11 @@ class PathEstimator {
   // In bytes a second; infinite until it is known.
   double rate() const { return rate_; }
 
+  // It leads another way from now on, so the next sample counts as the first.
+  void on_new_route() {
+    measured_ = false;
+    delivery_ = 1;
+  }
   // An answer took `sample`, of which queues are known to explain `queued`.
   void on_round_trip(Duration sample, Duration queued = {});
   // An answer has come that cannot be timed.

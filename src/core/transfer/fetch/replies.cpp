@@ -29,7 +29,8 @@ constexpr double kSendsPerLostRequest = 4;
 
 // How long after its source starts to send a reply may take to begin arriving.
 Duration allowance(const Source& source) {
-  return source.link->drain_time(source.path.rtt()) + source.path.margin();
+  return source.link->drain_time(source.path.rtt()) + source.path.margin() +
+         source.link->reordering();
 }
 
 // At a relay better requests may pass, which lengthens a short wait most.
@@ -53,6 +54,11 @@ void Download::expect_at_most(Flight& flight, uint32_t bytes) {
   source.link->on_settled(settled);
 }
 
+void Download::settle(Flight& flight) {
+  expect_at_most(flight, 0);
+  feeds_[flight.feed].source->requests -= flight.pushed() ? 0 : 1;
+}
+
 // The first word since it was sent. That of a repeat may be for the first try, so it times nothing.
 void Download::on_answer(Flight& flight, Duration wait, Instant arrived) {
   Source& source = *feeds_[flight.feed].source;
@@ -71,8 +77,14 @@ void Download::on_answer(Flight& flight, Duration wait, Instant arrived) {
 }
 
 void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
-  on_answer(flight, wait, arrived);
   const Source& source = *feeds_[flight.feed].source;
+  // What comes a round trip after a repeat is the answer to that.
+  const Duration took = arrived - flight.sent;
+  const bool of_repeat = flight.retry.times() > 1 && took > source.path.best_rtt() - kShortMargin &&
+                         took < source.present_rtt() + kShortMargin;
+  if (flight.acknowledged == kNever && wait <= kAtOnce && !of_repeat)
+    source.link->on_answer(flight.train, source.path.best_rtt(), arrived);
+  on_answer(flight, wait, arrived);
   flight.limit =
       arrived + 3 * (allowance(source) + source.time_for(flight.bytes)) + pause_of(source);
   // A source answers in order, so an earlier request of which nothing has been heard was lost. It
@@ -81,7 +93,8 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   for (Flight& other : flights_) {
     if (other.feed != flight.feed || !other.waits()) continue;
     if (!other.answered && other.sent < flight.began) {
-      other.deadline = std::min(other.deadline, arrived + source.path.margin() / 4);
+      other.deadline =
+          std::min(other.deadline, arrived + source.path.margin() / 4 + source.link->reordering());
     } else if (other.answered && &other > &flight) {
       other.deadline = std::min(other.deadline, arrived + wait + wait / 4 + allowance(source));
     }
@@ -95,6 +108,10 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
         feeds_, [&](const Feed& each) { return each.has_token(header.token); });
     if (feed == feeds_.end()) return false;
     feed->source->sent_data = arrived;
+    if (header.token == feed->abandoned_token && header.wait_ms * 1ms <= kAtOnce) {
+      feed->abandoned_token = 0;
+      feed->source->link->on_answer(feed->abandoned, feed->source->path.best_rtt(), arrived);
+    }
     feed->source->link->on_late_datagram(header, arrived);
     take_chunks(*feed, header.part, chunks, arrived);
     late_data_ = true;
@@ -106,6 +123,7 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
   source.sent_data = arrived;
   if (flight->waits()) on_first_data(*flight, header.wait_ms * 1ms, arrived);
   const bool placed = !flight->pushed() && header.left < flight->datagrams;
+  flight->train.note_order(header.left, arrived);
   source.link->on_datagram(
       flight->train, arrived,
       placed ? std::optional(flight->datagrams - 1 - header.left) : std::nullopt);
@@ -115,8 +133,11 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
   }
   expect_at_most(*flight, header.left * wire::kPieceBytes);
   take_chunks(feed, header.part, chunks, arrived);
-  if (header.left == 0) {
-    end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
+  const Duration reordering = source.link->reordering();
+  if (const Line::Train::Mark& last = flight->train.leader; last.left == 0) {
+    flight->deadline = last.came + reordering;
+    if (flight->train.received >= flight->datagrams || flight->deadline <= arrived)
+      end_flight(static_cast<size_t>(flight - flights_.begin()), arrived);
     return true;
   }
   // A reply too large for the link's queue loses its end, and the link would idle while it waits.
@@ -124,8 +145,9 @@ bool Download::on_data(const wire::DataHeader& header, Reader chunks, Instant ar
   const Duration margin = header.left > kCheapDatagrams ? pause_of(source)
                           : source.neighbour            ? kShortMargin
                                                         : source.path.margin();
-  flight->deadline = std::min(
-      arrived + source.link->time_for(rest) + source.time_for(rest) + margin, flight->limit);
+  flight->deadline =
+      std::min(arrived + source.link->time_for(rest) + source.time_for(rest) + margin + reordering,
+               flight->limit);
   return true;
 }
 
@@ -188,8 +210,7 @@ uint32_t Download::undelivered(const Flight& flight) const {
 }
 
 void Download::end_flight(size_t index, Instant now) {
-  const bool end_came = flights_[index].bytes_due == 0;
-  expect_at_most(flights_[index], 0);
+  settle(flights_[index]);
   const Flight flight = std::move(flights_[index]);
   flights_.erase(flights_.begin() + static_cast<ptrdiff_t>(index));
   const uint32_t lacking = undelivered(flight);
@@ -204,38 +225,41 @@ void Download::end_flight(size_t index, Instant now) {
              2 * flight.train.received > std::max(flight.datagrams, kCheapDatagrams)) {
     feed.in_vain = {};
   }
+  if (flight.waits() && !flight.answered && feed.abandoned_token == 0) {
+    feed.abandoned_token = flight.token;
+    feed.abandoned = flight.train;
+    feed.abandoned.asked = flight.sent;
+  }
   if (flight.train.received == 0) return;
   lost_some_ |= flight.train.received < flight.datagrams;
 
   Source& source = *feed.source;
-  Link& link = *source.link;
-  // A queue at the supplier makes its own port the likelier place of a loss. And a full queue cuts
-  // off the end of a short reply: if that came, it may have overtaken the rest.
-  const bool overtaken = end_came && flight.datagrams <= 2 * Link::kLeastTrain && !flight.pushed();
-  const uint32_t expected =
-      source.wait > kAtOnce || overtaken ? flight.train.received : flight.datagrams;
-  // A neighbour would take this link's losses for its own, and slow all its askers.
-  link.on_reply(flight.train, source.neighbour && !overtaken ? flight.datagrams : expected, now);
+  Line& link = *source.link;
+  // A queue at the supplier makes its own port the likelier place of a loss.
+  const uint32_t expected = source.wait > kAtOnce ? flight.train.received : flight.datagrams;
+  const double guess = std::max(link.measured_rate(), Line::kAssumedRate);
+  const double rate = flight.train.rate(guess);
+  if (flight.train.timed >= Line::kLeastTrain / 2) source.note_rate(rate > 0 ? rate : guess, now);
+  // A neighbour would take this line's losses for its own, and slow all its askers.
+  link.on_reply(flight.train, source.neighbour ? flight.datagrams : expected, now);
   if (source.neighbour) {
-    link.on_slowed_train(flight.train, expected, now);
+    link.on_slowed_train(flight.train, expected);
     // A reply that came all at once has no spacing, but it was no slower than this.
     const Duration took = std::max(now - flight.began - source.path.best_rtt(), kShortMargin);
     const double least = flight.train.received * wire::kPieceBytes / to_seconds(took);
-    if (const double rate = flight.train.rate(); rate > 0) {
+    if (rate > 0) {
       source.path.on_rate(rate);
     } else if (!flight.pushed() && least > source.path.rate()) {
       source.path.on_rate(least);
     }
   } else {
-    link.on_train_ended(flight.train, expected, now);
+    link.on_train_ended(flight.train, expected);
   }
   if (flight.datagrams * wire::kPieceBytes <= link.oversize_bytes() || source.wait > kAtOnce)
     feed.lost += flight.datagrams - std::min(flight.train.received, flight.datagrams);
   if (flight.pushed()) return;
   if (lacking < flight.bytes && source.wait <= kAtOnce)
     counters_.answers += static_cast<uint32_t>(kSendsPerLostRequest * (1 / link.passing() - 1));
-  // What a dead or lying source leaves out says nothing of the link.
-  if (flight.train.received < expected && source.delivers(now)) link.on_loss(lacking);
   source.path.on_delivery(1 - static_cast<double>(lacking) / flight.bytes);
   if (flight.datagrams == count_datagrams(flight.ranges))
     source.note_reply(flight.bytes, lacking, now);
@@ -270,11 +294,15 @@ void Download::on_deadline(size_t index, Instant now) {
   if (lag > kAtOnce && !flight.answered && path.misses() == 0 && !source.neighbour &&
       !suppliers_.first_in_line)
     flight.deadline = std::max(flight.deadline, flight.sent + path.timeout() + lag);
+  if (!flight.answered && source.present_rtt() > path.rtt() + kShortMargin)
+    flight.deadline = std::max(flight.deadline, flight.sent + source.present_rtt() + path.margin());
   if (flight.deadline > now) return;
 
   ++counters_.timeouts;
   lost_some_ = true;
-  if (!flight.answered && source.delivers(now)) source.link->on_loss(flight.bytes);
+  // What a dead or lying source leaves out says nothing of the line.
+  if (!flight.answered && flight.retry.times() == 1 && source.delivers(now))
+    source.link->on_reply(flight.train, flight.datagrams, now);
   // Otherwise the path works, and has lost one datagram.
   const bool silent = !flight.answered &&
                       (flight.retry.times() > 1 || source.reported < flight.sent + path.rtt() / 2);

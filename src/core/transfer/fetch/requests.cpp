@@ -1,6 +1,5 @@
 // What a download asks for, of whom, and when.
 #include "transfer/coding/packer.h"
-#include "transfer/coding/repair.h"
 #include "transfer/fetch/download.h"
 #include "transfer/serve/request_table.h"
 
@@ -18,30 +17,17 @@ constexpr Duration kMostGain = 1s;
 // A queue may move twice as fast as it was told, since half of it is withdrawn. To count on more
 // than this of that would keep juniors at the busiest relay.
 constexpr Duration kMostHaste = 400ms;
-// A shorter queue is no herd.
-constexpr Duration kShortQueue = 50ms;
 // A further request is in flight for each such distance, which fills a home line. Behind a queue
 // there are two at most: far ports stay busy, and the last to finish are the nearest.
 constexpr Duration kDistancePerRequest = 40ms;
 constexpr uint32_t kMostQueuedRequests = 2;
-// A spare takes no more than a train of its supplier's port, and this much of the link.
-constexpr Duration kLongestSpare = 12ms;
-constexpr Duration kFarRelay = 50ms;
-constexpr Duration kFarthest = 150ms;
-// Behind a queue a lost datagram costs half a second, and what reports a loss passes the queue.
-constexpr uint32_t kMostSparedMend = 2;
-// It still waits for a reply that has begun, and for other mends.
-constexpr Duration kMendsPatience = 250ms;
-// Each range spoils a piece or two, and a block's repair data has about thirty.
-constexpr size_t kLeastScattered = 16;
-constexpr Duration kLinksQueue = 100ms;
+// A common one holds 100 ms, and repair data follows the last reply.
+constexpr Duration kLinesQueue = 90ms;
 constexpr Duration kStreamsQueue = wire::kStreamLeeway / 3;
+// A hundred small blocks would spend the send budget on a source that is silent, or overflow a
+// neighbour's downlink.
+constexpr uint32_t kMostAtOnce = 8;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
-
-// Its silence is neither a cut nor a queue, and so no reason to ask less.
-bool loses_by_chance(const Source& source, Instant now) {
-  return source.link->is_lossy() && source.wait <= kAtOnce && now < source.replied + kRetryLimit;
-}
 
 }  // namespace
 
@@ -58,6 +44,7 @@ bool Download::move_if_better(size_t index, Instant now) {
       promised ? flight.promised - now - std::min(now - flight.acknowledged, kMostHaste) : wait,
       flight.promise_broken() ? now - flight.began : 0s);
   Feeds::Terms terms{now, last_progress_, futile_requests_};
+  terms.bytes = flight.bytes;
   // A promise has made its round trip. A request that moved just before its turn would be served
   // twice, and a few of those put its asker behind a crowd.
   const Duration staying = feeds_.cost_of(feed, terms) - source.expected_wait(now) + rest -
@@ -98,9 +85,9 @@ void Download::withdraw(size_t index, Instant now) {
   end_flight(index, now);
 }
 
-// Replies from far and near may meet in the link's queue, though their requests were spaced.
+// Replies from far and near may meet in the line's queue, though their requests were spaced.
 bool Download::would_collide(const Source& source, uint32_t bytes, Instant now) const {
-  const Link& link = *source.link;
+  const Line& link = *source.link;
   std::vector replies{std::pair(now + source.path.rtt(), bytes)};
   for (const Flight& flight : flights_) {
     const Instant comes = flight.sent + feeds_[flight.feed].source->path.rtt();
@@ -108,7 +95,7 @@ bool Download::would_collide(const Source& source, uint32_t bytes, Instant now) 
       replies.emplace_back(std::max(comes, now), flight.bytes_due);
   }
   std::ranges::sort(replies);
-  const Duration queue = std::max(kLinksQueue, 2 * link.time_for(bytes));
+  const Duration queue = std::max(kLinesQueue, 2 * link.time_for(bytes));
   Instant free_at = now;
   return std::ranges::any_of(replies, [&](const auto& reply) {
     free_at = std::max(free_at, reply.first) + link.time_for(reply.second);
@@ -121,11 +108,12 @@ bool Download::would_collide(const Source& source, uint32_t bytes, Instant now) 
 // the others, and they leave it only for a queue that they can see.
 bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   const Source& source = *feed.source;
-  const Link& link = *source.link;
-  const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.path.rtt();
+  const Line& link = *source.link;
+  const Duration rtt = link.in_bulk() ? source.path.best_rtt() : source.present_rtt();
   if (!link.has_room(bytes, rtt, source.expected_wait(now))) return false;
   if (link.in_flight() == 0 || suppliers_.first_in_line) return true;
-  if (source.neighbour) return !urgent_ || !would_collide(source, bytes, now);
+  if (urgent_ && feeds_.a_neighbour_holds() && would_collide(source, bytes, now)) return false;
+  if (source.neighbour) return true;
   // Each node keeps as much standing, so that all have the same rate whatever their lines and
   // distances. Otherwise the slowest lines would be left with the most, and the ports idle.
   if (const Duration queue = feeds_.queue_at(feed, now);
@@ -138,50 +126,6 @@ bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   const auto requests = static_cast<uint32_t>(1 + source.path.rtt() / kDistancePerRequest);
   return link.in_flight() + bytes <=
          (wait ? std::min(requests, kMostQueuedRequests) : requests) * wire::kMaxRequestBytes;
-}
-
-// What is lost in the last round trip would cost another. The first spare of a body is repair data,
-// if that is less than what is lacking. Any other is the same again. Behind a queue, only the
-// mending of a small loss has one.
-void Download::send_spare(const Flight& flight, wire::Request request, Instant now) {
-  Feed& feed = feeds_[flight.feed];
-  const Source& source = *feed.source;
-  const bool queued = source.wait > kShortQueue;
-  const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
-  if (!unasked_.empty() || source.channel.to_client || source.by_stream() || feed.archive ||
-      unanswered() || (queued && !mends) || source.channel.outbox->takes_request_at() > now)
-    return;
-  // All who lack a few transactions share a relay's port, and this would double their bytes. But
-  // few are far from it.
-  const bool far =
-      flight.part == wire::Part::body && failed_checks_ == 0 && source.path.rtt() > kFarRelay;
-  const bool eager = urgent_ && (source.neighbour || far);
-  const uint32_t repair = RepairCode(info_.body_bytes).requestable_symbols() * wire::kPieceBytes;
-  if (flight.part == wire::Part::body && (eager || needs_whole_body()) && !queued && repair > 0 &&
-      repair < missing().bytes() && !std::exchange(repair_asked_, true)) {
-    request.part = wire::Part::body_repair;
-    request.ranges = {{0, repair}};
-  } else if (!(eager || lost_some_) || flight.datagrams > wire::kTrainPieces ||
-             source.link->time_for(flight.bytes) + source.time_for(flight.bytes) > kLongestSpare) {
-    return;
-  }
-  request.token = feeds_.next_token(feed);
-  if (!queued) request.lost = 0;
-  request.patience_ms = wire::to_wire_ms(queued ? kMendsPatience : kShortQueue);
-  feed.send(request);
-}
-
-bool Download::goes_twice(const Flight& flight) const {
-  const Source& source = *feeds_[flight.feed].source;
-  if (loses_by_chance(source, flight.sent)) return true;
-  // A lost request would cost a long round trip, and beside a train a second one costs nothing.
-  if (urgent_ && !source.neighbour && !suppliers_.first_in_line &&
-      source.path.best_rtt() > kFarthest && source.wait <= kAtOnce && !unanswered() &&
-      flight.datagrams >= wire::kTrainPieces)
-    return true;
-  // No repair data makes good scattered ranges.
-  return urgent_ && source.neighbour && source.path.rtt() > 2 * kDistancePerRequest &&
-         flight.ranges.size() > kLeastScattered && !unanswered();
 }
 
 void Download::send(Flight& flight, Instant now) {
@@ -210,18 +154,28 @@ void Download::send(Flight& flight, Instant now) {
       .ranges = {flight.ranges.begin(), flight.ranges.end()}};
   // Every supplier drops the second of two copies.
   const uint32_t counter = source.channel.counter;
-  for (int copies = goes_twice(flight) && !source.by_stream() ? 2 : 1; copies > 0; --copies) {
+  const std::optional<wire::Request> spare = spare_for(flight, request, now);
+  const bool is_spared = spare && spare->part == request.part;
+  for (int copies = goes_twice(flight, is_spared) ? 2 : 1; copies > 0; --copies) {
     source.channel.counter = counter;
     source.channel.to_client ? source.channel.send(wire::UploadRequest{request, bytes_received_})
                              : feed.send(request);
   }
   ++counters_.requests;
-  send_spare(flight, request, now);
+  if (spare && source.channel.outbox->takes_request_at() <= now) {
+    repair_asked_ |= !is_spared;
+    feed.send(*spare);
+  }
 }
 
 void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
   if (failed_checks_ > 0 && sole_ != feed.id) {
-    withdraw_all(now);
+    withdraw_if(
+        [&](const Flight& each) {
+          return each.part != wire::Part::body ||
+                 (each.waits() && (segments_in(each) & suspect_) != 0);
+        },
+        now);
     sole_ = feed.id;
     assembly_.reserve(suspect_, feed.id + 1);
     unasked();
@@ -236,6 +190,7 @@ void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
   flight.datagrams = count_datagrams(flight.ranges);
   for (const Range& range : flight.ranges) flight.bytes += range.size();
   flight.bytes_due = flight.bytes;
+  ++feed.source->requests;
   feed.source->bytes_due += flight.bytes;
   flight.train = feed.source->link->on_request(flight.bytes, now);
   flight.lost = std::min(std::exchange(feed.lost, 0), flight.datagrams);
@@ -267,17 +222,17 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     // When one relay has a queue, another may have as long a one, or few clients near it. Each
     // receiver guesses differently, so some go and see, and an even herd does not move at once.
     const Duration wait = suppliers_.first_in_line ? 0s : feeds_.last_wait().value_or(0s);
-    const Feeds::Choice best =
-        feeds_.choose({now, last_progress_, futile_requests_, now - kReportLife,
-                       std::min(wait, kLongestGuess), true, in_backlog()});
+    const Feeds::Choice best = feeds_.choose({now, last_progress_, futile_requests_,
+                                              now - kReportLife, std::min(wait, kLongestGuess),
+                                              true, in_backlog(), nullptr, unasked_.bytes()});
     const auto bound = std::ranges::find_if(feeds_, [&](const Feed& each) {
       return each.source->usable && (failed_checks_ > 0 ? sole_ == each.id : each.lost > 0);
     });
     Feed* const feed = bound != feeds_.end() ? &*bound : best.feed;
     if (feed == nullptr) return best.next_ready;
     const Source& source = *feed->source;
-    Link& link = *source.link;
-    link.turn_to(&source);
+    Line& link = *source.link;
+    link.turn_to(&source, now);
     // A neighbour that has claimed a new tip has as good as answered. So has a very far relay.
     const bool sure = urgent_ && !in_doubt() &&
                       (source.neighbour ? link.measured_rate() > 0 : source.path.is_very_far());
@@ -285,9 +240,11 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     // A backlog's window is small, and one lying or dead source would fill it.
     const bool barren = link.in_bulk() && source.backoff.failing && !source.delivers(now);
     if (barren && asked > 0) return kNever;
+    const bool silent = !source.delivers(now) && !source.is_busy(now) && !link.is_lossy();
+    if (!urgent_ && source.requests >= kMostAtOnce && (silent || (source.neighbour && asked == 0)))
+      return kNever;
 
-    uint32_t bytes =
-        source.neighbour ? link.request_bytes(source.path.rate()) : link.request_bytes();
+    uint32_t bytes = source.is_narrow() ? link.request_bytes(source.rate()) : link.request_bytes();
     if (feed != best.feed && !sole_) bytes = std::min(bytes, feed->lost * wire::kPieceBytes);
     // The reply to the second of two requests soon shows the loss of the first.
     if (untried && asked < 2) bytes = std::min(bytes, wire::kMaxRequestBytes / 2);
@@ -307,7 +264,13 @@ Instant Download::request_more(Instant now, FullLinks& full) {
       if (flights_.empty()) excuse(now);
       return kNever;
     }
-    const Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
+    Instant ready = std::max(link.ready_at(), source.channel.outbox->takes_request_at());
+    // An offerer that has just refused one block would refuse the others too.
+    if (source.channel.to_client && asked == 0 && !source.delivers(now) &&
+        source.sent_data < source.reported) {
+      if (source.requests > 0) return kNever;
+      ready = std::max(ready, source.reported + std::min(source.wait / 3, kReportLife));
+    }
     if (ready > now) return ready;
     start_flight(*feed, bytes, now);
     if (barren) expect_at_most(flights_.back(), 0);

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "transfer/coding/segments.h"
+#include "transfer/fetch/line.h"
 #include "transfer/fetch/path_estimator.h"
-#include "transfer/fetch/window.h"
 #include "transfer/tracking/retry.h"
 #include "wire/by_stream.h"
 #include "wire/channel.h"
@@ -36,9 +36,12 @@ struct MetQueue {
   }
 };
 
+// Rates are known to within this factor.
+inline constexpr double kRoughness = 2;
+
 struct Source {
   wire::Channel channel;
-  std::shared_ptr<Link> link;
+  std::shared_ptr<Line> link;
   bool usable = false;  // Its owner says that it can be asked now.
   PathEstimator path;
   Duration handicap{};   // Its owner would rather it were spared.
@@ -48,6 +51,7 @@ struct Source {
   Instant delivered = kLongAgo;  // most of a reply
   Instant sent_data = kLongAgo;  // any, asked or not
   uint32_t bytes_due = 0;        // of all blocks
+  uint32_t requests = 0;         // likewise, that stand
   MetQueue met{};
   Backoff backoff{};  // Answers to polls mend `path`, and say nothing of this.
 
@@ -55,6 +59,8 @@ struct Source {
   double asked = 0;
   double brought = 0;
   Instant replied = kLongAgo;
+  double shown_rate = HUGE_VAL;  // by their spacing
+  Instant rated = kLongAgo;
 
   // Another client. It holds only what it claims, and its uplink may be the bottleneck.
   bool neighbour = false;
@@ -82,8 +88,18 @@ struct Source {
   bool is_busy(Instant now) const {
     return wait > 0s && now < reported + std::min(wait, wire::kRequestLife) + 1s;
   }
-  // How long its own uplink needs for so many bytes.
-  Duration time_for(uint32_t bytes) const { return from_seconds(bytes / path.rate()); }
+  Duration present_rtt() const { return std::max(path.rtt(), path.best_rtt() + link->lag()); }
+  // A throttle may have been lifted since, and to find out costs one request.
+  bool is_rated(Instant now) const { return now < rated + 10min; }
+  void note_rate(double sample, Instant now) {
+    shown_rate = is_rated(now) ? std::sqrt(shown_rate * sample) : sample;
+    rated = now;
+  }
+  // Its own uplink or path may be the bottleneck, and not the line.
+  bool is_narrow() const { return neighbour || kRoughness * shown_rate < link->measured_rate(); }
+  // Otherwise a relay is taken to have the rate of its port.
+  double rate() const { return is_narrow() && !neighbour ? shown_rate : path.rate(); }
+  Duration time_for(uint32_t bytes) const { return from_seconds(bytes / rate()); }
   // When it should answer.
   Duration cost(Instant now) const { return path.expected_time() + handicap + expected_wait(now); }
 };

@@ -46,12 +46,17 @@ inline bool takes(const wire::LaneTerms& terms, const StripeLayout& layout) {
   return layout.object_bytes >= terms.least_bytes && layout.object_bytes <= terms.most_bytes;
 }
 
+// A narrow line needs a quarter of a second for a usual body, so it must begin early. A wide one is
+// a data centre's: few nodes have one, and all large pools.
+inline bool is_narrow(const wire::LaneTerms& terms) { return terms.line_kbit < 100'000; }
+inline bool is_wide(const wire::LaneTerms& terms) { return terms.line_kbit > 300'000; }
+
 // Those of one parent's lanes on which it pushes such an object unasked. Spares are against a
 // parent that fails, so no parent sends more than is needed.
 inline std::span<const wire::Lane> lanes_in_use(std::span<const wire::Lane> lanes,
                                                 const StripeLayout& layout) {
   const auto end = std::ranges::find_if(lanes, [&](const wire::Lane& lane) {
-    return lane.rank >= layout.needed + wire::kSpareLanes;
+    return layout.needed < wire::kLanes && lane.rank >= layout.needed + wire::kSpareLanes;
   });
   return lanes.first(std::min<size_t>(end - lanes.begin(), layout.needed));
 }

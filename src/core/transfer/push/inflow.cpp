@@ -11,6 +11,7 @@ using wire::kPieceBytes;
 constexpr uint8_t kMostRepeats = 2;
 // Parents that are equally well fed begin within this of each other.
 constexpr Duration kLeastGain = 100ms;
+constexpr ptrdiff_t kBegunAtTurn = wire::kLanes / 2 + 1;
 // An overflowing queue loses more than a third of so many. A poor line loses less.
 constexpr uint32_t kLeastFloodedPieces = 16;
 
@@ -41,7 +42,8 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
       decoder_(std::make_unique<ObjectDecoder>(assembler, cargo_->manifest, cargo_->object)),
       began_(now),
       lane_kbit_(lane_kbit(lanes.terms(), {.rank = 1}, layout())),
-      lane_time_(time_for(layout().pieces(), lane_kbit_)) {
+      lane_time_(time_for(layout().pieces(), lane_kbit_)),
+      heard_(now) {
   for (const ParentPtr& parent : lanes_.parents()) {
     if (parent->told_at != kLongAgo || layout().needed > 1)
       senders_.push_back({parent, load_of(*parent, cargo_->manifest)});
@@ -68,6 +70,13 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
   if (layout().needed > 1) expect_stripe_by(now);
 }
 
+// Before its turn little has come, and questions that bring nothing must not hold up its download.
+Instant Inflow::stalls_at() const {
+  if (!open()) return kLongAgo;
+  return has_turn_ ? stalls_at_
+                   : std::min(stalls_at_, heard_ + kPatience + std::max(load_, kPatience));
+}
+
 uint64_t Inflow::token_of(const Flow& flow, const wire::Session& session) const {
   return stripe_token(session, cargo_->manifest, cargo_->object, stripe_of(flow));
 }
@@ -78,6 +87,24 @@ void Inflow::await(Flow& flow, const Flow& as) {
   const Parent& parent = *flow.sender->parent;
   flow.token = token_of(flow, parent.source->channel.session);
   flow.first_token = flow.asked ? flow.token : token_of(flow, parent.former_session());
+}
+
+void Inflow::note_begun(Flow& flow, Instant now) {
+  if (std::exchange(flow.begun, std::min(flow.begun, now)) != kNever) return;
+  const auto has_begun = [](const Flow& each) {
+    return each.state != State::free && each.begun != kNever;
+  };
+  if (layout().needed < wire::kLanes || std::ranges::count_if(flows_, has_begun) < kBegunAtTurn)
+    return;
+  for (Flow& each : flows_) {
+    if (!has_turn_) each.expected = std::min(each.expected, now + kLeastGain);
+    if (!has_begun(each) || each.asked) continue;
+    Sender& sender = *each.sender;
+    if (sender.source->neighbour && sender.free_at != kNever)
+      sender.free_at = std::min(sender.free_at, now);
+  }
+  has_turn_ = true;
+  due_ = kLongAgo;
 }
 
 // A single stripe is quicker asked for than waited for.
@@ -100,7 +127,7 @@ void Inflow::note_holder(Sender& sender, Instant now) {
           : std::min<Duration>(kPatience + sender.load, layout().needed * sender.load);
   sender.free_at = std::max(sender.free_at, now + sender.load + handicap);
   for (Flow& flow : flows_) {
-    if (flow.sender == &sender)
+    if (flow.sender == &sender && !has_turn_)
       flow.expected = std::max(now + sender.load, flow.told + sender.parent->source->path.rtt());
   }
   due_ = kLongAgo;
@@ -126,7 +153,7 @@ bool Inflow::on_follows(const ParentPtr& parent, const wire::StripeFollows& foll
   if (welcome && open()) await(flow, {.sender = sender, .kbit = lane_kbit_});
   if (flow.sender != sender || flow.state == State::free) return false;
   if (flow.begun == kNever) expect_stripe_by(now);
-  flow.begun = std::min(flow.begun, now);
+  note_begun(flow, now);
   due_ = kLongAgo;
   return true;
 }
@@ -136,7 +163,7 @@ void Inflow::end(Flow& flow, Instant now) {
   Parent& parent = *flow.sender->parent;
   parent.strikes = 0;
   parent.source->delivered = now;
-  parent.source->link->on_slowed_train(flow.train, 0, now);
+  parent.source->link->on_slowed_train(flow.train, 0);
   expect_stripe_by(now);
 }
 
@@ -193,11 +220,15 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   }
   ++flow.pieces;
   flow.passed = std::max(flow.passed, offset / kPieceBytes + 1);
-  flow.begun = std::min(flow.begun, arrived);
-  flow.heard = arrived;
+  note_begun(flow, arrived);
+  heard_ = flow.heard = arrived;
   // Only its first train shows the line's rate.
-  if (flow.passed < wire::kTrainPieces && flow.passed <= train_pieces(flow.kbit))
+  if (flow.passed < wire::kTrainPieces && flow.passed <= train_pieces(flow.kbit)) {
+    flow.train.note_order(layout().pieces() - offset / kPieceBytes, arrived);
     source.link->on_datagram(flow.train, arrived);
+  } else {
+    source.link->on_arrival(arrived);
+  }
 
   if (outcome == ignored && flow.pieces >= layout().data_pieces) end(flow, arrived);
   if (outcome == wrong) {
@@ -231,7 +262,7 @@ bool Inflow::on_data(const Pieces& pieces, bool known_address) {
     return false;
   flow->sender->parent->source->sent_data = pieces.last;
   // Requests beside the lanes get what those leave of the line.
-  if (Link& link = *flow->sender->source->link;
+  if (Line& link = *flow->sender->source->link;
       layout().object_bytes > kLargeBytes && open() && link.in_flight() > 0)
     link.on_overhead(pieces.count() * kPieceBytes, pieces.first);
   // So long a loss may be of a flood.
@@ -325,9 +356,9 @@ Instant Inflow::ask_for_more(Instant now) {
   std::ranges::transform(flows_, ends.begin(), [&](const Flow& flow) { return end_of(flow, now); });
   wire::List<Flow*, wire::kCodedStripes> called;
   Instant bar = kLongAgo;  // What ends by then is good enough.
-  // Nobody knows its turn within a parent's load. And where all is slow, as on a full line, each
-  // question makes it slower.
-  const Duration gain = std::max(kLeastGain, load_ / 2) + kLeastGain * asked_ / 4;
+  // Until its turn, that may be anywhere in a parent's load. And where all is slow, as on a full
+  // line, each question makes it slower.
+  const Duration gain = std::max(kLeastGain, has_turn_ ? 0s : load_ / 2) + kLeastGain * asked_ / 4;
   const auto is_good = [&](Instant its) { return its <= bar; };
   // A question brings one stripe to spare, unless uplinks are full or all would come from one.
   while (asked_ < 2 * wire::kCodedStripes) {
@@ -453,7 +484,13 @@ bool Inflow::is_flooded() const {
 }
 
 void Inflow::postpone(Duration time) {
+  if (!has_turn_) return excuse(time);
   stalls_at_ += time;
+}
+
+void Inflow::excuse(Duration time) {
+  stalls_at_ += time;
+  heard_ += time;
   for (Flow& flow : flows_) flow.expected += time;
 }
 
@@ -463,14 +500,15 @@ Instant Inflow::advance(bool wanted, Instant now) {
   if (open() && layout().needed > 1 && is_flooded()) {
     double pieces = 0;
     for (const Flow& flow : flows_) pieces += flow.pieces;
-    lanes_.on_flood(pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst));
+    const double came = pieces * kWireBytesPerDatagram / to_seconds(now - began_ + kLaneBurst);
+    lanes_.on_flood(came, now);
     close(now);
   }
   if (open() && !wanted) return kNever;
   due_ = kNever;
   if (open() && layout().needed > 1) {
     due_ = ask_for_more(now);
-    if (asked_ > 0) stop_surplus(now);
+    stop_surplus(now);
   }
   for (Flow& flow : flows_) {
     if (flow.state != State::awaited) continue;

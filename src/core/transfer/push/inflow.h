@@ -2,7 +2,9 @@
 // or *done*. All that it decides follows from when each awaited stripe should end.
 //
 // 1. A stripe should end at the pace that it has kept so far. One that is overdue should take twice
-//    as long again. So silence and a trickle need no rule of their own.
+//    as long again. So silence and a trickle need no rule of their own. Parents serve their holders
+//    in the same order, so once most lanes have begun it is this client's *turn*: the others are
+//    then due, and those who have begun are free for more.
 // 2. Further stripes are asked for when that should make the object whole clearly sooner. They are
 //    asked of those that should begin soonest: one that holds the object once it has served
 //    its lanes, a relay or any other that has sent some after kPatience more, and none before the
@@ -43,6 +45,8 @@ class Inflow {
   Instant advance(bool wanted, Instant now);
   // In place of advance(): its lanes have been busy with an earlier object for this long.
   void postpone(Duration time);
+  // This host has not run for so long, which counts against no parent.
+  void excuse(Duration time);
   // Of the stripes that are coming now.
   uint32_t running_kbit(Instant now) const;
   // Call it before either of the above, with the sum of that over all Inflows.
@@ -53,7 +57,7 @@ class Inflow {
   const CargoPtr& cargo() const { return cargo_; }
   bool open() const { return decoder_ != nullptr; }
   // It has stalled unless another stripe is done by then.
-  Instant stalls_at() const { return open() ? stalls_at_ : kLongAgo; }
+  Instant stalls_at() const;
   // Whether the cargo has grown since the last call.
   bool take_growth() { return std::exchange(grown_, false); }
   Instant began() const { return began_; }
@@ -85,7 +89,7 @@ class Inflow {
     uint32_t passed = 0;       // that have been sent, as far as those show
     uint8_t left = UINT8_MAX;  // to be sent
     uint8_t repeats = 0;
-    Link::Train train{};
+    Line::Train train{};
 
     uint16_t heavy_loss() const;
   };
@@ -99,6 +103,7 @@ class Inflow {
   Sender* sender_at(const Source& source);
   void note_holder(Sender& sender, Instant now);
   void await(Flow& flow, const Flow& as);
+  void note_begun(Flow& flow, Instant now);
   void expect_stripe_by(Instant begins);
   void take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arrived);
   void end(Flow& flow, Instant now);
@@ -131,6 +136,8 @@ class Inflow {
   Duration load_{};           // of the average parent
   Instant stalls_at_ = kLongAgo;
   Instant due_ = kLongAgo;
+  Instant heard_;  // its last new piece
+  bool has_turn_ = false;
   bool grown_ = false;
   uint32_t asked_ = 0;           // stripes
   std::vector<Sender> senders_;  // It never grows, since flows point into it.

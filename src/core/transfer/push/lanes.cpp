@@ -22,8 +22,14 @@ constexpr size_t kFirstRanks = 1 + wire::kSpareLanes;
 constexpr double kLineGain = 1.1;
 // The usual block then takes 70 ms. What is measured above this says more of the senders.
 constexpr double kMostRate = mbit_to_bytes_per_s(200);
+// Only a line that has shown more than this, and has not overflowed, takes it.
+constexpr double kWideRate = 2 * kMostRate;
 // In each review, so it doubles in two minutes.
 constexpr double kCeilingGrowth = 1.006;
+
+bool is_spare(size_t rank) { return rank >= wire::kLanes; }
+// A lane must differ from so many first ranks. A spare gives way to any other lane.
+size_t rivals_of(size_t rank) { return is_spare(rank) ? wire::kCodedStripes : wire::kLanes; }
 
 // Terms go to every parent, so they follow only large changes.
 void follow(uint32_t& stated, double actual) {
@@ -68,7 +74,8 @@ bool Lanes::bring(const StripeLayout& layout) const {
 
 Duration Lanes::load(const StripeLayout& layout) const {
   Duration sum{};
-  for (const Choice& lane : lanes_) sum += lane.parent ? lane.parent->said.load_ms * 1ms : 0ms;
+  for (const Choice& lane : std::span(lanes_).first(wire::kLanes))
+    sum += lane.parent ? lane.parent->said.load_ms * 1ms : 0ms;
   return std::min<Duration>(sum / wire::kLanes * layout.sent_bytes() / kUsualStripeBytes,
                             LaneTable::kMostLoad);
 }
@@ -81,7 +88,8 @@ void Lanes::on_held(const Source& from, const wire::LanesHeld& held) {
   parent->unanswered = 0;
 }
 
-void Lanes::on_flood(double bytes_per_s) {
+void Lanes::on_flood(double bytes_per_s, Instant now) {
+  line_->on_flood(bytes_per_s, now);
   ceiling_ = std::min(bytes_per_s, kbit_to_bytes_per_s(terms_.line_kbit) / 2);
 }
 
@@ -134,7 +142,7 @@ uint8_t Lanes::stripe_for(size_t rank, const Parent& parent, const Needs& needs)
   constexpr size_t kTaken = SIZE_MAX;
   std::array<size_t, wire::kCodedStripes> owners{};
   for (const ParentPtr& each : parents_) ++owners.at(each->owned);
-  for (size_t other = 0; other < lanes_.size(); ++other) {
+  for (size_t other = 0; other < rivals_of(rank); ++other) {
     if (other != rank && lanes_[other].parent) owners.at(lanes_[other].stripe) = kTaken;
   }
   if (needs.owned) owners.at(*needs.owned) = kTaken;
@@ -150,8 +158,10 @@ std::optional<Duration> Lanes::cost_of(size_t rank, const Choice& choice,
   const Parent& parent = *choice.parent;
   const Source& source = *parent.source;
   const wire::LanesHeld& said = parent.said;
-  const ptrdiff_t others = std::ranges::count(lanes_, choice.parent, &Choice::parent) -
+  const auto rivals = std::span(lanes_).first(rivals_of(rank));
+  const ptrdiff_t others = std::ranges::count(rivals, choice.parent, &Choice::parent) -
                            (lanes_[rank].parent == choice.parent ? 1 : 0);
+  if (is_spare(rank) && (others > 0 || !parent.forwards(choice.stripe))) return std::nullopt;
   const ptrdiff_t more = others + 1 - said.granted;
   const Duration queue =
       (more > 0 ? said.load_ms : said.place_ms) * 1ms + more * said.lane_us * 1us;
@@ -175,7 +185,16 @@ void Lanes::choose(size_t rank, const Needs& needs) {
     const Duration bonus = parent == lanes_[rank].parent ? kLeastGain : 0s;
     if (cost && *cost - bonus < least) std::tie(best, least) = std::pair(choice, *cost - bonus);
   }
+  for (Choice& spare : std::span(lanes_).subspan(wire::kLanes)) {
+    if (best.parent && (spare.parent == best.parent || spare.stripe == best.stripe)) spare = {};
+  }
   lanes_[rank] = best;
+}
+
+size_t Lanes::ranks(const Needs& needs) const {
+  if (needs.owned && needs.object == wire::Object::head && !is_narrow(terms_))
+    return wire::kCodedStripes;
+  return wire::kLanes + (is_wide(terms_) ? 1 : 0);
 }
 
 void Lanes::promote_nearest(size_t first_rank) {
@@ -197,8 +216,9 @@ void Lanes::update_terms(const Needs& needs) {
   terms_.object = needs.object;
   terms_.passed_on = !needs.owned ? 0 : needs.relay ? 1 : wire::kLanes;
   ceiling_ = std::min(ceiling_ * kCeilingGrowth, kMostRate);
-  const double line =
-      std::min(kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes)), ceiling_);
+  const double measured = kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes));
+  const bool wide = ceiling_ == kMostRate && measured > (is_wide(terms_) ? 1 : 1.25) * kWideRate;
+  const double line = wide ? kWideRate : std::min(measured, ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);
   follow(terms_.least_bytes, needs.least_bytes);
   // Stripes that are too slow to be waited for would only take thin parents from the requests.
@@ -249,7 +269,7 @@ void Lanes::tell(Parent& parent, Instant now) {
 
 // Of all that decides the choice, but for round trips: those count anew with each renewal.
 uint64_t Lanes::digest(const Needs& needs) const {
-  size_t digest = 0;
+  size_t digest = ranks(needs);
   for (const ParentPtr& parent : parents_) {
     const Source& source = *parent->source;
     const wire::LanesHeld& said = parent->said;
@@ -265,7 +285,8 @@ void Lanes::review(const Needs& needs, bool busy, Instant now) {
   if (!busy) {
     update_parents(needs, now);
     if (const uint64_t facts = digest(needs); std::exchange(chosen_by_, facts) != facts) {
-      for (size_t rank = 0; rank < lanes_.size(); ++rank) choose(rank, needs);
+      std::ranges::fill(std::span(lanes_).subspan(ranks(needs)), Choice{});
+      for (size_t rank = 0; rank < ranks(needs); ++rank) choose(rank, needs);
       promote_nearest(needs.owned ? 1 : 0);
     }
     update_terms(needs);

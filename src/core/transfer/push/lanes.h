@@ -11,6 +11,9 @@
 // 4. The first three ranks alone bring a small object. They go to different parents, and to the
 //    nearest.
 // 5. The lanes together get the line's rate, less what heavy loss has shown it to lack.
+// 6. Ranks from wire::kLanes on are *spares*, each at a further parent that owns its stripe. A wide
+//    line has one. A server that takes heads has eight, since all bodies and gaps wait for it: it
+//    has a head once the earlier half of its parents have a stripe, and can then make its own.
 //
 // It keeps no deadline. Each review sends a parent one message at most: while that has not answered
 // what the client now wants, and to renew it.
@@ -70,13 +73,13 @@ class Lanes {
   // It pushes no object that would take the line longer. Requests adapt to a line as they go.
   static constexpr Duration kLongestObject = 2s;
 
-  explicit Lanes(std::shared_ptr<Link> line) : line_(std::move(line)) {}
+  explicit Lanes(std::shared_ptr<Line> line) : line_(std::move(line)) {}
 
   // Call it about once a second. While they are `busy`, the lanes stay as they are.
   void review(const Needs& needs, bool busy, Instant now);
   void on_held(const Source& from, const wire::LanesHeld& held);
   // Most lanes have lost heavily, while so much came.
-  void on_flood(double bytes_per_s);
+  void on_flood(double bytes_per_s, Instant now);
 
   const wire::LaneTerms& terms() const { return terms_; }
   // With all who were parents or may become ones.
@@ -98,14 +101,15 @@ class Lanes {
   uint8_t stripe_for(size_t rank, const Parent& parent, const Needs& needs) const;
   std::optional<Duration> cost_of(size_t rank, const Choice& choice, const Needs& needs) const;
   void choose(size_t rank, const Needs& needs);
+  size_t ranks(const Needs& needs) const;
   void promote_nearest(size_t first_rank);
   uint64_t digest(const Needs& needs) const;
   void update_terms(const Needs& needs);
   void tell(Parent& parent, Instant now);
 
-  std::shared_ptr<Link> line_;
+  std::shared_ptr<Line> line_;
   std::vector<ParentPtr> parents_;
-  std::array<Choice, wire::kLanes> lanes_;
+  std::array<Choice, wire::kCodedStripes> lanes_;  // by rank
   wire::LaneTerms terms_;
   uint64_t chosen_by_ = 0;
   double ceiling_ = HUGE_VAL;  // of the line's rate

@@ -62,6 +62,14 @@ Instant Pusher::since(const ledger::Hash& block, Instant now) const {
   return now;
 }
 
+// A server can send no body and no missing transaction until it has all of a head. One with no
+// relay may need all of a body to make its own stripe.
+Pusher::Haste Pusher::haste_of(const wire::LaneTerms& terms, wire::Object object) {
+  if (terms.passed_on > (object == wire::Object::head ? 0 : 1)) return Haste::waited_for;
+  if (is_narrow(terms)) return Haste::narrow;
+  return is_wide(terms) || terms.passed_on > 0 ? Haste::wide : Haste::in_turn;
+}
+
 void Pusher::queue(Turn turn, Push push) {
   if (setup_.outbox != nullptr) push.channel.outbox = setup_.outbox;
   const uint64_t holder = hash_of(push.channel.path.remote);
@@ -89,7 +97,6 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
   stored_.push_back({cargo, since});
   poke();
   const StripeLayout& layout = cargo->layout;
-  const bool is_head = cargo->object == wire::Object::head;
   for (LaneTable::Holder& holder : table_.holders(now)) {
     const auto& [serial, terms, lanes] = holder.held;
     if (cargo->manifest.object_for(terms.object) != cargo->object || !takes(terms, layout) ||
@@ -101,8 +108,6 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       holder.clocks->fill(kLongAgo);
     }
     for (const wire::Lane& lane : lanes_in_use({lanes.data(), lanes.size()}, layout)) {
-      // A server can send no body and no missing transaction until it has all of a head.
-      const bool waited_for = lane.rank < terms.passed_on || (is_head && terms.passed_on > 0);
       uint32_t kbit = lane_kbit(terms, lane, layout);
       if (const auto asked = find(holder.channel.path.remote, *cargo, lane.stripe);
           asked != pushes_.end()) {
@@ -112,8 +117,8 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       ++holder.channel.counter;  // The copy uses this one.
       const Haste haste = layout.needed == 1                      ? Haste::brief
                           : lane.rank == 0 && terms.passed_on > 0 ? Haste::owned
-                                                                  : Haste::in_turn;
-      queue({rank, haste, since, waited_for ? Kind::waited_for : Kind::lane,
+                                                                  : haste_of(terms, cargo->object);
+      queue({rank, haste, since, lane.rank >= wire::kLanes && terms.passed_on == 0,
              static_cast<double>(kbit) / layout.sent_bytes()},
             {holder.channel, cargo->block, cargo->object, lane.stripe,
              RangeSet({0, layout.sent_bytes()}), kbit, now + kPushLife, false, true,
@@ -162,9 +167,10 @@ void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, In
     if (pushes_.rbegin()->first.rank <= rank) return;
     remove(std::prev(pushes_.end()));
   }
-  const bool serves = holder != nullptr && holder->held.terms.passed_on > 0;
-  const Turn turn{rank, ranges.bytes() <= kMostMendedBytes ? Haste::brief : Haste::in_turn,
-                  since(ask.block, now), serves ? Kind::waited_for : Kind::asked};
+  const Haste haste = ranges.bytes() <= kMostMendedBytes ? Haste::brief
+                      : holder != nullptr                ? haste_of(holder->held.terms, ask.object)
+                                                         : Haste::in_turn;
+  const Turn turn{rank, haste, since(ask.block, now), true};
   queue(turn, {channel, ask.block, ask.object, ask.stripe, std::move(ranges), ask.kbit,
                now + kPushLife, true, !ask.sure});
 }
@@ -199,7 +205,7 @@ size_t Pusher::send_train(Push& push, Instant now) {
   const double ports_burst =
       setup_.port.rate() * to_seconds(Transmission::kBurst) / kWireBytesPerDatagram;
   const auto pieces = static_cast<uint32_t>(
-      std::min<double>(train_pieces(push.kbit), std::max<double>(ports_burst, Link::kLeastTrain)));
+      std::min<double>(train_pieces(push.kbit), std::max<double>(ports_burst, Line::kLeastTrain)));
   *load = {push.bytes, push.rest.take_front(pieces * kPieceBytes, SIZE_MAX)};
   Packer packer({.token = token}, *push.bytes, load->second, push.rest.bytes() / kPieceBytes);
   const uint32_t datagrams = train.add(packer);

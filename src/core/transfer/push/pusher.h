@@ -2,9 +2,8 @@
 //
 // 1. A lane's stripe leaves as soon as it is at hand, which may be before its object is whole.
 // 2. Each lane keeps to its own rate, and all to the port's. Holders go by the owner's ranks,
-//    since all else is their own word. Within a rank, first go mends and small objects, then the
-//    stripes that servers own, and then the rest of each block in turn. Of that, first goes what
-//    others wait for, then lanes, and then what is asked for. Among equals, the longest goes first.
+//    since all else is their own word. Within a rank they go by Haste, and then block by block:
+//    first lanes, and then spares and what is asked for. Among equals, the longest goes first.
 // 3. A holder may ask for the pieces that it lost, and for further stripes: for as much again as an
 //    object has, for two stripes' worth of mends beyond that, and with kMostAsked waiting. It may
 //    stop any push, or change its rate. Where too many wait, a later rank gives way.
@@ -77,13 +76,19 @@ class Pusher {
   void check() const;
 
  private:
-  enum class Haste : uint8_t { brief, owned, in_turn };
-  enum class Kind : uint8_t { waited_for, lane, asked };
+  enum class Haste : uint8_t {
+    brief,       // mends and small objects
+    owned,       // the stripe that a server passes on at once
+    waited_for,  // the rest of what others wait for
+    narrow,      // It takes little of the port at a time, and long.
+    wide,        // Pools are among these, and cannot be told from the others.
+    in_turn,
+  };
   struct Turn {
     uint32_t rank = 0;
     Haste haste = Haste::in_turn;
     Instant since;  // of its block
-    Kind kind = Kind::lane;
+    bool spare = false;
     double speed = 0;
 
     auto operator<=>(const Turn&) const = default;
@@ -110,6 +115,7 @@ class Pusher {
   };
   using Pushes = std::multimap<Turn, Push>;
 
+  static Haste haste_of(const wire::LaneTerms& terms, wire::Object object);
   Pushes::iterator find(const wire::Endpoint& to, const Cargo& cargo, uint8_t stripe);
   Instant since(const ledger::Hash& block, Instant now) const;
   void queue(Turn turn, Push push);

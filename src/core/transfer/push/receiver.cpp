@@ -216,7 +216,7 @@ Instant Receiver::pushed_until(Download& download, Instant now) {
   const bool lacks_much = lacking > std::max(body.data_bytes(), lanes_.terms().least_bytes);
   const bool claimed = download.feeds().a_neighbour_holds();
 
-  const Cargo* begun = nullptr;
+  bool begun = false;
   for (const Entry& entry : entries_) {
     const Cargo& cargo = *entry.inflow.cargo();
     if (cargo.manifest.info != download.info()) continue;
@@ -227,19 +227,16 @@ Instant Receiver::pushed_until(Download& download, Instant now) {
                                  : lacks_much && (cargo.object == Object::body || !claimed);
     if (now < entry.inflow.stalls_at() && of_use) return std::min(limit, entry.inflow.stalls_at());
     if (now < entry.holder_due && !claimed) return std::min(limit, entry.holder_due);
-    if (begun == nullptr || cargo.object == Object::body) begun = &cargo;
+    begun = true;
   }
-  // A download finds liars one at a time, and stripes find them all at once.
-  if (begun != nullptr && begun->object == Object::head && download.met_a_liar() && lacks_much &&
-      lacking > body.object_bytes / 2 && lanes_.bring(body) &&
-      open(std::make_shared<Cargo>(begun->manifest, begun->signed_manifest, Object::body), now))
-    return now + Duration(1);
   // The sketch of a large block is a herd by itself.
   const bool awaits_sketch = download.wants_sketch() &&
                              download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
                                                                      lanes_.terms().least_bytes);
-  if (begun != nullptr || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
-  if (!host_.is_new(download.hash())) return kLongAgo;
+  if (begun || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
+  // Requests that are bringing the body do not stop for lanes that have only just been granted.
+  if (!host_.is_new(download.hash()) || download.bytes_received() > body.object_bytes / 4)
+    return kLongAgo;
   if (lanes_.terms().object == Object::body && lacking > kLargeBytes) download.note_herd();
   if (busy(now)) return std::min(limit, busy_until());
   const Instant patience = since + Inflow::kPatience;
@@ -255,13 +252,12 @@ Instant Receiver::advance(Instant now) {
   uint32_t kbit = 0;
   for (const Entry& entry : entries_) kbit += entry.inflow.running_kbit(now);
   for (Entry& entry : entries_) entry.inflow.share_line(kbit, now);
-  // Time in which this host did not run counts against no parent. More questions would slow it
-  // further.
+  // More questions would slow a late host further.
   const Duration late = now - std::min(now, due_);
   Instant next = kNever;
   for (Entry& entry : entries_) {
     if (late > Transmission::kBurst && entry.inflow.began() <= before && !entry.waits)
-      entry.inflow.postpone(late);
+      entry.inflow.excuse(late);
     const auto is_ahead = [&](const Entry& other) {
       const Cargo& its = *other.inflow.cargo();
       return now < other.inflow.stalls_at() && its.layout.needed > 1 &&

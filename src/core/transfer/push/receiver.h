@@ -7,8 +7,8 @@
 // 2. A download asks for nothing while an Inflow is bringing what it lacks. One that lacks much of
 //    a new tip also waits for the first stripe to begin. It never waits past Inflow::kLimit.
 // 3. What a head leaves lacking is requested, even if it is most of the block: the nearest holders
-//    bring that sooner than all parents. After wrong bytes it is asked for as stripes. After a
-//    large head a leaf waits for such a holder, since servers need the relays for their own gaps.
+//    bring that sooner than all parents. After a large head a leaf waits for such a holder, since
+//    servers need the relays for their own gaps.
 // 4. The blocks of a run follow each other on the lanes, so no stripe is late while a lower block's
 //    are still coming.
 #pragma once

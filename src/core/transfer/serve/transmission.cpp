@@ -2,7 +2,7 @@
 
 #include "transfer/coding/repair.h"
 #include "transfer/coding/stripes.h"
-#include "transfer/fetch/window.h"
+#include "transfer/fetch/line.h"
 #include "transfer/serve/train.h"
 
 namespace tessera::transfer {
@@ -89,7 +89,7 @@ size_t Transmission::send_train(double rate, Duration wait) {
   if (opening_) std::exchange(opening_, nullptr)(channel_);
   const double in_a_burst = rate * to_seconds(kBurst) / kWireBytesPerDatagram;
   const auto full_train = static_cast<uint32_t>(wire::kMaxTrainBytes / stride_of(channel_));
-  auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, Link::kLeastTrain, full_train));
+  auto room = static_cast<uint32_t>(std::clamp<double>(in_a_burst, Line::kLeastTrain, full_train));
   while (room > 0 && datagrams_left_ > 0) {
     if (!packer_ || packer_->done()) {
       const SendPlan::Stretch& stretch = plan_->stretches()[next_stretch_++];

@@ -54,7 +54,7 @@ class CatchUpWindow {
   static constexpr uint32_t kOverheadBytes = 600;
 
   bool among_relays_;
-  std::shared_ptr<Link> link_;  // of the last answer
+  std::shared_ptr<Line> link_;  // of the last answer
   Instant next_batch_ = kLongAgo;
   size_t blocks_ = kLeast;
   size_t mean_bytes_ = size_t{2} * wire::kSmallBlockBytes;

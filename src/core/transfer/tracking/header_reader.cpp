@@ -21,6 +21,10 @@ constexpr Duration kOvertaking = 15ms;
 constexpr uint32_t kGapsOfAThinLine = 4;
 // Between the pages of a reply. One takes so long at 200 kbit/s.
 constexpr Duration kLongestPause = 50ms;
+// A new tip may wait for the first page, and no data has yet shown what the line loses. At 45% each
+// way, one read in 300 needs more tries than these.
+constexpr uint32_t kEagerTries = 16;
+constexpr Duration kEagerWait = 200ms;
 
 uint32_t count_gaps(wire::Cursor reached, const std::map<wire::Cursor, wire::Headers>& pages) {
   uint32_t gaps = 0;
@@ -104,7 +108,10 @@ std::optional<HeaderReader::Request> HeaderReader::next_request() const {
 
 Instant HeaderReader::overdue_at(const Holder& holder, Instant now) const {
   const Duration timeout = holder.timeout(now);
-  return std::max(retry_.retransmit_at(timeout), taken_ + std::min(timeout, kLongestPause));
+  const bool eager =
+      taken_ == kLongAgo && pages_.empty() && timeouts_ < kEagerTries && timeout < kEagerWait;
+  return std::max(retry_.due(timeout, eager ? kEagerWait : kRetryLimit),
+                  taken_ + std::min(timeout, kLongestPause));
 }
 
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {

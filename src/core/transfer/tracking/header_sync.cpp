@@ -53,7 +53,10 @@ HeaderVerdict HeaderSync::add(HolderId id, const ledger::Header& header, const l
                     parent->work + ledger::work_of(header.bits) <= tree_.best()->work;
   if (side && account(id).spent >= earned() + kMostSideHeaders) return HeaderVerdict::no_work;
   const HeaderVerdict verdict = tree_.add(header, hash, wall_);
-  if (verdict != HeaderVerdict::ok) return verdict;
+  if (verdict != HeaderVerdict::ok) {
+    owner_.on_refused(verdict);
+    return verdict;
+  }
   if (side) {
     account(id).spent = std::max(account(id).spent, earned()) + 1;
     last_side_height_ = parent->height + 1;

@@ -39,6 +39,7 @@ class HeaderSync {
                                 Instant now) = 0;
     // Meanwhile a far holder's headers are not read.
     virtual bool awaits_checkpoint(HolderId holder) const = 0;
+    virtual void on_refused(ledger::HeaderVerdict verdict) = 0;
     // Of the best block that is held.
     virtual ledger::Height held_height() const = 0;
   };

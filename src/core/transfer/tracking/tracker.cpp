@@ -128,9 +128,8 @@ bool Tracker::fetching_tip(Instant now) const {
   });
 }
 
-Link::Backlog Tracker::backlog(Instant now) const {
-  if (!table_.has_old_blocks()) return Link::Backlog::none;
-  return now < fetcher_.news_until() ? Link::Backlog::waiting : Link::Backlog::fetched;
+bool Tracker::fetches_backlog(Instant now) const {
+  return table_.has_old_blocks() && now >= fetcher_.news_until();
 }
 
 bool Tracker::may_start(const Entry& entry, const wire::BlockInfo& info) const {
@@ -221,7 +220,7 @@ void Tracker::time_answer(HolderId id, bool continues, Instant arrived) {
   if (std::exchange(answerer_, id) != id) answer_ = {};
   // A reply that has lost its end is taken up again after a pause.
   if (!continues || arrived > answer_.last + path->path.rtt() / 2 + path->path.margin())
-    path->link->on_train_ended(std::exchange(answer_, {}), 0, arrived);
+    path->link->on_train_ended(std::exchange(answer_, {}), 0);
   path->link->on_datagram(answer_, arrived);
 }
 

@@ -63,6 +63,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
                                 bool /*stranded*/, Instant /*now*/) {}
     virtual bool awaits_checkpoint(HolderId /*id*/) const { return false; }
     virtual ledger::Height held_height() const { return 0; }
+    // A holder's header does not fit the tree.
+    virtual void on_refused(ledger::HeaderVerdict /*verdict*/) {}
     // An answer to the owner's own GetChain.
     virtual void on_chain_page(HolderId /*id*/, const wire::Headers& /*page*/) {}
   };
@@ -132,8 +134,8 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   const ledger::Entry& best_tip() const { return *best_tip_; }
   // Whether the download of a new tip began lately, and has not ended.
   bool fetching_tip(Instant now) const;
-  // Of the blocks that were missed too.
-  Link::Backlog backlog(Instant now) const;
+  // Blocks that were missed, and no new one.
+  bool fetches_backlog(Instant now) const;
   // Something changed that may let more be fetched.
   void poke() { due_ = kLongAgo; }
 
@@ -161,6 +163,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
     owner_.on_unexplained(id, holdings, stranded, now);
   }
   bool awaits_checkpoint(HolderId id) const override { return owner_.awaits_checkpoint(id); }
+  void on_refused(ledger::HeaderVerdict verdict) override { owner_.on_refused(verdict); }
   ledger::Height held_height() const override { return owner_.held_height(); }
 
   BlockTable::State state_of(const ledger::Entry& entry) const override;
@@ -212,7 +215,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   // As of the start of the table's pass.
   boost::unordered_flat_map<ledger::Hash, Survey, std::hash<ledger::Hash>> downloads_;
   CatchUpWindow window_{all_sides_};
-  Link::Train answer_;
+  Line::Train answer_;
   HolderId answerer_ = 0;
   wire::Cursor next_page_;  // of that answer
   Instant full_slice_at_ = kLongAgo;

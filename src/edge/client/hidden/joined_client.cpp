@@ -109,6 +109,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   void on_validated(const ledger::Header& header) override {
     joined_.listener_.on_validated(header);
   }
+  void on_page(const ledger::BlockPtr& page) override { joined_.listener_.on_page(page); }
   void on_held_alone(const ledger::Hash& block) override { joined_.listener_.on_held_alone(block); }
   void on_contested(const ledger::Hash& block) override { joined_.listener_.on_contested(block); }
   void on_withheld(const ledger::Hash& block, wire::RelayId relay) override {
@@ -278,6 +279,15 @@ void JoinedClient::share_start() {
     if (member->client->start().value_or(UINT32_MAX) > *users.start)
       member->wake().owe_from(*users.start, now_);
   }
+}
+
+std::optional<DarkMining> JoinedClient::dark_mining(Instant now) const {
+  std::optional<DarkMining> newest;
+  for (const auto& member : members_) {
+    const std::optional<DarkMining> its = member->client->dark_mining(now);
+    if (its && (!newest || its->as_of > newest->as_of)) newest = its;
+  }
+  return newest;
 }
 
 Memory JoinedClient::memory() const {

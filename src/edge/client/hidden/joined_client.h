@@ -76,6 +76,8 @@ class JoinedClient {
   std::optional<Status> status() const { return diagnosis_ ? diagnosis_->status : own().status(); }
   std::optional<Diagnosis> diagnosis() const { return chain_ ? diagnosis_ : own().diagnosis(); }
   std::optional<Route> route() const { return chain_ ? route_ : own().route(); }
+  // The newest that any address has.
+  std::optional<DarkMining> dark_mining(Instant now) const;
   Memory memory() const;
   void check() const;
   // During on_block: the hidden address at which the block came, if it did.

@@ -62,6 +62,7 @@ Contact::Contact(const wire::RosterRelay& relay, Context& context, const Memory:
     }
   }
   called_.resize(routes_.size(), kLongAgo);
+  reach_ = ReachLog(routes_.size());
   adopt_session();
   const Bytes& highest = memory.announcement;
   if (highest.empty()) return;
@@ -137,6 +138,33 @@ void Contact::move_to(size_t path, size_t address) {
   const std::span<const wire::Path> remotes = remotes_of(path);
   polling_[path].address = static_cast<uint8_t>(address % remotes.size());
   sources_[path]->channel.path = remotes[polling_[path].address];
+}
+
+transfer::Source* Contact::prober_of(size_t route, Instant now) const {
+  if (sources_.size() == kMostPaths) return nullptr;  // No tag is left.
+  for (size_t path = 0; path < sources_.size(); ++path) {
+    transfer::Source& source = *sources_[path];
+    if (source.channel.path.local == routes_[route].local && answers(path, now) &&
+        !carrier_of(source))
+      return &source;
+  }
+  return nullptr;
+}
+
+void Contact::probe(size_t route, Instant now) {
+  probe_ = {context_.stamps.make(now, kMostPaths - 1), route};
+  wire::DatagramBuffer buffer;
+  wire::Channel& channel = prober_of(route, now)->channel;
+  context_.outbox.send(routes_[route], channel.seal(buffer, poll_for(0, probe_.first)));
+  reach_.on_asked(route, now);
+}
+
+void Contact::note_reach(uint64_t nonce, size_t path, size_t address, Instant arrived) {
+  if (nonce == probe_.first) return reach_.on_answered(probe_.second, arrived);
+  if (path >= sources_.size() || address >= remotes_of(path).size()) return;
+  const OneWay* one_way = polling_[path].one_way;
+  if (one_way == nullptr || !one_way->has_carried(nonce))
+    reach_.on_answered(&remotes_of(path)[address] - routes_.data(), arrived);
 }
 
 void Contact::doubt_vouchers() {
@@ -327,8 +355,9 @@ bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, I
 void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& reply) {
   const Polling& polling = polling_[path];
   if (OneWay* one_way = polling.one_way) {
-    const bool was_carried = one_way->carrier().has_value();
-    if (one_way->on_answer(reply.nonce) != was_carried) subscribed_on_ = nullptr;
+    const std::optional<wire::Path> former = one_way->carrier();
+    if (one_way->on_answer(reply.nonce) != former.has_value()) subscribed_on_ = nullptr;
+    if (one_way->carrier() != former) sources_[path]->path.on_new_route();
     wire::Channel& channel = sources_[path]->channel;
     if (reply.state == wire::PollReply::State::unproven) {
       one_way->doubt_voucher();
@@ -359,6 +388,7 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   const size_t path = context_.stamps.tag_of(reply.nonce) % kMostPaths;
   const size_t address = context_.stamps.tag_of(reply.nonce) / kMostPaths;
   const std::optional<Instant> sent = context_.stamps.made_within(reply.nonce, kReplyLife, arrived);
+  if (sent) note_reach(reply.nonce, path, address, arrived);
   if (!sent || path >= sources_.size() || !is_in_use(sealed, path, *sent, arrived) ||
       *sent <= polling_[path].replied) {
     return reply.state == State::changed && take_announcement(reply.rest, std::nullopt, arrived);
@@ -551,12 +581,12 @@ wire::Poll Contact::poll_for(size_t path, uint64_t nonce) const {
   wire::Poll message = poll_with(nonce);
   if (context_.options.roster->relays.size() == 1) {
     // A drain would wait for good.
-    if (need_ != wire::Need::unsaid) say(wire::Need::none, message);
+    if (need_ != wire::Need::unsaid) message.need = wire::Need::none;
   } else if (need_ != wire::Need::unsaid) {
-    say(need_, message);
+    message.need = need_;
   } else if (polling_[path].unanswered > 0 && (!another_serves_ || lacks_a_block_)) {
     // It may drain without a word, as in 0.5.0. At the first try no other relay may be heard yet.
-    say(another_serves_ ? wire::Need::blocks : wire::Need::only_relay, message);
+    message.need = another_serves_ ? wire::Need::blocks : wire::Need::only_relay;
   }
   return message;
 }
@@ -586,6 +616,7 @@ void Contact::send_poll(size_t path, size_t address, Instant stamped) {
   const uint64_t dropped = context_.outbox.dropped();
   context_.outbox.send(remote,
                        channel.seal(buffer, wire::Upkeep{message, (ride ? riders : call).bytes()}));
+  if (context_.outbox.dropped() == dropped) reach_.on_asked(&remote - routes_.data(), stamped);
   if (!call.bytes().empty() && context_.outbox.dropped() == dropped)
     called_[&remote - routes_.data()] = stamped;
   ride ? riders.clear() : riders.send_apart(channel);
@@ -623,7 +654,7 @@ void Contact::poll(size_t path, Instant now) {
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   const size_t remotes = remotes_of(path).size();
-  const bool repeat = polling.unanswered < kQuickRepeats;
+  const bool repeat = polling.unanswered < kQuickRepeats || (alone_ && now < hurried_until_);
   futile_polls_ += now < sign_of_life_ + kReplyLife ? 1 : 0;
   size_t count = 1;
   if (polling.unanswered > 0 && !polling.spare) {
@@ -675,7 +706,8 @@ Instant Contact::advance_polls(const Company& company, Instant now) {
                            best_source(now) == nullptr;
   if (std::exchange(dispensable_, dispensable) != dispensable) due_ = kLongAgo;
   if (now >= due_) update_steady();
-  const bool needed = need_ == wire::Need::only_relay || need_ == wire::Need::blocks;
+  const bool needed = need_ == wire::Need::only_relay || need_ == wire::Need::blocks ||
+                      now < carried_ + kPollPeriod;
   const bool covered = !needed && (dispensable || (near != nullptr && covered_by(*near)));
   if (covered_ && !covered && near != nullptr && !near->steady_) {
     // The client may need another relay, and those that it seldom polls may be gone too.
@@ -746,12 +778,26 @@ void Contact::poll_unless_polled_since(Instant sent, Instant now) {
   }
 }
 
+bool Contact::carry_toward(Instant now) {
+  carried_ = now;
+  return covered_;
+}
+
 void Contact::on_other_found(Instant now) {
   if (!covered_ || best_source(now) != nullptr) return;
   for (Polling& polling : polling_) {
     if (now >= polling.polled + kHurriedPeriod) polling.phase = now - kCrowdedPeriods * kPollPeriod;
   }
   due_ = kLongAgo;
+}
+
+void Contact::on_line_back(Instant now) {
+  if (!alone_ || now < hurried_until_ + kPathLife) return;
+  for (Polling& polling : polling_) {
+    if (polling.spare || polling.unanswered <= kQuickRepeats) continue;
+    hurried_until_ = now + kPollPeriod;
+    polling.poll_at = due_ = now;
+  }
 }
 
 bool Contact::advertises(Instant now) const {

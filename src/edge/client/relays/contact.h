@@ -19,6 +19,7 @@
 #include "client/relays/identity.h"
 #include "client/relays/one_way.h"
 #include "client/relays/proof.h"
+#include "client/relays/reach_log.h"
 #include "client/relays/symptoms.h"
 #include "transfer/assembler.h"
 #include "transfer/fetch/source.h"
@@ -38,7 +39,7 @@ struct Context {
   Listener& listener;
   wire::Entropy entropy;
   wire::Stamps stamps;
-  std::shared_ptr<transfer::Link> downlink;
+  std::shared_ptr<transfer::Line> downlink;
   Instant beat;  // a moment in the past, of this client's own choosing
   // A poll is about to leave by a path that works. It is for upkeep that must not grow old.
   std::function<void(const Contact&, transfer::Source&, wire::WaitingRiders&, Instant)> before_poll;
@@ -58,6 +59,13 @@ class Contact {
   // taken away an address or a key in use, so that the contact must be made anew.
   bool follow(const wire::RosterRelay& relay);
   const std::vector<transfer::SourcePtr>& sources() const { return sources_; }
+  std::span<const wire::Path> routes() const { return routes_; }
+  // By the same index.
+  const std::vector<ReachLog::Route>& reach() const { return reach_.routes(); }
+  // Another route from its local address answers, so no poll goes round the addresses.
+  bool can_probe(size_t route, Instant now) const { return prober_of(route, now) != nullptr; }
+  // Sends a poll whose answer moves no path.
+  void probe(size_t route, Instant now);
   size_t addresses() const { return routes_.size(); }
   // The path on which the relay answers best; null if it answers on none.
   transfer::Source* best_source(Instant now) const;
@@ -146,14 +154,21 @@ class Contact {
   bool serves_directly() const { return serves_directly_; }
   // Something was lost then that only a poll can mend, such as the pass for a changed port.
   void poll_unless_polled_since(Instant sent, Instant now);
+  // Another's datagram goes by it, so for a poll period no relay covers it. True if one did.
+  bool carry_toward(Instant now);
   // If it is out of reach and seldom polled, it is polled at once.
   void on_other_found(Instant now);
+  // Some relay has given a pass. If none serves, that may be luck on a lossy line, so a silent one
+  // has its quick repeats again.
+  void on_line_back(Instant now);
 
   const std::optional<wire::Announcement>& announcement() const { return announcement_; }
   ByteView signed_announcement() const { return highest_; }
   // Every poll is made here, so that none can be answered with less work than was heard.
   wire::Poll poll_with(uint64_t nonce) const {
-    return {nonce, announcement_ && !asks_age_ ? announcement_->edition : 0, heard_work_};
+    return {.nonce = nonce,
+            .edition = announcement_ && !asks_age_ ? announcement_->edition : 0,
+            .heard_work = heard_work_};
   }
   // That it is advertising that announcement.
   const Proof& proof() const { return proof_; }
@@ -213,6 +228,8 @@ class Contact {
   bool knows_key(uint16_t epoch) const;
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;
+  transfer::Source* prober_of(size_t route, Instant now) const;
+  void note_reach(uint64_t nonce, size_t path, size_t address, Instant arrived);
   void move_to(size_t path, size_t address);
   wire::Poll poll_for(size_t path, uint64_t nonce) const;
   bool calls(const wire::Path& remote, size_t path, Instant now) const;
@@ -234,6 +251,8 @@ class Contact {
   wire::Need need_ = wire::Need::unsaid;  // unless it drains
   std::vector<wire::Path> routes_;  // from each local address to each of the relay's, by the former
   std::vector<Instant> called_;     // by each of those
+  ReachLog reach_;
+  std::pair<uint64_t, size_t> probe_{};  // the last one's nonce, and its route
   std::vector<transfer::SourcePtr> sources_;
   std::vector<Polling> polling_;
   Instant due_ = kLongAgo;
@@ -243,6 +262,8 @@ class Contact {
   bool steady_ = false;          // It is advertising, and no poll of it has just gone unanswered.
   bool covered_ = false;
   bool dispensable_ = false;  // It is out of reach, and the whole mesh covers it.
+  Instant carried_ = kLongAgo;
+  Instant hurried_until_ = kLongAgo;
   Instant cookie_came_ = kLongAgo;
   Instant sign_of_life_ = kLongAgo;  // a cookie, a welcome or a pass
   uint32_t futile_polls_ = 0;        // after such a sign, and since the last full answer

@@ -8,6 +8,7 @@ namespace {
 
 // Longer than a poll's reply is taken for, or a late one would seem to have come straight.
 constexpr Duration kTryLife = 4s;
+constexpr Duration kSweep = static_cast<int>(kPeriodsPerSweep) * kPollPeriod;
 // Stamps that are so far apart differ.
 constexpr Duration kStampStep = 1us;
 
@@ -50,7 +51,6 @@ bool OneWay::set_candidates(std::vector<wire::Path> candidates, Trouble trouble,
 }
 
 size_t OneWay::swept_in(Duration gap, size_t neighbours) {
-  constexpr Duration kSweep = static_cast<int>(kPeriodsPerSweep) * kPollPeriod;
   const Duration all = static_cast<int>(neighbours) * gap;
   return std::max(kCarriersTried, static_cast<size_t>((all + kSweep / 2) / kSweep));
 }
@@ -97,7 +97,16 @@ void OneWay::poll(wire::Channel& channel, Need need,
   polled_ = now;
   if (voucher() == 0) return;
   const bool races = relied_on_ && carrier() && !missed && !doubted_;
-  const std::vector<Lead> leads = next_leads(missed, on_miss, races);
+  std::vector<Lead> leads = next_leads(missed, on_miss, races);
+  // A late block makes all who have another way search at once, often through the one server that
+  // is struggling to bring it. So in a sweep's time they try each neighbour once, and one sidestep.
+  const auto rests = [&](const Lead& lead) {
+    return std::ranges::any_of(tries_, [&](const Try& each) {
+      return (lead.sidestep == 0 ? each.lead == lead : each.lead.sidestep != 0) &&
+             now < each.sent + kSweep;
+    });
+  };
+  if (need == Need::missed && !carrier() && !stalled_) std::erase_if(leads, rests);
   if (stalled_) favourite_ = static_cast<Favourite>((static_cast<int>(favourite_) + 1) % 3);
   for (size_t i = leads.size(); i-- > 0;) {
     const wire::Poll message = poll_made_at(now - static_cast<int>(i + 1) * kStampStep);

@@ -79,6 +79,9 @@ class OneWay {
   Instant straight_stamp(Instant now) const;
   // The latest poll to be answered had this nonce. False if it went straight to the relay.
   bool on_answer(uint64_t nonce);
+  bool has_carried(uint64_t nonce) const {
+    return std::ranges::count(tries_, nonce, &Try::nonce) > 0;
+  }
   // Ends the carrying. False if there was none.
   bool leave() { return std::exchange(detour_.carrier, std::nullopt).has_value(); }
 

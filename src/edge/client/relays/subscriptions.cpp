@@ -50,7 +50,7 @@ void Subscriptions::on_gaps(const transfer::RangeSet& unknown) {
 }
 
 wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool, bool nearest) const {
-  const transfer::Link& link = *context_.downlink;
+  const transfer::Line& link = *context_.downlink;
   const auto datagrams_in = [&](Duration time) {
     const int64_t count = time / std::max(link.time_for(wire::kPieceBytes), Duration(1));
     return count < kTrainDatagrams ? count / 8 * 8 : count / kTrainDatagrams * kTrainDatagrams;
@@ -63,7 +63,7 @@ wire::Subscribe Subscriptions::pushed_terms(Duration rtt, bool pool, bool neares
     wanted = std::max(wanted, datagrams_in(rtt));
   // A whole block will come down lanes, so only a tiny one is worth the relay's port.
   if (!terms.sketch && suppliers_.is_pushed(kTypicalBlockBytes))
-    wanted = transfer::Link::kLeastTrain;
+    wanted = transfer::Line::kLeastTrain;
   // A pool waits for no lanes, so its nearest relay sends all that it lacks.
   if (pool && nearest) wanted = UINT16_MAX;
   terms.body_datagrams = static_cast<uint16_t>(std::min(wanted, datagrams_in(kLongestBurst)));

@@ -5,7 +5,6 @@
 #include "client/timers.h"
 #include "transfer/coding/repair.h"
 #include "wire/deposit.h"
-#include "wire/unclaimed.h"
 
 namespace tessera::client {
 namespace {
@@ -184,15 +183,15 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   pushes_.charge(1, now);
   ++record.pushes_;
 
-  const auto begin = [&](wire::Channel& channel, Duration rtt) {
-    wire::Offer offer{.info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt)};
-    wire::mark(offer, record.claim_);
+  const auto begin = [&](wire::Channel& channel, Duration rtt, std::optional<wire::Claim> claim) {
+    const wire::Offer offer{
+        .info = info, .data_follows = true, .rtt_ms = wire::to_wire_ms(rtt), .claim = claim};
     push_.emplace(Push{&record, way.key, former, goes_ahead, rate,
                        push_behind(offer, is_tiny(info), channel, plan)});
   };
   const auto deposit = [&](const wire::Path& port) {
     wire::Channel channel{&egress_, port, wire::kDepositSession};
-    if (uploads_.affords(record.block_->hash(), plan->datagrams() + 1)) begin(channel, 0s);
+    if (uploads_.affords(record.block_->hash(), plan->datagrams() + 1)) begin(channel, 0s, {});
   };
   if (goes_ahead) {
     ++record.deposits_;
@@ -211,7 +210,7 @@ void BlindPusher::push(Record& record, const Way& way, std::span<const Way> all,
   wire::Channel channel = to.route.path->channel;
   channel.outbox = &detour_;
   channel.session = to.session;
-  begin(channel, to.route.path->path.rtt());
+  begin(channel, to.route.path->path.rtt(), record.claim_);
   to.route.path->channel.counter = channel.counter;
   if (!way.carrier) push_.value().straight_to = detour_.relay;
 }

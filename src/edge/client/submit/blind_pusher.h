@@ -33,7 +33,8 @@ class BlindPusher {
   // What has been sent of one block.
   class Record {
    public:
-    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel, wire::Claim claim)
+    Record(transfer::PreparedBlockPtr block, transfer::RangeSet novel,
+           std::optional<wire::Claim> claim)
         : block_(std::move(block)), novel_(std::move(novel)), claim_(claim) {}
 
     // kNever until its first push to a relay.
@@ -53,7 +54,7 @@ class BlindPusher {
 
     transfer::PreparedBlockPtr block_;
     transfer::RangeSet novel_;  // what its head has of the body
-    wire::Claim claim_;
+    std::optional<wire::Claim> claim_;
     transfer::SendPlanPtr head_;
     transfer::SendPlanPtr copy_;
     std::map<uint64_t, Way> ways_;

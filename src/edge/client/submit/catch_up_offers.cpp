@@ -1,7 +1,5 @@
 #include "client/submit/catch_up_offers.h"
 
-#include "wire/unclaimed.h"
-
 namespace tessera::client {
 namespace {
 
@@ -43,7 +41,7 @@ void CatchUpOffers::offer_next(Contact& contact, Lag& lag, const Entry& tip, Ins
   if (item == nullptr || source == nullptr) return;
   lag.offered = next->hash;
   wire::Offer offer = offer_of(item->info, *source);
-  if (contact.is_pool()) wire::mark(offer, wire::Claim::passed_on);
+  if (contact.is_pool()) offer.claim = wire::Claim::passed_on;
   source->channel.send(offer);
 }
 

@@ -5,7 +5,6 @@
 #include "client/submit/transaction_sender.h"
 #include "client/timers.h"
 #include "wire/branch.h"
-#include "wire/unclaimed.h"
 
 namespace tessera::client {
 namespace {
@@ -13,8 +12,9 @@ namespace {
 using State = wire::OfferStatus::State;
 
 // A hidden address has no key, and must look like any node.
-wire::Claim claim_of(const Context& context, const SubmitOptions& options, bool carried) {
-  if (!context.options.pool_key) return {};
+std::optional<wire::Claim> claim_of(const Context& context, const SubmitOptions& options,
+                                    bool carried) {
+  if (!context.options.pool_key) return std::nullopt;
   return carried ? wire::Claim::passed_on : options.claim;
 }
 using Priority = Uploads::Priority;
@@ -249,7 +249,7 @@ wire::Offer Submission::offer_to(const Route& route, Instant now) const {
   const bool wants_receipt = !carried || route.taker->relay();
   wire::Offer offer =
       offer_of(prepared_->info(), *route.path, wants_receipt ? context_.stamps.make(now) : 0);
-  if (route.taker->relay()) wire::mark(offer, claim_of(context_, options_, carried));
+  if (route.taker->relay()) offer.claim = claim_of(context_, options_, carried);
   return offer;
 }
 
@@ -326,7 +326,10 @@ void Submission::repeat_offer(const Target& target, transfer::Source& best, cons
   for (const transfer::SourcePtr& path : target.taker->paths()) {
     if (settled && path.get() != chosen) continue;
     const Route route{target.taker, path.get()};
-    uploads_.offer(route, offer_to(route, now));
+    wire::Offer offer = offer_to(route, now);
+    // A relay that does not know claims drops an offer with one, and the block must not be lost.
+    if (!target.state && offer.claim != wire::Claim::passed_on) offer.claim.reset();
+    uploads_.offer(route, offer);
   }
 }
 

@@ -96,6 +96,9 @@ class Submission {
   // Set once it has ended.
   const std::optional<SubmitResult>& result() const { return result_; }
   void give_up() { deadline_ = kLongAgo; }
+  void restart_timeout(Instant now) {
+    if (deadline_ != kLongAgo) deadline_ = now + options_.timeout;
+  }
 
   const bool carried;  // for a neighbour, so the listener is not told of it
 

@@ -170,7 +170,13 @@ Instant Submitter::advance(Instant now) {
   };
   size_t moving = 0;
   size_t waiting = submissions_.size() - std::ranges::count_if(submissions_, waits);
+  // Blocks that have just been saved, and those that waited behind them.
+  std::set<ledger::Hash> getting_on;
   for (auto it = submissions_.begin(); it != submissions_.end();) {
+    if (getting_on.contains(it->prepared().info().header.parent)) {
+      it->restart_timeout(now);
+      getting_on.insert(it->prepared().hash());
+    }
     const Submission* parent = parent_of(it->prepared());
     company.parent = parent != nullptr && !parent->delivered() ? parent : nullptr;
     company.parent_deferred = parent != nullptr && parent->deferred() && parent->put_off(now);
@@ -186,6 +192,10 @@ Instant Submitter::advance(Instant now) {
       ++it;
       continue;
     }
+    if (it->result()->state == SubmitResult::State::saved) getting_on.insert(it->prepared().hash());
+    const auto answers = [&](const Taker* taker) { return taker->best_path(now) != nullptr; };
+    const bool failed = it->result()->state == SubmitResult::State::timed_out && it->stuck(now);
+    if (!it->carried) failed_at_ = failed && std::ranges::any_of(takers_, answers) ? now : kLongAgo;
     if (!it->carried) context_.listener.on_submitted(*it->result());
     auto entry = by_hash_.lower_bound(it->prepared().hash());
     while (entry->second != &*it) ++entry;

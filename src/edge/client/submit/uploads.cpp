@@ -1,7 +1,7 @@
 #include "client/submit/uploads.h"
 
 #include "client/relays/one_way.h"
-#include "transfer/fetch/window.h"
+#include "transfer/fetch/line.h"
 
 namespace tessera::client {
 namespace {
@@ -17,7 +17,7 @@ constexpr size_t kMostTokens = 1024;
 // Answers that wait, however small.
 constexpr size_t kMostQueued = 1024;
 // Enough to show whether data gets there, and for the taker to measure the link.
-constexpr uint32_t kSampleBytes = transfer::Link::kLeastTrain * wire::kPieceBytes;
+constexpr uint32_t kSampleBytes = transfer::Line::kLeastTrain * wire::kPieceBytes;
 
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
 // No path need carry more than this.
@@ -178,7 +178,7 @@ bool Uploads::has_room(uint32_t datagrams) const {
 }
 
 bool Uploads::has_spare_for(const Route& route, const transfer::SendPlan& plan) const {
-  return plan.datagrams() <= transfer::Link::kLeastTrain ||
+  return plan.datagrams() <= transfer::Line::kLeastTrain ||
          !is_dear(route, items_.at(plan.prepared().hash()));
 }
 
@@ -215,7 +215,7 @@ void Uploads::push(Priority priority, const Route& route, transfer::SendPlanPtr 
   item.accounts[route.path].note_sent(route, plan->datagrams());
   const bool takes_turn = !has_spare_for(route, *plan);
   // The loss of the offer would waste the data. In a run of small blocks that is less than a spare.
-  const bool once = plan->datagrams() < transfer::Link::kLeastTrain && lease_ && queue_.size() > 0;
+  const bool once = plan->datagrams() < transfer::Line::kLeastTrain && lease_ && queue_.size() > 0;
   Transmission transmission = push_behind(offer, once, route.path->channel, std::move(plan));
   transmission.owner = route.taker;
   transmission.bytes_per_s = bytes_per_s;

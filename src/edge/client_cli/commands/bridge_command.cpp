@@ -1,6 +1,7 @@
 // The flags of `tessera-client bridge`.
 #include "base/error.h"
 #include "bridge/bridge.h"
+#include "client_cli/api/api.h"
 #include "client_cli/commands/addresses.h"
 #include "client_cli/commands/command.h"
 #include "client_cli/signals.h"
@@ -69,9 +70,9 @@ class BridgeCommand : public ClientCommand {
         ->needs("--node-rpc");
     flags_
         .add_flag("--instant-templates", bridge_.instant_templates,
-                  "Give pool software an empty template on a new tip until the node has its own. "
-                  "This saves the node's time to validate, but the pool mines on a relay's word "
-                  "meanwhile, and for no fees")
+                  "Give pool software a template on a new tip, filled from the node's mempool, "
+                  "until the node has its own. This saves the node's time to validate, but the "
+                  "pool mines on a relay's word meanwhile")
         ->needs("--rpc", "--node-rpc");
     flags_
         .add_flag_function(
@@ -140,12 +141,17 @@ class BridgeCommand : public ClientCommand {
           "have the pool software submit there, or give --trust-node-blocks");
     }
     bridge::Bridge bridge(std::move(client), bridge_);
-    const StatusSocket status(common_.state(), [&](const auto& give) {
+    const StatusSocket::Reporter report = [&](const auto& give) {
       bridge.summarise([&bridge, give](const bridge::Summary& summary) {
         give(status_report(bridge.runner().snapshot(), summary));
       });
-    });
+    };
+    const StatusSocket status(common_.state(), report);
+    std::optional<Api> api;
+    if (common_.api())
+      api.emplace(bridge.runner(), Api::Options{.address = *common_.api(), .report = report});
     const Signals signals(bridge.runner());
+    const Watchdog watchdog(std::bind_front(&bridge::Bridge::probe, &bridge));
     bridge.run();
     return 0;
   }

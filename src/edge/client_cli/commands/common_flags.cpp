@@ -58,6 +58,22 @@ void CommonFlags::add_following_to(CLI::App& command) {
                   "Tells this client from others with its key, for the relays' operators")
       ->type_name("NAME")
       ->needs("--key");
+  command
+      .add_option_function<std::string>(
+          "--api", [this](const std::string& text) { api_ = tcp_address("--api", text); },
+          "Serve /events, /block/HASH and /status by HTTP here; a port alone means loopback")
+      ->type_name("ADDR");
+  command
+      .add_option("--hold-above-dark", risk_.dark_percent,
+                  "Hold safe_height while more of the mining power is cut off from the relays")
+      ->type_name("PERCENT")
+      ->capture_default_str();
+  command
+      .add_option("--hold-rival-within", risk_.rival_within,
+                  "Keep safe_height below the fork of a rival branch that is no further behind")
+      ->type_name("BLOCKS")
+      ->check(CLI::Range(0U, wire::kForkWindow).description(""))
+      ->capture_default_str();
   command.add_flag("--no-forecasts", no_forecasts_, "Fetch no transaction before its block exists");
   command
       .add_option("--hidden-bind", hidden_bind_,
@@ -131,6 +147,9 @@ runner::Options CommonFlags::load() const {
     }
   }
   if (site_) options.site = checked_site(*site_);
+  if (!(risk_.dark_percent >= 0 && risk_.dark_percent <= 100))
+    throw InputError("--hold-above-dark must be from 0 to 100, not {}", risk_.dark_percent);
+  options.risk = risk_;
   options.relays_only = relays_only_;
   options.forecasts = !no_forecasts_;
   if (serve_) options.serve = address_and_port("--serve", *serve_);
@@ -172,6 +191,9 @@ void add_notify_flags(CLI::App& flags, notify::Options& options) {
        "Run when the best way to the relays changes, with TESSERA_VIA set");
   hook("--on-trouble", options.on_trouble,
        "Run when an address, the key, the node or the --serve port stops working, or works again");
+  hook("--on-risk", options.on_risk,
+       "Run when a hold of deposits begins, changes or ends, with TESSERA_HOLD and _SAFE_HEIGHT "
+       "set");
   // Bitcoin Core's form, tcp://ADDRESS:PORT, is taken too.
   const auto set_zmq = [&options](const std::string& text) {
     options.zmq = text.find("://") != std::string::npos

@@ -17,6 +17,7 @@ class CommonFlags {
   const std::string& state() const { return state_; }
   bool has_proxy() const { return proxy_.has_value(); }
   bool has_roster() const { return !roster_.empty(); }
+  const std::optional<wire::Endpoint>& api() const { return api_; }
 
   runner::Options load() const;
 
@@ -35,6 +36,8 @@ class CommonFlags {
   bool no_forecasts_ = false;
   std::optional<std::string> proxy_;
   bool follows_ = false;
+  client::Risk::Limits risk_;
+  std::optional<wire::Endpoint> api_;
   std::optional<std::string> serve_;
   std::optional<std::string> serve_tcp_;
   double serve_mbit_ = client::Serving{}.mbit;

@@ -15,7 +15,7 @@ class FollowCommand : public ClientCommand {
   explicit FollowCommand(CLI::App& app)
       : ClientCommand(app, "follow", "Follow the chain, and print events as JSON lines") {
     common_.add_following_to(flags_);
-    flags_.add_flag("--neighbour-events", follow_.neighbour_events,
+    flags_.add_flag("--neighbour-events", follow_.more.neighbours,
                     "Also print the neighbours that it knows, when they change");
     flags_.add_option("--blocks", blocks_, "Write each block to DIR/HASH.raw")->type_name("DIR");
     flags_
@@ -23,13 +23,13 @@ class FollowCommand : public ClientCommand {
                     "On a first start, also fetch N blocks below the tip (default: 2880 with "
                     "--blocks, else 0)")
         ->type_name("N");
-    flags_.add_flag("--announcements", follow_.announcements, "Also print each announcement");
-    flags_.add_flag("--block-events", follow_.block_events,
+    flags_.add_flag("--announcements", follow_.more.announcements, "Also print each announcement");
+    flags_.add_flag("--block-events", follow_.more.blocks,
                     "Also print each block, side blocks included");
     flags_
         .add_option("--mempool", follow_.mempool, "Known transactions, in hexadecimal, one a line")
         ->type_name("FILE");
-    flags_.add_flag("--headers", follow_.headers,
+    flags_.add_flag("--headers", follow_.more.headers,
                     "Also print each new tip's header, before its body has come");
     flags_.add_flag("--ordered", follow_.ordered,
                     "Also print `connect` and `disconnect` for each block, in the chain's order");
@@ -53,6 +53,7 @@ class FollowCommand : public ClientCommand {
     options.blocks = blocks_;
     options.history = history_.value_or(blocks_.empty() ? 0 : kDefaultHistory);
     if (metrics_) follow_.metrics = tcp_address("--metrics", *metrics_);
+    follow_.api = common_.api();
     if (after_) follow_.place.after = ledger::Hash::from_hex(*after_);
     if (after_ && !follow_.place.after)
       throw InputError("--after needs a block's hash, of 64 hexadecimal digits, and not \"{}\"",

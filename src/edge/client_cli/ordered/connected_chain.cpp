@@ -89,4 +89,16 @@ std::vector<ConnectedChain::Step> ConnectedChain::follow(size_t shared, const le
   return steps;
 }
 
+std::string line_of(const ConnectedChain::Step& step, uint64_t seq, bool first, WallTime time) {
+  using Kind = ConnectedChain::Step::Kind;
+  const auto& [hash, parent, height] = step.block;
+  const std::string event =
+      step.kind == Kind::gap
+          ? fmt::format(R"("gap","from_height":{},"to_height":{})", step.first, height)
+          : fmt::format(R"("{}connect","hash":"{}","height":{},"parent":"{}")",
+                        step.kind == Kind::connect ? "" : "dis", hash.hex(), height, parent.hex());
+  return fmt::format(R"({{"event":{}{},"time_ms":{},"seq":{}}})", event,
+                     first ? R"(,"first":true)" : "", time.time_since_epoch() / 1ms, seq);
+}
+
 }  // namespace tessera::client_cli

@@ -58,4 +58,7 @@ struct ConnectedChain {
   std::deque<Link> links;        // the lowest first
 };
 
+// The step as a line of the stream.
+std::string line_of(const ConnectedChain::Step& step, uint64_t seq, bool first, WallTime time);
+
 }  // namespace tessera::client_cli

@@ -24,18 +24,6 @@ constexpr size_t kRecordBytes = sizeof(ConnectedChain::Link) + sizeof(ledger::Wo
 // Even a write to the cache can wait for a stalled disk, and a status line may be next.
 constexpr Duration kNotePatience = 400ms;
 
-std::string line_of(const Step& step, uint64_t seq, bool first, WallTime time) {
-  const auto& [hash, parent, height] = step.block;
-  const std::string event =
-      step.kind == Step::Kind::gap
-          ? fmt::format(R"("gap","from_height":{},"to_height":{})", step.first, height)
-          : fmt::format(R"("{}connect","hash":"{}","height":{},"parent":"{}")",
-                        step.kind == Step::Kind::connect ? "" : "dis", hash.hex(), height,
-                        parent.hex());
-  return fmt::format(R"({{"event":{}{},"time_ms":{},"seq":{}}})", event,
-                     first ? R"(,"first":true)" : "", time.time_since_epoch() / 1ms, seq);
-}
-
 Step step_of(const std::string& text) {
   const auto line = nlohmann::json::parse(text);
   if (line.at("event") == "gap") return {Step::Kind::gap};

@@ -159,6 +159,9 @@ std::vector<std::pair<std::string, std::string>> figures(const check::Verdict& v
     rows.emplace(rows.begin() + 1, fmt::format("For the {} separate processes", processes),
                  with_reach(summary, timed("processes_time_to_all_ms")));
   }
+  for (const auto& [reason, clients] : summary["holding_clients"].items()) {
+    if (clients > 0) rows.emplace_back("Clients that held deposits: " + reason, grouped(clients));
+  }
   if (summary["serving_clients"] > 0) {
     rows.insert(rows.end(),
                 {{"Bytes from neighbours", grouped(summary["neighbour_bytes_per_client"])},

@@ -27,8 +27,10 @@ std::string percent_of(const Json& percent) {
 
 std::string range_of(const Json& object, const std::string& key) {
   const Json& least = object["least_" + key];
-  const std::string most = percent_of(object[key]);
-  return least == object[key] ? most : fmt::format("{} to {}", least.get<double>(), most);
+  std::string estimate = percent_of(object[key]);
+  const Json& most = object["most_" + key];
+  if (least == most) return estimate;
+  return fmt::format("about {} ({} to {})", estimate, least.get<double>(), percent_of(most));
 }
 
 std::string miner_of(const Json& block) {

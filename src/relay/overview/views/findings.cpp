@@ -20,10 +20,6 @@ Json percent_in_time(uint64_t late, uint64_t all) {
   return static_cast<double>(ppm) / 1e4;
 }
 
-Json place_of(const Prefix& prefix) {
-  return {{"prefix", to_string(prefix)}, {"asn", prefix.as != 0 ? Json(prefix.as) : Json()}};
-}
-
 // The clients that have not been heard since before it, once it is overdue.
 uint64_t unheard_of(const Record& record, const Block& block) {
   if (record.now - block.given() <= kClientDeadline) return 0;
@@ -90,6 +86,10 @@ Json figures_of(const Sum& sum) {
 
 }  // namespace
 
+Json place_of(const Prefix& prefix) {
+  return {{"prefix", to_string(prefix)}, {"asn", prefix.as != 0 ? Json(prefix.as) : Json()}};
+}
+
 Json incident_of(const Record& record, const Incident& incident) {
   const Extent& extent = incident.present.clients() > 0 ? incident.present : incident.worst;
   std::set<std::string> pools;
@@ -100,6 +100,7 @@ Json incident_of(const Record& record, const Incident& incident) {
                      {"site", site.name},
                      {"mining_percent", percent_of(site.mining.ppm)},
                      {"least_mining_percent", percent_of(site.mining.least_ppm())},
+                     {"most_mining_percent", percent_of(site.mining.most_ppm())},
                      {"route", to_string(site.route)}});
     sites.back().update(place_of(site.prefix));
   }
@@ -122,12 +123,15 @@ Json incident_of(const Record& record, const Incident& incident) {
           {"nodes", extent.nodes},
           {"mining_percent", percent_of(extent.mining.ppm)},
           {"least_mining_percent", percent_of(extent.mining.least_ppm())},
+          {"most_mining_percent", percent_of(extent.mining.most_ppm())},
           {"worst_nodes", incident.worst.nodes},
           {"worst_mining_percent", percent_of(incident.worst.mining.ppm)},
           {"least_worst_mining_percent", percent_of(incident.worst.mining.least_ppm())},
+          {"most_worst_mining_percent", percent_of(incident.worst.mining.most_ppm())},
           {"silent_nodes", extent.silent_nodes},
           {"silent_mining_percent", percent_of(extent.silent_mining.ppm)},
           {"least_silent_mining_percent", percent_of(extent.silent_mining.least_ppm())},
+          {"most_silent_mining_percent", percent_of(extent.silent_mining.most_ppm())},
           {"cause", to_string(causes.cause)},
           {"clients_of_unknown_cause", causes.unknown},
           {"relay_prefixes", std::move(relay_prefixes)},

@@ -10,6 +10,8 @@ namespace tessera::overview {
 
 using Json = nlohmann::ordered_json;
 
+// `prefix` and `asn`.
+Json place_of(const Prefix& prefix);
 // Only the record's clock is used.
 Json incident_of(const Record& record, const Incident& incident);
 // Those that have lasted into the last `span`, the newest first.

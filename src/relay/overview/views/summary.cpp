@@ -1,5 +1,7 @@
 #include "overview/views/summary.h"
 
+#include "overview/views/paths_view.h"
+
 namespace tessera::overview {
 namespace {
 
@@ -112,11 +114,14 @@ Json summary_of(const Overview& overview, Instant now) {
       {"incident_nodes", json_of(struck_nodes, Route::neighbours)},
       {"incident_mining", json_of(struck_ppm, Route::neighbours, 1e6)},
       {"incident_ases", ases},
+      {"dark_mining_percent", overview.mining().unheard(now).back()},
+      {"dark_pools", overview.mining().dark_pools(now)},
       {"waits",
        {{"bounds_s", bounds},
         {"relay", json_of(overview.blocks().totals().relays)},
         {"client", json_of(overview.blocks().totals().clients)}}},
       {"relays", relays_of(overview.witnesses(), now)},
+      {"lost_prefixes", lost_prefixes_of(overview, now)},
       {"sites", sites_of(census, now)}};
 }
 

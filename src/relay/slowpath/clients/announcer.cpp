@@ -1,7 +1,5 @@
 #include "slowpath/clients/announcer.h"
 
-#include "wire/tip_age.h"
-
 namespace tessera::slowpath {
 namespace {
 
@@ -68,13 +66,17 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   if (new_tip) tip_since_ = current_ ? std::min(now, lag_.first_seen(holdings.work)) : now - 1h;
   const auto tip_age = std::chrono::ceil<std::chrono::milliseconds>(now - tip_since_);
   next.edition = current_ ? current_->edition : 0;
-  const bool clock_stepped = abs(wire::tip_age(next) - tip_age) > kClockSlack;
+  next.tip_since_ms = current_ ? current_->tip_since_ms : 0;
+  const bool clock_stepped = abs(next.tip_age() - tip_age) > kClockSlack;
   const bool changed = new_blocks || clock_stepped ||
                        current_->holdings.side_count != holdings.side_count ||
                        current_->heard != next.heard || current_->crowded != next.crowded ||
                        current_->port_mbit != next.port_mbit || reissue_;
-  if (changed) next.edition = wire::dated_edition(context_.random(), context_.wall - tip_age);
-  if (changed) context_.host.on_announced(next);
+  if (changed) {
+    next.tip_since_ms = static_cast<uint32_t>(next.time_ms - tip_age.count());
+    next.edition = static_cast<uint32_t>(context_.random()) | 1;
+    context_.host.on_announced(next);
+  }
 
   const ledger::Hash tip = holdings.tip.header.hash();
   Bytes bytes = wire::sign(next, context_.roster().chain, context_.signing_key());

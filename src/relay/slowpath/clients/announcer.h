@@ -31,6 +31,7 @@ class Announcer {
   Instant advance(Instant now);
 
   bool advertising() const { return current_.has_value(); }
+  bool hears_half() const { return current_ && current_->hears_half(); }
   // Whether the relay may prove, in any way, that its announcement is the news.
   bool current() const { return advertising() && !lag_.behind(); }
   // Empty unless it is behind its peers.

@@ -111,9 +111,9 @@ bool Fronts::queue_next(Front& front) const {
     front.owed.pop_back();
   } else if (const auto next = pages_.lower_bound(front.next_page);
              next != pages_.end() && next->first < outlook_.current.end) {
-    const auto& [number, page] = *next;
-    front.out.put_later(feed::Page{number, page->bytes(), page->index()});
-    front.next_page = number + 1;
+    const auto& [page, seal] = next->second;
+    front.out.put_later(feed::Page{next->first, seal, page->bytes(), page->index()});
+    front.next_page = next->first + 1;
   } else if (std::exchange(front.outlook, outlook_) != outlook_) {
     put(front, outlook_);
   }
@@ -233,6 +233,10 @@ std::optional<fastpath::Sender> Fronts::open(const wire::Sealed& sealed,
   return sender;
 }
 
+bool Fronts::has(const wire::Path& path) const {
+  return path.local / kLocalsPerFront < std::ssize(fronts_);
+}
+
 void Fronts::send_train(const wire::Path& path, ByteView train, size_t stride) {
   feed::Send message{path, static_cast<uint32_t>(stride), train};
   message.path.local %= kLocalsPerFront;
@@ -318,7 +322,9 @@ void Fronts::push(const Arrival& arrival) {
   put_in_step(push_of(*arrival.parcel));
 }
 
-void Fronts::add_page(uint32_t number, ledger::BlockPtr page) { pages_[number] = std::move(page); }
+void Fronts::add_page(uint32_t number, ledger::BlockPtr page, const wire::PageSeal& seal) {
+  pages_[number] = {std::move(page), seal};
+}
 
 void Fronts::set_outlook(const feed::Outlook& outlook) {
   outlook_ = outlook;

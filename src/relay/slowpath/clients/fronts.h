@@ -49,6 +49,8 @@ class Fronts final : public wire::Outbox {
   std::optional<fastpath::Sender> open(const wire::Sealed& sealed, const wire::Delivery& delivery,
                                        const feed::Datagram& passed) const;
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
+  // Whether the path's front is still listed.
+  bool has(const wire::Path& path) const;
   // Sends what can wait, as far as there is room.
   Instant advance(Instant now);
 
@@ -72,7 +74,7 @@ class Fronts final : public wire::Outbox {
   void tell(ByteView signed_announcement, const ledger::Work& work,
             const std::optional<Arrival>& tip);
   void push(const Arrival& arrival);
-  void add_page(uint32_t number, ledger::BlockPtr page);
+  void add_page(uint32_t number, ledger::BlockPtr page, const wire::PageSeal& seal);
   void set_outlook(const feed::Outlook& outlook);
   void set_peers_heard(uint32_t count) { peers_heard_ = count; }
   void on_peer_usage(const wire::Usage& usage);
@@ -148,7 +150,7 @@ class Fronts final : public wire::Outbox {
   fastpath::Bulletin bulletin_{};
   std::deque<Published> blocks_;  // the oldest first
   std::optional<Published> tip_;
-  std::map<uint32_t, ledger::BlockPtr> pages_;
+  std::map<uint32_t, std::pair<ledger::BlockPtr, wire::PageSeal>> pages_;
   feed::Outlook outlook_;
 };
 

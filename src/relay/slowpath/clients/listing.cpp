@@ -26,7 +26,7 @@ void Listing::on_enlist(const wire::Channel& channel, const wire::Enlist& enlist
   const uint64_t id = channel.session.credential.id;
   const uint64_t answer = answer_for(id, port, now);
   if (enlist.answer == answer || enlist.answer == answer_for(id, port, now - kAnswerLife)) {
-    directory_.add(port, id, enlist.mbit, now);
+    directory_.add(port, id, enlist.mbit, now, enlist.turned_away_percent.value_or(0));
     return;
   }
   wire::Channel to_port = channel;
@@ -51,6 +51,7 @@ void Listing::advance(Instant now) {
   if (now >= sweep_at_) {
     sweep_at_ = now + 2s;
     directory_.sweep(now);
+    turned_away_percent_ = directory_.turned_away_percent();
   }
 }
 

@@ -22,6 +22,8 @@ class Listing {
   void advance(Instant now);
 
   size_t servers() const { return directory_.size(); }
+  // Of the clients that have a relay, by the servers' own word, so that their budgets last.
+  double turned_away_percent() const { return turned_away_percent_; }
 
  private:
   uint64_t answer_for(uint64_t id, const wire::Endpoint& port, Instant at) const;
@@ -29,6 +31,7 @@ class Listing {
   Context& context_;
   wire::Secret secret_;
   directory::Directory directory_;
+  double turned_away_percent_ = 0;
   Instant sweep_at_ = kLongAgo;
 };
 

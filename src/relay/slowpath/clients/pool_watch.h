@@ -5,7 +5,6 @@
 
 #include "overview/record.h"
 #include "slowpath/context.h"
-#include "wire/unclaimed.h"
 
 namespace tessera::slowpath {
 

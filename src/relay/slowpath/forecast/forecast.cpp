@@ -1,6 +1,7 @@
 #include "slowpath/forecast/forecast.h"
 
 #include "transfer/coding/page.h"
+#include "transfer/page_lists.h"
 
 namespace tessera::slowpath {
 namespace {
@@ -86,7 +87,9 @@ void Forecast::add_page(const ledger::BlockPtr& page, Instant now) {
          page_bytes_ + page->bytes().size() > wire::kMostForecastBytes) {
     drop_oldest(now);
   }
-  context_.fronts.add_page(end(), page);
+  context_.fronts.add_page(
+      end(), page,
+      transfer::seal_page(signed_, *page, context_.roster().chain, context_.signing_key()));
   const size_t bytes = page->bytes().size();
   pages_.push_back({page, bytes});
   page_bytes_ += bytes;

@@ -58,6 +58,7 @@ class Forecast {
   Context& context_;
   Candidates candidates_;
   uint32_t id_;
+  wire::Pagination signed_{context_.identity.id, id_};  // last
   std::deque<Page> pages_;
   uint32_t oldest_ = 0;
   uint32_t first_ = 0;

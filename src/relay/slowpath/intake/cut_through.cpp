@@ -25,7 +25,7 @@ CutThrough::CutThrough(Context& context, Mesh& mesh, transfer::Fetcher& fetcher)
       mesh_(mesh),
       fetcher_(fetcher),
       nobody_(std::make_shared<transfer::Source>(transfer::Source{
-          {.outbox = this, .to_client = true}, std::make_shared<transfer::Link>()})),
+          {.outbox = this, .to_client = true}, std::make_shared<transfer::Line>()})),
       own_token_(transfer::push_token({.secret = context.keyring.pass_key()}, {})) {
   nobody_->usable = false;
 }

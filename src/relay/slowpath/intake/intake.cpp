@@ -170,7 +170,7 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   if (!offerer.source) {
     offerer.name = name_of(sender, channel);
     offerer.source = std::make_shared<transfer::Source>(
-        transfer::Source{channel, std::make_shared<transfer::Link>()});
+        transfer::Source{channel, std::make_shared<transfer::Line>()});
   }
   offerer.source->channel.session = channel.session;
   // It answers to the address that asks, and may have lost its way to the one that it used first.
@@ -469,7 +469,10 @@ void Intake::on_small_block(uint32_t peer, const Hash& hash, const ledger::Parse
                   {.kind = SenderKind::peer, .name = sender, .described = true}, now);
 }
 
-void Intake::on_accepted(const Arrival& arrival, Instant now) {
+void Intake::on_accepted(Arrival& arrival, Instant now) {
+  const transfer::PreparedBlock& prepared = *arrival.prepared;
+  if (const auto split = splits_.better_than(prepared.split(), *prepared.block()))
+    arrival.objects = transfer::code_objects(prepared, split->ranges(*prepared.block()));
   const auto found = std::ranges::find(unforwarded_, arrival.prepared->hash(), &Unforwarded::first);
   if (found == unforwarded_.end()) return;
   forward(arrival, found->second, now);

@@ -48,7 +48,7 @@ class Intake {
   void on_small_block(uint32_t peer, const ledger::Hash& hash, const ledger::ParsedBlock& parsed,
                       Instant now);
   // One that came before its parent is passed on now.
-  void on_accepted(const Arrival& arrival, Instant now);
+  void on_accepted(Arrival& arrival, Instant now);
   // Whether its bytes come from a pool or from peers.
   bool is_from_member(const transfer::Fetcher::Job& job);
 

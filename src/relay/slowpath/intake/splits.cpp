@@ -5,6 +5,11 @@ namespace {
 
 using transfer::Split;
 
+// Such a head is a herd, whose time goes with its bytes.
+constexpr size_t kLargeBytes = 512 << 10;
+// They take the whole network about 50 ms.
+constexpr size_t kMostNeedlessBytes = 128 << 10;
+
 // Unless they are most of the block.
 Split with_private(const Split& split, const ledger::Block& block,
                    const transfer::Mempool& mempool) {
@@ -27,11 +32,27 @@ Split Splits::of(const ledger::Block& block, const transfer::RangeSet& novel,
   std::optional<Split> named = by_pools_.of(block);
   if (named && recent_.never_any()) return *named;
   if (!named) named = by_nodes_.of(block, offerer);
-  // A miner may not have seen a few in a hundred of the public transactions. And the larger a head
-  // is, the more it costs if relays differ on it: as much as three times its bytes would.
-  const size_t most = size_t{3} * judged.ranges(block).bytes() + block.bytes().size() / 10;
+  // A miner may not have seen a few in a hundred of the public transactions.
+  const size_t lacked = judged.ranges(block).bytes();
+  const size_t most =
+      lacked + (lacked < kLargeBytes ? 2 * lacked + block.bytes().size() / 10 : kMostNeedlessBytes);
   return named && named->ranges(block).bytes() <= most ? with_private(*named, block, mempool_)
                                                        : judged;
+}
+
+// Honest relays differ by the few transactions that are on their way between them.
+std::optional<Split> Splits::better_than(const Split& split, const ledger::Block& block) const {
+  std::vector<Split> others = by_peers_.all_of(block);
+  std::erase(others, split);
+  if (others.empty()) return std::nullopt;
+  const size_t bytes = split.ranges(block).bytes();
+  std::pair least(bytes, split);
+  for (const Split& other : others) {
+    const std::pair<size_t, Split> its(other.ranges(block).bytes(), other);
+    if (its.first >= kLargeBytes && its.first + 2 * kMostNeedlessBytes >= bytes)
+      least = std::min(least, its);
+  }
+  return least.second != split ? std::optional(least.second) : std::nullopt;
 }
 
 Split Splits::own(const ledger::Block& block, const transfer::RangeSet& novel) const {

@@ -3,6 +3,7 @@
 // 1. It is that of the first peer that has named all of it. Or else it is that of a pool, or of the
 //    node that has brought the block, if that is not far larger than the relay's own. So relays
 //    agree unless the miner names several, or gives the block to several with none that fits.
+//    If large ones differ when the block is valid, the least that any relay has named stands.
 // 2. Otherwise it is what this relay lacked. To that, and to a client's, it adds what it was sent
 //    as private.
 // 3. Relays that are sent nothing ahead, or most things as private, cannot tell what is public.
@@ -30,6 +31,9 @@ class Splits {
   // `novel`: the part of it that was news to this relay. `offerer` is 0 if peers brought it.
   transfer::Split of(const ledger::Block& block, const transfer::RangeSet& novel,
                      uint64_t offerer) const;
+  // A peer's that is to replace the one that of() gave.
+  std::optional<transfer::Split> better_than(const transfer::Split& split,
+                                             const ledger::Block& block) const;
 
  private:
   transfer::Split own(const ledger::Block& block, const transfer::RangeSet& novel) const;

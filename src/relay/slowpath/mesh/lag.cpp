@@ -124,6 +124,11 @@ void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own
   }
 }
 
+// That the blocks do not come shows no withholding while its own port is in trouble.
+bool Lag::cannot_blame(const Tip& tip, Instant now) const {
+  return behind() && target_.holder == tip.holder && context_.port.strained(now, 5 * kGrace);
+}
+
 std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   wire::List<Tip, wire::kMaxRelays> ahead;
   std::vector<Tip> lapsed;
@@ -164,7 +169,7 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     if (early || !is_linked(tip)) {
       if (credit_for(tip, own).work > own) in_doubt = tip;
     } else if (const Trickle& trickle = mesh_.peers().at(tip.holder).trickle;
-               trickle.is_faint(now) && !trickle.resyncs(now)) {
+               (trickle.is_faint(now) || cannot_blame(tip, now)) && !trickle.resyncs(now)) {
       return tip;
     }
   }

@@ -12,6 +12,7 @@ constexpr uint32_t kRenewalsWithoutReport = 2;
 constexpr Duration kLoadMemory = 1min;
 // A peer that was not heard for so long may have seen blocks and clients that this relay has not.
 constexpr Duration kAway = wire::kReportPeriod;
+constexpr Duration kFirstFetch = 10s;  // Of the largest record.
 constexpr Duration kSecondFetch = 2 * overview::kSilence;
 // A fetch takes 14 Mbit/s, or a twentieth of the port.
 constexpr Duration kLeastPause = 20ms;
@@ -42,6 +43,10 @@ Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
                 [this](const overview::News& news) { tell_peers(news); }),
       started_(now),
       keep_at_(now + kLeastKeepPeriod) {}
+
+bool Lookout::knows_the_past(Instant now) const {
+  return overview_.has_merged() || mesh_.peers().empty() || now >= started_ + kFirstFetch;
+}
 
 // A client of an earlier release sends no reports, and shows itself by its renewals. One that only
 // changes its relays has no such rhythm. A carrier may pass renewals and drop reports.
@@ -86,7 +91,8 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
     overview_.on_report({.tag = tag, .route = Route::leaving}, wire::network_of(from), of_pool,
                         now);
   };
-  return wire::dispatch(sealed, [&](wire::Report report) {
+  return wire::dispatch(sealed, [&](wire::ReportWithReach message) {
+    wire::Report& report = message.report;
     if (reported_.size() < overview::Census::kMostClients) reported_[sealed.envelope.id] = now;
     if (const auto found = renewals_.find(socket); found != renewals_.end()) {
       if (found->second.regular >= kRenewalsWithoutReport) leave(socket, pool);
@@ -98,7 +104,10 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
     if (is_pool && overview_.census().has(census_tag(chosen, {}))) leave(census_tag(chosen, {}));
     report.uptime_ds = std::max(report.uptime_ds, 1U);
     if (carried && report.route == Route::relay) report.route = Route::one_way;
+    const bool is_old = overview_.census().is_old(report);
     overview_.on_report(report, wire::network_of(from), pool, now);
+    if (message.reach && !is_old && overview_.census().has(report.tag))
+      on_reach(report.tag, *message.reach, now);
   });
 }
 
@@ -106,6 +115,12 @@ void Lookout::on_call(const wire::Call& call, Instant now) {
   if (!overview_.on_call(call, context_.identity.id, now)) return;
   calls_.calls.push_back(call);
   if (calls_.calls.size() == calls_.calls.capacity()) tell_peers(std::exchange(calls_, {}));
+}
+
+void Lookout::on_reach(uint64_t tag, const wire::Reach& reach, Instant now) {
+  if (!overview_.paths().on_reach(tag, reach, now)) return;
+  reaches_.words.push_back({tag, reach});
+  if (reaches_.words.size() == reaches_.words.capacity()) tell_peers(std::exchange(reaches_, {}));
 }
 
 void Lookout::on_news(const Peer& peer, const overview::News& news, Instant sent) {
@@ -140,6 +155,10 @@ bool Lookout::from_peer(Peer& peer, const wire::Sealed& sealed, Instant now) {
         if (!peer.heard() || !is_new()) return;
         for (const wire::Call& call : news.calls) overview_.on_call(call, peer.id, sent);
       },
+      [&](const overview::ReachNews& news) {
+        if (!peer.heard() || !is_new()) return;
+        for (const auto& [tag, reach] : news.words) overview_.paths().on_reach(tag, reach, sent);
+      },
       [&](const overview::AskRecord& ask) {
         const auto copy = [&] {
           return to_bytes(overview_.record(Overview::Part::all, now, context_.wall));
@@ -166,6 +185,7 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overvi
                           Instant now) {
   // A new or emptied relay fetches the chain's past, which would push the news out of every log.
   if (entry.height + wire::kForkWindow < height_at_start_.value_or(0)) return;
+  overview_.mining().on_block(entry.hash, origin.pool, now);
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
@@ -265,6 +285,7 @@ Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
     ticked_ = now;
     overview_.tick(vitals, now);
     if (!calls_.calls.empty()) tell_peers(std::exchange(calls_, {}));
+    if (!reaches_.words.empty()) tell_peers(std::exchange(reaches_, {}));
     giver_.advance(now);
     erase_if(renewals_, [&](const auto& each) {
       return now >= each.second.last + (each.second.regular < kRenewalsWithoutReport

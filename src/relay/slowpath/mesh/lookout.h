@@ -20,6 +20,9 @@ class Lookout {
 
   overview::Overview& overview() { return overview_; }
 
+  // It has a record from before its start, or has waited long enough for one.
+  bool knows_the_past(Instant now) const;
+
   // It sees every authentic datagram of a client. True for a report or a call, which it has taken.
   bool from_client(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    const wire::Delivery& delivery, Instant now);
@@ -51,6 +54,7 @@ class Lookout {
   template <class Message>
   void tell_peers(const Message& message);
   void on_call(const wire::Call& call, Instant now);
+  void on_reach(uint64_t tag, const wire::Reach& reach, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
   void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
@@ -67,7 +71,8 @@ class Lookout {
   boost::unordered_flat_map<uint64_t, Instant> reported_;  // when last, by session
   boost::circular_buffer<std::pair<ledger::Hash, overview::Passage>> given_{256};
   std::vector<overview::Block> unannounced_;
-  overview::CallsNews calls_;  // to be told
+  overview::CallsNews calls_;    // to be told
+  overview::ReachNews reaches_;  // likewise
   // The least that a peer has told while it was up to date.
   std::optional<ledger::Height> height_at_start_;
 

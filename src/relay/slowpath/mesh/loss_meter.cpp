@@ -1,5 +1,6 @@
 #include "slowpath/mesh/loss_meter.h"
 
+#include "slowpath/mesh/trickle.h"
 #include "transfer/coding/packer.h"
 #include "wire/messages.h"
 
@@ -22,6 +23,15 @@ constexpr double kLeastLoad = 2 * kTrialDepth / transfer::Port::kDeepestCut;
 constexpr Duration kSettling = 1s;
 constexpr Duration kSampleLife = 60s;
 constexpr double kLeastArrived = 1 / transfer::Port::kDeepestCut;
+
+constexpr Duration kTwoBeats = kBeatPeriod * 9 / 4;
+constexpr double kDeafeningLoss = 0.5;
+// A port that is only a little slower than believed drops heartbeats too, but only when it is full,
+// and at a rate that needs no deep cut.
+constexpr double kFullLoad = 0.75;
+constexpr double kDeepCut = 3;
+
+size_t most_of(size_t peers) { return std::max<size_t>(peers / 2 + 1, 2); }
 
 // What flows all the time, through no paced queue.
 bool is_upkeep(std::optional<wire::Type> type) {
@@ -67,7 +77,7 @@ std::optional<double> LossMeter::loss_since(Instant since, size_t peers) const {
     const auto& [earlier, later] = line.samples;
     if (earlier.began >= since) losses.push_back(std::min(earlier.loss, later.loss));
   }
-  const size_t witnesses = std::max<size_t>(std::max(peers, losses.size()) / 2 + 1, 2);
+  const size_t witnesses = most_of(std::max(peers, losses.size()));
   if (losses.size() < witnesses) return std::nullopt;
   std::ranges::sort(losses, std::greater());
   return losses[witnesses - 1];
@@ -85,25 +95,42 @@ std::optional<LossMeter::PathLoss> LossMeter::on_answer(wire::RelayId peer,
   if (!before) return std::nullopt;
   const uint32_t lost = sent - std::min(answer.received - before->received, sent);
   line.samples = {line.samples.back(), {began, static_cast<double>(lost) / sent}};
-  review_port(peers, now);
+  const Instant since =
+      std::max({cut_at_, now - kSampleLife, is_idle(now) ? port_.used_at() : kLongAgo});
+  if (const std::optional<double> loss = loss_since(since, peers)) review_port(*loss, now);
   return PathLoss{line.path, line.samples.back().loss, sent};
 }
 
-void LossMeter::review_port(size_t peers, Instant now) {
-  const bool idle = now > port_.used_at() + kSettling;
-  const std::optional<double> loss =
-      loss_since(std::max({cut_at_, now - kSampleLife, idle ? port_.used_at() : kLongAgo}), peers);
-  if (!loss) return;
+void LossMeter::on_beat(Instant now) {
+  if (now > std::exchange(beaten_, now) + kBeatPeriod * 9 / 8) steady_since_ = now;
+}
+
+void LossMeter::on_echo(wire::RelayId peer, Instant echoed, Duration held, bool starves,
+                        size_t peers, Instant now) {
+  const bool counts =
+      starves || port_.load() < kFullLoad || port_.rate() < port_.ceiling() / kDeepCut;
+  lines_[peer].deaf_since = counts && held > kTwoBeats ? echoed + held - kTwoBeats : kLongAgo;
+  const Instant since = std::max({cut_at_, steady_since_, now - kSettling});
+  const size_t deaf = std::ranges::count_if(
+      lines_, [&](const auto& line) { return line.second.deaf_since >= since; });
+  if (deaf >= most_of(peers) && now < beaten_ + kBeatPeriod * 9 / 8 && !is_idle(now))
+    review_port(kDeafeningLoss, now);
+}
+
+bool LossMeter::is_idle(Instant now) const { return now > port_.used_at() + kSettling; }
+
+void LossMeter::review_port(double loss, Instant now) {
+  const bool idle = is_idle(now);
   if (uncut_ && uncut_->sent > kTrialDepth * port_.rate() &&
-      1 - *loss < kLeastGain * (1 - uncut_->loss)) {
-    paths_loss_ = *loss;
+      1 - loss < kLeastGain * (1 - uncut_->loss)) {
+    paths_loss_ = loss;
     return port_.cut(port_.rate() / std::exchange(uncut_, {})->rate);
   }
-  paths_loss_ = idle ? *loss : std::min(paths_loss_, *loss);
-  const double arrived = (1 - *loss) / std::max(1 - paths_loss_, kLeastArrived);
+  paths_loss_ = idle ? loss : std::min(paths_loss_, loss);
+  const double arrived = (1 - loss) / std::max(1 - paths_loss_, kLeastArrived);
   if (idle || arrived > 1 - kHeavyLoss) return uncut_.reset();
   if (port_.rate() * arrived > port_.least_rate()) return;
-  if (!uncut_) uncut_ = {port_.rate(), port_.rate() * std::max(port_.load(), kLeastLoad), *loss};
+  if (!uncut_) uncut_ = {port_.rate(), port_.rate() * std::max(port_.load(), kLeastLoad), loss};
   // A rate that was not used up did not bind. But a burst is no measure of a port either.
   port_.cut_for_now(1 / std::max(arrived * std::clamp(port_.load(), 0.5, 1.0), kLeastArrived), now);
   port_.set_knee(uncut_->rate / 2);

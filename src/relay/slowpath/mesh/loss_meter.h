@@ -8,6 +8,9 @@
 // 2. A peer's loss is the lesser of its last two samples, so a brief outage shows none. The mesh's
 //    is what more than half of the peers have, and two at least, so a bad path or a few liars
 //    show none either.
+//    A port that counts packets drops the tallies too. So it also counts as a heavy loss that most
+//    peers, whose own heartbeats still come, have missed the last two of this relay's: if the port
+//    is not even full, or has needed a deep cut before, or they lack its tip meanwhile.
 // 3. What is lost while the port is idle is the paths' own.
 // 4. A heavy loss beyond that cuts the port to what came through, if its own rules cannot go so
 //    low. Only what has left since then can cut it again. The loss may pass, so growth stays
@@ -40,6 +43,12 @@ class LossMeter final : public wire::Outbox {
   // `judged`: the path's first data must make a sample, so the count is asked for ahead of it.
   void tally(wire::RelayId peer, wire::Channel& channel, bool judged = false);
   void on_tally(wire::RelayId peer, wire::Channel& channel, const wire::Tally& tally);
+  // Heartbeats go to all peers.
+  void on_beat(Instant now);
+  // The peer had heard nothing for so long, after the heartbeat that left at `echoed`. It
+  // `starves` if it lacks this relay's tip.
+  void on_echo(wire::RelayId peer, Instant echoed, Duration held, bool starves, size_t peers,
+               Instant now);
   struct PathLoss {
     wire::Path path;
     double share = 0;
@@ -68,10 +77,12 @@ class LossMeter final : public wire::Outbox {
     std::optional<wire::TallyAnswer> answer;  // the latest on that path
     Instant answered = kLongAgo;
     std::array<Sample, 2> samples;  // the earlier first
+    Instant deaf_since = kLongAgo;  // to the two heartbeats that left next, unless it has heard one
   };
 
   std::optional<double> loss_since(Instant since, size_t peers) const;
-  void review_port(size_t peers, Instant now);
+  bool is_idle(Instant now) const;
+  void review_port(double loss, Instant now);
 
   wire::Outbox& outbox_;
   transfer::Port& port_;
@@ -79,6 +90,8 @@ class LossMeter final : public wire::Outbox {
   double paths_loss_ = 0;
   std::optional<Level> uncut_;  // before the cuts for a loss that still lasts
   Instant cut_at_ = kLongAgo;
+  Instant beaten_ = kLongAgo;
+  Instant steady_since_ = kLongAgo;  // No heartbeat has left late since then.
 };
 
 }  // namespace tessera::slowpath

@@ -63,7 +63,7 @@ void Mesh::reload() {
     if (!peer.source) {
       peer.source = std::make_shared<transfer::Source>(transfer::Source{
           .channel = {.outbox = &meter_, .counter = static_cast<uint32_t>(context_.random())},
-          .link = std::make_shared<transfer::Link>(kAssumedRate)});
+          .link = std::make_shared<transfer::Line>(kAssumedRate)});
     }
     wire::Channel& channel = peer.channel();
     if (!peer.paths.empty() && std::ranges::find(peer.paths, channel.path) == peer.paths.end()) {
@@ -197,6 +197,8 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
   const Duration sample = std::max<Duration>(arrived - *echoed - heartbeat.held_us * 1us, 50us);
   const bool was_heard = std::exchange(source.usable, true);
   source.path.on_answer(sample);
+  meter_.on_echo(peer.id, *echoed, heartbeat.held_us * 1us,
+                 heartbeat.holdings.work < inventory_.tip().work, peers_heard(), arrived);
   source.channel.pass = wire::Stamps::shorten(heartbeat.stamp);
   peer.echoed = std::max(peer.echoed, *echoed);
   if (const size_t path = stamps_.tag_of(heartbeat.echo);
@@ -273,6 +275,7 @@ Instant Mesh::advance(Instant now) {
   if (beats) {
     beat_at_ = now + kBeatPeriod;
     beats_.charge(1, now);
+    meter_.on_beat(now);
   }
   Instant next = beat_at_;
   gossip_.set_rate(context_.port.rate() * kGossipPart);

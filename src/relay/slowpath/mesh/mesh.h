@@ -25,10 +25,9 @@ struct Peer {
   Instant path_won = kLongAgo;
   transfer::GossipSender gossip{32};
 
-  Instant echoed = kLongAgo;     // when the latest stamp that it has echoed was made
-  Instant requested = kLongAgo;  // bytes of a block
-  Instant fetched = kLongAgo;    // It asked about any block or header, or gained a block.
-  uint64_t stamp = 0;            // its latest
+  Instant echoed = kLongAgo;   // when the latest stamp that it has echoed was made
+  Instant fetched = kLongAgo;  // It asked about any block or header, or gained a block.
+  uint64_t stamp = 0;          // its latest
   Instant stamp_arrived = kLongAgo;
   uint8_t last_tag = 0;        // of its heartbeats, which tells its paths apart
   uint8_t steady_tag = 0;      // the last that came twice running

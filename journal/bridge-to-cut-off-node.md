@@ -1,0 +1,26 @@
+# Transactions for a node that is cut off, and blocks from a node before it has validated them
+
+## Transactions
+
+**The problem.** A pool's node with only its bridge as a peer had no transaction after 20 s, though the bridge had their pages. It kept the tip and mined empty blocks.
+
+| Question | Chosen | Other options, and why not |
+|---|---|---|
+| How they reach the node | `inv`, as a peer | `sendrawtransaction` makes them the node's own: Bitcoin Core announces them again and again, and bcoin does so even for one that it rejects. |
+| What keeps the bridge from a ban | `testmempoolaccept`, or else the bridge's own check against `gettxout` | The relay's word is worth nothing where it takes the pools'. A proposed block would judge any script on bcoin too, but doubles its work, and needs a search for the bad one. |
+| When | Always, less what the node has announced | A node lists dead peers for 20 minutes, so the bridge cannot tell that it is cut off. |
+
+Without `--node-rpc` nothing can be checked, and nothing is announced.
+
+**Shown** (real time, `Cases.cut_off_node_gets_transactions`). bcoin has only the bridge, and that only a neighbour. At a demand of 1.3, before each of six blocks, it had 100% of the fees that a connected node could mine, with blocks of 40 and of 400 transactions. Those fit a forecast many times over. With full blocks a forecast is 1.5 blocks deep, so just after a block the node has about half of the next until new pages come. That was not measured.
+
+**Wrong guesses.**
+
+- The first test of forged transactions passed with the check of signatures taken out: bcoin does not punish a bad witness. It now also counts what was offered, and fails so (306 offered of 300 valid).
+- With a block 1 s after its transactions, the share fell to 45 to 83%. The relay gives up a well-paying child whose parent was passed over, before it has paged it. And the only neighbour stopped giving pages after a few blocks that its forecast had missed, probably by its own pause. A request now wakes a server that has paused, and this timing was not run again.
+
+## Blocks
+
+Bitcoin Core sends a high-bandwidth peer each block before it validates that, and answers `getblocktxn` at once, but `getdata` only afterwards. That is from its documents: no Core was run, and the gain is not measured. bcoin validates first either way.
+
+The bridge asks for every transaction, and uses no short id. A node is near, so that is one round trip, as any single missing transaction would be, and it needs no mempool and has no collisions. A pruned bcoin never answers, so after 0.5 s the block is asked for whole.

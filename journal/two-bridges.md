@@ -1,0 +1,22 @@
+# Two bridges behind one address
+
+**The problem.** DATUM and public-pool take one address. With its bridge killed DATUM lost a found block, and with its bridge frozen ckpool had no work for 100 s.
+
+`packaging/pools/haproxy.cfg` has two tiers. The inner one checks the bridges, and ends every call at one that fails. The outer one holds each call, and repeats it when that happens.
+
+| Other option (none built) | Why not |
+|---|---|
+| One tier | A call that a failed check ends is not repeated, so a block at a frozen bridge is lost. |
+| A timeout on each call | A long poll has none, and `submitblock` may rightly take 4 s. |
+| nginx | Its free edition has no active checks. |
+| Prefer the bridge that is `fresh` | In a hijack neither may be, and both still pass the node's work on. |
+
+With a block of 3 MB submitted at the moment of the failure, work on it came after 0.73 s (killed) and 1.37 s (frozen), in real time on busy cores. `Cases.one_of_two_bridges_fails` requires 2 s, and passed 10 of 10 each way.
+
+**A model tester found three faults in the first version.**
+
+- The rule for repeating matched anywhere in the body, so a payment with the comment "getblock" was made twice. It now reads the method.
+- Each call takes two connections. With 100 long polls the limit left none for the second, and a block was lost. The limit is now on the outer tier. Those polls cost HAProxy 840 MB.
+- The watchdog opened a socket for each sign of life, so the bridge ended when descriptors ran out for a moment, and waited when systemd did not read.
+
+**Limits.** A ZeroMQ notice during the change is lost, so the software must also poll. The second bridge has no instant template until it has passed on one of the node's. The watchdog was tried against a stand-in for systemd, and does not cover the HTTP server's thread.

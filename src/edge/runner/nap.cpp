@@ -1,0 +1,28 @@
+#include "runner/nap.h"
+
+namespace tessera::runner {
+namespace {
+
+// A line that leaves more between two datagrams was idle, or is so slow that wake-ups are few.
+constexpr Duration kPause = 2ms;
+constexpr uint32_t kLeastGaps = 2;
+// A few gaps say little of the next fifty.
+constexpr uint32_t kForesight = 4;
+
+}  // namespace
+
+void Nap::on_datagram(ByteView datagram, Instant arrived) {
+  if (wire::type_of(datagram) != wire::Type::data) return;
+  Reader in(wire::unsealed_payload(datagram));
+  wire::DataHeader header;
+  wire::decode(in, header);
+  ++gaps_;
+  if (std::exchange(last_, arrived) + kPause < arrived || arrived < first_)
+    std::tie(first_, gaps_) = std::pair(arrived, 0);
+  const uint32_t ahead = std::min(
+      {header.left * 7U / 8, kMostDatagrams, std::min(gaps_, kMostDatagrams) * kForesight});
+  until_ = gaps_ < kLeastGaps ? kLongAgo
+                              : arrived + std::min((arrived - first_) / gaps_ * ahead, kLongest);
+}
+
+}  // namespace tessera::runner

@@ -1,0 +1,136 @@
+#include "slowpath/clients/life_desk.h"
+
+#include <ranges>
+
+#include "wire/dispatch.h"
+
+namespace tessera::slowpath {
+namespace {
+
+using State = wire::Life::State;
+using Way = overview::Mining::Way;
+
+constexpr Duration kReviewPeriod = 200ms;
+// Signs that come within this share a datagram to a peer.
+constexpr Duration kGathering = 50ms;
+// A pool that hears nothing sends the same sign in many ways.
+constexpr Duration kLeastGap = 400ms;
+// The one way by which such a sign has come may lose most of them.
+constexpr Duration kBlindWayMemory = 10s;
+
+}  // namespace
+
+void LifeDesk::reload() {
+  const auto before = std::exchange(pools_, {});
+  roster_ = context_.identity.roster;
+  for (const wire::RosterPool& listed : roster_->pools) {
+    const overview::PoolMark mark = overview::mark_of(listed.name);
+    pools_[mark] = {&listed, before.contains(mark) ? before.at(mark).silent_at : kNever};
+  }
+}
+
+void LifeDesk::take(Pool& pool, const wire::SignedLife& signed_life, Way way, Instant now) {
+  const wire::Life life = wire::peek<wire::Life>(signed_life).value();
+  const Instant silent_at =
+      now + (life.state == State::cut_off ? kBlindWayMemory : wire::kSilentAfter);
+  pool.silent_at = pool.silent_at == kNever ? silent_at : std::max(pool.silent_at, silent_at);
+  const std::string& name = pool.listed->name;
+  const auto signs = [&](const wire::PublicKey& key) {
+    return wire::signed_by<wire::Life>(signed_life, roster_->chain, key);
+  };
+  if (way != Way::signed_only ||
+      (life.state != State::cut_off && mining_.is_news(name, life, now) &&
+       std::ranges::any_of(pool.listed->keys.all(), signs)))
+    mining_.on_life(name, life, way, now);
+}
+
+void LifeDesk::pass_on(Pool& pool, const wire::Alive& alive, Instant now) {
+  const bool is_last = wire::peek<wire::Life>(alive.life).value().state == State::leaving;
+  if (alive.pass_to == 0 || (now < pool.passed_on + kLeastGap && !is_last)) return;
+  pool.passed_on = now;
+  tell_at_ = std::min(tell_at_, now + kGathering);
+  for (auto& [id, peer] : mesh_.peers()) {
+    if ((alive.pass_to >> id & 1) == 0 || !peer.heard()) continue;
+    wire::Lives& untold = untold_[id];
+    untold.lives.push_back({overview::mark_of(pool.listed->name), alive.life});
+    if (untold.lives.size() == untold.lives.capacity())
+      peer.channel().send(std::exchange(untold, {}));
+  }
+}
+
+bool LifeDesk::from_pool(const wire::Sealed& sealed, const fastpath::Sender& sender, bool carried,
+                         Instant now) {
+  // The keyring takes a new roster a moment before the slow path does.
+  if (sender.member >= roster_->pools.size()) return false;
+  const std::string& name = roster_->pools[sender.member].name;
+  const Way way = !sender.proven ? Way::signed_only : carried ? Way::carried : Way::direct;
+  if (sender.proven && sealed.type() == wire::Type::subscribe)
+    mining_.on_subscribed(name, way, now);
+  wire::dispatch(sealed, [&](const wire::Offer& offer) {
+    if (offer.claim == wire::Claim::mined) mining_.on_claim(offer.info.header.hash(), name, now);
+  });
+  return wire::dispatch(sealed, [&](const wire::Alive& alive) {
+    Pool& pool = pools_.at(overview::mark_of(name));
+    take(pool, alive.life, way, now);
+    pass_on(pool, alive, now);
+  });
+}
+
+void LifeDesk::on_lives(const wire::Lives& lives, Instant now) {
+  for (const auto& [mark, life] : lives.lives) {
+    if (const auto pool = pools_.find(mark); pool != pools_.end())
+      take(pool->second, life, Way::signed_only, now);
+  }
+}
+
+Instant LifeDesk::advance(bool listens, Instant now) {
+  listening_since_ = listens ? std::min(listening_since_, now) : kNever;
+  if (now >= review_at_) {
+    review_at_ = now + kReviewPeriod;
+    mining_.review(listening_since_, now);
+  }
+  if (now < tell_at_) return tell_at_;
+  for (const auto& [id, untold] : std::exchange(untold_, {})) {
+    if (!untold.lives.empty() && mesh_.peers().contains(id))
+      mesh_.peers().at(id).channel().send(untold);
+  }
+  return tell_at_ = kNever;
+}
+
+const std::vector<wire::Secret>& LifeDesk::secrets_of(Pool& pool) const {
+  if (!pool.secrets.empty()) return pool.secrets;
+  const wire::SecretKey& own = context_.signing_key();
+  for (const wire::PublicKey& key : pool.listed->keys.all()) {
+    if (const std::optional<wire::Seed> shared = own.agree(key))
+      pool.secrets.push_back(wire::member_session(*shared, key, own.public_key()).secret);
+  }
+  return pool.secrets;
+}
+
+decltype(wire::Finding::silent) LifeDesk::silence_marks(const wire::Nonce& root, Instant now) {
+  std::vector<std::tuple<double, Instant, Pool*>> silent;
+  for (Pool& pool : std::views::values(pools_)) {
+    if (now >= pool.silent_at && now - wire::kSilentAfter >= listening_since_)
+      silent.emplace_back(mining_.share_of(pool.listed->name), pool.silent_at, &pool);
+  }
+  std::ranges::stable_sort(silent, std::greater(), [](const auto& each) {
+    return std::pair(std::get<0>(each), std::get<1>(each));
+  });
+  decltype(wire::Finding::silent) marks;
+  size_t count = 0;
+  for (const auto& [share, since, pool] : silent) {
+    if (count == marks.size()) break;
+    for (const wire::Secret& secret : secrets_of(*pool) | std::views::take(marks.size() - count))
+      marks.at(count++) = wire::silence_mark(secret, root);
+  }
+  // The rest must be the same whenever this root is asked for, as those are.
+  const wire::Secret master = context_.signing_key().master_secret();
+  for (; count < marks.size(); ++count) {
+    const wire::Credential nobody{.id = count};  // No ticket has epoch 0.
+    marks.at(count) = wire::silence_mark(wire::derive_secret(master, nobody), root);
+  }
+  std::ranges::sort(marks);
+  return marks;
+}
+
+}  // namespace tessera::slowpath

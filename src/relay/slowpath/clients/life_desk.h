@@ -1,0 +1,57 @@
+// Takes the pools' signs of life, passes them on to the peers that a pool does not reach, and says
+// which pools are silent.
+//
+// A finding that a pool is silent may make it expose a hidden address. So any sign counts against
+// that, checked or not: a false one costs the pool a second at worst.
+#pragma once
+
+#include "overview/messages.h"
+#include "overview/mining.h"
+#include "slowpath/mesh/mesh.h"
+
+namespace tessera::slowpath {
+
+class LifeDesk {
+ public:
+  LifeDesk(Context& context, Mesh& mesh, overview::Mining& mining)
+      : context_(context), mesh_(mesh), mining_(mining) {
+    reload();
+  }
+
+  void reload();
+  // It sees every authentic datagram of a pool. True for a sign of life, which it has taken.
+  bool from_pool(const wire::Sealed& sealed, const fastpath::Sender& sender, bool carried,
+                 Instant now);
+  void on_lives(const wire::Lives& lives, Instant now);
+  // `listens`: the relay advertises, and hears half of the roster.
+  Instant advance(bool listens, Instant now);
+
+  // kNever while it does not.
+  Instant listening_since() const { return listening_since_; }
+  decltype(wire::Finding::silent) silence_marks(const wire::Nonce& root, Instant now);
+
+ private:
+  struct Pool {
+    const wire::RosterPool* listed = nullptr;
+    Instant silent_at = kNever;  // kNever before its first sign
+    Instant passed_on = kLongAgo;
+    std::vector<wire::Secret> secrets;  // of its sessions, once they have been needed
+  };
+
+  void take(Pool& pool, const wire::SignedLife& signed_life, overview::Mining::Way way,
+            Instant now);
+  void pass_on(Pool& pool, const wire::Alive& alive, Instant now);
+  const std::vector<wire::Secret>& secrets_of(Pool& pool) const;
+
+  Context& context_;
+  Mesh& mesh_;
+  overview::Mining& mining_;
+  wire::RosterPtr roster_;
+  std::map<overview::PoolMark, Pool> pools_;
+  std::map<wire::RelayId, wire::Lives> untold_;
+  Instant tell_at_ = kNever;
+  Instant review_at_ = kLongAgo;
+  Instant listening_since_ = kNever;
+};
+
+}  // namespace tessera::slowpath

@@ -1,0 +1,53 @@
+// Lines that reorder, queue or throttle. The first of each kind has a twin in tests/cases.
+#include <gmock/gmock.h>
+
+#include "sim/lines.h"
+#include "sim/observer.h"
+
+namespace tessera::sim {
+namespace {
+
+using Throttled = LineCase::Throttled;
+
+void expect_within(Duration limit, const LineCase& line, double copies = 1.3) {
+  const LineResult result = run_line(line);
+  EXPECT_LT(result.worst(), limit) << summary(result);
+  EXPECT_LT(result.copies, copies) << summary(result);
+}
+
+TEST(ThrottledWay, ToTheNearestRelayIsLeftForAFarOne) {
+  expect_within(1500ms,
+                {.way = {.mbit = 50}, .throttled = Throttled::nearest_relay, .further = 130ms});
+}
+TEST(ThrottledWay, ToEveryRelayIsLeftForANeighbour) {
+  expect_within(1500ms, {.way = {.mbit = 50}, .throttled = Throttled::all_relays});
+}
+
+TEST(Reordering, DoesNotSlowADownload) {
+  expect_within(1s, {.blocks = 4, .way = {.mbit = 100, .reordering = 80ms}});
+}
+// The pool takes its uplink for a wide one, and sends every relay a copy.
+TEST(Reordering, LeavesAnUploadItsDeadline) {
+  const LineCase line{.upload = true, .way = {.mbit = 20, .reordering = 80ms}};
+  expect_within(line.deadline(), line, 5);
+}
+TEST(Reordering, DoesNotFloodASlowLine) {
+  expect_within(3500ms, {.way = {.mbit = 5, .reordering = 60ms}}, 1.5);
+}
+
+TEST(Policer, ThatPassesOnlyTwoOrThreeDatagramsStillPassesBlocks) {
+  for (const size_t burst : {1500, 3000})
+    expect_within(kClientDeadline, {.rtt = 40ms, .way = {20, 0s, burst}}, 2.5);
+}
+
+// From the relay's holding of the block, whose notice is delayed too.
+TEST(GrowingQueue, OnTheWayDownLeavesTheDeadline) {
+  expect_within(kClientDeadline, {.pause = 8s, .way = {.mbit = 6, .queue = 1s, .growth = 800ms}});
+}
+TEST(GrowingQueue, SoDoesOneOnTheWayUp) {
+  expect_within(kClientDeadline,
+                {.pause = 8s, .way = {.mbit = 6, .queue = 1s}, .way_back = {.growth = 800ms}});
+}
+
+}  // namespace
+}  // namespace tessera::sim

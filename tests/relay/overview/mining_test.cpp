@@ -1,0 +1,225 @@
+// The share of the mining power that one relay takes for dark.
+#include "overview/mining.h"
+
+#include <gmock/gmock.h>
+
+namespace tessera::overview {
+namespace {
+
+using testing::ElementsAre;
+using Way = Mining::Way;
+using Said = wire::Life::State;
+
+class DarkShare : public testing::Test {
+ protected:
+  DarkShare() {
+    for (const char* name : {"north", "south", "idle"}) roster.pools.push_back({name});
+    restart({});
+  }
+
+  void restart(std::span<const Miner> kept) {
+    mining = {};
+    mining.set_roster(roster);
+    mining.adopt(kept);
+    started = now;
+  }
+  void run(Duration time) {
+    for (const Instant end = now + time; now < end;) {
+      now += 1s;
+      for (const std::string& pool : heard) {
+        mining.on_life(pool, life(), Way::direct, now);
+      }
+      mining.review(started, now);
+    }
+  }
+  // Of each ten blocks, north mines so many and south three.
+  void mine(int tens, int norths = 6) {
+    for (int i = 0; i < 10 * tens; ++i) {
+      run(1s);
+      mining.on_block(next_block(), i % 10 < norths ? "north" : i % 10 >= 7 ? "south" : "", now);
+    }
+  }
+  wire::Life life(Said state = Said::served, uint32_t program = 0) const {
+    return {now.time_since_epoch() / 1ms, state, program};
+  }
+  ledger::Hash next_block() { return ledger::sha256(bytes_of(++blocks_mined)); }
+  int dark() const { return mining.unheard(now).back(); }
+
+  wire::Roster roster;
+  Mining mining;
+  std::set<std::string> heard{"north", "south"};
+  Instant now{1000h};
+  Instant started;
+  uint64_t blocks_mined = 0;
+};
+
+TEST_F(DarkShare, ItRisesByStepsAndEndsWhenThePoolIsHeard) {
+  mine(10);
+  run(1s);
+  EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
+  heard.erase("north");
+  run(6s);
+  EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 0, 0));
+  run(14s);
+  EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 60, 60));
+  EXPECT_THAT(mining.dark_pools(now), ElementsAre("north"));
+  heard.insert("north");
+  run(1s);
+  EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
+}
+
+TEST_F(DarkShare, MissingBlocksFadeItNeitherInThisCutNorInTheNext) {
+  mine(10);
+  run(1s);
+  for (int cut = 0; cut < 2; ++cut) {
+    heard.erase("north");
+    mine(600, 0);
+    EXPECT_EQ(dark(), 60);
+    heard.insert("north");
+    run(5s);
+  }
+}
+
+TEST_F(DarkShare, NorDoesADetourOnWhichItsBlocksComeByOthers) {
+  mine(10);
+  run(1s);
+  heard.erase("north");
+  for (int i = 0; i < 600; ++i) {
+    mine(1, 0);
+    mining.on_life("north", life(), Way::signed_only, now);
+    ASSERT_EQ(dark(), 0);
+  }
+  run(20s);
+  EXPECT_EQ(dark(), 60);
+}
+
+TEST_F(DarkShare, TheStatedShareGivesWayToBlocks) {
+  mining.set_stated({{"north", 20}, {"south", 30}});
+  run(1s);
+  EXPECT_NEAR(mining.share_of("north"), 0.2, 1e-9);
+  mine(144);
+  EXPECT_NEAR(mining.share_of("north"), 0.4, 0.001);
+  mine(1000);
+  EXPECT_NEAR(mining.share_of("north"), 0.6, 0.001);
+}
+
+TEST_F(DarkShare, APoolThatWasNeverHeardCountsOnlyWithAStatedShare) {
+  mine(1);
+  run(30s);
+  EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
+  mining.set_stated({{"idle", 25}});
+  run(20s);
+  EXPECT_EQ(dark(), 25);
+}
+
+TEST_F(DarkShare, APoolThatOnlySubmitsIsNotMissedUntilItHasFollowed) {
+  heard.erase("north");
+  mine(10);
+  run(1min);
+  EXPECT_EQ(dark(), 0);
+  mining.on_subscribed("north", Way::direct, now);
+  run(20s);
+  EXPECT_EQ(dark(), 60);
+}
+
+TEST_F(DarkShare, ARunOfBlocksIsThatOfThePoolWhichOfferedTheFirst) {
+  run(1s);
+  for (const auto& [pool, blocks] : {std::pair("north", 30), {"south", 10}}) {
+    for (int i = 0; i < blocks; ++i) mining.on_block(next_block(), i == 0 ? pool : "", now += 5ms);
+    run(1s);
+  }
+  EXPECT_NEAR(mining.share_of("north"), 0.75, 1e-9);
+}
+
+TEST_F(DarkShare, ARestartKeepsItAndMakesNobodyElseDark) {
+  mine(10);
+  run(1s);
+  heard.erase("north");
+  run(20s);
+  const std::vector<Miner> kept = mining.miners();
+  now += 10min;
+  restart(kept);
+  mining.review(started, now);
+  EXPECT_THAT(mining.unheard(now), ElementsAre(90, 90, 90, 60));
+  EXPECT_TRUE(mining.is_unsure(started, now));
+  run(1s);
+  EXPECT_FALSE(mining.is_unsure(started, now));
+  EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 60, 60));
+}
+
+TEST_F(DarkShare, APoolThatHasClosedHoldsNobodyForEver) {
+  mine(10);
+  run(1s);
+  heard.clear();
+  mining.on_life("south", life(Said::leaving), Way::direct, now);
+  mining.on_life("south", life(), Way::direct, now + 100ms);
+  run(1min);
+  EXPECT_EQ(dark(), 60) << "south has said that it leaves";
+  run(Mining::kLeave);
+  EXPECT_EQ(dark(), 90) << "it may have come back to a hijack";
+  EXPECT_EQ(mining.unheard(now + kGone).back(), 0);
+  roster.pools.erase(roster.pools.begin());
+  mining.set_roster(roster);
+  EXPECT_EQ(dark(), 30);
+}
+
+TEST_F(DarkShare, ALeaveSpeaksOnlyForItsOwnProgram) {
+  mine(10);
+  mining.on_life("north", life(Said::served, 1), Way::direct, now);
+  run(1s);
+  heard.erase("north");
+  mining.on_life("north", life(Said::leaving, 1), Way::direct, now);
+  run(20s);
+  EXPECT_EQ(dark(), 60);
+
+  mining.on_life("north", life(Said::served, 2), Way::direct, now);
+  run(1s);
+  mining.on_life("north", life(Said::leaving, 2), Way::direct, now);
+  run(1min);
+  EXPECT_EQ(dark(), 0) << "the third has replaced the first";
+}
+
+TEST_F(DarkShare, AClaimCountsThoughAPeerWasJustQuicker) {
+  run(1s);
+  for (int i = 0; i < 8; ++i) {
+    const ledger::Hash block = next_block();
+    mining.on_block(block, "", now);
+    mining.on_claim(block, "north", now + (i < 6 ? 10ms : 2s));
+    mining.on_claim(block, "south", now + (i < 6 ? 20ms : 2s));
+    run(3s);
+  }
+  EXPECT_NEAR(mining.share_of("north"), 0.75, 1e-9);
+  EXPECT_EQ(mining.share_of("south"), 0);
+}
+
+TEST_F(DarkShare, APoolThatGivesNoSignsIsNotMissedBetweenItsSubscriptions) {
+  heard.erase("north");
+  for (int i = 0; i < 5; ++i) {
+    mining.on_subscribed("north", Way::direct, now);
+    run(9s);
+    EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
+  }
+  run(11s);
+  EXPECT_EQ(dark(), 50);
+}
+
+TEST_F(DarkShare, OldSignsThatAPeerPassesOnOneByOneHideNothing) {
+  mine(10);
+  run(1s);
+  heard.erase("north");
+  wire::Life kept = life();
+  for (int i = 0; i < 10; ++i) {
+    run(5s);
+    kept.time_ms += 100;
+    mining.on_life("north", kept, Way::signed_only, now);
+  }
+  EXPECT_EQ(dark(), 60);
+  mining.on_life("north", life(Said::cut_off), Way::signed_only, now);
+  EXPECT_EQ(dark(), 60) << "it gets no blocks";
+  run(1s);
+  mining.on_life("north", life(), Way::signed_only, now);
+  EXPECT_EQ(dark(), 0);
+}
+
+}  // namespace
+}  // namespace tessera::overview

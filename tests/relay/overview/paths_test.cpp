@@ -1,0 +1,105 @@
+// Which of the relays' addresses are lost, by the clients' words.
+#include "overview/network.h"
+#include "overview/views/paths_view.h"
+
+namespace tessera::overview {
+namespace {
+
+using Mark = wire::Reach::Mark;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RelayPaths : public testing::Test {
+ protected:
+  RelayPaths() {
+    net.give_addresses();
+    for (wire::RelayId id = 0; id < Network::kRelays; ++id) net.start(id);
+    net.add_nodes(200);
+    net.run(30s);
+    say(0, 200, Mark::reached);
+  }
+
+  // Of relay 2. They reach the others.
+  void say(size_t first, size_t count, Mark mark, size_t step = 1, Duration ago = 5s) {
+    wire::Reach reach{wire::Reach::digest_of(net.roster()), static_cast<uint32_t>(ago / 100ms)};
+    for (size_t i = 0; i < Network::kRelays; ++i) reach.set_mark(i, i == 2 ? mark : Mark::reached);
+    for (size_t i = 0; i < count; ++i)
+      paths().on_reach(net.members.at(first + i * step).tag, reach, net.now);
+  }
+  Paths& paths() { return net.relays[0]->paths(); }
+  Paths::Address second() { return paths().addresses(net.now).at(2); }
+  Json lost() { return lost_prefixes_of(*net.relays[0], net.now); }
+
+  Network net;
+};
+
+TEST_F(RelayPaths, ALossInSomeNetworksIsNamedAndNoOneClientDatesItBack) {
+  say(0, 1, Mark::lost, 1, 24h);
+  say(1, 11, Mark::lost);
+  EXPECT_EQ(lost(), Json::parse(R"([{"relay": 2, "prefix": "198.18.2.0/24"}])"));
+  EXPECT_EQ(second().reached_by, 188);
+  EXPECT_EQ(second().networks.size(), 3);
+  EXPECT_EQ(second().since, net.now - 5s);
+  say(0, 12, Mark::reached);
+  EXPECT_EQ(second().is_lost, false);
+}
+
+TEST_F(RelayPaths, ScatteredOrFewLossesAreNot) {
+  say(0, 40, Mark::lost, 5);
+  EXPECT_EQ(second().is_lost, false);
+  say(0, 200, Mark::reached);
+  say(0, 8, Mark::lost);
+  EXPECT_EQ(second().is_lost, false);
+}
+
+TEST_F(RelayPaths, NorAreAFewLossesOfAnAddressThatIsSeldomTried) {
+  net.add_nodes(400);
+  net.run(10s);
+  say(0, 600, Mark::untried);
+  say(100, 20, Mark::reached);
+  say(0, 4, Mark::lost);
+  EXPECT_EQ(second().is_lost, false);
+  say(0, 8, Mark::lost);
+  EXPECT_EQ(second().is_lost, true);
+}
+
+TEST_F(RelayPaths, NothingIsKnownOfARelayThatIsDownOrJustBack) {
+  net.relays[2].reset();
+  net.run(5s);
+  say(0, 200, Mark::lost);
+  EXPECT_EQ(second().is_lost, std::nullopt);
+  net.start(2);
+  net.run(kSilence - 1s);
+  EXPECT_EQ(second().is_lost, std::nullopt);
+  net.run(3s);
+  EXPECT_EQ(second().is_lost, true);
+}
+
+TEST_F(RelayPaths, OnlyClientsThatReachARelayUnderTheSameRosterHaveASay) {
+  wire::Reach other{static_cast<uint16_t>(wire::Reach::digest_of(net.roster()) + 1)};
+  other.set_mark(2, Mark::lost);
+  for (const Member& member : net.members) paths().on_reach(member.tag, other, net.now);
+  EXPECT_THAT(lost(), IsEmpty());
+  say(0, 50, Mark::lost);
+  net.set_route(0, 50, Said::neighbours);
+  net.run(10s);
+  EXPECT_EQ(second().is_lost, false);
+}
+
+TEST_F(RelayPaths, ClientsOnOneWayPathsShowAllToBeLost) {
+  net.set_route(0, 100, Said::one_way);
+  net.run(30s);
+  EXPECT_EQ(lost().size(), Network::kRelays);
+}
+
+TEST_F(RelayPaths, AnUnchangedWordIsPassedOnOnlyNowAndThen) {
+  const wire::Reach reach{wire::Reach::digest_of(net.roster())};
+  const auto tell = [&](Duration after) {
+    return paths().on_reach(net.members[0].tag, reach, net.now + after);
+  };
+  EXPECT_THAT((std::vector{tell(0s), tell(Paths::kRepeat - 1s), tell(Paths::kRepeat)}),
+              ElementsAre(true, false, true));
+}
+
+}  // namespace
+}  // namespace tessera::overview
