@@ -572,3 +572,4 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one | yes |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template can fall back below the lent tip | Open |
+| [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |

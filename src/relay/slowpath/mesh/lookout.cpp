@@ -27,6 +27,12 @@ uint64_t census_tag(uint64_t chosen, std::string_view pool) {
   return wire::siphash({overview::mark_of(pool), 0}, bytes_of(chosen));
 }
 
+bool is_level_with_peers(const Mesh& mesh, ledger::Height own) {
+  return mesh.peers_heard() > 0 && std::ranges::none_of(mesh.peers(), [&](const auto& each) {
+           return each.second.heard() && each.second.holdings.height > own;
+         });
+}
+
 }  // namespace
 
 template <class Message>
@@ -273,6 +279,9 @@ Instant Lookout::advance_fetch(Instant now) {
 Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
   if (ticked_ == kLongAgo) restore(now);
   if (vitals.advertising) {
+    // A cut may come before any peer's news.
+    if (!height_at_start_ && is_level_with_peers(mesh_, vitals.height))
+      height_at_start_ = vitals.height;
     for (overview::Block& block : std::exchange(unannounced_, {})) {
       block.passages.front().announced = now;
       overview_.on_passage(block);

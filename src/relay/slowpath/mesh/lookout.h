@@ -73,7 +73,7 @@ class Lookout {
   std::vector<overview::Block> unannounced_;
   overview::CallsNews calls_;    // to be told
   overview::ReachNews reaches_;  // likewise
-  // The least that a peer has told while it was up to date.
+  // The least that this relay or a peer has had while it was up to date.
   std::optional<ledger::Height> height_at_start_;
 
   struct PortMeter {
