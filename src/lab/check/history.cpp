@@ -101,6 +101,7 @@ void format_line(const Record& record, std::string& line) {
     if (record.arrival->relay) number("relay", *record.arrival->relay);
     number("known_us", record.arrival->known_for / 1us);
     number("repair_us", record.arrival->repair / 1us);
+    number("packet_bytes", record.arrival->packet_bytes);
   }
   if (layout.fields & (kReason | kType)) {
     number(layout.fields & kType ? "type" : "reason",
@@ -120,7 +121,9 @@ model::Arrival arrival_in(const json& object) {
   const auto duration = [&](const char* key) {
     return std::clamp<int64_t>(object.at(key), 0, scenario::kForever / 1us) * 1us;
   };
-  model::Arrival arrival{.known_for = duration("known_us"), .repair = duration("repair_us")};
+  model::Arrival arrival{.known_for = duration("known_us"),
+                         .repair = duration("repair_us"),
+                         .packet_bytes = object.value("packet_bytes", uint64_t{0})};
   if (object.contains("relay")) arrival.relay = object["relay"].get<uint32_t>();
   return arrival;
 }

@@ -217,7 +217,8 @@ Json summarise(const Verdict& verdict, const Measurements& measured) {
   const double deliveries =
       static_cast<double>(scenario.clients() * std::max<size_t>(1, blocks.size()));
   const auto [sends, sends_by_type] = describe_sends(verdict.facts, deliveries);
-  Json time_went = describe_breakdown(verdict.duties, verdict.timings, measured.exchanges);
+  Json time_went =
+      describe_breakdown(verdict.duties, verdict.timings, measured.exchanges, measured.hosts);
   Json summary{
       {"scenario", scenario.name},
       {"seed", scenario.seed},

@@ -25,6 +25,7 @@ struct Measurements {
   double flood_share = 1;         // Of the rate that was ordered.
   Json details = Json::object();  // Copied into the summary.
   ExchangesOf exchanges;          // May be empty.
+  std::vector<HostTimes> hosts;   // By part. None in virtual time.
   std::vector<std::string> void_because;
 };
 

@@ -71,8 +71,11 @@ Json pack(const Part& part, const scenario::Plan& plan, const fs::path& out,
               {"details", own.measured.details},
               {"flood_share", own.measured.flood_share},
               {"flood_packets_per_s", own.measured.flood_packets_per_s},
+              {"times", Json::array()},
               {"findings", Json::array()},
               {"logs", Json::array()}};
+  for (const auto& [at, ticks] : own.measured.hosts.at(0))
+    packed["times"].push_back({at / 1ns, ticks});
   for (uint32_t relay = 0; relay < plan.scenario.relays; ++relay) {
     const std::optional<overview::Record>& record = own.operators.findings[relay];
     if (!record) continue;
@@ -127,6 +130,9 @@ void unpack(const Json& packed, const scenario::Plan& plan, const fs::path& out,
   merge_details(all.measured.details, packed.at("details"), false);
   all.measured.flood_share = std::min<double>(all.measured.flood_share, packed.at("flood_share"));
   all.measured.flood_packets_per_s += packed.at("flood_packets_per_s").get<double>();
+  check::HostTimes& times = all.measured.hosts.emplace_back();
+  for (const Json& time : packed.at("times"))
+    times.push_back({time.at(0).get<int64_t>() * 1ns, time.at(1)});
   for (const Json& finding : packed.at("findings")) {
     all.operators.findings.at(finding.at("relay")) =
         overview::parse_record(finding.at("bytes").get_binary(),

@@ -1,5 +1,6 @@
 #include "lab_cli/meters.h"
 
+#include <fstream>
 #include <thread>
 
 #include "lab_cli/process.h"
@@ -11,6 +12,8 @@ using scenario::Span;
 using scenario::Spans;
 
 constexpr Duration kPeriod = 200ms;
+// The kernel tells the cores' times in hundredths of a second.
+constexpr Duration kCoresPeriod = 50ms;
 
 double seconds_in(const Spans& spans) {
   Duration total{};
@@ -48,7 +51,21 @@ Meters::Meters(const scenario::Plan& plan, const Network& network, const RunCloc
       clock_(clock),
       reach_(plan),
       last_arrivals_(plan.scenario.relays, {-scenario::kForever, 0}),
-      thread_(std::async(std::launch::async, &Meters::watch, this)) {}
+      thread_(std::async(std::launch::async, &Meters::watch, this)),
+      cores_(std::async(std::launch::async, &Meters::watch_cores, this)) {}
+
+check::HostTimes Meters::watch_cores() const {
+  check::HostTimes times;
+  for (; !stopping_; std::this_thread::sleep_for(kCoresPeriod)) {
+    std::ifstream stat("/proc/stat");
+    stat.ignore(std::ssize("cpu"));
+    std::array<int64_t, 8> fields{};
+    for (int64_t& field : fields) stat >> field;
+    const auto [user, nice, system, idle, iowait, irq, softirq, steal] = fields;
+    times.push_back({clock_.now(), {user + nice, system + irq + softirq, iowait, steal, idle}});
+  }
+  return times;
+}
 
 void Meters::watch() {
   for (bool first = true; !stopping_; std::this_thread::sleep_for(kPeriod)) {
@@ -93,6 +110,7 @@ void Meters::sample_flood() {
 void Meters::stop(uint64_t flood_sent, check::Measurements& measured) {
   stopping_ = true;
   thread_.get();
+  measured.hosts = {cores_.get()};
   std::map<std::string, double> cpu_s;
   std::map<std::string, uint64_t> resident;
   uint64_t fast_growth = 0;

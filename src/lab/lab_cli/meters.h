@@ -34,6 +34,7 @@ class Meters {
   };
 
   void watch();
+  check::HostTimes watch_cores() const;
   void sample_processes(bool first);
   void sample_flood();
 
@@ -49,6 +50,7 @@ class Meters {
   double flood_expected_ = 0;
   std::atomic<bool> stopping_{false};
   std::future<void> thread_;
+  std::future<check::HostTimes> cores_;
 };
 
 }  // namespace tessera::lab

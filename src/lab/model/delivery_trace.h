@@ -13,6 +13,7 @@ struct Arrival {
   std::optional<uint32_t> relay;  // The first whose announcement named it as the tip.
   Duration known_for{};           // From having its header to having all of it.
   Duration repair{};              // So much of that it waited for data that it asked for again.
+  uint64_t packet_bytes = 0;      // That it got meanwhile, of any kind.
 
   bool operator==(const Arrival&) const = default;
 };

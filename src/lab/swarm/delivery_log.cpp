@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "model/type_names.h"
+#include "swarm/last_mile.h"
 #include "wire/carried.h"
 
 namespace tessera::swarm {
@@ -89,7 +90,7 @@ void DeliveryLog::on_header(const ledger::Header& header, const ledger::Hash& ha
 std::optional<model::Arrival> DeliveryLog::on_block(const ledger::Hash& hash, Instant now) {
   const Lack* lack = lack_of(hash);
   if (lack == nullptr) return std::nullopt;
-  const model::Arrival arrival{lack->relay, now - lack->heard, lack->repair};
+  const model::Arrival arrival{lack->relay, now - lack->heard, lack->repair, lack->packet_bytes};
   wait_->lacks.erase(wait_->lacks.begin() + (lack - wait_->lacks.data()));
   if (wait_->lacks.empty()) wait_.reset();
   return arrival;
@@ -139,10 +140,13 @@ void DeliveryLog::on_receive(const wire::Endpoint& from, ByteView datagram, Inst
     if (Question* question = status ? question_of(status->token) : nullptr)
       question->answered = true;
   }
+  for (Lack& lack : wait_->lacks) lack.packet_bytes += datagram.size() + header_bytes(from);
   add(kind, from, 1, arrived);
 }
 
 void DeliveryLog::on_receive(const wire::Endpoint& from, const transfer::Pieces& pieces) {
+  for (Lack& lack : wait_->lacks)
+    lack.packet_bytes += pieces.count() * (wire::kDataBytes + header_bytes(from));
   add(on_data(pieces.header, pieces.last), from, pieces.count(), pieces.last);
 }
 

@@ -47,6 +47,7 @@ class DeliveryLog {
     Instant heard;
     Instant counted_until;
     Duration repair{};
+    uint64_t packet_bytes = 0;
     std::vector<std::pair<wire::Part, transfer::RangeSet>> asked;
 
     // Whether most of these bytes were asked for before. From now on they all have been.

@@ -96,19 +96,41 @@ TEST_F(TimeWent, EachClassHasItsMedianLastAndMean) {
   const Json went = summary()["time_went"];
   EXPECT_EQ(went["all"]["count"], 4);
   EXPECT_EQ(went["all"]["total_ms"],
-            Json({{"p50", 100}, {"p99", 700}, {"max", 700}, {"mean", 290}}));
+            Json({{"p50", 100}, {"p90", 700}, {"p99", 700}, {"max", 700}, {"mean", 290}}));
   EXPECT_EQ(went["slowest_percent"]["count"], 1);
   EXPECT_EQ(went["slowest_percent"]["data_ms"]["p50"], 410);
   const Json& near = went["classes"][0];
   EXPECT_EQ(near["class"], "near");
   EXPECT_EQ(near["count"], 2);
-  EXPECT_EQ(near["notice_ms"], Json({{"p50", 10}, {"p99", 50}, {"max", 50}, {"mean", 30}}));
+  EXPECT_EQ(near["notice_ms"],
+            Json({{"p50", 10}, {"p90", 50}, {"p99", 50}, {"max", 50}, {"mean", 30}}));
   EXPECT_EQ(near["repair_ms"]["mean"], 75);
   EXPECT_EQ(went["classes"], went["blocks"][0]["classes"]);
   double means = 0;
   for (const std::string_view step : kSteps)
     means += went["all"][key_of_step(step)]["mean"].get<double>();
   EXPECT_EQ(means, 290);
+}
+
+TEST_F(TimeWent, StepsEndInTurnAndADownlinkIsBusyOnlyDuringTheData) {
+  deliver(2, 700ms, model::Arrival{1, 500ms, 90ms, 614'000});
+  const Json went = block();
+  EXPECT_EQ(went["ends"]["validation_ms"]["max"], 120);
+  EXPECT_EQ(went["ends"]["data_ms"]["max"], 610);
+  EXPECT_EQ(went["slowest_percent"]["receiving_ms"]["max"], 100);
+  deliver(2, 700ms, model::Arrival{1, 500ms, 90ms, 61'400'000});
+  EXPECT_EQ(block()["slowest_percent"]["receiving_ms"]["max"], 500);
+}
+
+TEST_F(TimeWent, AHostsCoresCountOnlyBeforeTheTail) {
+  // Of four clients the last is not yet the tail, so it is from 1 s to 1.7 s.
+  measured_.hosts = {{{0s, {}},
+                      {1s, {0, 0, 0, 0, 100}},
+                      {1600ms, {42, 14, 0, 0, 104}},
+                      {1800ms, {42, 14, 0, 14, 110}},
+                      {2s, {42, 14, 20, 14, 110}}}};
+  EXPECT_EQ(summary()["time_went"]["hosts"][0],
+            Json({{"computing", 60}, {"kernel", 20}, {"disk", 0}, {"withheld", 10}, {"idle", 10}}));
 }
 
 TEST_F(TimeWent, AProcessCountsOnlyInTheTotal) {

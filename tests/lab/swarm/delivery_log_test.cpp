@@ -15,6 +15,8 @@ using testing::ElementsAre;
 using wire::Part;
 
 constexpr Instant kStart{1h};
+// Of each data datagram that these tests make, with its IP and UDP headers.
+constexpr uint64_t kPacketBytes = 62;
 
 ledger::Header header(uint32_t block) { return {.nonce = block}; }
 wire::Endpoint peer(uint16_t number) { return {.port = number}; }
@@ -67,7 +69,7 @@ TEST_F(Deliveries, APushNeedsNoRepair) {
   hear(1, 100ms);
   EXPECT_TRUE(log_.lacks_a_block());
   get_data(7, 130ms);
-  EXPECT_EQ(have(1, 135ms), (Arrival{3, 35ms, 0ms}));
+  EXPECT_EQ(have(1, 135ms), (Arrival{3, 35ms, 0ms, kPacketBytes}));
   EXPECT_FALSE(log_.lacks_a_block());
   EXPECT_EQ(have(1, 140ms), std::nullopt);
 }
@@ -94,7 +96,7 @@ TEST_F(Deliveries, EachLossCountsFromTheDataBeforeIt) {
   get_data(3, 900ms);
   send(request(1, 4, Part::body, {0, 1180}), 900ms, 2);
   get_data(4, 1090ms, 2);
-  EXPECT_EQ(have(1, 1091ms), (Arrival{std::nullopt, 891ms, 250ms + 190ms}));
+  EXPECT_EQ(have(1, 1091ms), (Arrival{std::nullopt, 891ms, 250ms + 190ms, 5 * kPacketBytes}));
   EXPECT_THAT(
       lines(),
       ElementsAre("200-200 sent 1 request (sketch), peer 1", "450-460 got 2 data (sketch), peer 1",

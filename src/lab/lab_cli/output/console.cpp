@@ -43,6 +43,8 @@ void print_time_went(const check::Json& summary) {
   say("\nWhere the time went. The report has each block by class, and all of its slowest clients' "
       "events.");
   print_table(time_by_block(summary, kBlocksShown));
+  print_table(time_by_step(summary));
+  if (const Table hosts = time_by_host(summary); hosts.rows.size() > 1) print_table(hosts);
   print_table(time_by_class(summary));
   for (Table& table : slowest_clients(*blocks[0])) {
     if (Rows& rows = table.rows; rows.size() > 2 * kEventsShown + 2) {

@@ -113,7 +113,8 @@ and the client's downlink for what their mempools lack. A client can beat it wit
   html +=
       fmt::format(R"(<h4>The mean of each step, over all blocks</h4><div class="scroll">{}</div>)",
                   step_chart(summary["time_went"]));
-  html += titled(time_by_block(summary, blocks.size())) + titled(time_by_class(summary));
+  html += titled(time_by_block(summary, blocks.size())) + titled(time_by_step(summary)) +
+          titled(time_by_class(summary));
   const check::Json* worst = blocks[0];
   std::ranges::sort(blocks);
   for (const check::Json* block : blocks) {

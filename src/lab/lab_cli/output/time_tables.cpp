@@ -87,6 +87,37 @@ Table time_by_block(const Json& summary, size_t most) {
 
 Table time_by_class(const Json& summary) { return by_class("All blocks", summary["time_went"]); }
 
+Table time_by_step(const Json& summary) {
+  const Json& went = summary["time_went"];
+  Table table{"All blocks by step, in ms: when it ended, and how long it took on average",
+              {{"Step", "for half", "for 90%", "for 99%", "for the last", "in the quickest 90%",
+                "in the slowest 1%"}}};
+  const auto add = [&](std::string_view name, const std::string& key, const Json& end) {
+    const auto figure = [](const Json& spread, const char* which) {
+      return spread.is_null() ? "" : whole(spread[which]);
+    };
+    table.rows.push_back({std::string(name), figure(end, "p50"), figure(end, "p90"),
+                          figure(end, "p99"), figure(end, "max"),
+                          figure(went["before_tail"][key], "mean"),
+                          figure(went["slowest_percent"][key], "mean")});
+  };
+  for (const std::string_view step : check::kSteps)
+    add(step, check::key_of_step(step), went["ends"][check::key_of_step(step)]);
+  add("downlink busy, of those two", "receiving_ms", {});
+  return table;
+}
+
+Table time_by_host(const Json& summary) {
+  Table table{"Each host's cores until 90% had each block, in percent", {{"Part"}}};
+  table.rows[0].insert(table.rows[0].end(), check::kHostStates.begin(), check::kHostStates.end());
+  for (size_t part = 0; const Json& host : summary["time_went"]["hosts"]) {
+    std::vector<std::string>& cells = table.rows.emplace_back(1, std::to_string(part++));
+    for (const char* state : check::kHostStates)
+      cells.push_back(host.is_null() ? "-" : whole(host[state]));
+  }
+  return table;
+}
+
 Table time_by_class_of_block(const Json& block) {
   return by_class("Block " + grouped(block["index"]), block);
 }

@@ -17,6 +17,10 @@ struct Table {
 // Only the `most` slowest blocks are listed, in their order.
 Table time_by_block(const check::Json& summary, size_t most);
 Table time_by_class(const check::Json& summary);
+// When each step ended, and what the quickest 90% and the slowest 1% spent in it.
+Table time_by_step(const check::Json& summary);
+// What each host's cores did until 90% had each block. Virtual time has no hosts.
+Table time_by_host(const check::Json& summary);
 Table time_by_class_of_block(const check::Json& block);
 // The steps and the events of each of its slowest clients.
 std::vector<Table> slowest_clients(const check::Json& block);
