@@ -1,7 +1,7 @@
 # How a client learns what is dark
 
 Relays knew that 58% of the mining power was silent while an exchange stayed `fresh` and was robbed. The client needs that share in a form that no one relay can raise or hide,
-also when it reaches one relay or only neighbours. A pool's hidden address needs a related fact, [that the relays do not hear the pool](hidden-at-once.md).
+also when it reaches one relay or only neighbours.
 
 ## How the word travels
 
@@ -49,7 +49,6 @@ One line still reads how a client of 0.5.0 says that it has no other relay, sinc
 
 ## Next
 
-1. Time `world-attack` at full size with and without the skipped wait, and count the sends of surveys and probes.
+1. Count the sends of surveys and of deaf pools' signs in `world-attack` at full size.
 2. Let a stranded client's question travel with its attestation's. It costs one send in 2 s now, and its server one.
 3. Have an emptied relay take the pools' states from two peers that agree.
-4. A bridge beside a real node keeps the wait for the first 130 to 160 s of a hijack, until its peers count as gone. Asking the node to ping them would shorten that.

@@ -124,7 +124,7 @@ A model reviewer that had written none of them read these at 9ab6ce5f, and ran n
 |---|---|
 | `Economy.ANodePollsCoveredRelaysLessUntilTheMeshSplits` | It counted every datagram but neighbour lists as a poll's reply. Surveys are now counted apart, with a bound of their own. The bounds on replies are the same. |
 | `Refill.NorWithoutTheTipOfPeersThatItNoLongerHears` | It withheld a block only on the mesh, and passed if the pool's offer of it, at a random 2 to 5 s, came late. The relay now hears no client. |
-| `Hidden.ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce` | Its hidden lines now get no surveys, so that the wait still applies. `AtOnce.*` tests when it does not. |
+| `Hidden.ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce` | Its hidden lines now get no surveys, so that the wait still applies. That was undone when [the skip was taken out](hidden-at-once.md), with its tests `AtOnce.*`. |
 
 A model tester who wrote none of the three found them as strict.
 

@@ -85,9 +85,6 @@ TEST_F(Hidden, ItsReportsDoNotShowThatItStartedWithThePool) {
 
 TEST_F(Hidden, ABlockLeavesFromThereOnlyAfterAWaitAndTheNextAtOnce) {
   const auto cut = hijack();
-  const auto no_surveys = apply({{others(), lines(), Harm::none, [](Packet& packet) {
-                                    return wire::type_of(packet.bytes) != wire::Type::survey;
-                                  }}});
   world.run_for(6s);
   const Block& first = mine();
   EXPECT_FALSE(saves(first, 950ms));
@@ -110,6 +107,26 @@ TEST_F(Hidden, ABlockThatGetsOutOneWayExposesNothing) {
   world.run_for(10s);
   EXPECT_EQ(exposed(), 0);
 }
+
+// Until the way opens, nothing tells this from a hijack that lasts.
+class LateWayOut : public Hidden, public testing::WithParamInterface<int> {};
+
+TEST_P(LateWayOut, ExposesNothing) {
+  const auto deaf = apply({cut(others(), only(hider.host()))});
+  auto mute = apply({cut(only(hider.host()), others())});
+  world.run_for(10s);
+  const Duration opens_after = GetParam() * 1ms;
+  if (opens_after <= 0s) mute.lift();
+  world.run_for(std::max<Duration>(-opens_after, 0s));
+  const Block& block = mine({.bytes = 1000});
+  hider.submit(block);
+  world.run_for(std::max<Duration>(opens_after, 0s));
+  mute.lift();
+  EXPECT_TRUE(world.run_until([&] { return pool.holds(block); }, 2s));
+  world.run_for(10s);
+  EXPECT_EQ(exposed(), 0);
+}
+INSTANTIATE_TEST_SUITE_P(MsAfterTheBlock, LateWayOut, testing::Values(-100, 0, 250, 450));
 
 TEST_F(Hidden, NorDoesOneOfWhichItHearsOnlyThroughANeighbour) {
   const auto deaf = apply({cut(others(), only(hider.host()))});

@@ -1,4 +1,4 @@
-// What the relays hear of the pools: how much mining power is dark, and which pools are silent.
+// What the relays hear of the pools, and so how much mining power is dark.
 //
 // A pool signs that it is alive, so no relay can pretend to hear it. A client gets three relays'
 // findings over its own nonce, so no relay or neighbour can make one up or repeat an old one.
@@ -54,30 +54,17 @@ inline constexpr std::array<Duration, 4> kUnheardFor{3s, 6s, 12s, 20s};
 // The percent of the mining power that has been unheard for each of those, rounded up.
 using Unheard = std::array<uint8_t, kUnheardFor.size()>;
 
-// A pool is *silent* once nothing of it has come for this long, in any way.
-inline constexpr Duration kSilentAfter = 2500ms;
-
 // Signed by a relay: "this was so after `root` was chosen".
 struct Finding {
   static constexpr uint8_t kKind = 0x6b;
   RelayId relay = 0;
-  Nonce root{};        // of a NonceTree
-  uint64_t heard = 0;  // as in an Announcement
+  Nonce root{};  // of a NonceTree
   Unheard unheard{};
-  // The silence_mark() of the largest silent pools, among random numbers.
-  std::array<uint32_t, 16> silent{};
 
-  TESSERA_FIELDS(relay, root, heard, unheard, silent)
+  TESSERA_FIELDS(relay, root, unheard)
 };
 using SignedFinding =
-    std::array<uint8_t, sizeof(RelayId) + sizeof(Nonce) + sizeof(Finding::heard) + sizeof(Unheard) +
-                            sizeof(Finding::silent) + sizeof(Signature)>;
-
-// Only that relay and that pool can tell it from a random number. No datagram is as short as a
-// root.
-inline uint32_t silence_mark(const Secret& pools_session, const Nonce& root) {
-  return static_cast<uint32_t>(siphash(pools_session, root));
-}
+    std::array<uint8_t, sizeof(RelayId) + sizeof(Nonce) + sizeof(Unheard) + sizeof(Signature)>;
 
 // Sealed. A serving port asks on, and a relay asks its peers. It may ride on a poll.
 struct AskSurvey {

@@ -366,8 +366,7 @@ void Coordinator::tick() {
   }
   update_in_step();
   drive_all({});
-  if (monotonic_now() >= find_rpcs_at_ &&
-      (count_nodes(&Peer::is_node) > 0 || !client.hidden.empty()))
+  if (monotonic_now() >= find_rpcs_at_ && count_nodes(&Peer::is_node) > 0)
     co_spawn(io_, find_rpcs_of_peers(), asio::detached);
   arrivals_.advance(nodes_that_are_up(), monotonic_now());
   router_.review();
@@ -605,9 +604,6 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   options.rejected = rejected_.on_submitting(block->header(), may_be_pools) && way != Way::pool;
   options.foreign |= options.rejected;
   under_way_.emplace(block->hash(), lane);
-  // A node without RPC does not say whether it has peers.
-  options.has_other_way =
-      a_node_hears_peers_ || std::cmp_greater(count_nodes(&Peer::is_node), rpcs_of_peers_.size());
   options.claim = pool_blocks_.was_given(block->hash()) ? wire::Claim::mined : wire::Claim::unknown;
   // NOLINTNEXTLINE(*NewDeleteLeaks): the analyser loses track inside std::function.
   auto record = [this, source = std::move(source), done, way, header = block->header(),

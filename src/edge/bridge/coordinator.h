@@ -169,7 +169,6 @@ class Coordinator : private client::Listener {
   std::multimap<ledger::Hash, uint64_t> under_way_;  // each submission, and its lane
   RpcCollector collector_;
   std::set<const NodeRpc*> rpcs_of_peers_;
-  bool a_node_hears_peers_ = false;
   Instant find_rpcs_at_ = kLongAgo;
   TransactionReader reader_;
   ForecastScreen forecast_;

@@ -143,14 +143,11 @@ bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 boost::asio::awaitable<void> Coordinator::find_rpcs_of_peers() {
   find_rpcs_at_ = monotonic_now() + kFindRpcsPeriod;
-  bool hears_peers = false;
   for (RpcNodes::Node& node : rpc_nodes_) {
     const NodePeers peers = co_await ask_peers(node.rpc);
     rpcs_of_peers_.erase(&node.rpc);
     if (peers.has_bridge) rpcs_of_peers_.insert(&node.rpc);
-    hears_peers |= peers.hears_another;
   }
-  a_node_hears_peers_ = hears_peers;
 }
 
 void Coordinator::on_loan_ended(const Handover::EndedLoan& loan) {

@@ -12,8 +12,6 @@ using nlohmann::json;
 
 // A node that is validating a block answers late, and has not failed.
 constexpr Duration kAnswerTime = 10s;
-// A node pings its peers every two minutes.
-constexpr Duration kLongestQuiet = 130s;
 
 // More than 1,000 coins is no fee.
 int64_t units_of(const json& coins) {
@@ -36,14 +34,10 @@ boost::asio::awaitable<NodePeers> ask_peers(NodeRpc& node) {
   const rpc::Answer answer = co_await node.look_up("getpeerinfo", "", kAnswerTime);
   NodePeers peers;
   if (!answer.result.is_array()) co_return peers;
-  const double quiet_since = to_seconds(wall_now().time_since_epoch() - kLongestQuiet);
   for (const json& peer : answer.result) {
     const json& agent = member(peer, "subver");
     const std::string_view name = agent.is_string() ? agent.get<std::string_view>() : "";
     peers.has_bridge |= name == kAgent;
-    const json heard = member(peer, "lastrecv");
-    peers.hears_another |=
-        name != kAgent && (!heard.is_number() || heard.get<double>() > quiet_since);
     if (name.empty() || name == kAgent || member(peer, "relaytxes") == false ||
         is_on_own_network(peer))
       continue;

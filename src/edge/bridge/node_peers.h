@@ -8,7 +8,6 @@ namespace tessera::bridge {
 // All are as if it had none, if it does not say.
 struct NodePeers {
   bool has_bridge = false;
-  bool hears_another = false;  // in the last minutes
   // The least fee for 1,000 virtual bytes at which it tells a stranger of a transaction. Nothing if
   // it tells none. Bridges are no strangers, nor is a peer on a private network, which may be the
   // pool's other node.

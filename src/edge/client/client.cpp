@@ -913,10 +913,6 @@ std::optional<DarkMining> Client::dark_mining(Instant now) const {
   const auto found = impl_->neighbours_.all().surveyor().conclusion(now);
   return found ? std::optional(DarkMining{found->asked, found->unheard}) : std::nullopt;
 }
-bool Client::is_known_silent(const Client& asker, Instant now) const {
-  const auto& [findings, asked] = asker.impl_->neighbours_.all().surveyor().findings();
-  return impl_->life_signs_.is_denied_by(findings, asked, now);
-}
 
 std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }
 std::optional<ServingView> Client::serving(Instant now) const {

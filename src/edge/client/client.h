@@ -224,8 +224,6 @@ struct SubmitOptions {
   bool foreign = false;
   // Relays have rejected it or an ancestor, so it is foreign even if it was once claimed.
   bool rejected = false;
-  // A node that hears its peers has it too, and may get it out.
-  bool has_other_way = false;
   // How it counts toward the pool's mining power.
   wire::Claim claim = wire::Claim::mined;
 };
@@ -407,8 +405,6 @@ class Client {
   Instant word_due(const ledger::Hash& block) const;
   // Nothing while too few relays have lately said it, or two disagree.
   std::optional<DarkMining> dark_mining(Instant now) const;
-  // What the relays have told `asker` shows that a blind push of this pool's would reach none.
-  bool is_known_silent(const Client& asker, Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.
   std::optional<ServingView> serving(Instant now) const;

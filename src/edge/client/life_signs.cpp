@@ -13,10 +13,6 @@ constexpr Duration kSignLife = kPollPeriod / 2;
 constexpr int kPassers = 2;
 // A poll and its quick repeats have been lost.
 constexpr Duration kDeafAfter = 1500ms;
-// By way of carriers to a relay, and on to its farthest peer.
-constexpr Duration kWayToAllRelays = 500ms;
-// A path that has opened since then is not known of. The next survey has come by then.
-constexpr Duration kDenialLife = 3s;
 
 bool takes_signs(const Contact& contact) {
   return contact.listed() && contact.has_session() && contact.is_pool();
@@ -122,16 +118,12 @@ void LifeSigns::review(const Blocks& blocks, Instant now) {
   if (!speaks()) return;
   standing_ = blocks.are_stuck ? State::cut_off : State::served;
   const Instant answered = std::max(started_, neighbours_.last_answered());
-  if (answered > first_round_) first_round_ = second_round_ = kNever;
   if (now < sent_ + kReviewPeriod) return;
   // An attestation's way may be long.
   const Duration patience = neighbours_.hops(now) > 0 ? wire::kWordLife : kDeafAfter;
   if (now >= answered + patience) {
     if (blocks.are_submitted) return;
-    if (now >= sent_ + wire::kSilentAfter) first_round_ = second_round_ = kNever;
     send_blindly(sign(State::cut_off, now));
-    if (first_round_ != kNever) second_round_ = std::min(second_round_, now);
-    first_round_ = std::min(first_round_, now);
     sent_ = now;
   } else if (std::ranges::none_of(contacts_, [&](auto& each) { return is_direct(each, now); })) {
     send_by_detours(sign(standing_, now), now);
@@ -147,26 +139,6 @@ void LifeSigns::leave(Instant now) {
     if (takes_signs(contact) && is_direct(contact, now))
       contact.best_source(now)->channel.send(wire::Alive{life, UINT64_MAX});
   }
-}
-
-bool LifeSigns::is_denied_by(std::span<const wire::Finding> findings, Instant asked,
-                             Instant now) const {
-  if (asked - kWayToAllRelays < second_round_ || now >= asked + kDenialLife ||
-      neighbours_.last_answered() > first_round_ || now >= sent_ + wire::kSilentAfter)
-    return false;
-  const auto denies = [&](const wire::Finding& finding) {
-    const auto relay = std::ranges::find(contacts_, finding.relay, &Contact::id);
-    const auto is_marked = [&](const wire::Session& session) {
-      return std::ranges::count(finding.silent, wire::silence_mark(session.secret, finding.root)) >
-             0;
-    };
-    const auto is_heard = [&](const wire::RosterRelay& each) {
-      return (finding.heard >> each.id & 1) != 0;
-    };
-    return relay != contacts_.end() && std::ranges::any_of(sessions_of(*relay), is_marked) &&
-           std::ranges::all_of(context_.options.roster->relays, is_heard);
-  };
-  return std::ranges::count_if(findings, denies) >= 2;
 }
 
 }  // namespace tessera::client

@@ -5,9 +5,8 @@
 // 2. With no relay in reach, a sign goes at each review by the way in use, and by another in turn,
 //    since any one relay or neighbour may drop it.
 // 3. A pool that has had no answer for kDeafAfter is *deaf*, and sends its signs wherever it would
-//    push a block blindly: to each address of each relay, and to each relay by each neighbour. If
-//    the relays still find it silent, no such push would get out. Every pool does that, so it tells
-//    nothing of a hidden address. A block that is being pushed has those ways to itself.
+//    push a block blindly: to each address of each relay, and to each relay by each neighbour. A
+//    block that is being pushed has those ways to itself.
 // 4. A hijacker may pass polls and drop blocks. So a pool that is answered says that it is cut off
 //    all the same, while it lacks a block or cannot get one out.
 #pragma once
@@ -37,10 +36,6 @@ class LifeSigns {
   void review(const Blocks& blocks, Instant now);
   void leave(Instant now);
 
-  // Two relays that hear all their peers have found this pool silent, after rule 3 had had its
-  // time. So one honest relay has, and lately.
-  bool is_denied_by(std::span<const wire::Finding> findings, Instant asked, Instant now) const;
-
  private:
   bool speaks() const { return context_.options.pool_key && context_.options.follow; }
   const wire::SignedLife& sign(wire::Life::State state, Instant now);
@@ -63,9 +58,6 @@ class LifeSigns {
   int passers_ = 0;  // of that one
   uint64_t turn_ = 0;
   Instant sent_ = kLongAgo;  // by rule 2 or 3
-  // Of rule 3: when its first round and its second left, since the last answer.
-  Instant first_round_ = kNever;
-  Instant second_round_ = kNever;
 };
 
 }  // namespace tessera::client

@@ -4,7 +4,7 @@ namespace tessera::neighbours {
 namespace {
 
 // With a branch of a dozen hashes, and framing.
-constexpr double kSurveyBytes = 800;
+constexpr double kSurveyBytes = 600;
 // Two relays' counts of the blocks differ by some.
 constexpr int kAgreement = 2;
 // A relay in reach has been polled by then.
@@ -42,7 +42,7 @@ void Surveyor::on_survey(const wire::Survey& survey) {
     return setup_.assembler.verify_finding(finding, *setup_.roster);
   });
   if (!found) return;
-  if (found->asked >= findings_.asked) findings_ = *found;
+  is_known_ = true;
   if (conclusion_ && found->asked < conclusion_->asked) return;
   if (const auto unheard = conclude(found->all, found->asked))
     conclusion_ = {found->asked, *unheard};

@@ -8,8 +8,7 @@
 // 3. A relay or a neighbour can only withhold it. So after two questions in vain, each also goes by
 //    a second way for a while. A second way that has not helped is left.
 // 4. Blocks need the packets more. While one is being fetched, or the relay is crowded, the period
-// is
-//    kBusyPeriod, and a second way is taken only when nothing is known any more.
+//    is kBusyPeriod, and a second way is taken only when nothing is known any more.
 #pragma once
 
 #include "neighbours/chain.h"
@@ -43,11 +42,9 @@ class Surveyor {
   Instant advance(bool asks, bool direct, Instant now);
 
   // Some relay has answered. One that does not know surveys drops a poll on which they ride.
-  bool is_known() const { return !findings_.all.empty(); }
+  bool is_known() const { return is_known_; }
   // The newest, while it lasts.
   std::optional<Conclusion> conclusion(Instant now) const;
-  // The newest, conclusive or not.
-  const transfer::RollCall::Findings& findings() const { return findings_; }
 
  private:
   std::optional<wire::Unheard> conclude(std::span<const wire::Finding> findings, Instant now) const;
@@ -61,7 +58,7 @@ class Surveyor {
   const Neighbourhood& neighbourhood_;
   const Chain& chain_;
   transfer::RollCall roll_{[this] { return setup_.entropy.word(); }};
-  transfer::RollCall::Findings findings_;
+  bool is_known_ = false;
   std::optional<Conclusion> conclusion_;
   Instant asked_ = kLongAgo;
   uint32_t in_vain_ = 0;  // rounds in a row

@@ -275,12 +275,6 @@ Instant Handover::caught_up_at(const Open& open) {
   return open.way_found + (open.announcers.empty() ? kPatience : kLongPatience);
 }
 
-bool Handover::waits_in_vain(const Open& open, const Client& own, const Client& hidden,
-                             Instant now) {
-  return open.options.claim == wire::Claim::mined && !open.options.has_other_way &&
-         open.block->header().parent == hidden.tip().hash && own.is_known_silent(hidden, now);
-}
-
 // The blocks between it and one of the pool's need not have been submitted yet.
 bool Handover::is_for_the_pool(const Open& open, const Client& hidden) const {
   const auto awaits_a_parent = [&](const Open& own) {
@@ -354,8 +348,6 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
     open.way_found = std::min(open.way_found, now);
     const bool is_due = !open.delivered && knows_parent(*ways[*best].client, *open.block);
     open.word_due = is_due ? ways[0].client->word_due(open.block->hash()) : kNever;
-    if (is_due && waits_in_vain(open, *ways[0].client, *ways[*best].client, now))
-      open.word_due = now;
     if (open.is_out()) note_lack(open, ways, now);
     const bool stranded =
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&

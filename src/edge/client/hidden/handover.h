@@ -4,9 +4,8 @@
 // handed to one more hidden client, which must have a way to a relay, only if it has no result and
 // - none of the clients that hold it has a way, kPatience after the last one got it, or as soon as
 //   word of the public one's blind pushes is overdue, which on a wide uplink is after 1 s. No
-//   word is due of a block whose parent is not out, or that has been delivered. It is
-//   overdue at once if the pool has mined it on the tip, no node can spread it, and the relays have
-//   told the hidden client that no blind push would arrive (see LifeSigns); or
+//   word is due of a block whose parent is not out, or that has been delivered. Nothing
+//   can shorten that wait, since a way out may open during it (journal/hidden-at-once.md); or
 // - kPatience has passed, and kLongPatience since it was submitted and since the public client last
 //   delivered it or an earlier block. So a path that drops only large blocks, or a neighbour that
 //   lies about passing one on, cannot lose it.
@@ -154,7 +153,6 @@ class Handover {
                        Instant now) const;
   bool is_worth_an_address(const Open& open, std::span<const Way> ways, size_t index,
                            Instant now) const;
-  static bool waits_in_vain(const Open& open, const Client& own, const Client& hidden, Instant now);
   static Instant caught_up_at(const Open& open);
   static Instant lost_at(const Open& open);
   static Instant stranded_at(const Open& open) {

@@ -1,7 +1,5 @@
 #include "slowpath/clients/life_desk.h"
 
-#include <ranges>
-
 #include "wire/dispatch.h"
 
 namespace tessera::slowpath {
@@ -15,25 +13,18 @@ constexpr Duration kReviewPeriod = 200ms;
 constexpr Duration kGathering = 50ms;
 // A pool that hears nothing sends the same sign in many ways.
 constexpr Duration kLeastGap = 400ms;
-// The one way by which such a sign has come may lose most of them.
-constexpr Duration kBlindWayMemory = 10s;
 
 }  // namespace
 
 void LifeDesk::reload() {
-  const auto before = std::exchange(pools_, {});
+  pools_.clear();
   roster_ = context_.identity.roster;
-  for (const wire::RosterPool& listed : roster_->pools) {
-    const overview::PoolMark mark = overview::mark_of(listed.name);
-    pools_[mark] = {&listed, before.contains(mark) ? before.at(mark).silent_at : kNever};
-  }
+  for (const wire::RosterPool& listed : roster_->pools)
+    pools_[overview::mark_of(listed.name)] = {&listed};
 }
 
-void LifeDesk::take(Pool& pool, const wire::SignedLife& signed_life, Way way, Instant now) {
+void LifeDesk::take(const Pool& pool, const wire::SignedLife& signed_life, Way way, Instant now) {
   const wire::Life life = wire::peek<wire::Life>(signed_life).value();
-  const Instant silent_at =
-      now + (life.state == State::cut_off ? kBlindWayMemory : wire::kSilentAfter);
-  pool.silent_at = pool.silent_at == kNever ? silent_at : std::max(pool.silent_at, silent_at);
   const std::string& name = pool.listed->name;
   const auto signs = [&](const wire::PublicKey& key) {
     return wire::signed_by<wire::Life>(signed_life, roster_->chain, key);
@@ -95,42 +86,6 @@ Instant LifeDesk::advance(bool listens, Instant now) {
       mesh_.peers().at(id).channel().send(untold);
   }
   return tell_at_ = kNever;
-}
-
-const std::vector<wire::Secret>& LifeDesk::secrets_of(Pool& pool) const {
-  if (!pool.secrets.empty()) return pool.secrets;
-  const wire::SecretKey& own = context_.signing_key();
-  for (const wire::PublicKey& key : pool.listed->keys.all()) {
-    if (const std::optional<wire::Seed> shared = own.agree(key))
-      pool.secrets.push_back(wire::member_session(*shared, key, own.public_key()).secret);
-  }
-  return pool.secrets;
-}
-
-decltype(wire::Finding::silent) LifeDesk::silence_marks(const wire::Nonce& root, Instant now) {
-  std::vector<std::tuple<double, Instant, Pool*>> silent;
-  for (Pool& pool : std::views::values(pools_)) {
-    if (now >= pool.silent_at && now - wire::kSilentAfter >= listening_since_)
-      silent.emplace_back(mining_.share_of(pool.listed->name), pool.silent_at, &pool);
-  }
-  std::ranges::stable_sort(silent, std::greater(), [](const auto& each) {
-    return std::pair(std::get<0>(each), std::get<1>(each));
-  });
-  decltype(wire::Finding::silent) marks;
-  size_t count = 0;
-  for (const auto& [share, since, pool] : silent) {
-    if (count == marks.size()) break;
-    for (const wire::Secret& secret : secrets_of(*pool) | std::views::take(marks.size() - count))
-      marks.at(count++) = wire::silence_mark(secret, root);
-  }
-  // The rest must be the same whenever this root is asked for, as those are.
-  const wire::Secret master = context_.signing_key().master_secret();
-  for (; count < marks.size(); ++count) {
-    const wire::Credential nobody{.id = count};  // No ticket has epoch 0.
-    marks.at(count) = wire::silence_mark(wire::derive_secret(master, nobody), root);
-  }
-  std::ranges::sort(marks);
-  return marks;
 }
 
 }  // namespace tessera::slowpath

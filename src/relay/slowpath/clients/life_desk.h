@@ -1,8 +1,4 @@
-// Takes the pools' signs of life, passes them on to the peers that a pool does not reach, and says
-// which pools are silent.
-//
-// A finding that a pool is silent may make it expose a hidden address. So any sign counts against
-// that, checked or not: a false one costs the pool a second at worst.
+// Takes the pools' signs of life, and passes them on to the peers that a pool does not reach.
 #pragma once
 
 #include "overview/messages.h"
@@ -28,20 +24,16 @@ class LifeDesk {
 
   // kNever while it does not.
   Instant listening_since() const { return listening_since_; }
-  decltype(wire::Finding::silent) silence_marks(const wire::Nonce& root, Instant now);
 
  private:
   struct Pool {
     const wire::RosterPool* listed = nullptr;
-    Instant silent_at = kNever;  // kNever before its first sign
     Instant passed_on = kLongAgo;
-    std::vector<wire::Secret> secrets;  // of its sessions, once they have been needed
   };
 
-  void take(Pool& pool, const wire::SignedLife& signed_life, overview::Mining::Way way,
+  void take(const Pool& pool, const wire::SignedLife& signed_life, overview::Mining::Way way,
             Instant now);
   void pass_on(Pool& pool, const wire::Alive& alive, Instant now);
-  const std::vector<wire::Secret>& secrets_of(Pool& pool) const;
 
   Context& context_;
   Mesh& mesh_;

@@ -24,8 +24,7 @@ wire::Survey SurveyDesk::own_survey(const wire::Nonce& root, Instant now) {
   if (!knows_ || lives_.listening_since() == kNever ||
       mining_.is_unsure(lives_.listening_since(), now))
     return survey;
-  const wire::Finding finding{context_.identity.id, root, mesh_.heard_mask(), mining_.unheard(now),
-                              lives_.silence_marks(root, now)};
+  const wire::Finding finding{context_.identity.id, root, mining_.unheard(now)};
   copy_bytes(wire::sign(finding, context_.roster().chain, context_.signing_key()),
              survey.findings.emplace_back());
   return survey;
