@@ -224,7 +224,7 @@ class FastPath::Impl {
     if (!bulletin.advertising(visit.now) || poll.heard_work > bulletin.silence.floor) {
       reply.state = Reply::State::silent;
       reply.rest = bytes_of(bulletin.silence);
-    } else if (poll.edition == bulletin.edition) {
+    } else if ((poll.edition | 1) == (bulletin.edition | 1)) {  // See wire::need_of().
       reply.state = Reply::State::unchanged;
       reply.rest = behind.written();
     } else {

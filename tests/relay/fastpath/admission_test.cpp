@@ -50,6 +50,14 @@ TEST_F(Admission, PollsGetTheAnnouncementOnlyWhileItIsFreshAndHighEnough) {
   EXPECT_EQ(poll(client), Reply::silent);
 }
 
+// It takes a second copy of an announcement for a replay, and turns stale.
+TEST_F(Admission, AClientOf050ThatMarksItsOnlyRelayIsToldThatNothingHasChanged) {
+  Caller client = admit(kHome);
+  cache.announce(Bytes(300, 9), 43, {{5}}, {{3}}, now);
+  EXPECT_EQ(poll(client, {.edition = 42}), Reply::unchanged);
+  EXPECT_EQ(poll(client, {.edition = 44}), Reply::changed);
+}
+
 TEST_F(Admission, ATicketOutlivesANewPortALongCutAndARestartOfTheRelay) {
   Caller client = admit(kHome);
   const auto recovers_in_one_poll = [&] {
