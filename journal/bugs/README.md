@@ -524,7 +524,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-202](deadline-202-poorest-paths.md) | The poorest paths still miss deadlines | yes |
 | [deadline-220](deadline-220-removed-relays-delay-edition.md) | Removed relays delayed an edition |  |
 | [deadline-221](deadline-221-tcp-under-heavy-loss.md) | Over TCP, heavy loss makes blocks late | yes |
-| [deadline-222](deadline-222-policer-draws-many-copies.md) | A client behind a policer draws many copies | yes |
+| [deadline-222](deadline-222-policer-draws-many-copies.md) | A client behind a policer draws many copies |  |
 | [deadline-223](deadline-223-lossy-new-client-is-late.md) | At 45% loss a new client's first tip can be late | yes |
 | [deadline-260](deadline-260-hellos-grow-with-the-roster.md) | A new client's hellos grew with the roster |  |
 | [deadline-261](deadline-261-headers-on-a-thin-line.md) | A thin line stood idle between replies of headers |  |
@@ -533,7 +533,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-381](deadline-381-dead-tcp-clients-hold-places.md) | Dead TCP connections held a volunteer's places |  |
 | [deadline-382](deadline-382-uploads-wait-for-the-wrong-taker.md) | Uploads waited for takers that could not use the uplink |  |
 | [deadline-383](deadline-383-tcp-copies-after-line-slows.md) | A TCP client draws copies after its line has slowed | yes |
-| [deadline-414](deadline-414-small-block-behind-repeats.md) | A deaf pool's small block waits behind repeats of large ones | yes |
+| [deadline-414](deadline-414-small-block-behind-repeats.md) | A deaf pool's small block waits behind repeats of large ones |  |
 | [deadline-415](deadline-415-two-promisers-take-turns.md) | Two relays that only promise keep a block's last bytes from an honest one |  |
 | [deadline-503](deadline-503-lossy-catch-up-crawls.md) | Small missed blocks came at a few a second under heavy loss |  |
 | [deadline-506](deadline-506-lossy-catch-up-of-short-blocks.md) | Missed blocks of 4 to 8 KB come very slowly under heavy loss |  |
@@ -570,6 +570,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2000](deadline-2000-search-starves-requests.md) | The search at a hijack's onset held up its first block |  |
 | [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |
 | [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one | yes |
+| [deadline-2800](deadline-2800-small-bursts.md) | A policer with small bursts holds a download to a few Mbit/s | yes |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template can fall back below the lent tip | Open |
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |

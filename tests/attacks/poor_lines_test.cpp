@@ -3,6 +3,7 @@
 
 #include "sim/lines.h"
 #include "sim/observer.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -38,6 +39,13 @@ TEST(Reordering, DoesNotFloodASlowLine) {
 TEST(Policer, ThatPassesOnlyTwoOrThreeDatagramsStillPassesBlocks) {
   for (const size_t burst : {1500, 3000})
     expect_within(kClientDeadline, {.rtt = 40ms, .way = {20, 0s, burst}}, 2.5);
+}
+TEST(Policer, WithSmallBurstsPassesTheLargestBlockInTime) {
+  const LineResult result =
+      run_line({.block_bytes = 4'000'000, .blocks = 1, .rtt = 40ms, .way = {100, 0s, 4000}});
+  known_bug(
+      "deadline-2800", [&] { EXPECT_LT(result.worst(), kClientDeadline) << summary(result); },
+      [&] { EXPECT_LT(result.worst(), 12s) << summary(result); });
 }
 
 // From the relay's holding of the block, whose notice is delayed too.

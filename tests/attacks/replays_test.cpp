@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "chain_story.h"
-#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -211,13 +210,7 @@ TEST(DeafPools, SendASmallBlockAheadOfTheRepeatsOfLargeOnes) {
     if (!world.run_until([&] { return world.relay(0).holds(block); }, 2s)) late.push_back(bytes);
   }
   EXPECT_THAT(world.observer.violations(), testing::IsEmpty());
-  known_bug(
-      "deadline-414", [&] { EXPECT_THAT(late, testing::IsEmpty()); },
-      [&] {
-        EXPECT_THAT(late, testing::Not(testing::Contains(kLarge)));
-        EXPECT_TRUE(
-            world.run_until([&] { return world.relay(0).holds(world.blocks.best()); }, 10s));
-      });
+  EXPECT_THAT(late, testing::IsEmpty());
 }
 
 TEST(DeafPools, MakeAStormByWhatTheyPushToAllAddressesTogether) {

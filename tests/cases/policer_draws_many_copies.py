@@ -8,10 +8,9 @@ import sys
 import time
 
 from kit.followers import Run, host_on_line, padded_chain, relays_for_other_hosts
-from kit.harness import CONTROL, known_bug, until, verdict
+from kit.harness import CONTROL, until, verdict
 from kit.meters import submit_all
 
-known_bug("deadline-222")
 burst = 3 if "--tight" in sys.argv else 10
 relays_for_other_hosts()
 there = host_on_line(0, 20, f"{burst * 1300}b") if CONTROL else host_on_line(0, 1000)
@@ -41,5 +40,4 @@ copies = int(next(r for r in open("/proc/net/dev") if " v0:" in r).split(":")[1]
 verdict(
     max(took) < 5 and copies < 3,
     f"seconds: {took}; the relays sent {copies:.1f} copies of each block",
-    bounded=max(took) < 12 and copies < 6,
 )

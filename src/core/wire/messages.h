@@ -193,14 +193,6 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-// For a line that drops longer bursts: so many datagrams at a time, so far apart. It can only slow
-// a reply down. A relay's cache heeds it while it has room to.
-struct Spacing {
-  uint8_t datagrams = 0;
-  uint16_t gap_us = 0;
-  TESSERA_FIELDS(datagrams, gap_us)
-};
-
 // Asks for bytes of a block's body or sketch. Sent as Type::request it goes to a relay's cache, and
 // as Type::archive_request to its store; pools, peers and serving clients take either.
 //
@@ -215,8 +207,7 @@ struct Request {
   uint8_t lost = 0;          // 255ths of it that make good what was lost from this supplier
   uint16_t patience_ms = 0;  // refuse rather than queue for longer
   List<Range, kMaxRanges> ranges;
-  std::optional<Spacing> spacing{};
-  TESSERA_FIELDS(block, token, part, lost, patience_ms, ranges, spacing)
+  TESSERA_FIELDS(block, token, part, lost, patience_ms, ranges)
 
   bool withdraws() const { return ranges.empty(); }
   std::span<const Range> range_span() const { return {ranges.data(), ranges.size()}; }
@@ -229,12 +220,7 @@ struct UploadRequest {
   static constexpr Type kType = Type::request;
   Request request;
   uint32_t received = 0;  // new bytes of the block so far, so that the client knows who hears it
-
-  // It has no spacing, since a relay can as well ask more often.
-  static auto fields(auto& self) {
-    auto& [block, token, part, lost, patience_ms, ranges, spacing] = self.request;
-    return std::tie(block, token, part, lost, patience_ms, ranges, self.received);
-  }
+  TESSERA_FIELDS(request, received)
 };
 
 inline uint16_t to_wire_ms(Duration duration) {

@@ -86,9 +86,6 @@ TEST(Codec, MessagesKeepTheLayoutsThatRelease010Sends) {
   const std::string request_hex = zeroes(32) + "050000000000000000010600010100000002000000";
   expect_layout(request, request_hex);
   expect_layout(UploadRequest{request, 9}, request_hex + "09000000");
-  Request spaced = request;
-  spaced.spacing = {3, 2};
-  expect_layout(spaced, request_hex + "030200");
   expect_layout(Offer{{}, 5, true, 40}, zeroes(216) + "0500000000000000012800");
   expect_layout(PeerOffer{.data_follows = true}, zeroes(216) + "000000000000000001");
 }

@@ -141,7 +141,8 @@ Instant BlindPusher::room_at(const Record& record, const Way& way, bool is_head)
   const auto trains = trains_.find(way.route.taker->relay().value_or(0));
   if (trains == trains_.end()) return kLongAgo;
   const size_t copy = record.block_->info().body_bytes / wire::kPieceBytes;
-  const size_t most = std::max(kLeastDatagramsPerSecond, kCopiesPerSecond * copy);
+  const size_t most =
+      std::max(kLeastDatagramsPerSecond, kCopiesPerSecond * (largest_bytes_ / wire::kPieceBytes));
   size_t sum = is_head ? record.novel_.bytes() / wire::kPieceBytes : copy;
   for (const auto& [sent, datagrams] : std::views::reverse(trains->second)) {
     sum += datagrams;
@@ -250,7 +251,11 @@ Instant BlindPusher::begin_next(std::span<const Need> needs, Instant now) {
   if (pushes_.free_at() > now + kPushesAhead) return pushes_.free_at() - kPushesAhead;
   std::vector<const Need*> order;
   order.reserve(needs.size());
-  for (const Need& need : needs) order.push_back(&need);
+  largest_bytes_ = 0;
+  for (const Need& need : needs) {
+    order.push_back(&need);
+    largest_bytes_ = std::max<size_t>(largest_bytes_, need.record->block_->info().body_bytes);
+  }
   std::ranges::stable_sort(order, {}, [](const Need* need) { return need->record->pushes_; });
   Instant next = kNever;
   for (const Need* need : order) {

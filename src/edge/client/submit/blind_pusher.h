@@ -17,8 +17,8 @@
 // 7. Anyone's upload may stand still on one-way paths, where a later hop takes polls and drops
 //    blocks. The carriers that were in use then get deposits, ahead of the takers' samples and of
 //    other pushes. A rest follows each, in which those samples get through.
-// 8. All of a relay's addresses lead to one port. Together they get five copies' worth a second, or
-//    1,500 datagrams if that is more.
+// 8. All of a relay's addresses lead to one port. Together they get five copies of the largest
+//    block a second, or 1,500 datagrams if that is more.
 #pragma once
 
 #include <deque>
@@ -124,6 +124,7 @@ class BlindPusher {
   std::optional<Push> push_;
   // By relay: when the last second's straight trains left, and their datagrams.
   std::map<wire::RelayId, std::deque<std::pair<Instant, size_t>>> trains_;
+  size_t largest_bytes_ = 0;  // of the blocks in need
   // A second. Each answer pays for a question, even a replayed one, so rule 4 is no bound.
   transfer::Pacer pushes_{300};
   Instant free_at_ = kLongAgo;  // as far as its own pushes go
