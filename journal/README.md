@@ -102,6 +102,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [The first and the last round trips of a whole block](last-round-trips.md) | Current |
 | [The gate](gate.md) | Current |
 | [The lab on many hosts](many-hosts.md) | Current |
+| [Where the time goes](where-the-time-goes.md) | Current |
 | [The lab's network, and when a run is void](lab-network.md) | Current |
 | [The last clients](tail.md) | Replaced: [standing-requests](standing-requests.md) |
 | [The node bridge stores no blocks](node-bridge.md) | Current |
