@@ -141,3 +141,7 @@ Times are from the start of `submit` to each client's `tip` line, by wall clocks
 
 A relay lost its power 27 s into the cut, just as a block came, and was started 15 s later. That block was the slowest. Every client had every block in order, and the relay signed receipts again
 4 s after its start. There were 80 spells of `stale`, of 2.2 s at most, five of them with [a wrong reason](bugs/client-2701-queue-taken-for-lost-datagrams.md).
+
+## The target
+
+**The question:** `whole-network` has run only in virtual time, whose costs were measured at a fifth of its size. Does it take as long in real time, and what fills first? A first run at a twentieth of the clients, with the whole flood, sizes the hosts.
