@@ -1,5 +1,7 @@
 #include "transfer/assembler.h"
 
+#include <bitset>
+
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/segments.h"
 
@@ -34,6 +36,7 @@ constexpr size_t kFetchedAhead = 8;
     __builtin_prefetch(&transaction->bytes()[at]);
 }
 
+constexpr size_t kSieveBits = size_t{1} << 17;
 using SlotOfId = boost::unordered_flat_map<uint64_t, uint32_t>;
 
 // For each slot, the one transaction of the mempool that has its short id and its size, if there is
@@ -44,7 +47,16 @@ std::vector<ledger::TxPtr> match(std::span<const Sketch::Slot> slots, const Slot
   std::vector<std::pair<uint32_t, const ledger::TxPtr*>> candidates;
   candidates.reserve(slots.size());
   const std::vector<uint64_t> ids = short_ids(block, mempool.wtxids());
-  for (size_t i = 0; i < ids.size(); ++i) {
+  // A mempool has many times as many as a page. This sieve drops most of those with no branch.
+  std::bitset<kSieveBits> sieve;
+  for (const Sketch::Slot& slot : slots) sieve.set(slot.short_id % kSieveBits);
+  std::vector<uint32_t> likely(ids.size() + 1);
+  size_t count = 0;
+  for (uint32_t i = 0; i < ids.size(); ++i) {
+    likely[count] = i;
+    count += sieve[ids[i] % kSieveBits] ? 1 : 0;
+  }
+  for (const uint32_t i : std::span(likely).first(count)) {
     const auto found = slot_of.find(ids[i]);
     if (found == slot_of.end()) continue;
     const ledger::TxPtr& transaction = mempool.transactions()[i];

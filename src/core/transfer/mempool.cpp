@@ -56,8 +56,23 @@ void Mempool::remove(const ledger::Hash& wtxid) {
   held_.erase(found);
 }
 
+// All of it is cold. So it is first asked for in steps, in each of which many loads overlap.
 void Mempool::remove_mined(const ledger::Block& block) {
-  for (const ledger::BlockTx& transaction : block.transactions()) remove(transaction.wtxid);
+  constexpr size_t kTogether = 64;
+  std::vector<size_t> places;
+  for (std::span rest(block.transactions()); !rest.empty(); places.clear()) {
+    const auto step = rest.first(std::min(rest.size(), kTogether));
+    rest = rest.subspan(step.size());
+    for (const ledger::BlockTx& mined : step) {
+      const auto found = held_.find(brief_id(mined.wtxid));
+      if (found == held_.end()) continue;
+      __builtin_prefetch(&*found->second.place);
+      __builtin_prefetch(&wtxids_[places.emplace_back(found->second.index)]);
+    }
+    for (const size_t place : places) __builtin_prefetch(transactions_[place].get());
+    for (const size_t place : places) __builtin_prefetch(transactions_[place]->bytes().data());
+    for (const ledger::BlockTx& mined : step) remove(mined.wtxid);
+  }
 }
 
 wire::TxMark Mempool::mark_of(uint64_t id) const {
