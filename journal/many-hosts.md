@@ -145,3 +145,13 @@ A relay lost its power 27 s into the cut, just as a block came, and was started 
 ## The target
 
 **The question:** `whole-network` has run only in virtual time, whose costs were measured at a fifth of its size. Does it take as long in real time, and what fills first? A first run at a twentieth of the clients, with the whole flood, sizes the hosts.
+
+That run, of 421e3ae0 with seed 7410 on 16 hosts of 8 cores, was **void**: two of the seven hosts for clients lagged by 1.3 and 1.9 s. They were the two that lost most time to other tenants.
+
+| Host | Processor seconds in 57 s | Peak cores | Trunk's peak, Mbit/s | Idle until 90% had a block |
+|---|---|---|---|---|
+| A flooded relay, with its generator | 173 to 223 | 6.3 to 6.8 | 360 to 716 | 9 to 58% |
+| 507 clients | 138 to 164 | 6.3 to 6.9 | 746 to 1,211 | 11 to 36% |
+
+So the model's 121 hosts are too few. A client of this scenario costs 0.3 processor seconds, three times one of the attack, and 507 fill a host. With half of that, the full size needs 280 hosts for the clients alone,
+and none may lose its cores for a second. At most 256 can be rented, and a third of those lose over a tenth of their time.
