@@ -95,7 +95,7 @@ std::optional<json> CallRouter::lend(const PoolCall& call, const Caller& caller)
   const Instant now = monotonic_now();
   if (call.template_terms) return handover_.lend_template(caller.id, *call.template_terms, now);
   if (call.asks_for_info) return handover_.lend_info(caller.id, call.method, now);
-  if (!call.asks_for_tip && !call.asks_for_height && !call.asks_for_hash_at) return std::nullopt;
+  if (!call.tells_tip() && !call.asks_for_hash_at) return std::nullopt;
   const std::optional<NodeTip> tip = handover_.lend_tip(caller.id, now);
   if (!tip || tip->height != call.asks_for_hash_at.value_or(tip->height)) return std::nullopt;
   return std::optional<json>(std::in_place,
@@ -108,12 +108,17 @@ const NodeRpc& CallRouter::source_for(const Caller& caller) {
   return own != nullptr ? *own : nodes_.choose_only().rpc;
 }
 
+bool CallRouter::has_patience(Errand& errand) const {
+  const Instant now = monotonic_now();
+  errand.held_since = std::min(errand.held_since, now);
+  return now - errand.held_since < (handover_.lends() ? Handover::kTimeForNode : kLongestHold);
+}
+
+// A later loan than the one that it came in keeps no template back: a pool needs one to be lent
+// any.
 bool CallRouter::must_wait(Errand& errand) const {
-  if (!errand.call.depends_on_tip || !handover_.is_waiting()) return false;
-  errand.held_since = std::min(errand.held_since, monotonic_now());
-  // While a loan lasts, the node's answer would contradict those that the bridge gives.
-  return monotonic_now() - errand.held_since < kLongestHold ||
-         (handover_.lent() && !errand.call.template_terms);
+  return errand.call.depends_on_tip && handover_.is_waiting() &&
+         (has_patience(errand) || (handover_.lent() && !errand.call.template_terms));
 }
 
 // If it is the caller who has cancelled, the next co_await throws.
@@ -211,12 +216,15 @@ asio::awaitable<CallRouter::Attempt> CallRouter::route(const PoolCall& call, con
       if (failure.node == nullptr) failure = std::move(made);
       continue;
     }
-    if (call.depends_on_tip && !call.template_terms && is_behind) reminder_.on_outdated(known);
-    if (!call.template_terms || !made.tip || !handover_.is_outdated(*made.tip) ||
-        errand.held_since <= monotonic_now() - kLongestHold)
+    const bool must_be_new =
+        call.template_terms ? made.tip.has_value() : handover_.lends() && call.tells_tip();
+    if (!must_be_new || !handover_.is_outdated(made.tip.value_or(known.hash)) ||
+        !has_patience(errand)) {
+      if (call.depends_on_tip && !call.template_terms && is_behind) reminder_.on_outdated(known);
       co_return std::move(made);
-    // The tip has come since the call left, or the node renews its template a moment after its tip.
-    errand.held_since = std::min(errand.held_since, monotonic_now());
+    }
+    // The tip has come since the call left, the node renews its template a moment after its tip, or
+    // the node that had the tip has failed.
     if (handover_.is_waiting()) continue;
     asio::steady_timer pause(news_.get_executor(), RpcNodes::kHurriedPeriod);
     co_await pause.async_wait(asio::use_awaitable);

@@ -22,7 +22,8 @@ namespace tessera::bridge {
 
 class CallRouter {
  public:
-  // For a node to reach a new tip. ckpool gave up on a call after 5 s in its older versions.
+  // For a node to reach a new tip. ckpool gave up on a call after 5 s in its older versions. With
+  // instant templates a call waits as long as a loan can last.
   static constexpr Duration kLongestHold = 4s;
   // For the body of a lent tip, without which its template is empty. Some software keeps that until
   // the next block, which costs as much as a wait of 2 s.
@@ -101,6 +102,7 @@ class CallRouter {
   const NodeRpc& source_for(const Caller& caller);
   boost::asio::awaitable<std::optional<monitor::Response>> answer_on_loan(const PoolCall& call,
                                                                           const Caller& caller);
+  bool has_patience(Errand& errand) const;
   bool must_wait(Errand& errand) const;
   boost::asio::awaitable<void> await_news();
   boost::asio::awaitable<void> await_better(Errand& errand, const RpcNodes::Node& node);

@@ -18,6 +18,7 @@ void Handover::on_refused(const ledger::Hash& block, bool by_all) {
     if (by_all) awaited_.reset();
   }
   if (lent_ && lent_->tip.hash == block) lent_->refused = true;
+  if (!awaited_ && lent_ && !lent_->refused) awaited_ = lent_;
 }
 
 void Handover::on_template(const Caller& caller, const std::string& terms, TemplateHead head,
@@ -52,6 +53,12 @@ bool Handover::builds_on(const NodeTip& node, const NewTip& tip) const {
   return node.hash == tip.hash ||
          (node.height > tip.height &&
           chain_.ancestor(node.hash, node.height - tip.height) == tip.hash);
+}
+
+Handover::Step Handover::step_of(const NodeTip& node, const NewTip& tip) const {
+  return reaches(node, tip)               ? Step::tip
+         : node.hash == tip.header.parent ? Step::parent
+                                          : Step::none;
 }
 
 std::string_view Handover::obstacle_to(const Awaited& awaited, const std::vector<NodeTip>& nodes,
@@ -104,13 +111,15 @@ std::optional<Handover::EndedLoan> Handover::review_loan(const std::vector<NodeT
 
 std::optional<Handover::EndedLoan> Handover::advance(const std::vector<NodeTip>& nodes, bool fresh,
                                                      Instant now) {
+  started_ = std::min(started_, now);
+  is_starting_ &= !fresh && now < started_ + kTimeForRelays;
   const std::optional<EndedLoan> ended = review_loan(nodes, fresh, now);
-  if (awaited_ && (now >= awaited_->until || nodes.empty())) awaited_.reset();
   if (!awaited_) return ended;
-  const NewTip& tip = awaited_->tip;
-  const auto is_there = [&](const NodeTip& node) { return reaches(node, tip); };
-  awaited_->reached |= is_there(mined_on_) || std::ranges::any_of(nodes, is_there);
+  Step step = std::max(awaited_->step, step_of(mined_on_, awaited_->tip));
+  for (const NodeTip& node : nodes) step = std::max(step, step_of(node, awaited_->tip));
+  if (std::exchange(awaited_->step, step) != step) awaited_->until = now + kTimeForNode;
   awaited_->obstacle = obstacle_to(*awaited_, nodes, fresh);
+  if (now >= awaited_->until || nodes.empty()) awaited_.reset();
   return ended;
 }
 
@@ -121,7 +130,7 @@ bool Handover::is_outdated(const ledger::Hash& tip) const {
 
 std::optional<nlohmann::json> Handover::lend_template(const Caller& caller,
                                                       const std::string& terms, Instant now) {
-  if (!lends_ || !awaited_ || awaited_->reached) return std::nullopt;
+  if (!lends_ || !awaited_ || awaited_->step == Step::tip) return std::nullopt;
   const auto model = models_.find({caller, terms});
   const ledger::Entry* parent = chain_.find(awaited_->tip.header.parent);
   EmptyTemplate empty;

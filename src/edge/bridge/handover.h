@@ -9,8 +9,12 @@
 // - Never against a block of the pool's own, or below a template that it has had.
 // - Only to a caller whom a node has given a template, and has not denied since: see PasswordWatch.
 // - The loan ends when a node has as much work. It is called off when a node refuses the tip, none
-//   has it after kTimeForNode, none answers, or the client is no longer fresh. Later tips do not
-//   prolong it, and no tip is lent twice.
+//   has it kTimeForNode after it could begin, none answers, or the client is no longer fresh. Later
+//   tips do not prolong it, and no tip is lent twice.
+//
+// The pool may also hold a loan from another bridge, or from this one's last run. So what keeps the
+// node's lower tip from it is the wait, which lasts as long as a loan could, and begins at the
+// start.
 //
 // A relay that signs for an invalid block with real work can so waste kTimeForNode of the pool's.
 // It does no I/O but log, and reads no clock.
@@ -35,6 +39,8 @@ class Handover {
  public:
   // bcoin takes 2 s over a full block, and 4 s if it has seen none of the transactions.
   static constexpr Duration kTimeForNode = 5s;
+  // At the start, for the relays to name their tip.
+  static constexpr Duration kTimeForRelays = 2s;
   // A node's template depends on the terms of the call, and each program has one set.
   static constexpr size_t kMostModels = 8;
 
@@ -64,9 +70,11 @@ class Handover {
   std::optional<EndedLoan> advance(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
 
   bool lends() const { return lends_; }
-  // There is a tip that no node has yet.
-  bool is_waiting() const { return awaited_ && !awaited_->reached; }
-  bool awaits(const ledger::Hash& tip) const { return is_waiting() && awaited_->tip.hash == tip; }
+  // There is a tip that no node has yet, or there may be.
+  bool is_waiting() const { return is_starting_ || (awaited_ && awaited_->step != Step::tip); }
+  bool awaits(const ledger::Hash& tip) const {
+    return awaited_ && awaited_->step != Step::tip && awaited_->tip.hash == tip;
+  }
   bool is_outdated(const ledger::Hash& tip) const;
   bool is_behind(const NodeTip& node) const { return !reaches(node, newest_); }
   // Nothing if the pool must have the node's answer.
@@ -80,11 +88,13 @@ class Handover {
   const NewTip& lent_tip() const { return lent_.value().tip; }
 
  private:
+  // How far the best node has come. It has kTimeForNode after each step.
+  enum class Step : uint8_t { none, parent, tip };
   struct Awaited {
     NewTip tip;
     Instant until;
     bool refused = false;
-    bool reached = false;
+    Step step = Step::none;
     std::string_view obstacle;  // to a loan
     bool doubted = false;       // The log says why.
     Instant lent_at = kNever;
@@ -96,6 +106,7 @@ class Handover {
 
   bool reaches(const NodeTip& node, const NewTip& tip) const;
   bool builds_on(const NodeTip& node, const NewTip& tip) const;
+  Step step_of(const NodeTip& node, const NewTip& tip) const;
   std::string_view obstacle_to(const Awaited& awaited, const std::vector<NodeTip>& nodes,
                                bool fresh) const;
   std::optional<EndedLoan> review_loan(const std::vector<NodeTip>& nodes, bool fresh, Instant now);
@@ -103,6 +114,8 @@ class Handover {
   const ChainView& chain_;
   const ledger::ChainParams params_;
   const bool lends_;
+  bool is_starting_ = lends_;
+  Instant started_ = kNever;
   NewTip newest_;
   std::optional<Awaited> awaited_;  // the newest tip
   std::optional<Awaited> lent_;     // that or an earlier one

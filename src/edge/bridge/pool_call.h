@@ -62,6 +62,7 @@ struct PoolCall {
 
   // The answer names a tip.
   bool asks_for_work() const { return asks_for_tip || template_terms; }
+  bool tells_tip() const { return asks_for_tip || asks_for_height || asks_for_info; }
   monitor::Response answer(const BlockStanding& standing) const;
   monitor::Response result(const nlohmann::json& value) const;
   // For a long result, which is written only once: what precedes it, and the answer from both.

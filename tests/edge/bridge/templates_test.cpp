@@ -203,6 +203,51 @@ TEST_F(Templates, ASecondTipIsLentOnlyOnceANodeHasTheFirst) {
   EXPECT_EQ(handover.lend_tip(kPool, now).value().hash, second.hash);
 }
 
+TEST_F(Templates, ASecondTipsTimeCountsFromWhenANodeHasTheFirst) {
+  ASSERT_NE(next(), nullptr);
+  view.set_tip(*tree.best());
+  announce(view.tip());
+  now += Handover::kTimeForNode - 1ms;
+  grow_to(1);
+  ASSERT_NE(lend(), nullptr);
+  now += Handover::kTimeForNode - 1ms;
+  EXPECT_FALSE(advance());
+  now += 1ms;
+  EXPECT_TRUE(advance());
+}
+
+TEST_F(Templates, ALoanOutlivesTheRefusalOfALaterTip) {
+  const json first = next();
+  view.set_tip(*tree.best());
+  handover.on_refused(announce(view.tip()).hash);
+  EXPECT_FALSE(advance());
+  EXPECT_TRUE(handover.is_waiting());
+  EXPECT_EQ(lend(), first);
+}
+
+TEST_F(Templates, ATemplateThatTrailsALateNodesTipIsStillOutdated) {
+  ASSERT_NE(next(), nullptr);
+  now += Handover::kTimeForNode - 1ms;
+  grow_to(1);
+  now += 100ms;
+  advance();
+  EXPECT_TRUE(handover.is_outdated(tree.root()->hash));
+}
+
+TEST_F(Templates, CallsWaitAtTheStartUntilTheRelaysAreHeardOrLate) {
+  fresh = false;
+  advance();
+  now += Handover::kTimeForRelays - 1ms;
+  advance();
+  EXPECT_TRUE(handover.is_waiting());
+  Handover heard = handover;
+  heard.advance(nodes, true, now);
+  EXPECT_FALSE(heard.is_waiting());
+  now += 1ms;
+  advance();
+  EXPECT_FALSE(handover.is_waiting());
+}
+
 TEST_F(Templates, ATemplateShowsThatANodeHasTheParent) {
   view.set_tip(child_of(view.tip()));
   nodes = {{tree.root()->hash, 0}};
