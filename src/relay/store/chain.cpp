@@ -117,9 +117,20 @@ class Chain::Impl {
     if (!options.validator)
       return validate_and_store(block, parent, note, state, interrupt, on_valid);
 
-    if (auto refusal = ask_validator(*block, parent, vouched)) return *refusal;
-    if (on_valid) on_valid();
-    log.begin_block(block->bytes());
+    std::optional<Outcome> refusal;
+    writer.both(
+        [&] {
+          refusal = ask_validator(*block, parent, vouched);
+          if (!refusal && on_valid) on_valid();
+        },
+        [&] {
+          if (on_valid) log.begin_block(block->bytes());
+        });
+    if (refusal) {
+      log.abandon();
+      return *refusal;
+    }
+    if (!on_valid) log.begin_block(block->bytes());
     return accepted(block, commit(*block, note, std::nullopt, state));
   }
 

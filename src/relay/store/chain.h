@@ -175,7 +175,8 @@ class Chain {
   // `vouched`: relays have validated these very bytes. That settles a verdict of `body_unknown`,
   // and no other.
   //
-  // `on_valid` is called when a new block has passed validation, before it is durable.
+  // `on_valid` is called when a new block has passed validation, before it is durable. Give it only
+  // for a block that is likely to pass: that is written while an external validator judges it.
   Outcome accept(const ledger::BlockPtr& block, ByteView note = {},
                  std::optional<ByteView> state = std::nullopt,
                  const std::stop_token& interrupt = {}, bool vouched = false,

@@ -262,6 +262,29 @@ TEST(Chain, ARelaysWordSettlesOnlyWhichBodyIsTheValidOne) {
   EXPECT_THAT(rig.chain->accept(block, {}, std::nullopt, {}, true), IsAccepted());
 }
 
+TEST(Chain, ABlockThatIsWrittenWhileAValidatorRefusesItLeavesNothing) {
+  using enum Verdict::Kind;
+  const auto validator = std::make_shared<ScriptedValidator>();
+  Rig rig({.validator = validator});
+  const BlockPtr block = rig.miner.mine({.bytes = Rig::kBlockBytes}).block;
+  int told = 0;
+  const auto accept = [&] {
+    return rig.chain->accept(block, {}, std::nullopt, {}, false, [&] { ++told; });
+  };
+  const uint64_t used = rig.disk.used();
+  for (const auto kind : {invalid, wrong_body, unavailable, inconclusive}) {
+    validator->next = {kind};
+    EXPECT_FALSE(accept().block);
+    EXPECT_EQ(rig.disk.used(), used);
+  }
+  EXPECT_EQ(told, 0);
+  validator->next = {valid};
+  EXPECT_THAT(accept(), IsAccepted());
+  EXPECT_EQ(told, 1);
+  EXPECT_EQ(rig.reopen().opened(), Opened::intact);
+  EXPECT_TRUE(rig.chain->load(block->hash()));
+}
+
 TEST(Chain, AnAncestorWithWitnessesSettlesThatABlockHasItsOwn) {
   const auto validator = std::make_shared<ScriptedValidator>();
   Rig rig({.validator = validator});

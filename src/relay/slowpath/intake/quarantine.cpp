@@ -425,9 +425,8 @@ void Quarantine::validate(Item& item, Instant started) {
     if (candidate && context_.has_validator) floor_.candidate().propose(candidate, entry.work);
     owner_.on_valid(entry, now);
   };
-  const auto on_valid = [&host = context_.host, is_news, tell_valid] {
-    if (is_news) host.post(tell_valid);
-  };
+  std::function<void()> on_valid;
+  if (is_news) on_valid = [&host = context_.host, tell_valid] { host.post(tell_valid); };
   const auto outcomes = std::make_shared<std::vector<store::Outcome>>();
   context_.host.run(
       Host::Worker::validation,
