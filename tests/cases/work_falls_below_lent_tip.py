@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Two blocks come in a row, and the node takes 4.4 s for each. Once the pool has been lent a tip, no
-call or notice may name a lower one until the node has had 5 s for that block: not on other terms,
-and not at a second bridge. With RESTART=1 the bridge is killed during the first loan, and the calls
-are waiting when it is back.
+"""Two blocks come in a row, and the node takes 4.4 s for each. Once the pool has been lent a tip,
+no call or notice may name a lower one until the node has had 5 s for that block: not on other
+terms, and not at a second bridge. With RESTART=1 the bridge is killed during the first loan, and
+the calls are waiting when it is back.
 """
 # Variant: RESTART=1
 import http.client

@@ -216,10 +216,11 @@ asio::awaitable<CallRouter::Attempt> CallRouter::route(const PoolCall& call, con
       if (failure.node == nullptr) failure = std::move(made);
       continue;
     }
-    const bool must_be_new =
-        call.template_terms ? made.tip.has_value() : handover_.lends() && call.tells_tip();
-    if (!must_be_new || !handover_.is_outdated(made.tip.value_or(known.hash)) ||
-        !has_patience(errand)) {
+    const bool is_outdated =
+        call.template_terms ? made.tip && handover_.is_outdated(*made.tip)
+                            : handover_.lends() && call.tells_tip() &&
+                                  (handover_.is_waiting() || handover_.is_outdated(known.hash));
+    if (!is_outdated || !has_patience(errand)) {
       if (call.depends_on_tip && !call.template_terms && is_behind) reminder_.on_outdated(known);
       co_return std::move(made);
     }

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "base/hex.h"
+#include "base/meanwhile.h"
+#include "bridge/templates.h"
 
 namespace tessera::bridge {
 namespace {
@@ -12,6 +14,10 @@ namespace {
 // Of a transaction's parents and signature operations in a template, as a rule.
 constexpr size_t kTailBytes = 32;
 constexpr size_t kRestBytes = 4096;
+// The texts lie scattered, and are cold when a block comes.
+constexpr size_t kFetchedAhead = 3;
+constexpr size_t kMostFetchedAhead = 1024;
+constexpr size_t kLineBytes = 64;
 
 struct Ranked {
   CandidatePtr candidate;
@@ -85,12 +91,17 @@ bool take(Room& room, const Room& needed) {
   return true;
 }
 
-bool suits(const Candidate& candidate, const Candidates::Terms& terms) {
-  return ledger::is_final(candidate.fields, terms.context) &&
-         (terms.with_witnesses || !candidate.fields.has_witness());
+std::string& append_number(std::string& text, uint64_t number) {
+  const fmt::format_int digits(number);
+  return text.append(digits.data(), digits.size());
 }
 
 }  // namespace
+
+bool Candidates::Entry::suits(const Terms& terms) const {
+  return (!has_lock_time || ledger::is_final(candidate->fields, terms.context)) &&
+         (terms.with_witnesses || !has_witness);
+}
 
 Candidate::Candidate(ledger::TxPtr accepted, ledger::Amount true_fee, ledger::Amount ranked_by)
     : transaction(std::move(accepted)), fee(true_fee), worth(ranked_by) {
@@ -149,38 +160,46 @@ Candidates::Filling Candidates::fill(std::span<const ledger::BlockPtr> blocks, c
   std::vector<Place> places(entries_.size(), kOpen);
   for (const ledger::BlockPtr& block : blocks) strike_out(*block, places);
 
-  Filling filling{.wtxids = {ledger::Hash{}}};
+  Filling filling{.text = std::move(opening)};
+  std::vector<const Entry*> chosen;
+  std::vector<ledger::Hash> wtxids(1);  // The first stands for the coinbase.
+  wtxids.reserve(1 + entries_.size());
   Room room = terms.room;
-  size_t reserve = opening.size() + kRestBytes;
+  size_t reserve = filling.text.size() + kRestBytes;
   const auto is_left_out = [&](uint32_t parent) { return places[parent] == kLeftOut; };
   for (size_t i = 0; i < entries_.size(); ++i) {
     if (places[i] != kOpen) continue;
     places[i] = kLeftOut;
-    const Candidate& candidate = *entries_[i].candidate;
-    if (std::ranges::any_of(entries_[i].parents, is_left_out)) continue;
-    if (!suits(candidate, terms) || !take(room, candidate.takes)) continue;
-    places[i] = static_cast<Place>(filling.wtxids.size());
-    filling.wtxids.push_back(candidate.transaction->wtxid());
-    filling.fees += candidate.fee;
-    reserve += candidate.text.size() + kTailBytes;
+    const Entry& entry = entries_[i];
+    if (std::ranges::any_of(entry.parents, is_left_out)) continue;
+    if (!entry.suits(terms) || !take(room, entry.takes)) continue;
+    chosen.push_back(&entry);
+    places[i] = static_cast<Place>(chosen.size());
+    wtxids.push_back(entry.wtxid);
+    filling.fees += entry.fee;
+    reserve += entry.text.size() + kTailBytes;
   }
+  Meanwhile<std::string> commitment(
+      [wtxids = std::move(wtxids)] { return commitment_script(wtxids); });
 
   std::string& text = filling.text;
-  text = std::move(opening);
   text.reserve(reserve);
-  for (size_t i = 0; i < entries_.size(); ++i) {
-    if (places[i] <= kOpen) continue;
-    const Candidate& candidate = *entries_[i].candidate;
-    if (places[i] > 1) text += ',';
-    text += candidate.text;
-    for (const uint32_t parent : entries_[i].parents) {
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    if (i + kFetchedAhead < chosen.size()) {
+      const std::string_view next = chosen[i + kFetchedAhead]->text.substr(0, kMostFetchedAhead);
+      for (size_t at = 0; at < next.size(); at += kLineBytes) __builtin_prefetch(&next[at]);
+    }
+    if (i > 0) text += ',';
+    text += chosen[i]->text;
+    for (const uint32_t parent : chosen[i]->parents) {
       if (places[parent] == kMined) continue;
       if (text.back() != '[') text += ',';
-      text += fmt::format_int(places[parent]).c_str();
+      append_number(text, static_cast<uint64_t>(places[parent]));
     }
-    const uint64_t sigops = (candidate.takes.sigop_cost + terms.sigop_unit - 1) / terms.sigop_unit;
-    text.append(R"(],"sigops":)").append(fmt::format_int(sigops).c_str()) += '}';
+    const uint64_t sigops = (chosen[i]->takes.sigop_cost + terms.sigop_unit - 1) / terms.sigop_unit;
+    append_number(text.append(R"(],"sigops":)"), sigops) += '}';
   }
+  filling.commitment = commitment.get();
   return filling;
 }
 

@@ -15,6 +15,7 @@
 // It does no I/O, and never changes, so any thread may make it.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
@@ -55,8 +56,8 @@ class Candidates {
   };
   struct Filling {
     ledger::Amount fees = 0;
-    std::vector<ledger::Hash> wtxids;  // The first stands for the coinbase.
-    std::string text;  // `opening` and the list's entries, with space for a template's rest.
+    std::string commitment;  // its script
+    std::string text;        // `opening` and the list's entries, with space for a template's rest.
   };
 
   // `listed` is the whole mempool at `tip`, and `known` is any part of it.
@@ -71,9 +72,18 @@ class Candidates {
                std::string opening) const;
 
  private:
+  // With a copy of what fill() reads: each step to another place in memory costs it 100 ns.
   struct Entry {
     CandidatePtr candidate;
-    std::vector<uint32_t> parents;
+    std::string_view text = candidate->text;
+    ledger::Hash wtxid = candidate->transaction->wtxid();
+    ledger::Amount fee = candidate->fee;
+    Room takes = candidate->takes;
+    bool has_witness = candidate->fields.has_witness();
+    bool has_lock_time = candidate->fields.lock_time != 0;
+    boost::container::small_vector<uint32_t, 2> parents{};
+
+    bool suits(const Terms& terms) const;
   };
   // An entry's place in the template, from 1, or one of these.
   using Place = int32_t;

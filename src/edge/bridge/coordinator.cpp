@@ -23,8 +23,9 @@ constexpr Duration kRelaysTime = 2500ms;
 // A node that works answers the comparison of chains in every period.
 constexpr Duration kQuiet = 2 * BlockCollector::kComparePeriod;
 // As a peer a node is sent half as many bytes as by `submitblock`, or a hundredth. So the call
-// waits for as long as that takes on one site: to read both at once would delay the node.
-constexpr Duration kPeersHeadStart = 10ms;
+// waits for as long as that takes on one site: to read both at once would delay the node. It also
+// waits for the pool's instant template, which is as long a text.
+constexpr Duration kHeadStart = 10ms;
 constexpr size_t kLeastBytesForHeadStart = 250'000;
 // Transactions go to the client in batches: one datagram lists 128 of them.
 constexpr Duration kBatchTime = 20ms;
@@ -250,7 +251,8 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
               TemplateFiller(chain_, params()),
               Herald(io.get_executor(), rpc_nodes_, chain_, params().witness_time, notifier_),
               options.rpc.has_value(),
-              {[this] { return runner_.snapshot().status == client::Status::fresh; },
+              // The snapshot may be ahead of the first tip, which is posted to this thread.
+              {[this] { return was_fresh_ && runner_.snapshot().status == client::Status::fresh; },
                std::bind_front(&FeeAccount::on_lent, &fees_),
                std::bind_front(&Coordinator::on_loan_ended, this),
                std::bind_front(&Coordinator::on_template, this)}),
@@ -435,10 +437,10 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
     const ledger::BlockPtr body = chain_.body(entry.hash);
-    const bool peers_first = body && body->bytes().size() >= kLeastBytesForHeadStart &&
-                             count_nodes(&Peer::is_node) >= rpc_nodes_.size();
+    const bool waits = body && body->bytes().size() >= kLeastBytesForHeadStart &&
+                       (instant_templates_ || count_nodes(&Peer::is_node) >= rpc_nodes_.size());
     for (RpcNodes::Node& node : rpc_nodes_)
-      node.feed.on_tip(entry, peers_first ? now + kPeersHeadStart : kLongAgo);
+      node.feed.on_tip(entry, waits ? monotonic_now() + kHeadStart : kLongAgo);
     own_blocks_.review(chain_);
   });
 }

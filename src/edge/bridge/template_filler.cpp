@@ -75,13 +75,13 @@ TemplateFiller::Filled TemplateFiller::fill(json fields, const NodeRpc& node, co
   const auto read = candidates_.find(&node);
   const auto blocks =
       read != candidates_.end() ? blocks_since(*read->second, tip.hash) : std::nullopt;
-  Candidates::Filling filling{.wtxids = {ledger::Hash{}}, .text = std::exchange(paper_, {})};
+  Candidates::Filling filling{.text = std::exchange(paper_, {})};
   filling.text.assign(opening).append(R"({"transactions":[)");
   if (blocks) filling = read->second->fill(*blocks, terms_of(fields, tip), std::move(filling.text));
   fields.erase("transactions");
   fields["coinbasevalue"] = fields["coinbasevalue"].get<ledger::Amount>() + filling.fees;
-  if (fields.contains("default_witness_commitment"))
-    fields["default_witness_commitment"] = commitment_script(std::move(filling.wtxids));
+  if (blocks && fields.contains("default_witness_commitment"))
+    fields["default_witness_commitment"] = filling.commitment;
   filling.text.append("],").append(fields.dump(-1, ' ', false, json::error_handler_t::replace), 1);
   return {std::move(filling.text), filling.fees};
 }

@@ -1,9 +1,9 @@
 """The fees that a cut-off pool could mine, as a share of a connected pool's, with full blocks.
 
 Its bcoin has only the bridge as a peer, and starts with an empty mempool. The bridge reaches only a
-neighbour, or with --hidden only by its hidden address. Two other pools hear each transaction at once.
-Those come at --demand times the capacity, with lognormal fees, and one in four spends the one before.
-Both pools are credited with the best block that their transactions allow, twice a second.
+neighbour, or with --hidden only by its hidden address. Two other pools hear each transaction at
+once. Those come at --demand times the capacity, with lognormal fees, and one in four spends the one
+before. Both pools are credited with the best block that their transactions allow, twice a second.
 """
 import argparse
 import heapq

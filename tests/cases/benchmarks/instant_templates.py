@@ -4,7 +4,7 @@
          times the capacity, with lognormal fees. The rival's template is up to a sixth of an
          interval old, and bcoin is held up for a hundredth, besides its own time.
   delay  From the notice of a rival's block until a long poll has the last byte of a template, with
-         a stand-in node. The two kinds take turns: one bridge is given no mempool.
+         a stand-in node. Two bridges get each block, and one of them is given no mempool.
 """
 import argparse
 import http.client
@@ -108,6 +108,8 @@ def measure_fees():
 class ListingNode(MiningNode):
     """Its template is the first half of its mempool."""
 
+    takes_batches = True
+
     def __init__(self, port, is_listing):
         super().__init__(port)
         self.is_listing, self.mempool, self.read = is_listing, {}, set()
@@ -162,7 +164,7 @@ def measure_delay():
 
     count = ASKED.bytes // len(draw().raw) - 2
     txs = [draw() for _ in range(count)]
-    for turn in range(2 * ASKED.blocks):
+    for _ in range(ASKED.blocks):
         txs += [draw() for _ in range(count)]
         for port, stand_in, _, _ in pools:
             stand_in.txs, stand_in.mempool = txs[:count], {tx.id: tx for tx in txs}
@@ -170,13 +172,14 @@ def measure_delay():
             stand_in.may_validate.clear()
         assert until(lambda: pools[0][1].read.issuperset(tx.id for tx in txs), 120)
         assert until(lambda: metric("127.0.0.1:8503", "template_candidates") == len(txs), 120)
-        port, _, pipe, times = pools[turn % 2]
-        pipe.send(tip.hash)
+        for _, _, pipe, _ in pools:
+            pipe.send(tip.hash)
         time.sleep(1)
         tip, txs = mine(tip, txs[:count]), txs[count:]
         assert save([tip]).returncode == 0
-        assert pipe.poll(20)
-        times.append(pipe.recv())
+        for _, _, pipe, times in pools:
+            assert pipe.poll(20)
+            times.append(pipe.recv())
         for _, stand_in, _, _ in pools:
             stand_in.may_validate.set()
             assert until(lambda: stand_in.chain[-1] == tip.hash, 10)
@@ -184,6 +187,8 @@ def measure_delay():
         ms, sizes = zip(*times)
         print(f"{kind}: median {statistics.median(ms):.1f} ms, worst {max(ms):.1f};", end=" ")
         print(f"at least {min(sizes)} transactions, above blocks of {len(tip.raw)} bytes")
+    later = sorted(round(a[0] - b[0], 1) for a, b in zip(pools[0][3], pools[1][3]))
+    print(f"filled is later by a median of {statistics.median(later):.1f} ms: {later}")
 
 
 measure_fees() if ASKED.what == "fees" else measure_delay()
