@@ -18,6 +18,8 @@ rides on a poll. One behind neighbours sends one question in 2 s. A longer perio
 
 Three findings are enough whoever picks them: with one liar, their median lies between two honest ones. Two count only if they agree.
 
+A survey lasts 9 s. Only a client that has been busy since, and so asks every 7 s, keeps it for 15 s. For a while all did, and two stories were eased for that.
+
 **The first version cost too much on small ports.** Each round asked all peers, five times a second, and a slip sent each question in a datagram of its own. That was 2.5% of all packets in an overloaded crowd, and
 seven crowd tests failed. Now a relay asks its two quickest peers every 400 ms at most, and a client asks only every 7 s while it fetches a block or its relay is crowded.
 
@@ -37,9 +39,8 @@ The overview already had `silent_mining_percent`, frozen and stored. It could no
 - A pool that is heard can mine in secret. A miner with no key is never dark.
 - A pool that lives only on its hidden address counts as dark. To say otherwise would tie that address to it.
 - A pool that closes for good is dark for a day, unless it is taken off the roster. A clean stop only delays that by ten minutes, since the pool may have come back to a hijack.
-- A relay with no record of its own takes one peer's, unchecked. So a liar can mislead a new or emptied relay, for a day at most.
+- A new or emptied relay believes one peer if no other that it hears knows anything ([operator-3300](bugs/operator-3300-one-peer-misleads-emptied-relay.md)).
 - A pool whose block has timed out while relays answered stays dark until its next block gets out, or for an hour.
-- For 20 s after a restart on a record that is out of date, a relay signs nothing, but its `status` shows 0.
 - A pool on the roster can claim others' blocks, and then fall silent.
 
 ## The fields that were hidden

@@ -47,7 +47,20 @@ credited in that second. So a block then waits half as long again as the pool wa
 With 3 relays, 20 nodes and 4 pools in virtual time, `holding_clients` was 0 for every reason. With a
 pool of 40% cut off for 32 s, the other 23 clients held for `dark_mining`. No test asserts that field.
 
-## Not seen
+## A cut of the client's own
 
-A rival that external validators have not judged is not announced, so it holds nothing. Relays could
-name such branches' headers apart from their validated side blocks.
+In `world-attack`, 1,341 to 2,805 clients told the hold `not_fresh` as the hijack began, for the seconds in which they looked for a way round it. Each ran
+`--on-risk` twice, although its safe height was late by no more than a pool's restart makes it.
+
+| Rule | Verdict |
+|---|---|
+| Let the safe height rise through a brief `stale` | Wrong: the client may lack a rival. |
+| Tell a hold only once a block waits | An exchange that is cut off gets no block, so it would never be told. |
+| **Tell it after 15 s** | Chosen. With P8's 5 s that is the 20 s after which a pool is dark. |
+
+The safe height stands still from the first moment, as before: only the word `hold` waits. The 15 s run on through spells of `fresh` that are too short to
+make a block safe, so a line that flaps is a hold too. A client that starts without freshness cannot know how long that has lasted, and says so at once.
+
+## Rivals that a client is not sent
+
+See [client-3301](bugs/client-3301-unjudged-rival-holds-nothing.md).

@@ -108,7 +108,7 @@ TEST_F(DarkMining, ItComesThroughANeighbour) {
 
 TEST_F(DarkMining, ItIsUnknownToAClientThatIsCutOff) {
   const auto cut = cut_off(node);
-  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 16s));
+  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 10s));
 }
 
 TEST_F(DarkMining, APoolThatReachesOnlyANeighbourOrOneRelayIsNotDark) {
@@ -159,6 +159,61 @@ TEST_F(DarkMining, ItOutlastsRestartsOfEveryRelayAndTheLossOfEachDisk) {
   EXPECT_EQ(dark(), 75);
 }
 
+TEST_F(DarkMining, ARelayWithAnOldOrEmptyDiskCatchesUpBeforeItSignsWhateverOnePeerSays) {
+  world.run_for(10min);
+  const auto cut = cut_off(large);
+  ASSERT_TRUE(becomes_dark(75, 24s));
+  for (wire::RelayId relay = 2; relay < 5; ++relay) world.network.link(relay, 1).delay = 50ms;
+  std::set<int> signed_by_1;
+  const auto lies =
+      apply({{only(0), only(1), Harm::none,
+              [&](Packet& packet) {
+                auto page = sealed_message<overview::Miners>(packet);
+                if (!page) return true;
+                for (auto& miner : page->miners) miner = {.pool = miner.pool, .seen = miner.seen};
+                return forger.reseal(packet, wire::Type::miners, encoded(*page));
+              }},
+             {only(1), relays() | world.client_hosts(), Harm::none, [&](Packet& packet) {
+                const auto survey = sealed_message<wire::Survey>(packet).value_or(wire::Survey());
+                for (const auto& each : survey.findings) {
+                  const wire::Finding finding = wire::peek<wire::Finding>(each).value();
+                  if (finding.relay == 1) signed_by_1.insert(finding.unheard.back());
+                }
+                return true;
+              }}});
+  const auto captive = separate(only(node.host()), relays() & ~only(1));
+  for (const DiskFault fault : {DiskFault::empty, DiskFault::old}) {
+    world.relay(1).cut_power();
+    world.relay(1).harm_disk(fault);
+    world.relay(1).start();
+    signed_by_1.clear();
+    world.run_for(30s);
+    EXPECT_THAT(signed_by_1, testing::ElementsAre(75));
+  }
+}
+
+TEST_F(DarkMining, TheOnlyRelayInReachNeitherMakesUpNorHidesARival) {
+  const auto captive = separate(only(node.host()), (relays() & ~only(0)) | only(server.host()));
+  const auto forks = [&] { return node.joined().dark_mining(node.clock.now()).value().forks; };
+  wire::Forks said{{{0, UINT32_MAX}}};
+  const auto lie = relay_0_alters([&](wire::Survey& survey) {
+    if (survey.findings.empty()) return;
+    wire::Finding finding = wire::peek<wire::Finding>(survey.findings[0]).value();
+    finding.forks = said;
+    copy_bytes(wire::sign(finding, world.roster->chain, world.relay_keys[0]), survey.findings[0]);
+  });
+  const Block& fork = publish(mine());
+  publish(mine_on(publish(mine_on(publish(mine_on(fork))))));
+  const Block& loser = publish(mine_on(fork));
+  EXPECT_FALSE(world.run_until([&] { return !forks().empty(); }, 10s)) << "it was only a race";
+  publish(mine_on(loser));
+  for (const wire::Forks& each : {said, wire::Forks{}}) {
+    said = each;
+    world.run_for(5s);
+    EXPECT_THAT(forks(), testing::ElementsAre(wire::Fork{fork.height, fork.height + 2}));
+  }
+}
+
 TEST_F(DarkMining, ALyingRelayNeitherRaisesNorHidesItEvenAsTheOnlyOneInReach) {
   const auto captive = separate(only(node.host()), (relays() & ~only(0)) | only(server.host()));
   auto raises = relay_0_says(100);
@@ -192,7 +247,7 @@ TEST_F(DarkMining, NorByRepeatingOldOnes) {
   });
   world.run_for(5s);
   const auto cut = cut_off(large);
-  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 16s));
+  EXPECT_TRUE(world.run_until([&] { return !dark(); }, 10s));
   EXPECT_FALSE(world.run_until([&] { return dark().has_value(); }, 30s));
 }
 

@@ -113,6 +113,8 @@ enum class Type : uint8_t {
   record_piece = 0x4f,
   fronts_news = 0x08,
   calls_news = 0x09,
+  ask_miners = 0x0a,
+  miners = 0x0b,
   passed_offer = 0x3f,
   // Sealed; between a client and a serving port only.
   watch = 0x50,

@@ -1,4 +1,4 @@
-// What the relays hear of the pools, and so how much mining power is dark.
+// What may undo a deposit: how much mining power the relays do not hear, and which chains vie.
 //
 // A pool signs that it is alive, so no relay can pretend to hear it. A client gets three relays'
 // findings over its own nonce, so no relay or neighbour can make one up or repeat an old one.
@@ -54,17 +54,39 @@ inline constexpr std::array<Duration, 4> kUnheardFor{3s, 6s, 12s, 20s};
 // The percent of the mining power that has been unheard for each of those, rounded up.
 using Unheard = std::array<uint8_t, kUnheardFor.size()>;
 
+// Two branches part above `height`, and the lesser has the work of the best chain up to `level`.
+// That stays true whichever wins, and takes no header to tell. All zero: none.
+struct Fork {
+  uint32_t height = 0;
+  uint32_t level = 0;
+
+  bool operator==(const Fork&) const = default;
+};
+// The closest first, and each forks lower than the one before. The last stands for all the rest.
+using Forks = std::array<Fork, 4>;
+
 // Signed by a relay: "this was so after `root` was chosen".
 struct Finding {
   static constexpr uint8_t kKind = 0x6b;
   RelayId relay = 0;
   Nonce root{};  // of a NonceTree
   Unheard unheard{};
+  Forks forks{};  // also those that its validator has not judged
 
-  TESSERA_FIELDS(relay, root, unheard)
+  TESSERA_FIELDS(relay, root, unheard, forks)
 };
-using SignedFinding =
-    std::array<uint8_t, sizeof(RelayId) + sizeof(Nonce) + sizeof(Unheard) + sizeof(Signature)>;
+using SignedFinding = std::array<uint8_t, sizeof(RelayId) + sizeof(Nonce) + sizeof(Unheard) +
+                                              sizeof(Forks) + sizeof(Signature)>;
+
+// What a client makes of a survey. No one relay can have moved it.
+struct Conclusion {
+  Instant as_of;  // The relays signed for it after this.
+  Unheard unheard{};
+  std::vector<Fork> forks{};
+  uint32_t disputed_level = 0;  // the highest of a fork that one of only two relays has named
+
+  uint8_t percent() const { return unheard.back(); }
+};
 
 // Sealed. A serving port asks on, and a relay asks its peers. It may ride on a poll.
 struct AskSurvey {

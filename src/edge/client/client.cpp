@@ -910,8 +910,7 @@ bool Client::is_answered_by(const ledger::Hash& block, wire::RelayId relay, Inst
 }
 
 std::optional<DarkMining> Client::dark_mining(Instant now) const {
-  const auto found = impl_->neighbours_.all().surveyor().conclusion(now);
-  return found ? std::optional(DarkMining{found->asked, found->unheard}) : std::nullopt;
+  return impl_->neighbours_.all().surveyor().conclusion(now);
 }
 
 std::vector<NeighbourView> Client::neighbours() const { return impl_->neighbours_.views(); }

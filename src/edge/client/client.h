@@ -271,12 +271,7 @@ struct KeptRun {
 };
 
 // The mining power that the relays do not hear. No one relay can raise or lower it.
-struct DarkMining {
-  Instant as_of;  // The relays signed for it after this.
-  wire::Unheard unheard{};
-
-  uint8_t percent() const { return unheard.back(); }
-};
+using DarkMining = wire::Conclusion;
 
 struct NeighbourView {
   wire::Endpoint address{};

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
+#include "ledger/forks.h"
 
 namespace tessera::client {
 namespace {
 
+using ledger::blocks_behind;
 using ledger::Entry;
 using ledger::HeaderTree;
 using ledger::Height;
@@ -14,13 +15,6 @@ using wire::kUnheardFor;
 
 // Beyond these, a new tip takes the place of the last one.
 constexpr size_t kMostWaitingTips = 256;
-
-uint32_t blocks_behind(const ledger::Work& rival, const Entry& tip) {
-  if (rival >= tip.work) return 0;
-  const double blocks =
-      (tip.work - rival).approximate() / ledger::work_of(tip.header.bits).approximate();
-  return static_cast<uint32_t>(std::min(std::round(blocks), double{UINT32_MAX}));
-}
 
 // The least is the worst.
 auto rank_of(const Risk::Rival& rival) {
@@ -51,23 +45,29 @@ std::string to_string(const Risk& risk) {
 }
 
 std::optional<Risk> RiskWatch::update(const Sight& sight, Instant now) {
-  if (sight.tip.hash != tip_ || sight.headers.size() != headers_) find_rival(sight);
-  note_tip(sight, now);
   const bool is_fresh = sight.status == Status::fresh;
-  if (!is_fresh) held_until_ = std::max(held_until_, now + kCatchingUp);
+  const bool has_news = is_fresh && sight.dark && !sight.dark->forks.empty() &&
+                        std::exchange(forks_of_, sight.dark->as_of) != sight.dark->as_of;
+  if (has_news || sight.tip.hash != tip_ || sight.headers.size() != headers_) find_rival(sight);
+  note_tip(sight, now);
+  if (!is_fresh) caught_up_at_ = now + kCatchingUp;
   if (sight.dark) note_dark(*sight.dark, now);
   if (sight.dark && is_fresh) take_vouched(sight, *sight.dark, now);
   const bool lacks_word = !sight.dark || (!waiting_.empty() && waiting_.front().safe_at == kNever &&
                                           now >= waiting_.front().came + kUnheardFor.back());
   unknown_since_ = is_fresh && lacks_word ? std::min(unknown_since_, now) : kNever;
+  const bool is_catching_up = now < caught_up_at_;
+  stuck_since_ = is_catching_up || lacks_word ? std::min(stuck_since_, now) : kNever;
+  was_fresh_ |= is_fresh;
 
-  const bool may_rise = sight.dark && sight.user_has_tip && now >= held_until_;
+  const bool may_rise = sight.dark && sight.user_has_tip && !is_catching_up && now >= held_until_;
   const Height safe = settle_safe(sight, may_rise);
   told_ = sight.user_has_tip ? safe : std::min(told_, safe);
   Risk risk{.safe_height = told_, .rival = rival_};
   if (sight.dark) risk.dark_mining_percent = sight.dark->percent();
   if (now - kUnknownPatience >= unknown_since_) risk.hold = Risk::Hold::dark_unknown;
-  if (!is_fresh) risk.hold = Risk::Hold::not_fresh;
+  if (now - kStuckPatience >= stuck_since_ || !was_fresh_)
+    risk.hold = is_catching_up ? Risk::Hold::not_fresh : Risk::Hold::dark_unknown;
   has_begun_ |= sight.status && (sight.dark || risk.hold != Risk::Hold::none);
   if (memory_.was_dark != 0) risk.hold = Risk::Hold::dark_mining;
   if (rival_) risk.hold = Risk::Hold::rival;
@@ -99,14 +99,16 @@ void RiskWatch::find_rival(const Sight& sight) {
   if (former.rival_length > 0 &&
       (sight.headers.find(former.rival_end) == nullptr || tip.height < former.rival_fork + 2))
     weigh(former.rival_end, former.rival_work, former.rival_fork, former.rival_length);
-  const Height lowest = tip.height - std::min(tip.height, wire::kForkWindow);
-  for (Height height = lowest; height <= tip.height + wire::kForkWindow; ++height) {
-    for (size_t i = 0; const Entry* end = sight.headers.at_height(height, i); ++i) {
-      if (blocks_behind(end->work, tip) > limits_.rival_within) continue;
-      const Height fork = HeaderTree::fork_point(end, &tip)->height;
-      const bool is_race = std::min(end->height, tip.height) <= fork + 1;
-      if (!is_race) weigh(end->hash, end->work, fork, end->height - fork);
-    }
+  const auto weigh_header = [&](const Entry& end, Height fork) {
+    weigh(end.hash, end.work, fork, end.height - fork);
+  };
+  ledger::for_each_rival(sight.headers, tip, wire::kForkWindow, weigh_header);
+  if (!sight.dark || sight.status != Status::fresh) return;
+  for (const wire::Fork& fork : sight.dark->forks) {
+    const Entry* level = HeaderTree::ancestor(&tip, std::min(fork.level, tip.height));
+    if (level != nullptr && !(rival_ && rival_->fork_height <= fork.height &&
+                              rival_->behind <= blocks_behind(level->work, tip)))
+      weigh({}, level->work, fork.height, fork.level - fork.height);
   }
 }
 
@@ -126,6 +128,8 @@ void RiskWatch::note_dark(const DarkMining& dark, Instant now) {
 
 // The last figure does not vouch: a relay that has just started gives the pools time for that.
 void RiskWatch::take_vouched(const Sight& sight, const DarkMining& dark, Instant now) {
+  if (dark.disputed_level > 0 && dark.disputed_level + limits_.rival_within >= sight.tip.height)
+    return;
   size_t age = 0;
   while (age + 1 < kUnheardFor.size() && dark.unheard[age] > limits_.dark_percent) ++age;
   for (Tip& tip : waiting_) {

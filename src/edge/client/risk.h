@@ -10,6 +10,7 @@
 //    kCatchingUp after the client has not been fresh, in which it learns of the side branches.
 // 4. Nothing above the fork of a close rival is safe, whatever was before. Each side has at least
 //    two blocks, or it is an ordinary race. Headers suffice: they have cost as much as blocks.
+//    So does the relays' word, for a branch that they have not judged, or that one of them hides.
 //
 // So the safe height follows the tip by 3 to 5 s, and falls only for a rival or a reorganisation.
 // After a restart it is 0 until the user has had the chain, since it may be on another branch.
@@ -36,7 +37,7 @@ struct Risk {
 
     bool operator==(const Rival&) const = default;
   };
-  // Why the safe height stands still. If several apply, it is the last.
+  // Why the safe height stands still, once that is more than a delay. Of several it is the last.
   enum class Hold : uint8_t { none, dark_unknown, not_fresh, dark_mining, rival };
   static constexpr std::array kHolds{Hold::dark_unknown, Hold::not_fresh, Hold::dark_mining,
                                      Hold::rival};
@@ -59,13 +60,16 @@ class RiskWatch {
   // The relays' word comes a moment after `fresh`. To lack it for this long is a hold, and so is
   // a word that is late for a block by as much.
   static constexpr Duration kUnknownPatience = 10s;
+  // The client's own cut is a hold when a pool's is, after 20 s. It is `stale` within 5 s of those.
+  // Until then it may be finding a way round a hijack, and the safe height only waits.
+  static constexpr Duration kStuckPatience = wire::kUnheardFor.back() - 5s;
 
   // What a host should keep across a restart. An older one is only more careful.
   struct Memory {
     ledger::Hash safe{};
     ledger::Height height = 0;
     uint32_t was_dark = 0;
-    // The close rival, whose headers a restart may lose. No length: none.
+    // The close rival, whose headers a restart may lose. No length: none. No end: the relays'.
     ledger::Hash rival_end{};
     ledger::Work rival_work{};
     ledger::Height rival_fork = 0;
@@ -104,6 +108,7 @@ class RiskWatch {
   Memory memory_;
   ledger::Hash tip_;
   size_t headers_ = 0;                   // when the rival was looked for
+  Instant forks_of_ = kLongAgo;          // the relays' word then
   std::deque<Tip> waiting_;              // for rule 1
   std::optional<ledger::Hash> vouched_;  // by it; it may have left the best chain
   std::optional<Risk::Rival> rival_;
@@ -111,8 +116,11 @@ class RiskWatch {
   // By rule 3: for the blocks that meet rule 1 from now on, and for all.
   Instant calm_from_ = kLongAgo;
   Instant held_until_ = kLongAgo;
+  Instant caught_up_at_ = kLongAgo;
   ledger::Height told_ = 0;
   Instant unknown_since_ = kNever;
+  Instant stuck_since_ = kNever;  // for want of freshness or of the word, by turns
+  bool was_fresh_ = false;
   bool has_heard_ = false;  // of the dark share
   bool has_begun_ = false;
 };

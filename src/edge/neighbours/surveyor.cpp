@@ -4,12 +4,23 @@ namespace tessera::neighbours {
 namespace {
 
 // With a branch of a dozen hashes, and framing.
-constexpr double kSurveyBytes = 600;
+constexpr double kSurveyBytes = 700;
 // Two relays' counts of the blocks differ by some.
 constexpr int kAgreement = 2;
 // A relay in reach has been polled by then.
 constexpr Duration kWaitForAPoll = 1200ms;
 constexpr Duration kDoubt = 30s;
+
+// As far as both name them: a lower fork and a higher level are worse.
+void add_shared(const wire::Forks& ones, const wire::Forks& others, std::vector<wire::Fork>& to) {
+  for (const wire::Fork& one : ones) {
+    for (const wire::Fork& other : others) {
+      const wire::Fork shared{std::max(one.height, other.height), std::min(one.level, other.level)};
+      if (int64_t{shared.level} - shared.height >= 2 && std::ranges::count(to, shared) == 0)
+        to.push_back(shared);
+    }
+  }
+}
 
 }  // namespace
 
@@ -19,13 +30,14 @@ void Surveyor::on_ask(const wire::Channel& asker, const wire::AskSurvey& ask,
   roll_.on_ask(asker, ask, static_cast<size_t>(quarter / kSurveyBytes), 1, now);
 }
 
-std::optional<wire::Unheard> Surveyor::conclude(std::span<const wire::Finding> findings,
-                                                Instant now) const {
+std::optional<wire::Conclusion> Surveyor::conclude(std::span<const wire::Finding> findings,
+                                                   Instant asked) const {
   const auto is_another = [&](const RelayPath& path) { return path.relay != findings[0].relay; };
   if (findings.size() == 1 && (setup_.roster->relays.size() > 2 ||
-                               std::ranges::any_of(setup_.host.relay_paths(now), is_another)))
+                               std::ranges::any_of(setup_.host.relay_paths(asked), is_another)))
     return std::nullopt;
-  wire::Unheard medians;
+  wire::Conclusion conclusion{asked};
+  wire::Unheard& medians = conclusion.unheard;
   for (size_t step = 0; step < medians.size(); ++step) {
     std::vector<uint8_t> said;
     said.reserve(findings.size());
@@ -34,7 +46,15 @@ std::optional<wire::Unheard> Surveyor::conclude(std::span<const wire::Finding> f
     if (said.size() == 2 && said[1] - said[0] > kAgreement) return std::nullopt;
     medians.at(step) = std::min<uint8_t>(said[said.size() / 2], 100);
   }
-  return medians;
+  for (size_t i = 0; i < findings.size(); ++i)
+    add_shared(findings[i].forks, findings[(i + 1) % findings.size()].forks, conclusion.forks);
+  for (const wire::Finding& finding : findings.first(findings.size() == 2 ? 2 : 0)) {
+    for (const wire::Fork& fork : finding.forks) {
+      if (std::ranges::count(conclusion.forks, fork) == 0)
+        conclusion.disputed_level = std::max(conclusion.disputed_level, fork.level);
+    }
+  }
+  return conclusion;
 }
 
 void Surveyor::on_survey(const wire::Survey& survey) {
@@ -43,17 +63,19 @@ void Surveyor::on_survey(const wire::Survey& survey) {
   });
   if (!found) return;
   is_known_ = true;
-  if (conclusion_ && found->asked < conclusion_->asked) return;
-  if (const auto unheard = conclude(found->all, found->asked))
-    conclusion_ = {found->asked, *unheard};
+  if (conclusion_ && found->asked < conclusion_->as_of) return;
+  if (auto conclusion = conclude(found->all, found->asked)) {
+    conclusion_ = std::move(conclusion);
+    lasts_until_ = found->asked + kLife;
+  }
 }
 
-std::optional<Surveyor::Conclusion> Surveyor::conclusion(Instant now) const {
-  return conclusion_ && now < conclusion_->asked + kLife ? conclusion_ : std::nullopt;
+std::optional<wire::Conclusion> Surveyor::conclusion(Instant now) const {
+  return now < lasts_until_ ? conclusion_ : std::nullopt;
 }
 
 void Surveyor::begin_round(Instant now) {
-  const bool in_vain = asked_ != kLongAgo && !(conclusion_ && conclusion_->asked >= asked_);
+  const bool in_vain = asked_ != kLongAgo && !(conclusion_ && conclusion_->as_of >= asked_);
   in_vain_ = in_vain ? in_vain_ + 1 : 0;
   if (in_vain && asked_ < doubts_until_) ++second_way_;
   if (in_vain_ >= 2) doubts_until_ = now + kDoubt;
@@ -82,6 +104,7 @@ std::vector<transfer::Source*> Surveyor::ways(bool direct, Instant now) const {
 
 Instant Surveyor::advance(bool asks, bool direct, Instant now) {
   crowded_ &= direct;
+  if (conclusion_ && now < lasts_until_ && is_busy()) lasts_until_ = conclusion_->as_of + kBusyLife;
   const bool rides = direct && is_known();
   const bool is_due = asks && now >= round_at() + (rides ? kWaitForAPoll : 0s);
   if (!is_due && now < roll_.due()) return roll_.due();

@@ -5,6 +5,7 @@
 //    does not stand out. With a relay in reach the question rides on a poll.
 // 2. A survey is *conclusive* if no one relay can have moved it: three relays have signed, or two
 //    that agree. One is enough only if the roster has no other, or one other that is out of reach.
+//    A fork counts as far as two of them name it.
 // 3. A relay or a neighbour can only withhold it. So after two questions in vain, each also goes by
 //    a second way for a while. A second way that has not helped is left.
 // 4. Blocks need the packets more. While one is being fetched, or the relay is crowded, the period
@@ -22,12 +23,9 @@ class Surveyor {
   static constexpr Duration kPeriod = 1700ms;
   // With 20 s until a pool is dark, a client still knows that within 30 s.
   static constexpr Duration kBusyPeriod = 6700ms;
-  static constexpr Duration kLife = 2 * kBusyPeriod + 2s;
-
-  struct Conclusion {
-    Instant asked;
-    wire::Unheard unheard{};
-  };
+  // A conclusion outlasts four lost questions, or one of a busy client.
+  static constexpr Duration kLife = 9s;
+  static constexpr Duration kBusyLife = 2 * kBusyPeriod + 2s;
 
   Surveyor(const Setup& setup, const Neighbourhood& neighbourhood, const Chain& chain)
       : setup_(setup), neighbourhood_(neighbourhood), chain_(chain) {}
@@ -44,13 +42,16 @@ class Surveyor {
   // Some relay has answered. One that does not know surveys drops a poll on which they ride.
   bool is_known() const { return is_known_; }
   // The newest, while it lasts.
-  std::optional<Conclusion> conclusion(Instant now) const;
+  std::optional<wire::Conclusion> conclusion(Instant now) const;
 
  private:
-  std::optional<wire::Unheard> conclude(std::span<const wire::Finding> findings, Instant now) const;
+  std::optional<wire::Conclusion> conclude(std::span<const wire::Finding> findings,
+                                           Instant asked) const;
   bool is_busy() const { return crowded_ || !setup_.fetcher.jobs().empty(); }
   Instant round_at() const { return asked_ + (is_busy() ? kBusyPeriod : kPeriod); }
-  bool doubts(Instant now) const { return now < doubts_until_ && !(is_busy() && conclusion(now)); }
+  bool doubts(Instant now) const {
+    return now < doubts_until_ && !(is_busy() && now < lasts_until_);
+  }
   void begin_round(Instant now);
   std::vector<transfer::Source*> ways(bool direct, Instant now) const;
 
@@ -59,7 +60,8 @@ class Surveyor {
   const Chain& chain_;
   transfer::RollCall roll_{[this] { return setup_.entropy.word(); }};
   bool is_known_ = false;
-  std::optional<Conclusion> conclusion_;
+  std::optional<wire::Conclusion> conclusion_;
+  Instant lasts_until_ = kLongAgo;
   Instant asked_ = kLongAgo;
   uint32_t in_vain_ = 0;  // rounds in a row
   bool crowded_ = false;  // the relay that was last polled

@@ -48,9 +48,10 @@ void add_network(monitor::Metrics& metrics, const Status& status) {
   each("tessera_network_incident_nodes", "Nodes in them.", network["incident_nodes"], "route");
   each("tessera_network_incident_mining_ratio", "The share of the mining power in them.",
        network["incident_mining"], "route");
+  const Status& dark = network["dark_mining_percent"];
   metrics.gauge("tessera_network_dark_mining_ratio",
-                "The share of the mining power that this relay tells clients is dark.",
-                network["dark_mining_percent"].get<double>() / 100);
+                "The share of the mining power that this relay tells clients is dark, or NaN.",
+                dark.is_null() ? std::nan("") : dark.get<double>() / 100);
   each("tessera_network_incident_as_clients", "Clients in them, for the ten ASes with most.",
        network["incident_ases"], "asn");
   const char* const help = "1 for a relay's prefix that clients have lost. A bare 0 if none is.";

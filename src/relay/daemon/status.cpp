@@ -172,6 +172,17 @@ std::string describe_site(const Status& site) {
                      site["route"].get<std::string>());
 }
 
+std::string describe_network(const Status& network) {
+  const Status& dark = network["dark_mining_percent"];
+  std::string text = fmt::format("incidents {}; dark mining power {}", network["incidents"].dump(),
+                                 dark.is_null() ? "unknown" : dark.dump() + "%");
+  for (const Status& lost : network["lost_prefixes"]) {
+    text += fmt::format("; {} of relay {} is lost", lost["prefix"].get<std::string>(),
+                        lost["relay"].dump());
+  }
+  return text;
+}
+
 std::string describe_stages(const Status& seconds) {
   std::vector<std::string> parts;
   for (const auto& [stage, time] : seconds.items()) {
@@ -393,6 +404,7 @@ std::string describe(const Status& status) {
                           status["disk"]["free_bytes"].get<double>() / 1e9));
   if (const Status notes = status.value("validated_notes", Status()); notes.is_string())
     row("notes", "the side blocks in " + notes.get<std::string>() + " count as validated");
+  if (status.contains("network")) row("network", describe_network(status["network"]));
   row("key", status["key"]);
   if (status["roster"]["serial"] != 0) row("roster", describe_roster(status["roster"]));
   for (const Status& peer : status["peers"]) {

@@ -55,6 +55,21 @@ Blame::Evidence Blame::evidence_of(const Client& client, uint64_t watching, Inst
   return {true, watching & calls.called & ~(calls.reached | calls.reached_before)};
 }
 
+std::vector<Prefix> Blame::prefixes_of(const wire::RosterRelay& relay,
+                                       const Causes& earlier) const {
+  std::vector<Prefix> prefixes;
+  for (const Causes::RelayPrefix& named : earlier.relay_prefixes) {
+    if (named.relay == relay.id) prefixes.push_back(named.prefix);
+  }
+  std::array<bool, 2> is_named{};
+  for (const Prefix& prefix : prefixes) is_named.at(is_ipv4(prefix.first) ? 1 : 0) = true;
+  for (const wire::Endpoint& address : relay.addresses) {
+    const wire::Network network = wire::network_of(address);
+    if (!is_named.at(is_ipv4(network) ? 1 : 0)) prefixes.push_back(census_.prefix_of(network));
+  }
+  return prefixes;
+}
+
 void Blame::assign(Extent& extent, std::span<const Client* const> members, Instant now) const {
   uint64_t watching = 0;
   for (const auto& [id, relay] : witnesses_.relays()) {
@@ -86,13 +101,13 @@ void Blame::assign(Extent& extent, std::span<const Client* const> members, Insta
       ++family.by_relay.at(std::countr_zero(left));
   }
   const size_t enough = members.size() < 2 ? 1 : std::max<size_t>(members.size() / 10, 2);
-  Causes& causes = extent.causes.value = {.unknown = families[0].unknown + families[1].unknown};
+  Causes& causes = extent.causes.value;
+  const Causes earlier =
+      std::exchange(causes, {.unknown = families[0].unknown + families[1].unknown});
   for (const wire::RosterRelay& relay : roster_->relays) {
-    for (const wire::Endpoint& address : relay.addresses) {
-      const wire::Network network = wire::network_of(address);
-      const Family& family = families.at(is_ipv4(network) ? 1 : 0);
-      const Causes::RelayPrefix named{census_.prefix_of(network), relay.id,
-                                      family.by_relay.at(relay.id) >= enough};
+    for (const Prefix& prefix : prefixes_of(relay, earlier)) {
+      const Family& family = families.at(is_ipv4(prefix.first) ? 1 : 0);
+      const Causes::RelayPrefix named{prefix, relay.id, family.by_relay.at(relay.id) >= enough};
       if ((named.is_lost || family.unknown >= enough) &&
           std::ranges::count(causes.relay_prefixes, named) == 0)
         causes.relay_prefixes.push_back(named);

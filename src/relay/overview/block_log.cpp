@@ -249,7 +249,7 @@ void BlockLog::merge(const History& history, Instant made) {
 }
 
 std::map<std::string, Share> BlockLog::shares(const wire::Roster& roster, const PoolPercent& stated,
-                                              Instant until) const {
+                                              Instant joined, Instant until) const {
   std::map<std::string, double> blocks;
   std::map<std::string, double> unknown;  // of those
   double seen = 0;
@@ -261,7 +261,8 @@ std::map<std::string, Share> BlockLog::shares(const wire::Roster& roster, const 
     // What comes in bulk before any pool's block is the chain's past, given to a new network.
     const double mined = to_seconds(block.began - history_.blocks.front().began) /
                          std::max<double>(roster.chain.block_interval_s, 1);
-    if (!any_claimed && seen >= wire::kForkWindow + mined) continue;
+    const bool is_before_pools = origin.pool.empty() && block.began < joined;
+    if (!any_claimed && seen + 1 > mined + (is_before_pools ? 0 : wire::kForkWindow)) continue;
     ++seen;
     if (origin.pool.empty()) continue;
     ++blocks[origin.pool];

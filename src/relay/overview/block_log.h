@@ -52,10 +52,10 @@ class BlockLog {
   void advance(Instant now);
   void merge(const History& history, Instant made);
 
-  // Of all blocks up to `until`, whoever mined them. `stated` makes up for
-  // those that the log does not have yet. With neither, all pools are alike.
+  // Of all blocks up to `until`, whoever mined them. `stated` makes up for those that the log does
+  // not have yet. With neither, all pools are alike. The first of the pools' clients has `joined`.
   std::map<std::string, Share> shares(const wire::Roster& roster, const PoolPercent& stated,
-                                      Instant until) const;
+                                      Instant joined, Instant until) const;
   // Whether its last report lacked a block that was overdue by then.
   bool is_overdue(const Client& client) const;
   // With such clients counted as late for the newest blocks, by as much as they had waited.

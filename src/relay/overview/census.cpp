@@ -129,9 +129,9 @@ void Census::move(Client& client, wire::Network network) {
   count(client, 1);
 }
 
-bool Census::has(uint64_t tag) const {
+const Client* Census::find(uint64_t tag) const {
   const auto found = clients_.find(tag);
-  return found != clients_.end() && !found->second.has_left;
+  return found != clients_.end() && !found->second.has_left ? &found->second : nullptr;
 }
 
 bool Census::is_old(const wire::Report& report) const {

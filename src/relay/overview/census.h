@@ -52,7 +52,8 @@ class Census {
   // `pool` is empty for a node. Null if there is no room. The pointer lasts until the next change.
   Client* on_sighting(const Sighting& sighting, std::string_view pool, uint8_t witness, Instant at);
   // False if it has left.
-  bool has(uint64_t tag) const;
+  bool has(uint64_t tag) const { return find(tag) != nullptr; }
+  const Client* find(uint64_t tag) const;
   // It is no later than a report that has been taken.
   bool is_old(const wire::Report& report) const;
   // From a record. What is known here stands if it is newer. `site` is null for a node.

@@ -125,7 +125,7 @@ std::vector<Incident> Incidents::review(Instant now) {
     Clients& its = members[incident.id];
     if (incident.worst.clients() > 0) release(incident, its, now);
     if (its.size() > incident.worst.clients()) {
-      grow(incident.worst, extent_of(its, now));
+      grow(incident.worst, extent_of(its, incident.worst.causes.value, now));
     } else if (2 * its.size() > incident.worst.clients() && now < incident.noticed + kJoining) {
       blame_.assign(incident.worst, its, now);  // Calls and detours take time to show.
     }
@@ -156,8 +156,9 @@ void Incidents::trim(Instant now) {
   }
 }
 
-Extent Incidents::extent_of(std::span<const Client* const> members, Instant now) const {
-  Extent extent{.groups = groups_of(members, now)};
+Extent Incidents::extent_of(std::span<const Client* const> members, const Causes& earlier,
+                            Instant now) const {
+  Extent extent{.groups = groups_of(members, now), .causes = {earlier}};
   for (const Client* client : members) {
     const Route route = route_of(*client, now);
     if (!client->is_pool) {
@@ -183,7 +184,7 @@ Extent Incidents::extent_of(const Incident& incident, Instant now) const {
   for (const Client& client : census_.clients()) {
     if (client.incident == incident.id) members.push_back(&client);
   }
-  return extent_of(members, now);
+  return extent_of(members, {}, now);
 }
 
 void Incidents::merge(const Record& record) {

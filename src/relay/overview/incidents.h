@@ -53,7 +53,8 @@ class Incidents {
   void strike(const Clients& lost, const Clients& overdue, Instant now);
   Incident& incident_for(Instant since, Instant now);
   void release(const Incident& incident, Clients& members, Instant now);
-  Extent extent_of(std::span<const Client* const> members, Instant now) const;
+  Extent extent_of(std::span<const Client* const> members, const Causes& earlier,
+                   Instant now) const;
   void trim(Instant now);
 
   wire::RelayId own_;

@@ -103,6 +103,33 @@ struct FrontsNews {
   TESSERA_FIELDS(fronts)
 };
 
+// For a page of what a peer knows of the pools, in the order of their marks.
+struct AskMiners {
+  static constexpr wire::Type kType = wire::Type::ask_miners;
+  PoolMark after = 0;
+
+  TESSERA_FIELDS(after)
+};
+
+struct Miners {
+  static constexpr wire::Type kType = wire::Type::miners;
+  struct Told {  // as in a Miner
+    PoolMark pool = 0;
+    uint8_t state = 0;
+    Duration heard_ago{};
+    uint32_t mined = 0;
+    uint32_t seen = 0;
+    int64_t life_ms = 0;
+    Duration life_ago{};
+
+    TESSERA_FIELDS(pool, state, heard_ago, mined, seen, life_ms, life_ago)
+  };
+  PoolMark after = 0;
+  wire::List<Told, 24> miners;  // The last page is not full.
+
+  TESSERA_FIELDS(after, miners)
+};
+
 struct AskRecord {
   static constexpr wire::Type kType = wire::Type::ask_record;
   uint32_t offset = 0;

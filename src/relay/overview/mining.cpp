@@ -24,15 +24,18 @@ constexpr Duration kRun = 300ms;
 // A smaller pool's state waits for the record's next regular write.
 constexpr double kWorthAWrite = 0.01;
 
+// By a pool's clock. A hundredth more makes up for a slow one.
+constexpr double kSecondsPerMs = 1.01e-3;
+
 bool counts(const Miner& miner, Instant now) {
   return (miner.state == State::heard || miner.state == State::dark) && now < miner.heard + kGone;
 }
 
-// By rule 4. A hundredth more makes up for any pool's slow clock.
+// By rule 4.
 Instant made_at(const Miner& miner, const wire::Life& life, Instant now) {
   if (miner.life_ms == 0) return now;
   const double seconds =
-      1.01e-3 * (static_cast<double>(life.time_ms) - static_cast<double>(miner.life_ms));
+      kSecondsPerMs * (static_cast<double>(life.time_ms) - static_cast<double>(miner.life_ms));
   return miner.life_at + from_seconds(std::min(seconds, to_seconds(now - miner.life_at)));
 }
 
@@ -71,6 +74,7 @@ void Mining::count_blocks(Entry& entry, bool watched) {
 void Mining::hear(Entry& entry, bool direct, Instant at) {
   count_blocks(entry, direct && entry.is_watched(at));
   entry.direct = direct;
+  entry.disputed = 0;
   entry.heard = std::max(entry.heard, at);
   set(entry, State::heard);
 }
@@ -106,6 +110,7 @@ void Mining::on_life(const std::string& pool, const wire::Life& life, Way way, I
   if (run != entry.runs.end() && run->second.last == kLongAgo) return;  // It was overtaken.
   entry.life_at = proven ? now : made_at(entry, life, now);
   entry.life_ms = life.time_ms;
+  if (proven) entry.proven = now;
   if (now >= entry.life_at + kDark) return;
   const bool is_last = is_last_run(entry, life, now);
   if (life.state == wire::Life::State::served)
@@ -154,6 +159,7 @@ void Mining::on_claim(const ledger::Hash& block, const std::string& pool, Instan
 }
 
 void Mining::review(Instant listening_since, Instant now) {
+  listening_since_ = listening_since;
   for (const auto& [pool, percent] : stated_) {
     if (listed_.contains(pool)) entry_of(pool, now);
   }
@@ -166,12 +172,14 @@ void Mining::review(Instant listening_since, Instant now) {
 
 double Mining::share_of(const std::string& pool) const {
   const auto found = entries_.find(pool);
-  if (found == entries_.end()) return 0;
-  const Miner& miner = found->second;
-  const auto pools = static_cast<double>(entries_.size());
-  double assumed = 1 / pools;
-  if (!stated_.empty()) assumed = stated_.contains(pool) ? stated_.at(pool) / 100 : 0;
-  const double total = std::max<double>(miner.seen, stated_.empty() ? pools : kDay);
+  return found != entries_.end() ? share_of(found->second, entries_.size()) : 0;
+}
+
+double Mining::share_of(const Miner& miner, size_t pools) const {
+  double assumed = 1 / static_cast<double>(pools);
+  if (!stated_.empty()) assumed = stated_.contains(miner.pool) ? stated_.at(miner.pool) / 100 : 0;
+  const double total =
+      static_cast<double>(std::max<size_t>(miner.seen, stated_.empty() ? pools : kDay));
   return (miner.mined + assumed * (total - miner.seen)) / total;
 }
 
@@ -194,14 +202,15 @@ wire::Unheard Mining::unheard(Instant now) const {
   return percent;
 }
 
-bool Mining::is_unsure(Instant listening_since, Instant now) const {
-  if (listening_since <= now - kDark) return false;
-  double share = 0;
+bool Mining::knows(Instant now) const {
+  if (before_ || listening_since_ == kNever) return false;
+  double unsure = 0;
   for (const auto& [pool, entry] : entries_) {
-    if (entry.state == State::heard && entry.life_ms != 0 && now >= entry.heard + kDark)
-      share += share_of(pool);
+    const bool is_awaited = now < listening_since_ + kDark && entry.state == State::heard &&
+                            entry.life_ms != 0 && now >= entry.heard + kDark;
+    unsure += is_awaited ? share_of(pool) : counts(entry, now) ? entry.disputed : 0;
   }
-  return share >= kLargePools;
+  return unsure < kLargePools;
 }
 
 std::vector<std::string> Mining::dark_pools(Instant now) const {
@@ -209,26 +218,93 @@ std::vector<std::string> Mining::dark_pools(Instant now) const {
   for (const auto& [pool, entry] : entries_) {
     if (entry.state == State::dark && counts(entry, now)) pools.push_back(pool);
   }
-  std::ranges::stable_sort(pools, std::greater(), std::bind_front(&Mining::share_of, this));
+  std::ranges::stable_sort(pools, std::greater(),
+                           [this](const std::string& pool) { return share_of(pool); });
   return pools;
 }
 
-std::vector<Miner> Mining::miners() const {
-  const auto entries = std::views::values(entries_);
-  return {entries.begin(), entries.end()};
+bool Mining::is_current(const Table& table, Instant now) {
+  return std::ranges::any_of(table, [&](const Miner& each) { return now < each.heard + kCurrent; });
 }
 
-// What this relay has heard since its start is newer.
-void Mining::adopt(std::span<const Miner> miners) {
-  for (const Miner& miner : miners) blocks_ = std::max<uint64_t>(blocks_, miner.seen);
+Mining::Table Mining::miners() const {
+  const auto entries = std::views::values(entries_);
+  return before_ ? *before_ : Table(entries.begin(), entries.end());
+}
+
+void Mining::restore(const Table& miners) {
+  before_ = miners;
   for (const Miner& miner : miners) {
-    if (!listed_.contains(miner.pool)) continue;
-    Entry& entry = entries_[miner.pool];
-    if (entry.life_ms == 0 && !entry.direct) entry = {miner};
-    entry.mined = miner.mined;
-    entry.seen = miner.seen;
+    if (listed_.contains(miner.pool)) entries_[miner.pool] = {miner, blocks_};
+  }
+}
+
+void Mining::adopt(std::vector<const Table*> tables, size_t peers, Instant now) {
+  const auto is_old = [&](const Table* table) { return !is_current(*table, now); };
+  const auto current = std::ssize(tables) - std::ranges::count_if(tables, is_old);
+  // Of two, one is honest.
+  if (current >= 2 || (current == 1 && peers == 1)) std::erase_if(tables, is_old);
+  std::erase_if(tables, std::mem_fn(&Table::empty));
+  std::map<std::string_view, std::vector<Miner>> by_pool;
+  for (const Table* table : tables) {
+    for (const Miner& miner : *table) {
+      if (listed_.contains(miner.pool)) by_pool[miner.pool].push_back(miner);
+    }
+  }
+  for (std::vector<Miner>& told : std::views::values(by_pool)) {
+    // A table that lacks the pool says that it counts for nothing.
+    told.resize(tables.size(), {.state = State::only_submits, .heard = now - kHistory});
+    adopt(std::move(told), current >= kEnough, by_pool.size(), now);
   }
   for (Entry& entry : std::views::values(entries_)) entry.counted = blocks_;
+  before_.reset();
+  ++changes_;
+}
+
+// Each figure is picked by itself, since a liar may be in the middle with one and far off with the
+// rest.
+void Mining::adopt(std::vector<Miner> told, bool by_median, size_t pools, Instant now) {
+  const std::string pool = told.front().pool;
+  const auto pick = [&](const auto& how_bad) {
+    std::ranges::stable_sort(told, {}, how_bad);
+    return by_median ? told[told.size() / 2] : told.back();
+  };
+  const auto share = [&](const Miner& each) {
+    return each.pool.empty() ? -1 : share_of(each, pools);
+  };
+  const Miner shared = pick(share);
+  if (shared.pool.empty()) {
+    if (const auto own = entries_.find(pool);
+        own != entries_.end() && now - kDark >= own->second.proven)
+      entries_.erase(own);
+    return;
+  }
+  Entry& entry = entry_of(pool, now);
+  entry.mined = shared.mined;
+  entry.seen = shared.seen;
+  blocks_ = std::max<uint64_t>(blocks_, shared.seen);
+  const bool is_proven = now - kDark < entry.proven;
+  if (is_proven && entry.heard >= entry.proven) return;  // What the pool has just said is newer.
+
+  const auto stake = [&](const Miner& each) { return counts(each, now) ? share(each) : 0; };
+  const auto [least, most] = std::ranges::minmax(told | std::views::transform(stake));
+  entry.disputed = by_median ? 0 : most - least;
+  entry.state = pick([&](const Miner& each) {
+                  return std::tuple(now < each.heard + kGone, counts(each, now),
+                                    each.state == State::dark, each.state == State::left);
+                }).state;
+  entry.heard = pick(&Miner::heard).heard;
+  // The latest may be a liar's, and must vouch for no block.
+  if (!by_median && entry.state == State::heard)
+    entry.heard = std::min(entry.heard, now - kRenewal);
+  if (is_proven) return;
+  // The worst dates a sign that is passed on earliest.
+  const Miner dated = pick([&](const Miner& each) {
+    return std::pair(each.life_ms != 0, to_seconds(now - each.life_at) +
+                                            kSecondsPerMs * static_cast<double>(each.life_ms));
+  });
+  entry.life_ms = dated.life_ms;
+  entry.life_at = dated.life_at;
 }
 
 }  // namespace tessera::overview

@@ -12,6 +12,9 @@
 //    given no share, and has never followed the relays.
 // 4. A sign of life that a peer passes on counts as of when it was made, by the pool's earlier
 //    signs. So it gains a peer nothing to keep old ones, and pass them on one by one.
+// 5. After a start it knows nothing until it has adopted its peers' tables (miners_exchange.h). Of
+//    three current ones it takes each figure's median. Of fewer it takes the worst, and does not
+//    know the share of an unheard pool on which they differ.
 //
 // Limits: a pool that is heard may still mine in secret, and a miner with no key is never dark.
 #pragma once
@@ -29,8 +32,13 @@ class Mining {
   // Time for an upgrade or a reboot. After it, the pool may as well have come back to a hijack.
   static constexpr Duration kLeave = 10min;
 
+  // A table is current if it has a pool that was heard within this, in which a block or so comes.
+  static constexpr Duration kCurrent = 10min;
+  static constexpr ptrdiff_t kEnough = 3;
+
   // Forgets the pools that are not on it.
   void set_roster(const wire::Roster& roster);
+  const std::set<std::string>& listed() const { return listed_; }
   void set_stated(PoolPercent stated) { stated_ = std::move(stated); }
 
   // How a pool's word has come.
@@ -54,16 +62,23 @@ class Mining {
   uint64_t changes() const { return changes_; }
 
   wire::Unheard unheard(Instant now) const;
-  // A large pool may have been dark before the relay began to listen, and it cannot tell yet.
-  bool is_unsure(Instant listening_since, Instant now) const;
+  // Whether that may be told. Not by rule 5, nor while a large pool may have been dark before the
+  // relay began to listen.
+  bool knows(Instant now) const;
   // From 0 to 1.
   double share_of(const std::string& pool) const;
   // The largest first.
   std::vector<std::string> dark_pools(Instant now) const;
 
-  std::vector<Miner> miners() const;
-  // A peer's cannot be checked, so they are only for a relay that has no record of its own.
-  void adopt(std::span<const Miner> miners);
+  using Table = std::vector<Miner>;
+  static bool is_current(const Table& table, Instant now);
+  // For the disk or a peer. While it is behind, they are as they were before.
+  Table miners() const;
+  // From this relay's own disk.
+  void restore(const Table& miners);
+  void fall_behind() { before_ = miners(); }
+  // One may be a liar's. The roster has so many `peers`.
+  void adopt(std::vector<const Table*> tables, size_t peers, Instant now);
 
  private:
   struct Run {
@@ -77,8 +92,10 @@ class Mining {
     bool offered = false;
   };
   struct Entry : Miner {
-    uint64_t counted = 0;  // of blocks_
-    bool direct = false;   // by its last word
+    uint64_t counted = 0;       // of blocks_
+    bool direct = false;        // by its last word
+    Instant proven = kLongAgo;  // when it last came from the pool's own address
+    double disputed = 0;        // of its share, until it is heard
     std::map<uint32_t, Run> runs{};
 
     // Its blocks would have been offered to this relay.
@@ -87,6 +104,8 @@ class Mining {
     }
   };
 
+  double share_of(const Miner& miner, size_t pools) const;
+  void adopt(std::vector<Miner> told, bool by_median, size_t pools, Instant now);
   Entry& entry_of(const std::string& pool, Instant now);
   void count_blocks(Entry& entry, bool watched);
   void credit(Recent& recent, const std::string& pool, Instant now);
@@ -100,6 +119,8 @@ class Mining {
   uint64_t blocks_ = 0;  // since the first that a pool gave. The others may be the chain's past.
   boost::circular_buffer<Recent> recent_{64};  // the newest first
   uint64_t changes_ = 0;
+  Instant listening_since_ = kNever;
+  std::optional<Table> before_{std::in_place};  // while it is behind
 };
 
 }  // namespace tessera::overview

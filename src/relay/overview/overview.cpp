@@ -26,13 +26,24 @@ PassageNews news_of(const Block& block, Instant now) {
           {now - own.offered, now - own.given, now - own.held, now - own.announced}};
 }
 
+Instant first_start_of_a_pool(const Census& census) {
+  Instant first = kNever;
+  for (const Client& client : census.clients()) {
+    if (client.is_pool) first = std::min(first, client.heard - int64_t{client.uptime_ds} * 100ms);
+  }
+  return first;
+}
+
 }  // namespace
 
 Overview::Overview(wire::RelayId id, wire::RosterPtr roster, uint64_t seed, Broadcast broadcast)
     : id_(id),
       broadcast_(std::move(broadcast)),
       incidents_(id, census_, witnesses_, blame_,
-                 [this](Instant until) { return blocks_.shares(*roster_, stated_shares_, until); }),
+                 [this](Instant until) {
+                   return blocks_.shares(*roster_, stated_shares_, first_start_of_a_pool(census_),
+                                         until);
+                 }),
       news_{.run = static_cast<uint32_t>(wire::siphash({seed, 0}, {}))} {
   set_roster(std::move(roster));
 }
@@ -146,7 +157,6 @@ void Overview::tick(const Vitals& vitals, Instant now) {
 }
 
 void Overview::merge(const Record& record) {
-  if (!std::exchange(has_merged_, true)) mining_.adopt(record.miners.value);
   incidents_.merge(record);
   blocks_.merge(record.history, record.now);
   set_roster(roster_);

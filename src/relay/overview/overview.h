@@ -50,14 +50,14 @@ class Overview {
   }
   // Call it every kTick.
   void tick(const Vitals& vitals, Instant now);
-  // Adds what a record knows better, be it a peer's or this relay's from before a restart.
+  // Adds what a record knows better, be it a peer's or this relay's from before a restart. It
+  // leaves out the miners, which no one peer is believed about.
   void merge(const Record& record);
 
   // The incidents that have begun or ended since the last call.
   std::vector<Incident> take_changes() { return std::exchange(changes_, {}); }
   // It grows with each such change, and each of a large pool's.
   uint64_t changes() const { return change_count_ + mining_.changes(); }
-  bool has_merged() const { return has_merged_; }
 
   enum class Part : uint8_t {
     all,       // for a disk or a peer
@@ -97,7 +97,6 @@ class Overview {
   BlockLog blocks_;
   Incidents incidents_;
   Mining mining_;
-  bool has_merged_ = false;
   std::vector<Incident> changes_;
   uint64_t change_count_ = 0;
   uint64_t uncounted_ = 0;

@@ -28,6 +28,8 @@ bool Paths::on_reach(uint64_t tag, const wire::Reach& reach, Instant at) {
   // A peer's word may overtake its news of the client.
   if (reach.roster != digest_ || (words_.size() >= Census::kMostClients && !census_.has(tag)))
     return false;
+  if (const Client* client = census_.find(tag); client != nullptr && client->route != Route::relay)
+    return false;
   Word& word = words_[tag];
   if (word.reach.marks == reach.marks && at < word.told + kRepeat) return false;
   std::erase_if(word.losses,
@@ -46,7 +48,9 @@ void Paths::advance(Instant now) {
   if (now < swept_ + kRepeat) return;
   swept_ = now;
   erase_if(words_, [&](const auto& each) {
-    return now >= each.second.told + (census_.has(each.first) ? kWordLife : kRepeat);
+    const Client* client = census_.find(each.first);
+    if (client == nullptr) return now >= each.second.told + kRepeat;
+    return client->incident == 0 && now >= each.second.told + kWordLife;
   });
 }
 
@@ -78,6 +82,17 @@ void Paths::judge(Address& address, std::vector<Instant> losses, size_t voters) 
 }
 
 std::vector<Paths::Address> Paths::addresses(Instant now) const {
+  std::vector<Address> all = tally(false, now);
+  if (std::ranges::all_of(all, [](const Address& each) { return each.is_lost.has_value(); }))
+    return all;
+  const std::vector<Address> former = tally(true, now);
+  for (size_t i = 0; i < all.size(); ++i) {
+    if (!all[i].is_lost && former[i].is_lost == true) all[i] = former[i];
+  }
+  return all;
+}
+
+std::vector<Paths::Address> Paths::tally(bool with_cut_off, Instant now) const {
   std::vector<Address> all;
   for (const wire::RosterRelay& relay : roster_->relays) {
     for (const wire::Endpoint& address : relay.addresses)
@@ -87,9 +102,11 @@ std::vector<Paths::Address> Paths::addresses(Instant now) const {
   std::map<Prefix, std::vector<Votes>> prefixes;  // in which anything is lost
   for (const Client& client : census_.clients()) {
     const auto word = words_.find(client.tag);
-    if (word == words_.end() || client.has_left || route_of(client, now) != Route::relay) continue;
+    const bool is_cut_off = route_of(client, now) != Route::relay;
+    if (word == words_.end() || client.has_left || (is_cut_off && !with_cut_off)) continue;
     voters.emplace_back(&client.prefix, &word->second);
     for (const auto& [index, since] : word->second.losses) {
+      if (is_cut_off && since + wire::kReportPeriod > client.direct) continue;
       ++all[index].lost_by;
       prefixes.try_emplace(client.prefix, all.size()).first->second[index].losses.push_back(since);
     }

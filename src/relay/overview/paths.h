@@ -1,8 +1,8 @@
 // Which of the relays' addresses the clients reach, and where each is lost.
 //
 // 1. Only a client that reaches some relay directly has a say. The others' own networks may be
-// down,
-//    and blame.h judges those.
+//    down, and blame.h judges those. But where that leaves too few, a loss stands that they had
+//    while they still reached another relay.
 // 2. An address is lost in a prefix of clients if most of those that have tried it say so.
 // 3. It is lost if that holds for a twentieth of all that have tried it, and for two at least.
 // 4. Nothing is known of a relay that has not served for kSilence without a break, or has a front
@@ -56,6 +56,7 @@ class Paths {
   };
   struct Votes;
 
+  std::vector<Address> tally(bool with_cut_off, Instant now) const;
   bool is_judged(wire::RelayId relay, Instant now) const;
   static void judge(Address& address, std::vector<Instant> losses, size_t voters);
 

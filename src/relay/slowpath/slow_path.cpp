@@ -6,6 +6,7 @@
 #include "slowpath/clients/early_word.h"
 #include "slowpath/clients/extent_desk.h"
 #include "slowpath/clients/header_service.h"
+#include "slowpath/clients/life_desk.h"
 #include "slowpath/clients/listing.h"
 #include "slowpath/clients/pool_watch.h"
 #include "slowpath/clients/roster_census.h"
@@ -201,7 +202,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   RosterPush roster_push_;
   Lookout lookout_;
   LifeDesk lives_{context_, mesh_, lookout_.overview().mining()};
-  SurveyDesk surveys_{context_, mesh_, lookout_.overview().mining(), lives_};
+  SurveyDesk surveys_{context_, mesh_, lookout_.overview().mining(), inventory_, quarantine_};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -453,6 +454,10 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::AskSurvey& ask) { surveys_.on_ask(peer, ask, now); },
           [&](const wire::Survey& answer) { surveys_.on_answer(peer, answer); },
           [&](const wire::Lives& lives) { lives_.on_lives(lives, now); },
+          [&](const overview::AskMiners& ask) { lives_.on_ask(peer, ask, now); },
+          [&](const overview::Miners& page) {
+            if (!mesh_.is_old(peer, sealed->envelope.pass, now)) lives_.on_miners(peer, page, now);
+          },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) {
             Mesh::read_clock(peer, notice, now);
@@ -523,8 +528,6 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   listing_.advance(now);
   next = std::min(next, attester_.advance(now));
   next = std::min(next, extents_.advance(now));
-  next = std::min(next, lives_.advance(announcer_.hears_half(), now));
-  next = std::min(next, surveys_.advance(lookout_.knows_the_past(now), now));
   const feed::Vitals fronts = context_.fronts.total(now);
   if (!fronts.strained && !fronts.pushing && !quarantine_.validating())
     next = std::min(next, forecast_.advance(fronts.followers, now));
@@ -538,6 +541,8 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   load_.advance({context_.fronts.most_nodes(now), listing_.servers()}, now);
   next = std::min(
       next, lookout_.advance(vitals(fronts), fronts.pushing || quarantine_.validating(), now));
+  next = std::min(next, lives_.advance(announcer_.hears_half(), now));  // The record is restored.
+  next = std::min(next, surveys_.advance(now));
   return std::min({next, tracker_.advance(now, context_.block_clock), archive_.advance(now),
                    transactions_.advance(now)});
 }

@@ -147,6 +147,59 @@ TEST_F(SafeHeight, StandsStillWithoutFreshnessTheChainOrTheRelaysWord) {
   expect_still(user_has_tip, false, Hold::none);
 }
 
+TEST_F(SafeHeight, ABriefLossOfFreshnessOnlyDelaysIt) {
+  mine(1);
+  status = Status::stale;
+  run(12s);
+  status = Status::fresh;
+  run(1900ms);
+  EXPECT_EQ(highest, 101);
+  run(200ms);
+  EXPECT_EQ(risk.safe_height, 102);
+  EXPECT_THAT(holds, testing::IsEmpty());
+}
+
+TEST_F(SafeHeight, OneThatKeepsComingBackIsAHoldAndSoIsAStartWithoutFreshness) {
+  mine(1);
+  for (int i = 0; i < 8; ++i) {
+    for (const Status each : {Status::stale, Status::fresh}) {
+      status = each;
+      run(1s);
+    }
+  }
+  EXPECT_EQ(risk, (Risk{101, 0, std::nullopt, Hold::not_fresh}));
+  restart();
+  status = Status::stale;
+  run(100ms);
+  EXPECT_EQ(risk.hold, Hold::not_fresh);
+}
+
+TEST_F(SafeHeight, ARivalThatOnlyTheRelaysKnowHoldsAlsoOnceTheyHaveForgottenIt) {
+  mine(6);
+  run(5s);
+  word.forks = {{101, 106}};
+  run(2s);
+  const Risk held{101, 0, Risk::Rival{101, 5, 1}, Hold::rival};
+  EXPECT_EQ(risk, held);
+  word.forks.clear();
+  restart();
+  run(10s);
+  EXPECT_EQ(risk, held);
+  mine(3);
+  run(5s);
+  EXPECT_EQ(risk, (Risk{.safe_height = 110, .dark_mining_percent = 0}));
+}
+
+TEST_F(SafeHeight, NothingBecomesSafeWhileTwoRelaysDisagreeOnACloseRival) {
+  word.disputed_level = 101;
+  mine(3);
+  run(31s);
+  EXPECT_EQ(risk, (Risk{101, 0, std::nullopt, Hold::dark_unknown}));
+  mine(1);
+  run(5s);
+  EXPECT_EQ(risk, (Risk{.safe_height = 105, .dark_mining_percent = 0}));
+}
+
 TEST_F(SafeHeight, FallsToTheForkOfACloseRivalUntilThatIsLeftBehind) {
   mine(6);
   run(5s);

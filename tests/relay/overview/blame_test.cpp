@@ -52,6 +52,18 @@ TEST_F(Blaming, SilenceHasNoKnownCauseAndLeavesTheRelaysPrefixesInDoubt) {
   EXPECT_THAT(for_terminal(describe_incidents(incidents())), HasSubstr("198.18.3.0/24"));
 }
 
+TEST_F(Blaming, AMoveThatEndsTheHijackLeavesItsPrefixesOnRecord) {
+  set_route(0, 100, std::nullopt);
+  run(28s);
+  give_addresses(19);
+  set_route(100, 10, std::nullopt);
+  run(28s);
+  set_route(0, 110, Said::relay);
+  run(28s);
+  ASSERT_NE(incident()["until_ms"], nullptr);
+  EXPECT_EQ(named(nullptr), all);
+}
+
 TEST_F(Blaming, OneWayPathsShowThatTheRelaysPrefixesAreLost) {
   set_route(0, 100, Said::one_way);
   run(28s);

@@ -1,7 +1,9 @@
 // The share of the mining power that one relay takes for dark.
-#include "overview/mining.h"
-
 #include <gmock/gmock.h>
+
+#include "overview/miners_exchange.h"
+#include "overview/network.h"
+#include "overview/views/summary.h"
 
 namespace tessera::overview {
 namespace {
@@ -17,10 +19,13 @@ class DarkShare : public testing::Test {
     restart({});
   }
 
-  void restart(std::span<const Miner> kept) {
+  void restart(const Mining::Table& kept, const std::vector<Mining::Table>& peers = {}) {
     mining = {};
     mining.set_roster(roster);
-    mining.adopt(kept);
+    mining.restore(kept);
+    std::vector<const Mining::Table*> tables{&kept};
+    for (const Mining::Table& table : peers) tables.push_back(&table);
+    mining.adopt(tables, peers.size(), now);
     started = now;
   }
   void run(Duration time) {
@@ -141,9 +146,9 @@ TEST_F(DarkShare, ARestartKeepsItAndMakesNobodyElseDark) {
   restart(kept);
   mining.review(started, now);
   EXPECT_THAT(mining.unheard(now), ElementsAre(90, 90, 90, 60));
-  EXPECT_TRUE(mining.is_unsure(started, now));
+  EXPECT_FALSE(mining.knows(now));
   run(1s);
-  EXPECT_FALSE(mining.is_unsure(started, now));
+  EXPECT_TRUE(mining.knows(now));
   EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 60, 60));
 }
 
@@ -219,6 +224,125 @@ TEST_F(DarkShare, OldSignsThatAPeerPassesOnOneByOneHideNothing) {
   run(1s);
   mining.on_life("north", life(), Way::signed_only, now);
   EXPECT_EQ(dark(), 0);
+}
+
+TEST(Summary, HasNoDarkShareWhileTheRelayCannotKnowIt) {
+  Network net;
+  Mining& mining = net.relays[0]->mining();
+  const Instant start = net.now;
+  const auto shown = [&](Duration later) {
+    mining.review(start, start + later);
+    return summary_of(*net.relays[0], start + later)["dark_mining_percent"];
+  };
+  const Mining::Table outdated{
+      {"north", Miner::State::heard, start - 1min, 60, 100, 1, start - 1min}};
+  mining.restore(outdated);
+  EXPECT_EQ(shown(0s), nullptr);
+  mining.adopt({&outdated}, 0, start);
+  EXPECT_EQ(shown(19s), nullptr);
+  EXPECT_EQ(shown(20s), 60);
+}
+
+// North is dark, and the relay comes back with an empty disk, or with one from before north mined.
+class Returning : public DarkShare {
+ protected:
+  Returning() {
+    run(1s);
+    old = mining.miners();
+    run(Mining::kCurrent);
+    mine(10);
+    run(1s);
+    last_sign = life();
+    heard.erase("north");
+    run(1min);
+    honest = mining.miners();
+  }
+
+  // Each takes one way to hide north or to accuse the idle pool, and keeps to the truth otherwise.
+  std::vector<Mining::Table> lies() const {
+    const std::vector<std::function<void(Miner&)>> ways{
+        [](Miner& north) { north.pool = "stranger"; },
+        [](Miner& north) { north.state = Miner::State::left; },
+        [](Miner& north) { north.state = Miner::State::only_submits; },
+        [](Miner& north) { north.mined = 0; },
+        [](Miner& north) { north.mined = north.seen; },
+        [](Miner& north) { north.life_ms = 0; },
+        [](Miner& north) { north.life_ms -= 3'600'000; },
+        [this](Miner& north) { north.heard = now - kGone + 5s; },
+        [this](Miner& north) { north = {north.pool, Miner::State::heard, now, north.mined, 100}; }};
+    std::vector<Mining::Table> tables{{}, honest};
+    tables.back().push_back({"idle", Miner::State::dark, now, 100, 100});
+    for (const auto& alter : ways) alter(tables.emplace_back(honest).front());
+    return tables;
+  }
+  // What it tells in half a minute, in which the liar passes on north's last signs. -1: nothing.
+  std::set<int> told() {
+    std::set<int> percents;
+    wire::Life sign = last_sign;
+    for (int second = 0; second < 30; ++second, ++sign.time_ms) {
+      mining.on_life("north", sign, Way::signed_only, now);
+      run(1s);
+      percents.insert(mining.knows(now) ? dark() : -1);
+    }
+    return percents;
+  }
+
+  Mining::Table old;
+  Mining::Table honest;
+  wire::Life last_sign;
+};
+
+TEST_F(Returning, OneLiarAmongThreePeersNeitherHidesNorRaisesTheShare) {
+  const Instant start = now;
+  for (const Mining::Table& lie : lies()) {
+    for (const Mining::Table& own : {Mining::Table(), old}) {
+      now = start;
+      restart(own, {lie, honest, honest});
+      EXPECT_THAT(told(), ElementsAre(60));
+    }
+  }
+}
+
+TEST_F(Returning, BesideOneHonestPeerItTellsTheTruthOrNothing) {
+  const Instant start = now;
+  for (const Mining::Table& lie : lies()) {
+    for (const Mining::Table& own : {Mining::Table(), old}) {
+      now = start;
+      restart(own, {lie, honest});
+      EXPECT_THAT(told(), testing::Each(testing::AnyOf(60, -1)));
+    }
+  }
+  now = start;
+  restart(old, {honest, honest});
+  EXPECT_THAT(told(), ElementsAre(60));
+}
+
+TEST_F(Returning, ItWaitsForEveryPeerThatItHearsAndWeighsALateOne) {
+  for (int i = 0; i < 60; ++i) {
+    roster.pools.push_back({std::to_string(i)});
+    honest.push_back({std::to_string(i), Miner::State::only_submits, now, 0, 100});
+  }
+  restart(honest);
+  Mining knowing = mining;
+  Mining hiding;
+  mining = {};
+  mining.set_roster(roster);
+  MinersExchange exchange(mining);
+  const auto ask = [&](const std::vector<wire::RelayId>& peers, wire::RelayId answers) {
+    for (int page = 0; page < 4; ++page) {
+      run(1s);
+      const auto asks = exchange.advance(peers, 4, now);
+      if (!asks.contains(answers)) continue;
+      const MinersExchange its(answers == 0 ? hiding : knowing);
+      exchange.on_answer(answers, its.answer(asks.at(answers), now), now);
+    }
+    return mining.knows(now) ? dark() : -1;
+  };
+  EXPECT_EQ(ask({0, 1}, 0), -1);
+  EXPECT_THAT(mining.miners(), testing::IsEmpty()) << "others must not take it for a witness";
+  EXPECT_EQ(ask({0}, 0), 0) << "a new network looks so";
+  EXPECT_EQ(ask({0, 1}, 1), 60);
+  EXPECT_EQ(mining.miners().size(), honest.size());
 }
 
 }  // namespace

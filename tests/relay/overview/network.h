@@ -50,9 +50,10 @@ class Network {
   }
   const wire::Roster& roster() const { return *roster_; }
   // Relay I is then at 198.18.I.1.
-  void give_addresses() {
+  void give_addresses(int second = 18) {
     for (wire::RosterRelay& relay : roster_->relays)
-      relay.addresses = {wire::parse_endpoint(fmt::format("198.18.{}.1:8400", relay.id)).value()};
+      relay.addresses = {
+          wire::parse_endpoint(fmt::format("198.{}.{}.1:8400", second, relay.id)).value()};
   }
   Member& add(wire::Network where, const std::string& pool = "", const std::string& site = "") {
     return members.emplace_back(Member{++serial_, where, pool, site, now});

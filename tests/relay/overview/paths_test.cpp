@@ -86,6 +86,29 @@ TEST_F(RelayPaths, OnlyClientsThatReachARelayUnderTheSameRosterHaveASay) {
   EXPECT_EQ(second().is_lost, false);
 }
 
+TEST_F(RelayPaths, ALossStandsWhileTheHijackGrowsToAllAndNoOtherIsMadeUp) {
+  say(0, 200, Mark::lost);
+  net.run(15s);
+  net.set_route(0, 200, std::nullopt);
+  const Json named = lost();
+  ASSERT_EQ(named.size(), 1);
+  for (int i = 0; i < 30; ++i) {
+    net.run(5s);
+    ASSERT_EQ(lost(), named);
+  }
+  net.set_route(0, 200, Said::relay);
+  net.run(10s);
+  say(0, 200, Mark::reached);
+  EXPECT_THAT(lost(), IsEmpty());
+}
+
+TEST_F(RelayPaths, NotSoOneThatClientsSawJustAsTheyWereCutOff) {
+  say(0, 200, Mark::lost, 1, 2s);
+  net.set_route(0, 200, std::nullopt);
+  net.run(30s);
+  EXPECT_THAT(lost(), IsEmpty());
+}
+
 TEST_F(RelayPaths, ClientsOnOneWayPathsShowAllToBeLost) {
   net.set_route(0, 100, Said::one_way);
   net.run(30s);

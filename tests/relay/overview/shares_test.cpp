@@ -27,6 +27,18 @@ TEST_F(Shares, APoolThatClaimsNothingStillRaisesAnIncident) {
   }
 }
 
+TEST_F(Shares, TheChainsPastFromBeforeAnyPoolJoinedDoesNotCount) {
+  for (int i = 0; i < 101; ++i) mine("", false);
+  run(10s);
+  Member& south = add(network(52), "south");
+  run(10s);
+  for (int i = 0; i < 10; ++i) mine(i < 6 ? "south" : "north");
+  run(10s);
+  south.route.reset();
+  run(1min);
+  EXPECT_EQ(incidents().at(0)["silent_mining_percent"], 60);
+}
+
 TEST_F(Shares, BothEndsOutlastARestart) {
   Member& south = add(network(52), "south");
   for (int i = 0; i < 100; ++i) mine(i < 30 ? "south" : "north", i % 3 == 0);

@@ -74,10 +74,29 @@ void LifeDesk::on_lives(const wire::Lives& lives, Instant now) {
   }
 }
 
+void LifeDesk::on_ask(Peer& peer, const overview::AskMiners& ask, Instant now) const {
+  peer.channel().send(exchange_.answer(ask, now));
+}
+
+void LifeDesk::on_miners(const Peer& peer, const overview::Miners& page, Instant now) {
+  exchange_.on_answer(peer.id, page, now - peer.source->path.rtt() / 2);
+  review_at_ = now;
+}
+
+void LifeDesk::ask_peers(Instant now) {
+  std::vector<wire::RelayId> heard;
+  for (const auto& [id, peer] : mesh_.peers()) {
+    if (peer.heard()) heard.push_back(id);
+  }
+  for (const auto& [id, ask] : exchange_.advance(heard, mesh_.peers().size(), now))
+    mesh_.peers().at(id).channel().send(ask);
+}
+
 Instant LifeDesk::advance(bool listens, Instant now) {
-  listening_since_ = listens ? std::min(listening_since_, now) : kNever;
-  if (now >= review_at_) {
+  const Instant since = listens ? std::min(listening_since_, now) : kNever;
+  if (std::exchange(listening_since_, since) != since || now >= review_at_) {
     review_at_ = now + kReviewPeriod;
+    if (listens) ask_peers(now);
     mining_.review(listening_since_, now);
   }
   if (now < tell_at_) return tell_at_;

@@ -1,8 +1,8 @@
-// Takes the pools' signs of life, and passes them on to the peers that a pool does not reach.
+// Takes the pools' signs of life, and passes them on to the peers that a pool does not reach. After
+// a start it asks the peers what they know of the pools.
 #pragma once
 
-#include "overview/messages.h"
-#include "overview/mining.h"
+#include "overview/miners_exchange.h"
 #include "slowpath/mesh/mesh.h"
 
 namespace tessera::slowpath {
@@ -19,11 +19,10 @@ class LifeDesk {
   bool from_pool(const wire::Sealed& sealed, const fastpath::Sender& sender, bool carried,
                  Instant now);
   void on_lives(const wire::Lives& lives, Instant now);
+  void on_ask(Peer& peer, const overview::AskMiners& ask, Instant now) const;
+  void on_miners(const Peer& peer, const overview::Miners& page, Instant now);
   // `listens`: the relay advertises, and hears half of the roster.
   Instant advance(bool listens, Instant now);
-
-  // kNever while it does not.
-  Instant listening_since() const { return listening_since_; }
 
  private:
   struct Pool {
@@ -33,11 +32,13 @@ class LifeDesk {
 
   void take(const Pool& pool, const wire::SignedLife& signed_life, overview::Mining::Way way,
             Instant now);
+  void ask_peers(Instant now);
   void pass_on(Pool& pool, const wire::Alive& alive, Instant now);
 
   Context& context_;
   Mesh& mesh_;
   overview::Mining& mining_;
+  overview::MinersExchange exchange_{mining_};
   wire::RosterPtr roster_;
   std::map<overview::PoolMark, Pool> pools_;
   std::map<wire::RelayId, wire::Lives> untold_;

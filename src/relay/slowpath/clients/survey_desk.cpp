@@ -1,5 +1,7 @@
 #include "slowpath/clients/survey_desk.h"
 
+#include "ledger/forks.h"
+
 namespace tessera::slowpath {
 namespace {
 
@@ -19,12 +21,35 @@ void SurveyDesk::on_ask(Peer& peer, const wire::AskSurvey& ask, Instant now) {
   peer.channel().send(own_survey(ask.nonce, now));
 }
 
+// A branch counts once a validator has passed it, or has been asked in vain.
+wire::Forks SurveyDesk::forks() const {
+  const ledger::Entry& tip = inventory_.tip();
+  std::map<uint32_t, uint32_t, std::greater<>> lowest;  // fork, by level
+  const auto note = [&](const ledger::Entry& end, ledger::Height fork) {
+    const Quarantine::Item* item = quarantine_.find(end.hash);
+    const bool is_unjudged =
+        quarantine_.is_shelved(end) ||
+        (context_.has_validator && item != nullptr && !item->waits_because.empty());
+    const uint32_t behind = ledger::blocks_behind(end.work, tip);
+    if ((!is_unjudged && !inventory_.validated(end)) || behind >= tip.height - fork - 1) return;
+    uint32_t& its = lowest.try_emplace(tip.height - behind, fork).first->second;
+    its = std::min(its, fork);
+  };
+  ledger::for_each_rival(inventory_.tree(), tip, wire::kForkWindow, note);
+  wire::Forks forks{};
+  size_t count = 0;
+  for (const auto& [level, fork] : lowest) {
+    if (count > 0 && fork >= forks.at(count - 1).height) continue;
+    if (count < forks.size()) forks.at(count++).level = level;
+    forks.at(count - 1).height = fork;
+  }
+  return forks;
+}
+
 wire::Survey SurveyDesk::own_survey(const wire::Nonce& root, Instant now) {
   wire::Survey survey{.nonce = root};
-  if (!knows_ || lives_.listening_since() == kNever ||
-      mining_.is_unsure(lives_.listening_since(), now))
-    return survey;
-  const wire::Finding finding{context_.identity.id, root, mining_.unheard(now)};
+  if (!mining_.knows(now)) return survey;
+  const wire::Finding finding{context_.identity.id, root, mining_.unheard(now), forks()};
   copy_bytes(wire::sign(finding, context_.roster().chain, context_.signing_key()),
              survey.findings.emplace_back());
   return survey;
@@ -42,8 +67,7 @@ void SurveyDesk::on_answer(const Peer& peer, const wire::Survey& answer) {
   if (round->survey.findings.size() == round->survey.findings.capacity()) round->awaited.reset();
 }
 
-Instant SurveyDesk::advance(bool knows, Instant now) {
-  knows_ = knows;
+Instant SurveyDesk::advance(Instant now) {
   if (const auto question =
           now >= round_at_ ? roll_.take_question<wire::AskSurvey>(now) : std::nullopt) {
     round_at_ = now + kRoundGap;

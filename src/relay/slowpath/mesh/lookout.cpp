@@ -12,7 +12,6 @@ constexpr uint32_t kRenewalsWithoutReport = 2;
 constexpr Duration kLoadMemory = 1min;
 // A peer that was not heard for so long may have seen blocks and clients that this relay has not.
 constexpr Duration kAway = wire::kReportPeriod;
-constexpr Duration kFirstFetch = 10s;  // Of the largest record.
 constexpr Duration kSecondFetch = 2 * overview::kSilence;
 // A fetch takes 14 Mbit/s, or a twentieth of the port.
 constexpr Duration kLeastPause = 20ms;
@@ -49,10 +48,6 @@ Lookout::Lookout(Context& context, Mesh& mesh, Instant now)
                 [this](const overview::News& news) { tell_peers(news); }),
       started_(now),
       keep_at_(now + kLeastKeepPeriod) {}
-
-bool Lookout::knows_the_past(Instant now) const {
-  return overview_.has_merged() || mesh_.peers().empty() || now >= started_ + kFirstFetch;
-}
 
 // A client of an earlier release sends no reports, and shows itself by its renewals. One that only
 // changes its relays has no such rhythm. A carrier may pass renewals and drop reports.
@@ -213,7 +208,9 @@ void Lookout::restore(Instant now) {
   const int64_t down_ms =
       std::clamp<int64_t>(wall_ms - record->wall_ms, 0, overview::kHistory / 1ms);
   record = overview::parse_record(bytes, now - down_ms * 1ms);
-  if (record) overview_.merge(*record);
+  if (!record) return;
+  overview_.merge(*record);
+  overview_.mining().restore(record->miners.value);
 }
 
 void Lookout::measure_ports(overview::Vitals& vitals, Instant now) {

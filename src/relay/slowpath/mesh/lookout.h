@@ -20,9 +20,6 @@ class Lookout {
 
   overview::Overview& overview() { return overview_; }
 
-  // It has a record from before its start, or has waited long enough for one.
-  bool knows_the_past(Instant now) const;
-
   // It sees every authentic datagram of a client. True for a report or a call, which it has taken.
   bool from_client(const wire::Sealed& sealed, const fastpath::Sender& sender,
                    const wire::Delivery& delivery, Instant now);
