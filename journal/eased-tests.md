@@ -148,6 +148,6 @@ A model tester read the changes to existing tests, scenarios, the model, the che
 | `SubmitTimeouts` | It lost its mark with client-901. The tester made that change, and nobody else has read it. |
 | The rest | New names, new signatures and additions |
 
-In 154470ea, two stories were **eased**: `DarkMining.ItIsUnknownToAClientThatIsCutOff` and `…NorByRepeatingOldOnes` wait 16 s for the share to become unknown, where they waited 10 s. A survey now lasts longer, since crowded relays are asked less often.
+In 154470ea, two stories were **eased**: `DarkMining.ItIsUnknownToAClientThatIsCutOff` and `…NorByRepeatingOldOnes` wait 16 s for the share to become unknown, where they waited 10 s. A survey now lasts longer, since crowded relays are asked less often. Both are **restored** to 10 s: only a busy client's survey lasts longer.
 
 In 77e70f66, `alerts_test.yml` lost one expectation of the retired `TesseraLargePoolSilent`, and the other now names `TesseraMiningCutOff`. `Hidden.ItsReportsDoNotShow…` reads the report's new form. Nobody else has checked either.

@@ -455,7 +455,10 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-1504](operator-1504-report-forgets-silent-clients.md) | `report` left out long-silent clients without a word |  |
 | [operator-1606](operator-1606-share-misses-unclaimed-blocks.md) | A pool's share could lie above its range |  |
 | [operator-2300](operator-2300-first-dark-share.md) | The first dark share could be hidden, and erred low |  |
-| [operator-2302](operator-2302-status-shows-no-dark.md) | `status` shows no dark mining power while the relay cannot know | yes |
+| [operator-2302](operator-2302-status-shows-no-dark.md) | `status` shows no dark mining power while the relay cannot know |  |
+| [operator-3300](operator-3300-one-peer-misleads-emptied-relay.md) | One peer could mislead an emptied relay about dark mining |  |
+| [client-3301](client-3301-unjudged-rival-holds-nothing.md) | A rival that was not announced held nothing |  |
+| [operator-3302](operator-3302-hijack-told-wrongly.md) | A hijack that grew, or was ended by a move, was told wrongly |  |
 | [deadline-2301](deadline-2301-lossy-line-returns.md) | A lossy line that came back was found by one relay's polls alone |  |
 | [operator-2600](operator-2600-pinned-pool-takes-relays-prefix.md) | A pinned neighbour could take a relay's prefix that lay inside its own |  |
 | [deadline-1](deadline-1-crowds.md) | A crowd makes admitted nodes late | yes |
