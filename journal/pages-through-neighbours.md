@@ -18,7 +18,9 @@ beforehand, the floor of the attack falls from 0.46 s to 0.22.
 | Who is sent signatures | Only those who ask, so released clients keep their forecasts. | |
 | Who follows | Every stranded client | See below. |
 
-A signature has no time, so a lying parent can replay an old forecast. That wastes one block's pages, after which the parent is left. A node is told of transactions that were once public.
+A signature has no time, so a lying parent can replay an old forecast. That gives no wrong answer. Pages only fill in a block, which is checked against its header, and no status goes by them.
+A bridge offers its node only what that node says it would accept now, and all of it was once public, so any peer could offer it too. The client downloads the block as if it had no pages:
+`PassedPages.ThatAreOldCostOneDownloadAndNoMore`.
 
 ## What each step gains
 

@@ -296,7 +296,7 @@ among the [known issues](../../docs/known-issues.md).
 | [client-2601](client-2601-liar-times-a-move.md) | A neighbour could move a client's port just as a block came |  |
 | [client-902](client-902-saved-blocks-still-offered.md) | `submit` went on offering blocks that it had called saved |  |
 | [client-1607](client-1607-two-reasons-mislead.md) | Two reasons for `stale` named the wrong cause |  |
-| [client-2701](client-2701-queue-taken-for-lost-datagrams.md) | A queue at a server was given the wrong reason | yes |
+| [client-2701](client-2701-queue-taken-for-lost-datagrams.md) | A queue at a server was given the wrong reason |  |
 | [hidden-1](hidden-1-fresh-with-holes.md) | A pool said `fresh` while blocks or its tip were missing |  |
 | [hidden-2](hidden-2-node-starves.md) | A pool's node got no block for a whole hijack |  |
 | [hidden-3](hidden-3-needless-exposure.md) | A block that was already out exposed the hidden address |  |
@@ -576,5 +576,6 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2800](deadline-2800-small-bursts.md) | A policer with small bursts holds a download to a few Mbit/s | yes |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template could fall back below the lent tip |  |
+| [client-3200](client-3200-forwarded-tip-undated.md) | A block that a neighbour told of first made a client `stale` for a moment |  |
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |
 | [operator-3500](operator-3500-drain-makes-old-client-stale.md) | A drain made a client of 0.5.0 `stale` at its only relay |  |

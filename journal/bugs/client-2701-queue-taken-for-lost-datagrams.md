@@ -6,4 +6,6 @@
 - **Fix:** It says so of an overdue block only while it hears a relay directly. So a client that hears only through servers says `block_overdue`, even if its path is narrow. The run on separate machines was not repeated.
 - **Wrong guess:** A test of a cut 1.2 s into a stalled download passed before the fix, and was not kept.
 - **Test:** `Reasons.AServerThatSendsNoDataIsNoNarrowPath`, which failed before.
-- **Open:** `claimed_by_one_relay`. It was not traced, and has no test.
+- **The other reason,** `claimed_by_one_relay`: any answer of another relay counted against the block, if it was asked for after the block was heard of. Behind a server that is often the last for many seconds, and
+  it may be of the moment before the mesh brought the block. Now it must be from 2 s after the block's birth, and still count as a word.
+- **Its test:** `LoneAtFirst.*`, which failed before. It cuts the node off from the other relays, in place of a server that stops asking them.

@@ -5,4 +5,4 @@
 - **Cause:** The client's relay was behind only because the holder was faint. Sixteen heartbeats after the holder's last break it no longer was, and the debt was dropped.
 - **Fix:** A relay that is behind a peer stays so while its own port is strained, since it cannot then tell withholding from loss.
 - **Wrong guess:** To stay behind whatever the port. One cut beside a withholding peer then made clients `stale` (`Lagging.OnlyForAMoment*`).
-- **Test:** That one. Another change of timing came with the fix, so its passing does not prove the fix. A story of its own is wanted.
+- **Test:** `LaggingUnderStrain.*`, in which a herd strains the port. It fails without the fix. The crowd's passing proved nothing, since another change of timing came with the fix.

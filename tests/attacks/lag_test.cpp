@@ -282,6 +282,36 @@ TEST_F(Lagging, NotByADeafPeerThatHasAnnouncedNothingSinceItsStart) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 15s));
 }
 
+// A herd keeps a long queue at relay 0's port, so it cannot tell who loses relay 1's block.
+class LaggingUnderStrain : public Lagging {
+ protected:
+  LaggingUnderStrain() : Lagging({.block_bytes = 200'000, .relay_uplink_mbit = 10}) {}
+
+  // The checker does not see the queue, so it would have the clients stay fresh.
+  void TearDown() override {
+    for (const Violation& violation : world.observer.violations())
+      EXPECT_NE(violation.severity, Severity::wrong_answer) << violation;
+  }
+};
+
+TEST_F(LaggingUnderStrain, ARelayStaysBehindAPeerThatItHearsWellAgain) {
+  Hosts herd;
+  for (int count = 0; count < 12; ++count) herd.set(world.add_client().host());
+  const Interference captive = separate(herd, only(1) | only(2));
+  world.start_all();
+  world.run_for(6s);
+  publish(mine({.bytes = 200'000}));
+  const Interference lies = peers_claim(only(1), mine().header);
+  Interference outage = separate(only(0), only(1));
+  world.run_for(1s);
+  outage.lift();
+  const auto is_behind = [&] { return !relay.report().behind_because.empty(); };
+  ASSERT_TRUE(world.run_until(is_behind, 2s));
+  EXPECT_FALSE(world.run_until(std::not_fn(is_behind), 5s));
+  EXPECT_EQ(node.status(), Status::stale);
+  EXPECT_TRUE(becomes(node, Status::fresh, 10s)) << "The strain is over, so the peer withholds.";
+}
+
 class LaggingOfFive : public Lagging {
  protected:
   LaggingOfFive() : Lagging({.relays = 5, .block_bytes = kBlockBytes}) {}

@@ -125,6 +125,27 @@ TEST_F(PassedPages, AreOnlyThoseThatARelayHasSigned) {
   EXPECT_LT(deliver(block).bytes, kBytes / 3);
 }
 
+// Their signatures have no time. The first server's pages are all of transactions that no block
+// has.
+TEST_F(PassedPages, ThatAreOldCostOneDownloadAndNoMore) {
+  const Block& never_mined = foretell();
+  const auto frozen = apply({{relays(), only(servers[0]->host()), Harm::none, [](Packet& packet) {
+                                return wire::type_of(packet.bytes) != wire::SignedPages::kType;
+                              }}});
+  const std::set<ledger::Hash> old = servers[0]->pages();
+  ASSERT_FALSE(old.empty());
+  const auto hijack = strand(only(node.host()));
+  const Block& block = mine({.parent = never_mined.header.parent, .bytes = kBytes});
+  make_public(miner::loose_transactions(*block.block));
+  world.run_for(4s);
+  ASSERT_EQ(servers[0]->pages(), old);
+  const Cost cost = deliver(block);
+  EXPECT_LT(cost.time, 1s);
+  EXPECT_LT(cost.bytes, 2 * kBytes);
+  EXPECT_EQ(node.tip(), &block);
+  EXPECT_EQ(node.status(), Status::fresh);
+}
+
 TEST_F(PassedPages, WithWrongBytesComeFromAnotherServer) {
   const auto hijack = strand(only(node.host()));
   world.run_for(4s);

@@ -128,6 +128,22 @@ TEST_F(BehindAServer, RelaysThatAreBehindVouchOnlyForANodeThatHasWhatTheyLack) {
   EXPECT_FALSE(becomes(node, Status::fresh, 20s));
 }
 
+// The node hears relay 0's answers and none of its notices, so the server is the first to tell.
+TEST_F(BehindAServer, ARelayThatHasJustFallenSilentMakesNoForwardedBlockOld) {
+  world.network.set_line(node.host(), {.down_mbit = 1});
+  for (const RelayHost& relay : world.relays)
+    world.network.link(node.host(), relay.host()).delay = 150ms;
+  const auto no_notices = apply({{relays(), only(node.host()), Harm::none, [](Packet& packet) {
+                                    return wire::type_of(packet.bytes) != wire::Type::notice;
+                                  }}});
+  world.run_for(10s);
+  const auto hijack = separate(only(node.host()), only(1) | only(2));
+  for (int second = 0; second < 14; ++second) {
+    pool.submit(mine());
+    EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 1s)) << second;
+  }
+}
+
 // Relay 0 announces less than it did. Its old word, that it hears its peers, comes just before the
 // answer `unchanged`, which is about the new one.
 TEST_F(Staleness, AnAnswerConfirmsNoOlderAnnouncementThatCameAfterItsPoll) {
@@ -280,6 +296,25 @@ TEST_F(LoneBlock, IsNoLongerOneRelaysClaimOnceAnotherAnnouncesIt) {
   EXPECT_EQ(node.status(), Status::stale);
 }
 
+// The others' last word is from before the mesh had its 2 s, or from before it was mended.
+class LoneAtFirst : public LoneBlock, public testing::WithParamInterface<int> {};
+
+TEST_P(LoneAtFirst, IsNoClaimOfOneRelayByAnOutdatedWord) {
+  for (const size_t far : {1, 2}) world.network.link(node.host(), far).delay = 60ms;
+  world.run_for(10s);
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto narrow = keep_bodies_at_relay_2();
+  const Block& block = give_to_relay_2_alone();
+  world.run_for(GetParam() * 1ms);
+  const auto away = separate(victim(), only(0) | only(1));
+  narrow.lift();
+  if (GetParam() > 2000) world.run_for(6s);
+  EXPECT_FALSE(world.run_until([&] { return blames_one_relay(); }, 10s));
+  EXPECT_TRUE(world.relay(0).holds(block) && world.relay(1).holds(block));
+  EXPECT_EQ(node.status(), Status::stale);
+}
+INSTANTIATE_TEST_SUITE_P(Ms, LoneAtFirst, testing::Values(1200, 1800, 5000));
+
 TEST_F(LoneBlock, ThatItsRelayHasLostKeepsNobodyStaleWhoMissesAnother) {
   const auto hijack = separate(only(1), ~relays());
   auto narrow = keep_bodies_at_relay_2();
@@ -383,6 +418,25 @@ TEST_P(SeldomPolled, NorWhenItsFirstWordIsOfALaterBlock) {
   overflow.lift();
   pool.submit(mine(), {.first = {2}, .only_first = true});
   world.run_for(due - world.now());
+  EXPECT_EQ(node.status(), Status::stale);
+}
+
+// Its notice is held up on the way for 3 s, in which all else that it sends the node is lost.
+TEST_P(SeldomPolled, NorWhenItsNoticeIsHeldUp) {
+  world.network.link(node.host(), 2).delay = 100ms;
+  world.run_for(10s + GetParam() * 500ms);
+  const auto holds_up = [&](Packet& packet) {
+    if (wire::type_of(packet.bytes) == wire::Type::notice) world.network.inject(packet, 3s);
+    return false;
+  };
+  const auto starved = apply({block_bodies(relays(), victim())});
+  auto slow_mesh = apply({block_bodies(only(2) | only(pool.host()), ~only(2))});
+  auto jam = apply({{only(2), victim(), Harm::none, holds_up}});
+  pool.submit(mine(), {.first = {2}, .only_first = true});
+  world.run_for(3200ms);
+  jam.lift();
+  slow_mesh.lift();
+  world.run_for(2900ms);
   EXPECT_EQ(node.status(), Status::stale);
 }
 INSTANTIATE_TEST_SUITE_P(Phases, SeldomPolled, testing::Range(0, 6));

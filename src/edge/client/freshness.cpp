@@ -20,6 +20,8 @@ constexpr Duration kLongestUnheard = 5800ms;
 constexpr Duration kLongestPollGap = 2 * kLongestUnheard;
 // Until a relay has seen that a peer has a new block.
 constexpr Duration kMeshDelay = 1s;
+// Until every relay holds it, by P1.
+constexpr Duration kTimeToSpread = 2s;
 
 }  // namespace
 
@@ -80,17 +82,29 @@ void Freshness::on_announced(size_t relay, const ledger::Header& tip, const ledg
   tips.back().work = work;
 }
 
+void Freshness::on_forwarded(size_t relay, const wire::Announcement& announcement, Instant now) {
+  if (twin_) twin_->on_forwarded(relay, announcement, now);
+  on_announced(relay, announcement.holdings.tip.header, announcement.holdings.work, now);
+  Tip& tip = relays_[relay].tips.back();
+  const std::optional<Instant> signed_at = clocks_.signed_at(announcement);
+  // One from the future shows that the relay's clock has been set since.
+  if (tip.born == kLongAgo && tip.work == announcement.holdings.work && signed_at &&
+      *signed_at <= now)
+    tip.born = *signed_at - announcement.tip_age();
+}
+
 void Freshness::on_told(size_t relay, const wire::Announcement& announcement, Instant signed_after,
                         Instant now) {
   if (twin_) twin_->on_told(relay, announcement, signed_after, now);
   const wire::Holdings& holdings = announcement.holdings;
   Relay& its = relays_[relay];
   const size_t known = its.tips.size();
+  clocks_.on_announcement(announcement, signed_after);
   on_announced(relay, holdings.tip.header, holdings.work, now);
   Tip& tip = its.tips.back();
   if (its.tips.size() == known || tip.work != holdings.work) return;
   tip.dated = true;
-  tip.born = signed_after - announcement.tip_age();
+  tip.born = clocks_.signed_at(announcement).value() - announcement.tip_age();
   tip.due = std::max(its.last_word(), tip.born) + kLongestUnheard;
   if (known == 0 || its.tips[known - 1].work < tip.work_below())
     tip.untold_due = its.last_word() + kLongestUnheard;
@@ -154,26 +168,27 @@ bool Freshness::doubts_a_tip(const ledger::Work& work) const {
   });
 }
 
-bool Freshness::is_lone(const Relay& claimant, const Tip& tip) const {
+bool Freshness::is_lone(const Relay& claimant, const Tip& tip, Instant now) const {
+  const Instant born_by = tip.dated ? std::min(tip.born + wire::kRefreshDue, tip.heard) : tip.heard;
+  const Instant overdue = std::max(tip.heard, born_by + kTimeToSpread);
   bool passed_over = false;
   for (const Relay& other : relays_) {
     if (&other == &claimant || other.tips.empty()) continue;
     if (other.tips.back().work >= tip.work) return false;
-    passed_over |= other.last_word() > tip.heard;
+    passed_over |= other.is_heard(now) && other.last_word() > overdue;
   }
   return passed_over;
 }
 
 std::optional<Freshness::Overdue> Freshness::overdue_tip(Instant now) const {
-  const auto is_heard = [&](const Relay& relay) {
-    return now < std::max(relay.answered.any, relay.attested.any);
-  };
-  const bool counts_against_all = behind_ && std::ranges::any_of(relays_, is_heard);
+  const bool counts_against_all = behind_ && std::ranges::any_of(relays_, [&](const Relay& each) {
+                                    return each.is_heard(now);
+                                  });
   for (const Relay& relay : relays_) {
     const auto lacking = std::ranges::upper_bound(relay.tips, held_, {}, &Tip::work);
     if (lacking == relay.tips.end()) continue;
-    if (counts_against_all || (is_heard(relay) && now >= relay.current(held_).any))
-      return Overdue{lacking->header, is_lone(relay, *lacking)};
+    if (counts_against_all || (relay.is_heard(now) && now >= relay.current(held_).any))
+      return Overdue{lacking->header, is_lone(relay, *lacking, now)};
   }
   return std::nullopt;
 }
@@ -219,7 +234,7 @@ Instant Freshness::earliest_birth() const {
   Instant born = kNever;
   for (const Relay& relay : relays_) {
     for (const Tip& tip : relay.tips) {
-      if (tip.dated && tip.work > held_ && tip.work_below() <= held_)
+      if (tip.born != kLongAgo && tip.work > held_ && tip.work_below() <= held_)
         born = std::min(born, tip.born);
     }
   }

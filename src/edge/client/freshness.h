@@ -32,6 +32,7 @@
 #include <memory>
 
 #include "client/relays/proof.h"
+#include "client/relays/relay_clocks.h"
 #include "client/status.h"
 #include "ledger/header_tree.h"
 
@@ -46,7 +47,9 @@ class Freshness {
   // It is validly signed, and came by any way. Pass each tip here before any proof of it; a client
   // that passes none lacks nothing.
   void on_announced(size_t relay, const ledger::Header& tip, const ledger::Work& work, Instant now);
-  // The same, from the relay itself.
+  // The same, from a neighbour, who may have held it up.
+  void on_forwarded(size_t relay, const wire::Announcement& announcement, Instant now);
+  // The same, from the relay itself. Its signed time shows if it is older than `signed_after`.
   void on_told(size_t relay, const wire::Announcement& announcement, Instant signed_after,
                Instant now);
   // Its relay signed it after that instant for certain. Its tip's age then proves the tip before.
@@ -81,7 +84,7 @@ class Freshness {
   // A tip whose lateness is what keeps a relay that answers from making the client fresh.
   struct Overdue {
     ledger::Header tip;
-    bool lone = false;  // No other relay has as much work, and one has answered since it was heard.
+    bool lone = false;  // No other relay has as much work, and one still lacked it when overdue.
   };
   std::optional<Overdue> overdue_tip(Instant now) const;
   // As of the last update(): until then a relay that hears half of the roster is in reach, and
@@ -107,9 +110,9 @@ class Freshness {
     Instant born_after;            // as far as polls tell; kNever if they do not
     Until proven{};                // by proofs that the relay had no more
     Instant due = kNever;          // by rule 3
-    bool dated = false;            // by its announcement
+    bool dated = false;            // by its relay's own word
     Instant untold_due = kNever;   // of blocks between the relay's last tip and this one
-    Instant born = kLongAgo;       // at the earliest, by its announcement
+    Instant born = kLongAgo;       // at the earliest, by an announcement of it
     std::optional<Until> undated;  // `proven`, before the next tip's age added to it
 
     ledger::Work work_below() const;
@@ -122,12 +125,13 @@ class Freshness {
     bool missed = false;  // polls, since its last answer
 
     void prove(const ledger::Work& work, const Until& until);
+    bool is_heard(Instant now) const { return now < std::max(answered.any, attested.any); }
     Instant last_word() const;  // when it was asked for
     Instant silence_due() const;
     Until current(const ledger::Work& held) const;
   };
 
-  bool is_lone(const Relay& claimant, const Tip& tip) const;
+  bool is_lone(const Relay& claimant, const Tip& tip, Instant now) const;
   std::optional<Tip> first_proven_lacking() const;
   Instant earliest_birth() const;
   Instant silence_counts_at(const Tip& lacking, Instant now) const;
@@ -135,6 +139,7 @@ class Freshness {
 
   const ledger::HeaderTree& tree_;
   std::vector<Relay> relays_;
+  RelayClocks clocks_;
   ledger::Work held_;
   Instant started_;
   // One relay may answer while another confirms, since one that is polled seldom has no recent

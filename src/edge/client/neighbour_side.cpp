@@ -394,8 +394,7 @@ void NeighbourSide::on_forwarded(const wire::Announcement& announcement, Instant
   forwarded = holdings.work;
   last_passed_down_ = {holdings.tip.header, holdings.work};
   parts_.context.listener.on_announcement(announcement);
-  parts_.freshness.on_announced(index_of(announcement.relay), holdings.tip.header, holdings.work,
-                                now);
+  parts_.freshness.on_forwarded(index_of(announcement.relay), announcement, now);
   parts_.review_at = kLongAgo;
 }
 

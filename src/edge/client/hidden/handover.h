@@ -51,8 +51,8 @@
 #include <span>
 
 #include "client/client.h"
-#include "client/hidden/relay_clocks.h"
 #include "client/hidden/submitted_branches.h"
+#include "client/relays/relay_clocks.h"
 
 namespace tessera::client {
 

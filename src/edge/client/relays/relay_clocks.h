@@ -21,6 +21,8 @@ class RelayClocks {
   void on_announcement(const wire::Announcement& announcement, Instant now);
   // Whether it was signed before `then`, as far as the earlier ones show.
   bool is_older(const wire::Announcement& announcement, Instant then) const;
+  // When it was signed, by the quickest of that relay's. Nothing if none has been passed in.
+  std::optional<Instant> signed_at(const wire::Announcement& announcement) const;
 
  private:
   // Of each signed time over the monotonic clock.

@@ -1,4 +1,4 @@
-#include "client/hidden/relay_clocks.h"
+#include "client/relays/relay_clocks.h"
 
 #include <algorithm>
 
@@ -17,11 +17,20 @@ milliseconds lead_of(const wire::Announcement& announcement, Instant at) {
 
 // Each time is rounded to a millisecond.
 constexpr milliseconds kRounding{2};
+// An Instant holds three times as much.
+constexpr std::chrono::years kFarthest{90};
 
 }  // namespace
 
 void RelayClocks::on_announcement(const wire::Announcement& announcement, Instant now) {
   leads_.try_emplace(announcement.relay, kKept).first->second.push_back(lead_of(announcement, now));
+}
+
+std::optional<Instant> RelayClocks::signed_at(const wire::Announcement& announcement) const {
+  const auto leads = leads_.find(announcement.relay);
+  if (leads == leads_.end()) return std::nullopt;
+  const milliseconds at = lead_of(announcement, {}) - std::ranges::max(leads->second);
+  return Instant(std::clamp<milliseconds>(at, -kFarthest, kFarthest));
 }
 
 bool RelayClocks::is_older(const wire::Announcement& announcement, Instant then) const {
