@@ -5,13 +5,15 @@ Every rival has some of the mempool's transactions and conflicts with others. Th
 of spends, locks and rewards that have just become spendable, and fees that the operator has raised.
 The node also lists what a mempool that trails a reorganisation may hold, and does not give some
 parents. In turn, the rounds add each of SPECIALS. `tests/mutations/templates` takes each safeguard
-out, and expects this to fail.
+out, and expects this to fail. With UPSETS=1 the rounds add those instead, and no template is empty.
 """
+# Variant: UPSETS=1 COUNT=8
 import os
 import random
+import shutil
 from collections import Counter
 
-from kit.bridges import call, give, node, node_rpc, save, start_bridge
+from kit.bridges import call, give, node, node_rpc, save, start_bridge, stop
 from kit.free_coins import COSTLY, FINAL, Lock, Tx, funded_chain, mine
 from kit.harness import DIR, init, ready, relay, until, verdict
 from kit.held_node import HeldNode
@@ -24,8 +26,8 @@ random.seed(SEED)
 
 
 class World:
-    def __init__(self, tip):
-        self.tip, self.made, self.free = tip, {}, []
+    def __init__(self, tip, bridge, node):
+        self.tip, self.bridge, self.node, self.made, self.free = tip, bridge, node, {}, []
         self.ghosts, self.hidden, self.listing = {}, set(), None
 
     def change(self, method, params, result):
@@ -153,6 +155,39 @@ class World:
     def reorganise_and_read(self):
         self.reorganise(is_read=True)
 
+    def replace_transactions(self):
+        """The node lists both the old and the new, as a list made during a replacement may."""
+        spends = [tx.spends[0] for tx in self.mempool() if tx.spends[0] in self.tip.coins]
+        for coin in random.sample(spends, 4):
+            tx = self.make([coin], min(100_000, coin.value // 2))
+            self.ghosts[tx.id] = tx
+
+    def restart_bridge(self, keeps_state=True):
+        """The pool makes no call before the next block."""
+        stop(self.bridge)
+        keeps_state or shutil.rmtree(DIR / "state")
+        self.bridge = start_pools_bridge()
+        held.await_reading()
+
+    def restart_bridge_without_state(self):
+        self.restart_bridge(keeps_state=False)
+
+    def restart_node(self):
+        """It loses its mempool, and has its blocks back from the test and the bridge."""
+        stop(self.node)
+        self.node, lost = node(NODE), [self.tip]
+        while lost[-1].height > 1:
+            lost.append(lost[-1].parent)
+        give(NODE, lost[::-1])
+        self.reach(self.tip)
+        self.find_free_coins()
+        self.add_traffic(self.tip.next_time() + 60)
+
+
+def start_pools_bridge():
+    flags = "--key", DIR / "net/pool.key", "--rpc", BRIDGE, "--state", DIR / "state"
+    return start_bridge(*flags, *node_rpc(9101), "--instant-templates")
+
 
 SPECIALS = [
     World.overfill_weight,
@@ -164,6 +199,14 @@ SPECIALS = [
     World.reorganise,
     World.reorganise_and_read,
 ]
+UPSETS = [
+    World.replace_transactions,
+    World.restart_bridge,
+    World.restart_bridge_without_state,
+    World.restart_node,
+]
+if "UPSETS" in os.environ:
+    SPECIALS = UPSETS
 
 
 def play(special):
@@ -196,12 +239,11 @@ init()
 validators = [ForkingNode(i) for i in range(2)]
 relay(0)
 relay(1)
-node(NODE)
+bcoin = node(NODE)
 held, blocks = HeldNode(9101, NODE), funded_chain(1000)
 give(NODE, blocks)
 assert ready() and save(blocks).returncode == 0
-start_bridge("--key", DIR / "net/pool.key", "--rpc", BRIDGE, *node_rpc(9101), "--instant-templates")
-world, seen = World(blocks[-1]), Counter()
+world, seen = World(blocks[-1], start_pools_bridge(), bcoin), Counter()
 held.change = world.change
 world.reach(world.tip)
 for turn in range(COUNT):

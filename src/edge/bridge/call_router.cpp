@@ -21,6 +21,14 @@ using nlohmann::json;
 // No error is longer, and a result may be far too long to parse in passing.
 constexpr size_t kMostErrorBytes = 1024;
 
+// A template costs a node up to a second, and an old one may have outdated version bits.
+constexpr Duration kModelLife = 60s;
+constexpr Duration kRehearsalPause = 5s;
+// As ckpool, DATUM and public-pool make them.
+constexpr std::string_view kUsualCalls =
+    R"([{"id":1,"method":"getblocktemplate","params":[{"rules":["segwit"]}]},)"
+    R"({"id":1,"method":"getmininginfo","params":[]}])";
+
 // Bitcoin Core's codes and JSON-RPC's for a call with wrong parameters.
 constexpr std::array<int64_t, 4> kAboutTheCall{-3, -8, -32600, -32602};
 
@@ -310,21 +318,52 @@ void CallRouter::learn_info(const PoolCall& call, const Caller& caller, const At
     handover_.on_info(caller.id, call.method, std::move(answer->result));
 }
 
+std::optional<NodeTemplate> CallRouter::learn_model(const std::string& terms, const Caller& caller,
+                                                    const Attempt& made) {
+  std::optional<NodeTemplate> read = read_template(made.response.body);
+  if (!read) return read;
+  if (caller.authorization && handover_.lends())
+    passwords_.on_served(caller.id, *caller.authorization, made.node->rpc);
+  handover_.on_template(caller.id, terms, read->head, monotonic_now());
+  return read;
+}
+
 void CallRouter::learn(const PoolCall& call, const Caller& caller, const Attempt& made) {
-  asio::post(news_.get_executor(), [this, terms = *call.template_terms, caller = caller.id,
-                                    authorization = caller.authorization, made] {
-    const std::optional<NodeTemplate> read = read_template(made.response.body);
+  asio::post(news_.get_executor(), [this, terms = *call.template_terms, caller, made] {
+    const std::optional<NodeTemplate> read = learn_model(terms, caller, made);
     if (!read) return;
     const TemplateHead& head = read->head;
     if (const auto id = head.fields.find("longpollid"); id != head.fields.end() && id->is_string())
       poll_ids_.push_front({id->get<std::string>(), made.node, head.parent});
-    if (authorization && handover_.lends())
-      passwords_.on_served(caller, *authorization, made.node->rpc);
-    handover_.on_template(caller, terms, head, monotonic_now());
     reminder_.on_template({head.parent, head.height - 1});
     review();
     handlers_.on_template(*read);
   });
+}
+
+asio::awaitable<void> CallRouter::keep_rehearsing(ledger::ChainParams chain, bool checks_password) {
+  const PoolRequest usual(kUsualCalls, chain);
+  const std::string terms = usual.calls.at(0).template_terms.value_or("");
+  for (Instant due = kLongAgo; handover_.lends();) {
+    co_await await_news();
+    if (monotonic_now() < due || !nodes_.best_tip()) continue;
+    RpcNodes::Node& node = *nodes_.choose({});
+    const std::string password = node.rpc.authorization();
+    const Ask ask = [&password](NodeRpc& rpc, const std::string& text) {
+      return rpc.pass_on({.body = text, .authorization = password, .repeatable = true},
+                         NodeFeed::kTurnTime);
+    };
+    Caller caller{id_of(checks_password ? "" : password), ask};
+    if (!checks_password) caller.authorization = password;
+    if (handover_.served_at(caller.id, terms) > monotonic_now() - kModelLife) continue;
+    for (const PoolCall& call : usual.calls) {
+      const Attempt made = co_await attempt(call, caller, node, call.for_node);
+      if (made.tip) learn_model(terms, caller, made);
+      learn_info(call, caller, made);
+    }
+    due = monotonic_now() + kRehearsalPause;
+    review();
+  }
 }
 
 asio::awaitable<bool> CallRouter::may_defer(const PoolCall& call, const Caller& caller) {

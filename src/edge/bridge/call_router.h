@@ -44,6 +44,10 @@ class CallRouter {
     std::optional<std::string> authorization;  // Nothing if the bridge has checked the password.
   };
 
+  static Handover::Caller id_of(std::string_view authorization) {
+    return ledger::sha256(bytes_of_text(authorization));
+  }
+
   // Without `has_pool`, no call will come.
   CallRouter(const boost::asio::any_io_executor& executor, RpcNodes& nodes, Handover handover,
              TemplateFiller filler, Herald herald, bool has_pool, Handlers handlers);
@@ -68,6 +72,10 @@ class CallRouter {
   // have yet to tell of the block, it waits for that.
   boost::asio::awaitable<bool> await_loan(ledger::Hash block, Handover::Caller caller,
                                           Instant until);
+  // Asks as pool software with the bridge's password would, whenever none has for a while. So a
+  // spare or restarted bridge can lend at once, while the node is too busy to be asked.
+  // `checks_password`: the bridge does, so all callers are one.
+  boost::asio::awaitable<void> keep_rehearsing(ledger::ChainParams chain, bool checks_password);
 
  private:
   // Where a template with this long poll id came from.
@@ -117,6 +125,8 @@ class CallRouter {
   boost::asio::awaitable<void> await_end_of_loan();
   boost::asio::awaitable<void> ask_for_model(const PoolCall& call, const Caller& caller);
   void learn_info(const PoolCall& call, const Caller& caller, const Attempt& made);
+  std::optional<NodeTemplate> learn_model(const std::string& terms, const Caller& caller,
+                                          const Attempt& made);
   void learn(const PoolCall& call, const Caller& caller, const Attempt& made);
 
   RpcNodes& nodes_;

@@ -75,6 +75,11 @@ class Handover {
   bool awaits(const ledger::Hash& tip) const {
     return awaited_ && awaited_->step != Step::tip && awaited_->tip.hash == tip;
   }
+  // When a node last gave this caller a template on these terms.
+  Instant served_at(const Caller& caller, const std::string& terms) const {
+    const auto model = models_.find({caller, terms});
+    return model != models_.end() ? model->second.came : kLongAgo;
+  }
   bool is_outdated(const ledger::Hash& tip) const;
   bool is_behind(const NodeTip& node) const { return !reaches(node, newest_); }
   // Nothing if the pool must have the node's answer.

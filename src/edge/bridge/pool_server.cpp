@@ -94,7 +94,7 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
       answer();
     }
   }
-  Handover::Caller caller() const { return ledger::sha256(bytes_of_text(head.authorization)); }
+  Handover::Caller caller() const { return CallRouter::id_of(head.authorization); }
   auto await_news(Duration longest) {
     news.expires_after(longest);
     return news.async_wait(asio::as_tuple(asio::use_awaitable));
@@ -130,6 +130,7 @@ PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
         "the nodes have different passwords, so without --rpc-credentials a call can move only to "
         "one that takes the caller's own");
   }
+  co_spawn(io_, coordinator_.router().keep_rehearsing(chain_, has_password_), asio::detached);
 }
 
 // On the server's thread, so that parsing delays no node.
