@@ -20,8 +20,8 @@ class Herd : public ChainStory {
   }
 
   // Two fifths of it are private, which makes a head of eight stripes. All lack a few more.
-  const Block& mine_with_a_large_head() {
-    const Block& block = mine({.bytes = kBytes});
+  const Block& mine_with_a_large_head(const miner::BlockSpec& spec = {.bytes = kBytes}) {
+    const Block& block = mine(spec);
     std::vector<ledger::TxPtr> seen = miner::loose_transactions(*block.block);
     seen.resize(seen.size() * 58 / 100);
     pool.send_ahead(seen, client::Audience::everyone);
@@ -51,6 +51,17 @@ TEST_F(Herd, ALeafTakesWhatALargeHeadLeavesFromItsNeighbours) {
   const auto far = apply({delay(world, server_hosts(), relays(), 100ms)});
   const auto tap = counting_requests_to_relays(block);
   publish(block);
+  EXPECT_EQ(requests, 0U);
+}
+
+TEST_F(Herd, ALeafTakesThatFromItsNeighboursForASideBlockToo) {
+  const Block& tip = mine_with_a_large_head();
+  const Block& side = mine_with_a_large_head(
+      {.parent = tip.block->header().parent, .bytes = kBytes, .variant = 1});
+  const auto far = apply({delay(world, server_hosts(), relays(), 100ms)});
+  const auto tap = counting_requests_to_relays(side);
+  publish(tip);
+  publish(side);
   EXPECT_EQ(requests, 0U);
 }
 

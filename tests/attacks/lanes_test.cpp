@@ -78,6 +78,22 @@ TEST_F(Lanes, BringEachBlockOfAWithheldBranchOnceAndAtTheLinesRate) {
   EXPECT_LT(count, 1.4 * kPieces * 3);
 }
 
+TEST_F(Lanes, BringALeafOnlyOneBodyOfARace) {
+  world.network.set_line(node.host(), {.down_mbit = 12});
+  for (int count = 0; count < 2; ++count) publish(mine({.bytes = kBytes}));
+  strand(node);
+  const Block& one = mine({.bytes = kBytes});
+  const Block& other =
+      mine({.parent = one.block->header().parent, .bytes = kBytes});
+  size_t count = 0;
+  const auto tap = apply({counting(~Hosts{}, only(node.host()), wire::Type::data, count)});
+  pool.submit(one);
+  pool.submit(other);
+  world.run_for(2s);
+  EXPECT_TRUE(node.holds(one) && node.holds(other));
+  EXPECT_LT(count, 1.7 * kPieces);
+}
+
 TEST_F(Lanes, OfALeafStayWhereTheyAreThroughAHijack) {
   world.run_for(10s);
   size_t given_back = 0;

@@ -46,10 +46,10 @@ class Inflows : public testing::Test {
     return inflow.on_data({{.token = token}, offset, bytes.subspan(offset), now, now}, true);
   }
   uint32_t share_line() {
-    uint32_t kbit = 0;
-    for (const Inflow& inflow : inflows) kbit += inflow.running_kbit(now);
-    for (Inflow& inflow : inflows) inflow.share_line(kbit, now);
-    return kbit;
+    Inflow::Running all;
+    for (const Inflow& inflow : inflows) inflow.count_running(all, now);
+    for (Inflow& inflow : inflows) inflow.share_line(all, now);
+    return all.kbit;
   }
 
   const Bytes content = Bytes(3'000'000, 7);
@@ -91,6 +91,19 @@ TEST_F(Inflows, OfTwoBlocksAreSlowedToTheLinesRateOnce) {
   EXPECT_NEAR(told, line, 100);
   share_line();
   EXPECT_THAT(outbox.take(), testing::IsEmpty());
+}
+
+TEST_F(Inflows, HaveTheWholeLineAgainWhenTheOthersHaveEnded) {
+  Inflow& first = open();
+  for (int count = 0; count < 3; ++count) {
+    Inflow& other = open();
+    share_line();
+    EXPECT_NEAR(share_line(), lanes.terms().line_kbit, 100);
+    other.close(now);
+  }
+  share_line();
+  EXPECT_NEAR(share_line(), lanes.terms().line_kbit, 100);
+  EXPECT_TRUE(first.open());
 }
 
 TEST_F(Inflows, ThatAStreamWasTooSlowForAreNotAskedForAgain) {

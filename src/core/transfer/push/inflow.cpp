@@ -1,5 +1,7 @@
 #include "transfer/push/inflow.h"
 
+#include <numeric>
+
 #include "transfer/coding/packer.h"
 #include "transfer/push/lane_table.h"
 
@@ -53,10 +55,9 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
     const wire::LaneTerms& terms = parent.told.terms;
     if (cargo_->manifest.object_for(terms.object) != cargo_->object || !takes(terms, layout()))
       continue;
-    // Servers go first. A parent with no relay has had to wait for its own parents.
-    const Instant expected = now + (terms.passed_on == 0    ? sender.load
-                                    : parent.said.hops == 0 ? sender.load / 2
-                                                            : kPatience + sender.load);
+    // A parent with no relay has had to wait for its own parents.
+    const bool second_hand = terms.passed_on > 0 && parent.said.hops > 0;
+    const Instant expected = now + (second_hand ? kPatience + sender.load : wait_at(sender));
     for (const wire::Lane& lane : lanes_in_use(parent.granted(), layout())) {
       await(flows_.at(lane.stripe),
             {.sender = &sender, .kbit = lane_kbit(terms, lane, layout()), .expected = expected});
@@ -68,6 +69,11 @@ Inflow::Inflow(CargoPtr cargo, Lanes& lanes, Assembler& assembler, FetchCounters
     if (sender.parent->told_at == kLongAgo) sender.load = load_;
   }
   if (layout().needed > 1) expect_stripe_by(now);
+}
+
+// Servers and narrow lines go first.
+Duration Inflow::wait_at(const Sender& sender) const {
+  return sender.load / (lanes_.terms().passed_on > 0 || is_narrow(lanes_.terms()) ? 2 : 1);
 }
 
 // Before its turn little has come, and questions that bring nothing must not hold up its download.
@@ -128,7 +134,7 @@ void Inflow::note_holder(Sender& sender, Instant now) {
   sender.free_at = std::max(sender.free_at, now + sender.load + handicap);
   for (Flow& flow : flows_) {
     if (flow.sender == &sender && !has_turn_)
-      flow.expected = std::max(now + sender.load, flow.told + sender.parent->source->path.rtt());
+      flow.expected = std::max(now + wait_at(sender), flow.told + sender.parent->source->path.rtt());
   }
   due_ = kLongAgo;
 }
@@ -243,7 +249,6 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   } else if (outcome == checked) {
     end(flow, arrived);
     cargo_->early.at(stripe) = decoder_->stripe(stripe);
-    hurry(arrived);
   } else if (outcome == whole) {
     end(flow, arrived);
     cargo_->whole = decoder_->object();
@@ -350,6 +355,18 @@ Inflow::Offer Inflow::best_offer(Instant now, const Sender* but) {
   return best;
 }
 
+// Of one that begins now. It shares the line with all that is still to come, and not quite evenly.
+Duration Inflow::stripe_time() const {
+  std::array<uint32_t, wire::kCodedStripes> lacking;
+  std::ranges::transform(flows_, lacking.begin(), [&](const Flow& flow) {
+    return flow.state == State::done ? 0 : layout().pieces() - (flow.state == State::awaited ? flow.pieces : 0);
+  });
+  std::ranges::sort(lacking);
+  const double rest = std::reduce(lacking.begin(), lacking.begin() + layout().needed);
+  const double stripes = std::min<double>(1.5 * (1 + rest / layout().pieces()), layout().needed);
+  return time_for(layout().pieces(), std::min(share_kbit(stripes), layout().needed < wire::kLanes ? lane_kbit_ : UINT32_MAX));
+}
+
 // Returns when that may next be worth it.
 Instant Inflow::ask_for_more(Instant now) {
   std::array<Instant, wire::kCodedStripes> ends;
@@ -359,6 +376,7 @@ Instant Inflow::ask_for_more(Instant now) {
   // Until its turn, that may be anywhere in a parent's load. And where all is slow, as on a full
   // line, each question makes it slower.
   const Duration gain = std::max(kLeastGain, has_turn_ ? 0s : load_ / 2) + kLeastGain * asked_ / 4;
+  const Duration takes = stripe_time();
   const auto is_good = [&](Instant its) { return its <= bar; };
   // A question brings one stripe to spare, unless uplinks are full or all would come from one.
   while (asked_ < 2 * wire::kCodedStripes) {
@@ -366,10 +384,10 @@ Instant Inflow::ask_for_more(Instant now) {
     const bool spare = !called.empty() && surplus >= 0;
     const Offer offer = best_offer(now, spare ? called.front()->sender : nullptr);
     if (offer.sender == nullptr ||
-        (spare && (surplus > 0 || load_ > kLeastGain || offer.begins + lane_time_ > bar)))
+        (spare && (surplus > 0 || load_ > kLeastGain || offer.begins + takes > bar)))
       break;
     if (!spare) {
-      bar = std::max(bar, offer.begins + lane_time_ + gain);
+      bar = std::max(bar, offer.begins + takes + gain);
       if (std::ranges::count_if(ends, is_good) >= layout().needed) break;
     }
     const auto last = std::ranges::max_element(ends);
@@ -377,7 +395,7 @@ Instant Inflow::ask_for_more(Instant now) {
     stop(flow, now);
     await(flow,
           {.sender = offer.sender, .asked = true, .kbit = lane_kbit_, .expected = offer.begins});
-    *last = offer.begins + lane_time_;
+    *last = offer.begins + takes;
     if (offer.sender->has == Sender::Has::all && asked_ <= layout().needed)
       expect_stripe_by(now + offer.sender->parent->source->path.rtt());
     called.push_back(&flow);
@@ -394,7 +412,7 @@ Instant Inflow::ask_for_more(Instant now) {
     wire::List<wire::AskStripe, StripeLayout::kMostNeeded> questions;
     for (Flow* flow : called) {
       if (flow->sender != &sender) continue;
-      flow->kbit = std::max(static_cast<uint32_t>(line_kbit() / stripes), lane_kbit_ * 3 / 4);
+      flow->kbit = share_kbit(std::min(stripes, wire::kLanes + 2.0));
       questions.push_back(question(*flow, now));
     }
     sender.parent->source->channel.send_all(questions);
@@ -411,7 +429,7 @@ Instant Inflow::ask_for_more(Instant now) {
 
 void Inflow::stop_surplus(Instant now) {
   const auto runs = [&](const Flow& flow) {
-    return flow.pieces > 1 && end_of(flow, now) <= now + lane_time_ + kLeastGain;
+    return flow.pieces > 1 && end_of(flow, now) <= now + std::max(lane_time_, stripe_time()) + kLeastGain;
   };
   const ptrdiff_t surplus = std::ranges::count_if(flows_, runs) - ptrdiff_t{layout().needed};
   if (surplus < 0) return;
@@ -433,18 +451,21 @@ bool Inflow::is_running(const Flow& flow, Instant now) const {
          now < std::max(flow.begun, flow.heard) + kPatience;
 }
 
-uint32_t Inflow::running_kbit(Instant now) const {
-  uint32_t kbit = 0;
-  if (!open() || layout().object_bytes <= kLargeBytes) return 0;
-  for (const Flow& flow : flows_) kbit += is_running(flow, now) ? flow.kbit : 0;
-  return kbit;
+void Inflow::count_running(Running& sum, Instant now) const {
+  if (!open() || layout().object_bytes <= kLargeBytes) return;
+  for (const Flow& flow : flows_) {
+    if (is_running(flow, now)) sum = {sum.stripes + 1, sum.kbit + flow.kbit};
+  }
 }
 
-uint32_t Inflow::line_kbit() const {
-  return std::max(lanes_.terms().line_kbit, others_kbit_ + lane_kbit_) - others_kbit_;
+// For each of so many of its own.
+uint32_t Inflow::share_kbit(double stripes) const {
+  return static_cast<uint32_t>(lanes_.terms().line_kbit / std::max(stripes + others_, 1.0));
 }
 
 void Inflow::set_rate(Flow& flow, uint32_t kbit, Instant now) {
+  // Its pace so far counts as if it had always had this rate.
+  if (flow.begun != kNever) flow.begun = now - (now - flow.begun) * flow.kbit / std::max(kbit, 1U);
   flow.kbit = kbit;
   // A parent that has nothing of the object yet keeps only a question.
   wire::AskStripe ask = question(flow, now);
@@ -452,24 +473,22 @@ void Inflow::set_rate(Flow& flow, uint32_t kbit, Instant now) {
   flow.sender->parent->source->channel.send(ask);
 }
 
-// Lanes begin up to half a second apart, so the last ones would leave most of a slow line idle.
-void Inflow::hurry(Instant now) {
-  const auto awaited = std::ranges::count(flows_, State::awaited, &Flow::state);
+// A quarter too much fills a line's queue in 300 ms. And lanes begin up to half a second apart, so
+// the last ones would leave most of a slow line idle.
+void Inflow::share_line(Running all, Instant now) {
+  if (!open() || layout().object_bytes <= kLargeBytes) return;
+  Running own;
+  count_running(own, now);
+  others_ = all.stripes - own.stripes;
+  const bool overflows = all.kbit / 5 * 4 > lanes_.terms().line_kbit;
+  const uint32_t most = share_kbit(own.stripes);
+  const uint32_t least = share_kbit(std::ranges::count(flows_, State::awaited, &Flow::state));
   for (Flow& flow : flows_) {
-    if (flow.state != State::awaited) continue;
-    const auto kbit = static_cast<uint32_t>(line_kbit() / awaited);
-    if (kbit / 2 >= flow.kbit && lasts(flow)) set_rate(flow, kbit, now);
-  }
-}
-
-// A quarter too much fills a line's queue in 300 ms.
-void Inflow::share_line(uint32_t all_kbit, Instant now) {
-  const uint32_t own_kbit = running_kbit(now);
-  others_kbit_ = all_kbit - own_kbit;
-  const double part = static_cast<double>(lanes_.terms().line_kbit) / std::max(all_kbit, 1U);
-  if (own_kbit == 0 || part > 0.8) return;
-  for (Flow& flow : flows_) {
-    if (is_running(flow, now)) set_rate(flow, 1 + static_cast<uint32_t>(flow.kbit * part), now);
+    if (overflows && flow.kbit > most && is_running(flow, now)) {
+      set_rate(flow, most, now);
+    } else if (flow.state == State::awaited && flow.kbit < least / 3 * 2 && lasts(flow)) {
+      set_rate(flow, least, now);
+    }
   }
 }
 

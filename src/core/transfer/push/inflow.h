@@ -12,8 +12,8 @@
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
 //    parent could have begun: twice at most.
 // 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
-// 5. The share of the line that a stripe leaves when it is done goes to the others, unless another
-//    object's stripes take it. Where all that run would overflow the line, each is slowed.
+// 5. The stripes of all objects have equal shares of the line. One is slowed to its share when they
+//    would overflow that, and hurried when others have ended. No rate follows from an earlier one.
 #pragma once
 
 #include "transfer/coding/object_decoder.h"
@@ -47,10 +47,13 @@ class Inflow {
   void postpone(Duration time);
   // This host has not run for so long, which counts against no parent.
   void excuse(Duration time);
-  // Of the stripes that are coming now.
-  uint32_t running_kbit(Instant now) const;
-  // Call it before either of the above, with the sum of that over all Inflows.
-  void share_line(uint32_t all_kbit, Instant now);
+  // Call share_line() before either of the above, with the sum over all Inflows.
+  struct Running {
+    uint32_t stripes = 0;
+    uint32_t kbit = 0;
+  };
+  void count_running(Running& sum, Instant now) const;
+  void share_line(Running all, Instant now);
   // It stops what is still to come.
   void close(Instant now);
 
@@ -118,10 +121,11 @@ class Inflow {
   void stop_surplus(Instant now);
   uint64_t token_of(const Flow& flow, const wire::Session& session) const;
   bool is_running(const Flow& flow, Instant now) const;
-  uint32_t line_kbit() const;
+  uint32_t share_kbit(double stripes) const;
+  Duration stripe_time() const;
+  Duration wait_at(const Sender& sender) const;
   bool lasts(const Flow& flow) const;
   void set_rate(Flow& flow, uint32_t kbit, Instant now);
-  void hurry(Instant now);
   bool is_flooded() const;
   void time_streams(Instant now);
 
@@ -131,7 +135,7 @@ class Inflow {
   std::unique_ptr<ObjectDecoder> decoder_;
   Instant began_;
   uint32_t lane_kbit_;
-  uint32_t others_kbit_ = 0;  // what other objects take of the line
+  uint32_t others_ = 0;  // running stripes of other objects
   Duration lane_time_;        // of one stripe
   Duration load_{};           // of the average parent
   Instant stalls_at_ = kLongAgo;

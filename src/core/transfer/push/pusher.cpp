@@ -134,6 +134,20 @@ void Pusher::add(const CargoPtr& cargo, Instant now) {
       std::max({allowance_bytes_, on_lanes, table_.most_lanes() * layout.sent_bytes()});
 }
 
+void Pusher::on_block(const Cargo& head, Instant now) {
+  for (LaneTable::Holder& holder : table_.holders(now)) {
+    const wire::LaneTerms& terms = holder.held.terms;
+    const auto [first, last] = by_holder_.equal_range(hash_of(holder.channel.path.remote));
+    const bool hears_anyway = std::any_of(first, last, [&](const auto& each) {
+      return each.second->second.block == head.block && !each.second->second.begun;
+    });
+    if (terms.object == head.object && takes(terms, head.layout) && !hears_anyway && terms.passed_on == 0 &&
+        setup_.owner.may_push(holder.channel, now))
+      holder.channel.send(wire::StripeFollows{head.object, wire::kCodedStripes, head.whole != nullptr,
+                                              true, {}, head.signed_manifest});
+  }
+}
+
 void Pusher::on_ask(const wire::Channel& channel, const wire::AskStripe& ask, Instant now) {
   const wire::Endpoint& from = channel.path.remote;
   ptrdiff_t waiting = 0;

@@ -63,6 +63,9 @@ class Pusher {
   void add(const CargoPtr& cargo, Instant now);
   CargoPtr find(const ledger::Hash& block, wire::Object object) const;
   void poke() { due_ = kLongAgo; }
+  // Leaves that have had their stripe of this head may now ask for its gaps. It tells them with a
+  // StripeFollows of no stripe, since a Have comes from few servers, and never for a side block.
+  void on_block(const Cargo& head, Instant now);
 
   // It takes no more than this `part` of the port. One call sends a bounded amount.
   Instant advance(double part, Instant now);

@@ -26,6 +26,19 @@ Instant Receiver::busy_until() const {
   return until;
 }
 
+// Null unless this leaf has taken one, and none of this block. Rivals with no head share too little.
+const Receiver::Entry* Receiver::rival_body(const wire::BlockInfo& info) const {
+  const Entry* rival = nullptr;
+  for (const Entry& entry : entries_) {
+    const Cargo& cargo = *entry.inflow.cargo();
+    if (cargo.manifest.info == info || host_.pusher() != nullptr) return nullptr;
+    if (cargo.object == Object::body && is_large(cargo) && cargo.manifest.head.bytes > 0 &&
+        are_rivals(cargo.manifest.info.header, info.header))
+      rival = &entry;
+  }
+  return rival;
+}
+
 // Null if there is no room.
 Receiver::Entry* Receiver::open(const CargoPtr& cargo, Instant now) {
   const auto of_block = [&](const Entry& each) {
@@ -78,20 +91,25 @@ Receiver::Entry* Receiver::admit(Parent& parent, const wire::StripeFollows& foll
   const auto cargo = std::make_shared<Cargo>(claimed, follows.manifest, follows.object);
   if (use == Host::Use::to_pass_on) pass_on(cargo, now);
   if (use == Host::Use::lacked) host_.fetch(claimed, parent.source, now);
+  if (cargo->object == Object::body && rival_body(claimed.info) != nullptr) return nullptr;
   return cargo->whole ? nullptr : open(cargo, now);
 }
 
 void Receiver::on_follows(const Source& from, const wire::StripeFollows& follows, Instant now) {
   const ParentPtr parent = lanes_.parent_at(from);
   const auto claimed = wire::peek<wire::Manifest>(follows.manifest);
-  if (!parent || !claimed || follows.stripe >= wire::kCodedStripes) return;
+  if (!parent || !claimed) return;
   if (parent->told.lanes.empty()) parent->source->channel.send(parent->told);
-  Entry* entry = admit(*parent, follows, now);
+  const bool has_stripe = follows.stripe < wire::kCodedStripes;
+  Entry* entry = has_stripe ? admit(*parent, follows, now) : nullptr;
   news_ |= entry == nullptr || entry->handed_over ||
            entry->inflow.cargo()->layout.needed < StripeLayout::kMostNeeded;
-  if (entry != nullptr && follows.holds_block && from.neighbour &&
-      std::ranges::count(entry->claims, parent->source) == 0)
-    entry->claims.push_back(parent->source);
+  for (const Fetcher::Job& job : fetcher_.jobs()) {
+    if (follows.holds_block && from.neighbour && !job.offerer &&
+        job.download->info() == claimed->info)
+      job.download->add_claim(parent->source, {}, now);
+  }
+  if (!has_stripe) return;
   if (entry != nullptr && entry->inflow.on_follows(parent, follows, now)) return;
   const uint64_t token =
       stripe_token(from.channel.session, *claimed, follows.object, follows.stripe);
@@ -124,7 +142,8 @@ void Receiver::pass_on(const CargoPtr& cargo, Instant now) {
     pusher->add(cargo, now);
   const ledger::BlockPtr block = host_.in_stock(cargo->block);
   if (!block) return;
-  cargo->holds_block = true;
+  if (!std::exchange(cargo->holds_block, true) && cargo->object == Object::head && is_large(*cargo))
+    pusher->on_block(*cargo, now);
   CargoPtr body = pusher->find(cargo->block, Object::body);
   if (!body) {
     body = cargo->object == Object::body
@@ -158,7 +177,7 @@ void Receiver::on_block(const ledger::Hash& block, Instant now) {
 
 void Receiver::on_download_ended(const Download& download, bool stranded) {
   const uint32_t bytes = download.info().body_bytes;
-  if (bytes <= StripeLayout::kBytesPerStripe) return;
+  if (bytes <= StripeLayout::kBytesPerStripe || rival_body(download.info()) != nullptr) return;
   const bool pushed = std::ranges::any_of(entries_, [&](const Entry& entry) {
     const Cargo& cargo = *entry.inflow.cargo();
     return cargo.block == download.hash() && cargo.object == Object::body && entry.handed_over &&
@@ -173,8 +192,6 @@ void Receiver::on_download_ended(const Download& download, bool stranded) {
 }
 
 void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
-  for (const SourcePtr& source : std::exchange(entry.claims, {}))
-    download.add_claim(source, {}, now);
   const Cargo& cargo = *entry.inflow.cargo();
   if (is_large(cargo) && !fetcher_.suppliers().first_in_line) download.note_herd();
   if (entry.inflow.open() && (cargo.object == Object::body || is_large(cargo))) {
@@ -182,6 +199,7 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
       if (feed.state == Feed::State::holds) entry.inflow.on_claim(*feed.source, now);
     }
   }
+  if (entry.has_sketch && download.wants_sketch()) entry.handed_over = false;
   if (now < entry.inflow.stalls_at() || std::exchange(entry.handed_over, true)) return;
   news_ = true;
   if (cargo.object == Object::head) {
@@ -189,10 +207,11 @@ void Receiver::hand_over(Entry& entry, Download& download, Instant now) {
         cargo.whole ? parse_head(download.info(), cargo.whole->bytes()) : std::nullopt;
     // A few runs would save a body little, and share the blame with whoever sends wrong bytes.
     if (!head || (download.needs_whole_body() && cargo.layout.needed == 1)) return;
+    entry.has_sketch = !head->sketch.empty();
     download.take_checked(wire::Part::sketch, 0, head->sketch, now);
     for (const Head::Run& run : head->runs)
       download.take_checked(wire::Part::body, run.offset, run.bytes, now);
-    if (is_large(cargo) && lanes_.terms().passed_on == 0)
+    if (is_large(cargo) && lanes_.terms().passed_on == 0 && entry.holder_due == kLongAgo)
       entry.holder_due = now + Inflow::kPatience + lanes_.load(cargo.layout);
   } else if (cargo.whole) {
     download.take_checked(wire::Part::body, 0, cargo.whole->bytes(), now);
@@ -210,6 +229,10 @@ Instant Receiver::pushed_until(Download& download, Instant now) {
   const Instant since = std::max(download.started(), last_whole_);
   const Instant limit = since + Inflow::kLimit;
   if (now >= limit) return kLongAgo;
+  if (const Entry* rival = rival_body(download.info())) {
+    download.note_herd();
+    return std::min(limit, rival->inflow.stalls_at());
+  }
   const StripeLayout body(download.info().body_bytes);
   const uint32_t lacking = download.wants_sketch() ? 0 : download.missing().bytes();
   // Less than a stripe is quicker asked for.
@@ -220,6 +243,7 @@ Instant Receiver::pushed_until(Download& download, Instant now) {
   for (const Entry& entry : entries_) {
     const Cargo& cargo = *entry.inflow.cargo();
     if (cargo.manifest.info != download.info()) continue;
+    if (entry.has_sketch && download.wants_sketch()) return now + 1us;
     // Servers may have the block before they have all of a head of a few stripes.
     const bool of_use =
         cargo.layout.needed == 1 ? download.wants_sketch() || cargo.object == Object::body
@@ -249,9 +273,9 @@ Instant Receiver::advance(Instant now) {
   entries_.remove_if(
       [&](const Entry& each) { return now >= each.inflow.began() + 2 * Inflow::kLimit; });
   const Instant before = std::exchange(advanced_, now);
-  uint32_t kbit = 0;
-  for (const Entry& entry : entries_) kbit += entry.inflow.running_kbit(now);
-  for (Entry& entry : entries_) entry.inflow.share_line(kbit, now);
+  Inflow::Running all;
+  for (const Entry& entry : entries_) entry.inflow.count_running(all, now);
+  for (Entry& entry : entries_) entry.inflow.share_line(all, now);
   // More questions would slow a late host further.
   const Duration late = now - std::min(now, due_);
   Instant next = kNever;

@@ -11,6 +11,7 @@
 //    servers need the relays for their own gaps.
 // 4. The blocks of a run follow each other on the lanes, so no stripe is late while a lower block's
 //    are still coming.
+// 5. A leaf takes only one body of a race. That gives it most of the other, whose rest it requests.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -70,13 +71,14 @@ class Receiver {
  private:
   struct Entry {
     Inflow inflow;
-    std::vector<SourcePtr> claims{};  // that its download has not been told of
     bool handed_over = false;
+    bool has_sketch = false;  // for its download, which wants that again after a rival or a liar
     Instant holder_due = kLongAgo;
     bool waits = false;  // for a lower block
   };
 
   Instant busy_until() const;
+  const Entry* rival_body(const wire::BlockInfo& info) const;
   Entry* admit(Parent& parent, const wire::StripeFollows& follows, Instant now);
   Entry* open(const CargoPtr& cargo, Instant now);
   void pass_on(const CargoPtr& cargo, Instant now);
