@@ -15,15 +15,19 @@ class Herd : public ChainStory {
   void SetUp() override {
     ChainStory::SetUp();
     world.run_for(5s);
+    fail_the_node();
+  }
+  void fail_the_node() {
     const auto outage = separate(only(node.host()), relays());
     world.run_for(4s);
   }
 
   // Two fifths of it are private, which makes a head of eight stripes. All lack a few more.
-  const Block& mine_with_a_large_head(const miner::BlockSpec& spec = {.bytes = kBytes}) {
+  const Block& mine_with_a_large_head(const miner::BlockSpec& spec = {.bytes = kBytes},
+                                      size_t seen_percent = 58) {
     const Block& block = mine(spec);
     std::vector<ledger::TxPtr> seen = miner::loose_transactions(*block.block);
-    seen.resize(seen.size() * 58 / 100);
+    seen.resize(seen.size() * seen_percent / 100);
     pool.send_ahead(seen, client::Audience::everyone);
     seen.resize(seen.size() - 20);
     for (ClientHost& client : world.clients) client.learn(seen);
@@ -56,8 +60,9 @@ TEST_F(Herd, ALeafTakesWhatALargeHeadLeavesFromItsNeighbours) {
 
 TEST_F(Herd, ALeafTakesThatFromItsNeighboursForASideBlockToo) {
   const Block& tip = mine_with_a_large_head();
+  fail_the_node();
   const Block& side = mine_with_a_large_head(
-      {.parent = tip.block->header().parent, .bytes = kBytes, .variant = 1});
+      {.parent = tip.block->header().parent, .bytes = kBytes, .variant = 1}, 53);
   const auto far = apply({delay(world, server_hosts(), relays(), 100ms)});
   const auto tap = counting_requests_to_relays(side);
   publish(tip);

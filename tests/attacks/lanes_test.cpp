@@ -83,8 +83,7 @@ TEST_F(Lanes, BringALeafOnlyOneBodyOfARace) {
   for (int count = 0; count < 2; ++count) publish(mine({.bytes = kBytes}));
   strand(node);
   const Block& one = mine({.bytes = kBytes});
-  const Block& other =
-      mine({.parent = one.block->header().parent, .bytes = kBytes});
+  const Block& other = mine({.parent = one.block->header().parent, .bytes = kBytes});
   size_t count = 0;
   const auto tap = apply({counting(~Hosts{}, only(node.host()), wire::Type::data, count)});
   pool.submit(one);

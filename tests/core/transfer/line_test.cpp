@@ -30,6 +30,22 @@ TEST(Line, DoesNotTakeAPolicersCutForItsOwnLoss) {
   EXPECT_EQ(line.passing(), 1);
 }
 
+TEST(Line, KeepsItsSharedRateUntilASecondReplyIsCutShort) {
+  const double rate = mbit_to_bytes_per_s(200);
+  Line line(rate);
+  const auto cut_short = [&](Instant at) {
+    Line::Train reply = line.on_request(100 * wire::kPieceBytes, at);
+    reply.note_order(99, at);
+    line.on_datagram(reply, at, 0);
+    line.on_reply(reply, 100, at);
+  };
+  cut_short(Instant(1h));
+  EXPECT_GT(line.time_for(rate), 2s);
+  EXPECT_EQ(line.shared_rate(), rate);
+  cut_short(Instant(1h + 1s));
+  EXPECT_LT(line.shared_rate(), rate / 2);
+}
+
 TEST(Line, DoesNotTakeThePauseBetweenTwoTrainsForItsRate) {
   for (const uint32_t length : {wire::kTrainPieces, wire::kTrainPieces - 1}) {
     Line link;

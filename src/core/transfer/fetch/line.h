@@ -42,6 +42,8 @@ class Line {
 
   // The peak, or 0.
   double measured_rate() const { return samples_taken_ > 0 ? peak_ : 0; }
+  // For all suppliers together. One reply that is cut short may only show a hijack.
+  double shared_rate() const { return limit_.shared || limit_.repeated ? rate() : peak_; }
   Duration time_for(size_t bytes) const { return pacer_.time_for(bytes); }
   Duration lag() const { return lag_; }
   // How long after a later datagram an earlier one may still come.

@@ -134,7 +134,8 @@ void Inflow::note_holder(Sender& sender, Instant now) {
   sender.free_at = std::max(sender.free_at, now + sender.load + handicap);
   for (Flow& flow : flows_) {
     if (flow.sender == &sender && !has_turn_)
-      flow.expected = std::max(now + wait_at(sender), flow.told + sender.parent->source->path.rtt());
+      flow.expected =
+          std::max(now + wait_at(sender), flow.told + sender.parent->source->path.rtt());
   }
   due_ = kLongAgo;
 }
@@ -359,12 +360,16 @@ Inflow::Offer Inflow::best_offer(Instant now, const Sender* but) {
 Duration Inflow::stripe_time() const {
   std::array<uint32_t, wire::kCodedStripes> lacking;
   std::ranges::transform(flows_, lacking.begin(), [&](const Flow& flow) {
-    return flow.state == State::done ? 0 : layout().pieces() - (flow.state == State::awaited ? flow.pieces : 0);
+    return flow.state == State::done
+               ? 0
+               : layout().pieces() - (flow.state == State::awaited ? flow.pieces : 0);
   });
   std::ranges::sort(lacking);
   const double rest = std::reduce(lacking.begin(), lacking.begin() + layout().needed);
   const double stripes = std::min<double>(1.5 * (1 + rest / layout().pieces()), layout().needed);
-  return time_for(layout().pieces(), std::min(share_kbit(stripes), layout().needed < wire::kLanes ? lane_kbit_ : UINT32_MAX));
+  return time_for(
+      layout().pieces(),
+      std::min(share_kbit(stripes), layout().needed < wire::kLanes ? lane_kbit_ : UINT32_MAX));
 }
 
 // Returns when that may next be worth it.
@@ -429,7 +434,8 @@ Instant Inflow::ask_for_more(Instant now) {
 
 void Inflow::stop_surplus(Instant now) {
   const auto runs = [&](const Flow& flow) {
-    return flow.pieces > 1 && end_of(flow, now) <= now + std::max(lane_time_, stripe_time()) + kLeastGain;
+    return flow.pieces > 1 &&
+           end_of(flow, now) <= now + std::max(lane_time_, stripe_time()) + kLeastGain;
   };
   const ptrdiff_t surplus = std::ranges::count_if(flows_, runs) - ptrdiff_t{layout().needed};
   if (surplus < 0) return;

@@ -136,8 +136,8 @@ class Inflow {
   Instant began_;
   uint32_t lane_kbit_;
   uint32_t others_ = 0;  // running stripes of other objects
-  Duration lane_time_;        // of one stripe
-  Duration load_{};           // of the average parent
+  Duration lane_time_;   // of one stripe
+  Duration load_{};      // of the average parent
   Instant stalls_at_ = kLongAgo;
   Instant due_ = kLongAgo;
   Instant heard_;  // its last new piece

@@ -2,7 +2,6 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "transfer/coding/packer.h"
 #include "transfer/push/lane_table.h"
 #include "wire/neighbour_messages.h"
 
@@ -216,7 +215,7 @@ void Lanes::update_terms(const Needs& needs) {
   terms_.object = needs.object;
   terms_.passed_on = !needs.owned ? 0 : needs.relay ? 1 : wire::kLanes;
   ceiling_ = std::min(ceiling_ * kCeilingGrowth, kMostRate);
-  const double measured = kWireBytesPerDatagram / to_seconds(line_->time_for(wire::kPieceBytes));
+  const double measured = line_->shared_rate();
   const bool wide = ceiling_ == kMostRate && measured > (is_wide(terms_) ? 1 : 1.25) * kWideRate;
   const double line = wide ? kWideRate : std::min(measured, ceiling_);
   follow(terms_.line_kbit, kLineGain * line / 125);

@@ -141,10 +141,10 @@ void Pusher::on_block(const Cargo& head, Instant now) {
     const bool hears_anyway = std::any_of(first, last, [&](const auto& each) {
       return each.second->second.block == head.block && !each.second->second.begun;
     });
-    if (terms.object == head.object && takes(terms, head.layout) && !hears_anyway && terms.passed_on == 0 &&
-        setup_.owner.may_push(holder.channel, now))
-      holder.channel.send(wire::StripeFollows{head.object, wire::kCodedStripes, head.whole != nullptr,
-                                              true, {}, head.signed_manifest});
+    if (terms.object == head.object && takes(terms, head.layout) && !hears_anyway &&
+        terms.passed_on == 0 && setup_.owner.may_push(holder.channel, now))
+      holder.channel.send(wire::StripeFollows{
+          head.object, wire::kCodedStripes, head.whole != nullptr, true, {}, head.signed_manifest});
   }
 }
 

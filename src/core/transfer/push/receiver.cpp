@@ -26,7 +26,8 @@ Instant Receiver::busy_until() const {
   return until;
 }
 
-// Null unless this leaf has taken one, and none of this block. Rivals with no head share too little.
+// Null unless this leaf has taken one, and none of this block. Rivals with no head share too
+// little.
 const Receiver::Entry* Receiver::rival_body(const wire::BlockInfo& info) const {
   const Entry* rival = nullptr;
   for (const Entry& entry : entries_) {
