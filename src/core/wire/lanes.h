@@ -58,7 +58,8 @@ struct LanesHeld {
   TESSERA_FIELDS(serial, granted, hops, lane_us, place_ms, load_ms, bodies_ms)
 };
 
-// Leads the data datagrams of one stripe. A client that has the manifest can do without it.
+// Leads the data datagrams of one stripe. A client that has the manifest can do without it. With
+// no such stripe it only says what its sender holds.
 struct StripeFollows {
   static constexpr Type kType = Type::stripe_follows;
   Object object = Object::head;
@@ -80,7 +81,7 @@ struct AskStripe {
   uint32_t kbit = 0;
   List<Range, 64> ranges;  // of whole pieces
   uint16_t lost = 0;       // so many pieces, if it is stopped for heavy loss
-  bool sure = false;       // that the parent holds the object, so that no StripeFollows is needed
+  bool sure = false;       // that the parent has this manifest, so that no StripeFollows is needed
   TESSERA_FIELDS(block, object, stripe, kbit, ranges, lost, sure)
 };
 

@@ -225,6 +225,7 @@ void Inflow::take_piece(Flow& flow, uint32_t offset, ByteView piece, Instant arr
   } else if (source.neighbour) {
     counters_.neighbour_bytes += piece.size();
   }
+  if (flow.asked && !flow.sender->parent->forwards(stripe)) note_holder(*flow.sender, arrived);
   ++flow.pieces;
   flow.passed = std::max(flow.passed, offset / kPieceBytes + 1);
   note_begun(flow, arrived);
@@ -318,7 +319,7 @@ wire::AskStripe Inflow::question(Flow& flow, Instant now) const {
   flow.told = now;
   flow.token = token_of(flow, flow.sender->source->channel.session);
   wire::AskStripe ask{cargo_->block, cargo_->object, stripe_of(flow), flow.kbit};
-  ask.sure = flow.sender->has == Sender::Has::all;
+  ask.sure = flow.sender->has == Sender::Has::all || flow.sender->has == Sender::Has::some;
   for (const Range& range :
        decoder_->missing(stripe_of(flow)).take_front(UINT32_MAX, ask.ranges.capacity()))
     ask.ranges.push_back(range);
