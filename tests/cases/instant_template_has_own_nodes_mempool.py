@@ -43,6 +43,8 @@ nodes, [block] = [Node(9000), Node(9001)], empty_chain(1)
 flags = "--instant-templates", "--metrics", 8406, "--state", DIR / "state"
 bridge(*nodes[0].flags, *nodes[1].flags, *flags)
 await_candidates(4)
+# A rival's block is rebuilt from them too.
+assert until(lambda: metric("127.0.0.1:8406", "mempool_transactions") == 8, 10)
 for node in nodes:
     node.worthless.add(next(iter(node.mempool)))
     assert node.job()["height"] == 1

@@ -81,7 +81,9 @@ void Coordinator::on_page(const ledger::BlockPtr& page) {
 }
 
 void Coordinator::read_mempools(const std::vector<rpc::NodeAccess>& nodes) {
-  mempools_.emplace(nodes, params(), [this](size_t node, std::shared_ptr<const Candidates> read) {
+  mempools_.emplace(nodes, params(), [this](size_t node, auto read, auto fetched) {
+    // A rival's block has many that no template has shown, and its body is waited for.
+    runner_.add_transactions(std::move(fetched), kTemplatesSource);
     boost::asio::post(io_, [this, node, read = std::move(read)] {
       router_.filler().on_read(std::next(rpc_nodes_.begin(), static_cast<ptrdiff_t>(node))->rpc,
                                read);

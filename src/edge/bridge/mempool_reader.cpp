@@ -62,7 +62,8 @@ std::vector<std::string> quoted(const std::vector<Hash>& txids) {
 
 class Mirror {
  public:
-  using Handler = std::function<void(std::shared_ptr<const Candidates>)>;
+  using Handler =
+      std::function<void(std::shared_ptr<const Candidates>, std::vector<ledger::TxPtr>)>;
 
   Mirror(const rpc::NodeAccess& node, const ledger::ChainParams& chain, Handler on_read)
       : rpc_(node.url, node.credentials),
@@ -82,7 +83,7 @@ class Mirror {
   asio::awaitable<void> rank_new();
   asio::awaitable<void> rank_again();
   std::vector<Hash> choose();
-  asio::awaitable<void> fetch(const std::vector<Hash>& chosen);
+  asio::awaitable<std::vector<ledger::TxPtr>> fetch(const std::vector<Hash>& chosen);
   asio::awaitable<void> work_out_fees(const std::vector<Hash>& chosen);
   std::optional<Amount> value_in_mempool(const ledger::OutPoint& coin) const;
   std::optional<Amount> value_on_chain(const json& coin, ledger::Height least_age) const;
@@ -191,19 +192,21 @@ std::vector<Hash> Mirror::choose() {
   return chosen;
 }
 
-asio::awaitable<void> Mirror::fetch(const std::vector<Hash>& chosen) {
+asio::awaitable<std::vector<ledger::TxPtr>> Mirror::fetch(const std::vector<Hash>& chosen) {
   std::vector<Hash> txids;
   for (const Hash& txid : chosen) {
     if (!known_.at(txid).transaction && txids.size() < kMostAsked) txids.push_back(txid);
   }
   const std::vector<json> texts =
       co_await rpc_.look_up_each("getrawtransaction", quoted(txids), kReadingTime);
+  std::vector<ledger::TxPtr> fetched;
   for (size_t i = 0; i < txids.size(); ++i) {
     ledger::TxPtr transaction = transaction_in(texts[i]);
     if (!transaction || transaction->txid() != txids[i]) continue;
-    known_.at(txids[i]).transaction = std::move(transaction);
+    known_.at(txids[i]).transaction = fetched.emplace_back(std::move(transaction));
     has_learnt_ = true;
   }
+  co_return fetched;
 }
 
 std::optional<Amount> Mirror::value_in_mempool(const ledger::OutPoint& coin) const {
@@ -270,7 +273,7 @@ asio::awaitable<Duration> Mirror::read_round() {
   has_learnt_ = false;
   co_await rank_new();
   const std::vector<Hash> chosen = choose();
-  co_await fetch(chosen);
+  std::vector<ledger::TxPtr> fetched = co_await fetch(chosen);
   co_await work_out_fees(chosen);
 
   std::vector<CandidatePtr> candidates;
@@ -283,7 +286,7 @@ asio::awaitable<Duration> Mirror::read_round() {
   }
   const size_t lacking = listed_.size() - known_.size() + chosen.size() - candidates.size();
   is_whole_ = lacking == 0 && !has_learnt_;
-  on_read_(std::make_shared<Candidates>(tip_, listed_, std::move(candidates)));
+  on_read_(std::make_shared<Candidates>(tip_, listed_, std::move(candidates)), std::move(fetched));
   if (lacking < kFewLacking) co_return std::max(rest(), MempoolReader::kPeriod);
   if (has_learnt_) co_return rest();
   warn_once("getmempoolentry, getrawtransaction or gettxout");

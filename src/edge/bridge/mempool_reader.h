@@ -32,7 +32,8 @@ class MempoolReader {
   static constexpr uint64_t kBlocks = 3;
 
   // It is called on the reader's thread, whenever a node's tip or mempool has changed.
-  using Handler = std::function<void(size_t node, std::shared_ptr<const Candidates>)>;
+  using Handler = std::function<void(size_t node, std::shared_ptr<const Candidates>,
+                                     std::vector<ledger::TxPtr> fetched)>;
 
   MempoolReader(const std::vector<rpc::NodeAccess>& nodes, const ledger::ChainParams& chain,
                 const Handler& on_read);

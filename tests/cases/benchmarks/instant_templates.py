@@ -31,6 +31,7 @@ flags.add_argument("what", choices=["fees", "delay"])
 flags.add_argument("--blocks", type=int, default=20)
 flags.add_argument("--demand", type=float, default=0.8)
 flags.add_argument("--bytes", type=int, default=1_500_000, help="of a block, for the delay")
+flags.add_argument("--shown", type=float, default=1, help="its share that a template has had")
 flags.add_argument("--interval", type=float, default=30, help="seconds, on average")
 flags.add_argument("--seed", type=int, default=1)
 ASKED = flags.parse_args()
@@ -167,7 +168,8 @@ def measure_delay():
     for _ in range(ASKED.blocks):
         txs += [draw() for _ in range(count)]
         for port, stand_in, _, _ in pools:
-            stand_in.txs, stand_in.mempool = txs[:count], {tx.id: tx for tx in txs}
+            stand_in.txs = txs[: int(ASKED.shown * count) if stand_in.is_listing else count]
+            stand_in.mempool = {tx.id: tx for tx in txs}
             template(port)
             stand_in.may_validate.clear()
         assert until(lambda: pools[0][1].read.issuperset(tx.id for tx in txs), 120)
