@@ -14,3 +14,6 @@ its bad segments without end. Under loss the budget allows a request every 400 m
 lacking, the parent came with and without that rule (at 33.0 and 37.1 s, and at 14.7 s in both), so it was dropped.
 
 **Tests.** `Undelivered.AFalseDownloadEndsWhenItsBlockComesByAnotherWay` and `Following.ABlockThatComesByAnotherWay*`. Both failed before.
+
+**Again,** after surveys got smaller. The block was still lacking this time, and its true description had come. The false one failed a check every half second and stood first in line, so the true one was first asked for after 3 s.
+So the guess was half right: a description whose bytes have failed a check now goes last if it has a rival that has not, as a contradicted one does. That seed failed without this.

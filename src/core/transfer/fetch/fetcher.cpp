@@ -106,13 +106,16 @@ bool Fetcher::on_status(const wire::RequestStatus& status, Instant arrived) {
       jobs_, [&](const Job& job) { return job.download->on_status(status, arrived); });
 }
 
-// A description that a source has contradicted, and that has a rival, gets the link last.
+// A description that a source has contradicted or whose bytes have failed a check, and that has a
+// rival, gets the link and the send budget last.
 void Fetcher::demote_disputed() {
+  const auto is_suspect = [](const Job& job) {
+    return job.download->contradicted() || job.download->met_a_liar();
+  };
   const auto disputed = [&](const Job& job) {
-    return job.download->contradicted() && std::ranges::any_of(jobs_, [&](const Job& other) {
+    return is_suspect(job) && std::ranges::any_of(jobs_, [&](const Job& other) {
              return other.offerer == job.offerer &&
-                    other.download->hash() == job.download->hash() &&
-                    !other.download->contradicted();
+                    other.download->hash() == job.download->hash() && !is_suspect(other);
            });
   };
   auto end = jobs_.end();
