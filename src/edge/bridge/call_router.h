@@ -60,6 +60,7 @@ class CallRouter {
   // Call it when the nodes or the client's status have changed, when a body has come, and a few
   // times a second.
   void review();
+  std::optional<ledger::Hash> lent() const { return handover_.lent(); }
   TemplateFiller& filler() { return filler_; }
   const TemplateFiller& filler() const { return filler_; }
 

@@ -23,9 +23,10 @@ constexpr Duration kRelaysTime = 2500ms;
 // A node that works answers the comparison of chains in every period.
 constexpr Duration kQuiet = 2 * BlockCollector::kComparePeriod;
 // As a peer a node is sent half as many bytes as by `submitblock`, or a hundredth. So the call
-// waits for as long as that takes on one site: to read both at once would delay the node. It also
-// waits for the pool's instant template, which is as long a text.
-constexpr Duration kHeadStart = 10ms;
+// waits for as long as that takes on one site: to read both at once would delay the node.
+constexpr Duration kPeersHeadStart = 10ms;
+// It also waits while an instant template is filled and read, since the pool then has its work.
+constexpr Duration kPoolsHeadStart = 25ms;
 constexpr size_t kLeastBytesForHeadStart = 250'000;
 // Transactions go to the client in batches: one datagram lists 128 of them.
 constexpr Duration kBatchTime = 20ms;
@@ -437,10 +438,12 @@ void Coordinator::on_tip(const ledger::Entry& entry) {
     update_in_step();
     drive_all([&](Peer& peer) { peer.on_tip(now); });
     const ledger::BlockPtr body = chain_.body(entry.hash);
-    const bool waits = body && body->bytes().size() >= kLeastBytesForHeadStart &&
-                       (instant_templates_ || count_nodes(&Peer::is_node) >= rpc_nodes_.size());
-    for (RpcNodes::Node& node : rpc_nodes_)
-      node.feed.on_tip(entry, waits ? monotonic_now() + kHeadStart : kLongAgo);
+    Instant from = kLongAgo;
+    if (body && body->bytes().size() >= kLeastBytesForHeadStart) {
+      if (count_nodes(&Peer::is_node) >= rpc_nodes_.size()) from = now + kPeersHeadStart;
+      if (router_.lent() == entry.hash) from = monotonic_now() + kPoolsHeadStart;
+    }
+    for (RpcNodes::Node& node : rpc_nodes_) node.feed.on_tip(entry, from);
     own_blocks_.review(chain_);
   });
 }

@@ -16,7 +16,7 @@ import statistics
 import time
 from base64 import b64encode
 
-from kit.bridges import call, give, node, node_rpc, save, start_bridge
+from kit.bridges import call, credentials, give, node, node_rpc, save, start_bridge
 from kit.free_coins import Block, Coin, Lock, Tx, funded_chain, mine
 from kit.harness import DIR, init, ready, relay, until
 from kit.held_node import HeldNode
@@ -154,6 +154,8 @@ def measure_delay():
         port, stand_in = 8500 + 10 * i, ListingNode(9100 + i, is_listing=i == 0)
         words = "--rpc", port, "--zmq", port + 1, "--listen", port + 2, "--metrics", port + 3
         words += "--key", DIR / "net" / key, "--instant-templates", "--send-templates"
+        # Otherwise an empty template waits up to 15 ms for the stand-in's word on the password.
+        words += "--rpc-credentials", credentials()
         start_bridge(*words, *stand_in.flags, label=key)
         pipe, other_end = multiprocessing.Pipe()
         multiprocessing.Process(target=time_poll, args=(port, other_end), daemon=True).start()
