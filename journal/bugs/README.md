@@ -509,6 +509,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-53](deadline-53-stale-while-carriers-learn.md) | A one-way client is `stale` while its carriers learn their ways | yes |
 | [deadline-54](deadline-54-proxy-slow-after-silent-cut.md) | A client behind a proxy came back late after a silent cut |  |
 | [deadline-56](deadline-56-words-by-the-clock.md) | Old blocks came through a server at a third of the earlier pace |  |
+| [deadline-2900](deadline-2900-pushed-pages-inflate-the-line.md) | A home line was measured at 10 Gbit/s |  |
 | [deadline-57](deadline-57-last-clients-of-two-large-blocks.md) | The last clients of two large blocks are late | yes |
 | [deadline-58](deadline-58-relays-sign-different-heads.md) | Relays signed different heads |  |
 | [deadline-59](deadline-59-renewed-session-loses-stripes.md) | A client dropped its stripes after a new greeting |  |

@@ -41,6 +41,17 @@ TEST_P(Onset, TheSearchForNeighboursLeavesTheOneRelayItsRequests) {
   world.run_for(2s);
   EXPECT_TRUE(a_block_comes_within(400ms));
 }
+
+// By then its subscriptions from before the hijack have run out.
+TEST_P(Onset, AClientThatHearsOneNeighbourKeepsAOneWayPathToo) {
+  const ClientHost* heard =
+      *std::ranges::find_if(servers, [&](const ClientHost* each) { return node.knows(*each); });
+  const auto attack =
+      apply({cut(victim, relays()), cut(~(relays() | only(heard->host())), victim)});
+  world.run_for(40s);
+  const auto failure = separate(victim, only(heard->host()));
+  EXPECT_TRUE(a_block_comes_within(300ms));
+}
 INSTANTIATE_TEST_SUITE_P(AtAnyMoment, Onset, testing::Range(0, 4));
 
 }  // namespace

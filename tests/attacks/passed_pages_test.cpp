@@ -107,6 +107,29 @@ TEST_F(PassedPages, ReachAStrandedPoolThatHasAMempool) {
   EXPECT_GT(victim.client().counters().forecast_bytes, kBytes * 9 / 10);
 }
 
+// Their pushed sketches wait while a block is fetched, and are then taken all at once.
+TEST_F(PassedPages, DoNotMakeAHomeLineSeemFast) {
+  ClientHost& victim = world.add_client({.line = {.down_mbit = 50}});
+  victim.start();
+  ASSERT_TRUE(world.run_until([&] { return victim.knows(*servers[0]); }, 10s));
+  const auto hijack = strand(only(victim.host()));
+  world.run_for(4s);
+  auto no_data = apply({{~Hosts{}, only(victim.host()), Harm::impairs, [](const Packet& packet) {
+                           return wire::type_of(packet.bytes) != wire::Type::data;
+                         }}});
+  pool.submit(mine({.bytes = kBytes}));
+  for (int round = 0; round < 4; ++round) {
+    const Transactions transactions = miner::loose_transactions(*mine({.bytes = kBytes}).block);
+    victim.learn(transactions);
+    make_public(transactions);
+    world.run_for(500ms);
+  }
+  no_data.lift();
+  world.run_for(3s);
+  ASSERT_GE(victim.pages().size(), 4U);
+  EXPECT_LT(victim.client().memory().downlink_bytes_per_s, transfer::mbit_to_bytes_per_s(100));
+}
+
 TEST_F(PassedPages, AreOnlyThoseThatARelayHasSigned) {
   size_t lies = 0;
   const auto liar = apply({lying([&](wire::SignedPages& pages) {

@@ -540,18 +540,25 @@ void Client::Impl::on_download_ended(const transfer::Fetcher::Job& job, Instant 
 // drops only blocks misses none, and each download of a long run would have to find that out.
 void Client::Impl::doubt_relays(Instant now) {
   const bool is_late = neighbours_.lacks_a_block_for_long(now);
+  fetcher_.suppliers().stranded =
+      neighbours_.has_any() && std::ranges::none_of(contacts_, &Contact::serves_directly);
   const Contact* lost = nullptr;
   for (const Contact& contact : contacts_) {
     if ((lost == nullptr || contact.last_answered() > lost->last_answered()) &&
         contact.failing(now))
       lost = &contact;
   }
-  for (const Contact& contact : contacts_) {
+  for (Contact& contact : contacts_) {
     for (const transfer::SourcePtr& source : contact.sources()) {
       // A carrier is found only after the cut.
       const bool cut = lost != nullptr && !contact.outlived(*lost) &&
                        (!contact.carrier_of(*source) || contact.failing(now)) &&
                        source->delivered <= lost->last_answered() + kPollPeriod;
+      // A carrier that has lost a request is not kept until the next regular poll.
+      if (contact.carrier_of(*source) && source->path.misses() > 0) {
+        contact.poll_unless_polled_since(now - kHurriedPeriod, now);
+        contacts_due_ = kLongAgo;
+      }
       const bool barren = is_late && !source->delivers(now) && !source->is_busy(now);
       source->doubted = neighbours_.has_any() && (cut || barren);
     }

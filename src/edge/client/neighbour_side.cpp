@@ -18,6 +18,9 @@ constexpr Duration kNextGuide = 300ms;
 // A round of attestations, the round by which a second answer is dated back, and its way.
 constexpr Duration kChainLife = 3s;
 
+// A chain through so few of the neighbours may be a far, late or lying one.
+constexpr double kFewHeard = 0.1;
+
 bool hides_further_addresses(const Options& options) {
   return options.pool_key || options.one_address;
 }
@@ -275,13 +278,13 @@ bool NeighbourSide::one_way() const {
          std::ranges::any_of(parts_.contacts, is_carried);
 }
 
-bool NeighbourSide::is_islanded() const {
+bool NeighbourSide::hears_at_most(double share) const {
   const auto& members = neighbours_.neighbourhood().members();
   const auto is_heard = [](const auto& member) {
     return member->answers() && member->source->path.misses() == 0;
   };
-  return 4 * std::ranges::count_if(members, is_heard) <=
-         std::ranges::count(members, false, &Neighbour::ended);
+  return static_cast<double>(std::ranges::count_if(members, is_heard)) <=
+         share * static_cast<double>(std::ranges::count(members, false, &Neighbour::ended));
 }
 
 bool NeighbourSide::has_chain(Instant now) const {
@@ -319,10 +322,14 @@ bool NeighbourSide::tip_is_out_of_reach(Instant now) const {
     if (!job.urgent || job.offerer) return false;
     const transfer::Feeds& feeds = job.download->feeds();
     const auto is_busy = [&](const transfer::Feed& feed) { return feed.source->is_busy(now); };
-    return (job.download->unanswered() || (now >= direct_until() && !feeds.a_neighbour_holds())) &&
+    return (job.download->unanswered() || !feeds.has_one_in_reach()) &&
            std::ranges::none_of(feeds, is_busy);
   };
-  return std::ranges::any_of(parts_.fetcher.jobs(), is_stuck) && !has_chain(now);
+  const auto leads_up = [&](const auto& member) {
+    return now < member->attested + kChainLife && !member->source->seems_cut();
+  };
+  return std::ranges::any_of(parts_.fetcher.jobs(), is_stuck) &&
+         std::ranges::none_of(neighbours_.neighbourhood().members(), leads_up);
 }
 
 std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
@@ -339,7 +346,9 @@ std::vector<wire::Path> NeighbourSide::carriers(Instant now) const {
           ? one_way() || parts_.freshness.direct_until() != kLongAgo
           : one_way() && (neighbours_.server() != nullptr || !parts_.submitter.idle() ||
                           !has_chain(now) || loser_sought_since_ != kNever);
-  if (!prefers && !urgent && !way_fails(now)) return carriers;
+  // A new client has not heard its neighbours yet.
+  const bool hears_few = parts_.freshness.direct_until() != kLongAgo && hears_at_most(kFewHeard);
+  if (!prefers && !urgent && !hears_few && !way_fails(now)) return carriers;
   for (const auto& member : neighbours_.neighbourhood().members()) {
     // A relay answers at the address that the carrier saw, which must be UDP's.
     if (!is_stand_in(member->address())) carriers.push_back(member->source->channel.path);

@@ -72,7 +72,7 @@ class NeighbourSide final : neighbours::Host {
   // Some relay is reached by way of a neighbour that need not be heard, and none directly.
   bool one_way() const;
   // It hears at most a quarter of its neighbours. Those few are then all that many others have.
-  bool is_islanded() const;
+  bool is_islanded() const { return hears_at_most(0.25); }
   // A neighbour has lately passed on an attestation.
   bool has_chain(Instant now) const;
   // When the last question was sent that a relay has answered, by any way.
@@ -122,6 +122,7 @@ class NeighbourSide final : neighbours::Host {
     parts_.anchoring.reach_back_for_others(height.value_or(UINT32_MAX));
   }
 
+  bool hears_at_most(double share) const;
   bool tip_is_out_of_reach(Instant now) const;
   size_t index_of(wire::RelayId relay) const;
 

@@ -45,6 +45,7 @@ bool Neighbour::on_answer(uint64_t nonce, Instant arrived) {
   if (!sent || *sent < answered_) return false;
   if (std::exchange(answered_, *sent) < *sent) source->path.on_answer(arrived - *sent);
   source->usable = true;
+  source->answered = arrived;
   return true;
 }
 

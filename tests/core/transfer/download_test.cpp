@@ -309,6 +309,34 @@ TEST_F(Downloading, ADoubtedRelayYieldsToAFartherNeighbour) {
   EXPECT_THAT(asked, testing::Each(testing::Field(&Asked::supplier, 1)));
 }
 
+TEST_F(Downloading, ARelayThatAnswersGoesBeforeNeighboursThatAreOnlyHeard) {
+  for (int heard = 0; heard < 12; ++heard) add_neighbour(Manner::silent, 100ms);
+  Supplier& relay = add_relay(Manner::honest, 150ms);
+  relay.source->usable = false;
+  ASSERT_FALSE(run_for(400ms));
+  relay.source->usable = true;  // A carrier is found.
+  relay.source->answered = now;
+  run_for(relay.rtt + 50ms);
+  EXPECT_GT(download->bytes_received(), 0U);
+}
+
+TEST_F(Downloading, ARequestIsRepeatedAsSoonAsItsPathLeadsAnotherWay) {
+  Supplier& relay = add_relay(Manner::silent, 100ms);
+  ASSERT_FALSE(run_for(1s));
+  relay.manner = Manner::honest;
+  relay.source->rerouted = now;
+  run_for(relay.rtt + 5ms);
+  EXPECT_GT(download->bytes_received(), 0U);
+}
+
+TEST_F(Downloading, WhatAFarRelayMayNotBeAskedAtOnceIsAskedOfANeighbour) {
+  link->start_over(mbit_to_bytes_per_s(1000));
+  add_relay(Manner::honest, 200ms);
+  add_neighbour(Manner::honest, 200ms).source->handicap = 300ms;
+  EXPECT_TRUE(run_for(300ms));
+  EXPECT_EQ(asked.front().supplier, 0U);
+}
+
 TEST_F(Downloading, OneFarHonestNeighbourAmongNearRoguesIsEnough) {
   for (const Manner manner : {Manner::silent, Manner::busy, Manner::absent, Manner::promising,
                               Manner::halting, Manner::tampering}) {

@@ -37,6 +37,31 @@ TEST_F(Hedging, ALastRequestThatGoesFarIsOvertakenByANearHolder) {
   EXPECT_FALSE(asked.front().withdrawn);
 }
 
+TEST_F(Hedging, ALagOfTheLineMakesNoHolderSeemQuickerThanAnother) {
+  know_all_but_each(20);
+  for (const Duration rtt : {20ms, 30ms, 40ms}) add_neighbour(Manner::honest, rtt);
+  link->on_answer({.asked = now - 300ms}, 20ms, now);
+  ASSERT_GT(link->lag(), 200ms);
+  EXPECT_TRUE(run_for(200ms));
+  EXPECT_EQ(bytes_asked_of(1) + bytes_asked_of(2), 0U);
+}
+
+TEST_F(Hedging, AStrandedClientLosesNoRoundTripToAUselessSketch) {
+  link->start_over(mbit_to_bytes_per_s(1000));
+  know_all_but_each(2);
+  suppliers.stranded = true;
+  add_neighbour(Manner::honest, 200ms);
+  EXPECT_TRUE(run_for(350ms));
+}
+
+TEST_F(Hedging, ANearSketchIsWaitedFor) {
+  know_all_but_each(20);
+  suppliers.stranded = true;
+  add_neighbour(Manner::honest, 40ms);
+  ASSERT_TRUE(run_for(1s));
+  EXPECT_LT(bytes_asked_of(0), prepared.info().body_bytes / 4);
+}
+
 TEST_F(Hedging, NoBytesAreAskedTwiceInAHerd) {
   add_neighbour(Manner::halting, 20ms);
   add_neighbour(Manner::honest, 40ms);

@@ -30,6 +30,8 @@ Download::Download(const wire::BlockInfo& info, const ledger::Hash& hash, Assemb
       counters_(counters),
       suppliers_(suppliers),
       urgent_(urgent),
+      expects_most_(assembler.knows_transactions() ||
+                    assembler.stock().expected_bytes() > info.body_bytes / 4 * 3),
       assembly_(info, assembler),
       started_(now),
       last_progress_(now),
@@ -199,19 +201,29 @@ bool Download::is_needless(const Flight& flight, bool due) const {
          undelivered(flight) < flight.bytes / 8;
 }
 
+bool Download::is_misplaced(const Flight& flight) const {
+  const Feed& feed = feeds_[flight.feed];
+  return feed.source->seems_cut()
+             ? feeds_.has_one_in_reach()
+             : unanswered() && !feeds_.is_proven(feed) && feeds_.has_a_proven();
+}
+
 Instant Download::advance(Instant now, FullLinks& full, bool waits) {
   for (size_t i = flights_.size(); i-- > 0;) {
     Flight& flight = flights_[i];
     // It may have been asked for before the link was known to be this slow.
     expect_at_most(flight, feeds_[flight.feed].source->link->oversize_bytes());
     const bool due = now >= flight.deadline;
+    const Source& source = *feeds_[flight.feed].source;
     if (flight.waits() && is_needless(flight, due)) {
       withdraw(i, now);
+    } else if (flight.waits() && !flight.answered && flight.sent < source.rerouted &&
+               source.channel.outbox->takes_request_at() <= now) {
+      send(flight, now);
     } else if (due) {
       on_deadline(i, now);
     } else if (flight.waits() &&
-               (flight.answered || flight.retry.times() > 1 ||
-                (feeds_[flight.feed].source->doubted && feeds_.a_neighbour_holds()))) {
+               (flight.answered || flight.retry.times() > 1 || is_misplaced(flight))) {
       move_if_better(i, now);
     }
   }

@@ -157,10 +157,13 @@ class Download {
 
   bool in_backlog() const { return !urgent_ && !suppliers_.first_in_line; }
   bool is_needless(const Flight& flight, bool due) const;
+  // It may not have got there, and would get to another supplier.
+  bool is_misplaced(const Flight& flight) const;
   bool move_if_better(size_t index, Instant now);
   void withdraw(size_t index, Instant now);
   bool would_collide(const Source& source, uint32_t bytes, Instant now) const;
   bool has_room(const Feed& feed, uint32_t bytes, Instant now) const;
+  bool has_had_its_share(const Feed& relay, uint32_t bytes, Instant now) const;
   void send(Flight& flight, Instant now);
   void start_flight(Feed& feed, uint32_t bytes, Instant now);
   const RangeSet& unasked();
@@ -168,6 +171,7 @@ class Download {
 
   static bool loses_by_chance(const Source& source, Instant now);
   std::optional<wire::Request> spare_for(const Flight& flight, wire::Request request, Instant now);
+  bool asks_ahead() const;
   bool goes_twice(const Flight& flight, bool is_spared) const;
   Instant hedge_at(const Flight& flight, Instant now);
   Instant hedge(Instant now);
@@ -177,6 +181,7 @@ class Download {
   FetchCounters& counters_;
   const Suppliers& suppliers_;
   bool urgent_;
+  bool expects_most_;  // of the block, from a mempool or from pages
   Assembly assembly_;
   State state_ = State::running;
   ledger::BlockPtr block_;
@@ -204,6 +209,7 @@ class Download {
   Segments suspect_ = 0;          // They have failed a check.
   std::vector<Flight> flights_;
   RangeSet unasked_;
+  wire::Part unasked_part_ = wire::Part::body;
   std::optional<uint32_t> unasked_as_of_;  // the assembly's revision
 };
 

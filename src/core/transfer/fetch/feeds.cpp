@@ -82,6 +82,19 @@ bool Feeds::a_neighbour_holds() const {
   });
 }
 
+bool Feeds::is_proven(const Feed& feed) const {
+  return feed.source->answered >= started_ && !feed.source->seems_cut() && !has_failed(feed);
+}
+
+bool Feeds::has_a_proven() const {
+  return std::ranges::any_of(feeds_, [&](auto& each) { return may_have(each) && is_proven(each); });
+}
+
+bool Feeds::has_one_in_reach() const {
+  return std::ranges::any_of(
+      feeds_, [](const Feed& each) { return may_have(each) && !each.source->seems_cut(); });
+}
+
 // One slow path looks like a slow line. So the others are taken to be fast, and each is tried in
 // turn with one request.
 double Feeds::best_rate(Instant now, bool tries) const {
@@ -116,17 +129,17 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
     const double best = terms.bytes / best_rate(now, from_seconds(rest) > kWorthTrying);
     cost += from_seconds(std::max(rest - kRoughness * best, 0.0));
   }
-  const auto has_sent_data = [&](const Feed& each) {
-    return each.source->neighbour && each.source->sent_data >= started_ && each.push_token == 0;
+  const auto one_has_failed = [&](bool neighbour) {
+    return std::ranges::any_of(feeds_, [&](const Feed& each) {
+      return each.source->neighbour == neighbour && has_failed(each);
+    });
   };
-  const auto has_failed = [&](const Feed& each) { return each.source->backoff.failed >= started_; };
-  const bool spares_relays = in_herd || terms.futile > 0;
-  if (source.neighbour ? !spares_relays : terms.futile == 0) cost += source.handicap;
-  if (source.doubted || (!source.neighbour && spares_relays && a_neighbour_holds()))
+  const bool spares_relays = in_herd || (terms.futile > 0 && !one_has_failed(true));
+  if (source.neighbour ? !in_herd && terms.futile == 0 : terms.futile == 0) cost += source.handicap;
+  if (source.seems_cut() || (!source.neighbour && spares_relays && a_neighbour_holds()))
     cost += kGrudge / 2;
   // A hijack leaves many that are heard and not reached, and each would cost a timeout.
-  if (source.sent_data < started_ && std::ranges::any_of(feeds_, has_sent_data) &&
-      std::ranges::any_of(feeds_, has_failed))
+  if (source.answered < started_ && (one_has_failed(true) || one_has_failed(false)))
     cost += kWorthTrying;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);
@@ -147,7 +160,8 @@ Feeds::Choice Feeds::choose(const Terms& terms) {
   Choice best;
   Duration least = Duration::max();
   for (Feed& feed : feeds_) {
-    if (&feed == terms.but || !may_have(feed)) continue;
+    if (&feed == terms.but || !may_have(feed) || (terms.neighbours_only && !feed.source->neighbour))
+      continue;
     const Instant ready = feed.state == State::lied ? terms.progress + kGrudge : feed.rested;
     if (terms.now < ready) {
       best.next_ready = std::min(best.next_ready, ready);

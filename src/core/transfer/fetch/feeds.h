@@ -60,6 +60,7 @@ class Feeds {
     bool backlog = false;  // Queues then last, so each is taken to be as it was met.
     const Feed* but = nullptr;
     uint32_t bytes = 0;  // that are still to be asked for
+    bool neighbours_only = false;
   };
   struct Choice {
     Feed* feed = nullptr;
@@ -88,6 +89,11 @@ class Feeds {
   Duration queue_at(const Feed& feed, Instant now) const;
   bool has_other_than(const Feed& feed) const;
   bool a_neighbour_holds() const;
+  // It has answered a question since the download began, and failed none.
+  bool is_proven(const Feed& feed) const;
+  bool has_a_proven() const;
+  // Whether questions may still get to some supplier.
+  bool has_one_in_reach() const;
   Duration cost_of(const Feed& feed, const Terms& terms) const;
   Choice choose(const Terms& terms);
 
@@ -97,6 +103,7 @@ class Feeds {
   bool in_herd = false;
 
  private:
+  bool has_failed(const Feed& feed) const { return feed.source->backoff.failed >= started_; }
   double best_rate(Instant now, bool tries) const;
 
   ledger::Hash block_;

@@ -5,6 +5,8 @@
 //   A request that goes far          The same datagram again, which its supplier drops
 //   A datagram of the last reply     A *spare*: repair data, or the same bytes if they are few. It
 //                                    hardly queues, and is not kept track of.
+//   A far sketch that may give       The body is asked for behind it, while the line would idle.
+//   little: no mempool, or a hijack
 //   A supplier that is late, or at   Its rest goes to a second holder, within the line's credit.
 //   the end far later than another   The first is not told, and its bytes count if they come.
 //
@@ -21,6 +23,8 @@ constexpr Duration kLongestSpare = 12ms;
 constexpr Duration kFar = 50ms;
 // All of a block's requests go to a relay, so only the few who are this far from it send two.
 constexpr Duration kFarthest = 150ms;
+// Few stranded clients lack a head or a push and have no nearer supplier.
+constexpr Duration kIdleLine = 100ms;
 // Behind a queue a lost datagram costs half a second, and what reports a loss passes the queue.
 constexpr uint32_t kMostSparedMend = 2;
 // It still waits for a reply that has begun, and for other mends.
@@ -29,7 +33,7 @@ constexpr Duration kMendsPatience = 250ms;
 constexpr Duration kLate = 40ms;
 constexpr Duration kWorthTheBytes = 60ms;
 // If more are late, the cause is no one supplier.
-constexpr uint32_t kMostHedges = 4;
+constexpr uint32_t kMostHedges = 8;
 
 }  // namespace
 
@@ -69,6 +73,16 @@ std::optional<wire::Request> Download::spare_for(const Flight& flight, wire::Req
   return request;
 }
 
+bool Download::asks_ahead() const {
+  const auto is_far = [&](const Flight& flight) {
+    const Source& source = *feeds_[flight.feed].source;
+    return flight.part == wire::Part::sketch && !flight.pushed() && !source.by_stream() &&
+           source.path.rtt() > kIdleLine && source.wait <= kShortQueue && !source.seems_cut();
+  };
+  return urgent_ && (suppliers_.stranded || !expects_most_) && wants_sketch() && !feeds_.in_herd &&
+         !met_a_liar() && std::ranges::any_of(flights_, is_far);
+}
+
 bool Download::goes_twice(const Flight& flight, bool is_spared) const {
   const Source& source = *feeds_[flight.feed].source;
   if (source.by_stream()) return false;
@@ -91,7 +105,8 @@ Instant Download::hedge_at(const Flight& flight, Instant now) {
     if (&each != &feed && other.neighbour && other.usable && !other.by_stream() &&
         each.state == Feed::State::holds && now >= each.rested && other.path.misses() == 0 &&
         other.backoff.failed < started_ && other.expected_wait(now) <= kShortQueue)
-      second = std::min(second, other.cost(now) + other.time_for(flight.bytes_due));
+      second = std::min(second, std::max(other.cost(now), other.present_rtt()) +
+                                    other.time_for(flight.bytes_due));
   }
   if (second == Duration::max() || undelivered(flight) == 0) return kNever;
   const Line& line = *source.link;
@@ -116,7 +131,8 @@ Instant Download::hedge(Instant now) {
     if (due > now) continue;
     Feed& feed = feeds_[flight.feed];
     Source& source = *feed.source;
-    if (now > flight.sent + source.present_rtt() && undelivered(flight) > flight.bytes / 2) {
+    if (now > flight.sent + source.present_rtt() && undelivered(flight) > flight.bytes / 2 &&
+        flight.train.received < wire::kTrainPieces) {
       source.backoff.on_failure(flight.sent, now);
       source.backoff.wasted += flight.deadline - now;  // without a hedge
     }

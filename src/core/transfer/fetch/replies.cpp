@@ -63,6 +63,7 @@ void Download::settle(Flight& flight) {
 void Download::on_answer(Flight& flight, Duration wait, Instant arrived) {
   Source& source = *feeds_[flight.feed].source;
   source.note_wait(wait, arrived);
+  source.answered = arrived;
   if (!source.neighbour && (flight.lost == 0 || flight.datagrams >= wire::kTrainPieces))
     source.met = {wait, arrived};
   if (std::exchange(flight.answered, true)) return;
@@ -267,7 +268,9 @@ void Download::end_flight(size_t index, Instant now) {
     source.delivered = now;
     source.backoff.on_delivery();
   } else if (flight.datagrams > kCheapDatagrams) {
-    source.backoff.on_failure(flight.sent, now);
+    // After a whole train, it is more likely the line that has overflowed.
+    if (!source.neighbour || flight.train.received < wire::kTrainPieces)
+      source.backoff.on_failure(flight.sent, now);
     feed.lost = 0;
     sole_.reset();
   }

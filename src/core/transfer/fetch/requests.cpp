@@ -21,6 +21,7 @@ constexpr Duration kMostHaste = 400ms;
 // there are two at most: far ports stay busy, and the last to finish are the nearest.
 constexpr Duration kDistancePerRequest = 40ms;
 constexpr uint32_t kMostQueuedRequests = 2;
+constexpr Duration kFarRelay = 100ms;
 // A common one holds 100 ms, and repair data follows the last reply.
 constexpr Duration kLinesQueue = 90ms;
 constexpr Duration kStreamsQueue = wire::kStreamLeeway / 3;
@@ -103,9 +104,6 @@ bool Download::would_collide(const Source& source, uint32_t bytes, Instant now) 
   });
 }
 
-// When everyone wants the block, more in flight only lengthens the relays' queues, and commits
-// bytes to a relay before its load is known. But a node with no choice needs more of that port than
-// the others, and they leave it only for a queue that they can see.
 bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   const Source& source = *feed.source;
   const Line& link = *source.link;
@@ -113,18 +111,26 @@ bool Download::has_room(const Feed& feed, uint32_t bytes, Instant now) const {
   if (!link.has_room(bytes, rtt, source.expected_wait(now))) return false;
   if (link.in_flight() == 0 || suppliers_.first_in_line) return true;
   if (urgent_ && feeds_.a_neighbour_holds() && would_collide(source, bytes, now)) return false;
-  if (source.neighbour) return true;
+  return source.neighbour || !has_had_its_share(feed, bytes, now);
+}
+
+// When everyone wants the block, more in flight only lengthens the relays' queues, and commits
+// bytes to a relay before its load is known. But a node with no choice needs more of that port than
+// the others, and they leave it only for a queue that they can see.
+bool Download::has_had_its_share(const Feed& relay, uint32_t bytes, Instant now) const {
+  const Source& source = *relay.source;
+  const uint32_t in_flight = source.link->in_flight() + bytes;
   // Each node keeps as much standing, so that all have the same rate whatever their lines and
   // distances. Otherwise the slowest lines would be left with the most, and the ports idle.
-  if (const Duration queue = feeds_.queue_at(feed, now);
-      in_backlog() && queue > kAtOnce && feeds_.has_other_than(feed)) {
-    return link.in_flight() + bytes <=
-           kMostQueuedRequests * wire::kMaxRequestBytes * (queue + rtt) / queue;
+  if (const Duration queue = feeds_.queue_at(relay, now);
+      in_backlog() && queue > kAtOnce && feeds_.has_other_than(relay)) {
+    const Duration rtt = source.link->in_bulk() ? source.path.best_rtt() : source.present_rtt();
+    return in_flight > kMostQueuedRequests * wire::kMaxRequestBytes * (queue + rtt) / queue;
   }
   const std::optional<Duration> wait = feeds_.last_wait();
-  if (wait && (*wait <= kShortQueue || !feeds_.has_other_than(feed))) return true;
+  if (wait && (*wait <= kShortQueue || !feeds_.has_other_than(relay))) return false;
   const auto requests = static_cast<uint32_t>(1 + source.path.rtt() / kDistancePerRequest);
-  return link.in_flight() + bytes <=
+  return in_flight >
          (wait ? std::min(requests, kMostQueuedRequests) : requests) * wire::kMaxRequestBytes;
 }
 
@@ -184,7 +190,7 @@ void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
   Flight& flight =
       flights_.emplace_back(Flight{.feed = feed.id,
                                    .token = feeds_.next_token(feed),
-                                   .part = assembly_.wanted(),
+                                   .part = unasked_part_,
                                    .ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges),
                                    .began = now});
   flight.datagrams = count_datagrams(flight.ranges);
@@ -198,12 +204,18 @@ void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
 }
 
 const RangeSet& Download::unasked() {
-  if (std::exchange(unasked_as_of_, assembly_.revision()) == assembly_.revision()) return unasked_;
-  unasked_ = assembly_.missing(assembly_.wanted());
-  for (const Flight& flight : flights_) {
-    if (flight.part != assembly_.wanted()) continue;
-    for (const Range& range : flight.ranges) unasked_.remove(range);
-  }
+  const auto find = [&](wire::Part part) {
+    unasked_part_ = part;
+    unasked_ = assembly_.missing(part);
+    for (const Flight& flight : flights_) {
+      if (flight.part != part) continue;
+      for (const Range& range : flight.ranges) unasked_.remove(range);
+    }
+  };
+  if (std::exchange(unasked_as_of_, assembly_.revision()) != assembly_.revision() ||
+      unasked_part_ != assembly_.wanted())
+    find(assembly_.wanted());
+  if (unasked_.empty() && asks_ahead()) find(wire::Part::body);
   return unasked_;
 }
 
@@ -215,16 +227,25 @@ Instant Download::request_more(Instant now, FullLinks& full) {
   };
   if (std::ranges::any_of(flights_, blocks)) return kNever;
   while (!unasked().empty()) {
-    // One that gets nothing, as one of a false description does, leaves link and budget to others.
     const auto asked = std::ranges::count(flights_, false, &Flight::pushed);
     const bool untried = !answered_ && !suppliers_.first_in_line;
-    if (unanswered() && asked > 0) return kNever;
     // When one relay has a queue, another may have as long a one, or few clients near it. Each
     // receiver guesses differently, so some go and see, and an even herd does not move at once.
     const Duration wait = suppliers_.first_in_line ? 0s : feeds_.last_wait().value_or(0s);
-    const Feeds::Choice best = feeds_.choose({now, last_progress_, futile_requests_,
-                                              now - kReportLife, std::min(wait, kLongestGuess),
-                                              true, in_backlog(), nullptr, unasked_.bytes()});
+    Feeds::Terms terms{
+        now,  last_progress_, futile_requests_, now - kReportLife, std::min(wait, kLongestGuess),
+        true, in_backlog(),   nullptr,          unasked_.bytes()};
+    Feeds::Choice best = feeds_.choose(terms);
+    // Rather than wait a round trip for a far relay, the line is filled from neighbours.
+    if (const Feed* relay = best.feed;
+        urgent_ && asked > 1 && relay != nullptr && !suppliers_.first_in_line &&
+        !relay->source->neighbour && relay->source->path.rtt() > kFarRelay &&
+        (untried || has_had_its_share(*relay, relay->source->link->request_bytes(), now))) {
+      terms.neighbours_only = true;
+      if (const Feeds::Choice other = feeds_.choose(terms);
+          other.feed != nullptr && !other.feed->source->seems_cut())
+        best = other;
+    }
     const auto bound = std::ranges::find_if(feeds_, [&](const Feed& each) {
       return each.source->usable && (failed_checks_ > 0 ? sole_ == each.id : each.lost > 0);
     });
@@ -234,9 +255,12 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     Line& link = *source.link;
     link.turn_to(&source, now);
     // A neighbour that has claimed a new tip has as good as answered. So has a very far relay.
+    // Otherwise one that gets nothing, as one of a false description does, leaves link and budget
+    // to others.
+    const bool found = urgent_ && suppliers_.stranded && !contradicted_ && feeds_.is_proven(*feed);
     const bool sure = urgent_ && !in_doubt() &&
                       (source.neighbour ? link.measured_rate() > 0 : source.path.is_very_far());
-    if (untried && asked > 1 && !sure) return kNever;
+    if (!found && (unanswered() ? asked > 0 : untried && asked > 1 && !sure)) return kNever;
     // A backlog's window is small, and one lying or dead source would fill it.
     const bool barren = link.in_bulk() && source.backoff.failing && !source.delivers(now);
     if (barren && asked > 0) return kNever;

@@ -50,6 +50,8 @@ struct Source {
   Instant reported = kLongAgo;
   Instant delivered = kLongAgo;  // most of a reply
   Instant sent_data = kLongAgo;  // any, asked or not
+  Instant answered = kLongAgo;   // any question. What comes unasked shows only the way down.
+  Instant rerouted = kLongAgo;   // What was sent before took another way.
   uint32_t bytes_due = 0;        // of all blocks
   uint32_t requests = 0;         // likewise, that stand
   MetQueue met{};
@@ -68,6 +70,8 @@ struct Source {
   bool lied = false;    // It alone supplied a bad segment.
 
   bool delivers(Instant now) const { return now < delivered + 1500ms; }
+  // Questions may not get there. A full relay loses some too, so its owner judges that.
+  bool seems_cut() const { return doubted || (neighbour && path.misses() > 0); }
   bool by_stream() const { return is_stand_in(channel.path.remote); }
   // A stream loses nothing, so what has not come waits behind what does.
   bool holds_back(Instant now) const { return by_stream() && now < sent_data + path.margin(); }

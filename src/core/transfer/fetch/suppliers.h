@@ -16,6 +16,8 @@ struct Suppliers {
   std::vector<SourcePtr> neighbours;
   // A pool or a relay. Its requests never queue for long, so it asks for all at once.
   bool first_in_line = false;
+  // It reaches no relay directly. Its node has then probably missed transactions too.
+  bool stranded = false;
   // If set, a download is done only once this agrees to its block. Until then it stands still.
   std::function<bool(const Download&, const ledger::Block&)> admits;
   // If set, a download asks for nothing new before then.

@@ -8,6 +8,8 @@ namespace {
 
 using wire::Object;
 
+constexpr ptrdiff_t kFewParents = 2;
+
 bool is_large(const Cargo& cargo) { return cargo.layout.object_bytes > kLargeBytes; }
 
 }  // namespace
@@ -259,6 +261,12 @@ Instant Receiver::pushed_until(Download& download, Instant now) {
                              download.info().sketch_bytes > std::max(StripeLayout::kBytesPerStripe,
                                                                      lanes_.terms().least_bytes);
   if (begun || !(lacks_much || awaits_sketch) || !lanes_.bring(body)) return kLongAgo;
+  // One or two parents may well be late, and few have so few and a one-way path.
+  const Suppliers& suppliers = fetcher_.suppliers();
+  if (suppliers.stranded &&
+      std::ranges::count_if(suppliers.neighbours, &Source::parent) <= kFewParents &&
+      std::ranges::any_of(suppliers.relays, &Source::usable))
+    return kLongAgo;
   // Requests that are bringing the body do not stop for lanes that have only just been granted.
   if (!host_.is_new(download.hash()) || download.bytes_received() > body.object_bytes / 4)
     return kLongAgo;

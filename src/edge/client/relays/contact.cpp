@@ -352,12 +352,17 @@ bool Contact::is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, I
 }
 
 // The path goes on by the way that the answered poll took.
-void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& reply) {
+void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& reply,
+                            Instant arrived) {
   const Polling& polling = polling_[path];
   if (OneWay* one_way = polling.one_way) {
     const std::optional<wire::Path> former = one_way->carrier();
-    if (one_way->on_answer(reply.nonce) != former.has_value()) subscribed_on_ = nullptr;
-    if (one_way->carrier() != former) sources_[path]->path.on_new_route();
+    one_way->on_answer(reply.nonce);
+    if (one_way->carrier() != former) {
+      subscribed_on_ = nullptr;
+      sources_[path]->path.on_new_route();
+      if (!former) sources_[path]->rerouted = arrived;
+    }
     wire::Channel& channel = sources_[path]->channel;
     if (reply.state == wire::PollReply::State::unproven) {
       one_way->doubt_voucher();
@@ -396,8 +401,9 @@ bool Contact::on_poll_reply(const wire::Sealed& sealed, const wire::PollReply& r
   Polling& polling = polling_[path];
   transfer::Source& source = *sources_[path];
   source.channel.pass = reply.pass;
-  follow_answer(path, address, reply);
+  follow_answer(path, address, reply, arrived);
   source.path.on_answer(arrived - *sent);
+  source.answered = arrived;
   source.note_wait(sealed.envelope.pass * 1ms, arrived);
   polling.replied = *sent;
   polling.invited = sealed.envelope.counter == wire::inviting_counter(reply.nonce);
@@ -547,11 +553,11 @@ void Contact::subscribe(const std::optional<wire::Subscribe>& terms, bool renews
   if (!anew) return send_upkeep(message, now);
   cancel_upkeep(message.kType);
   // Nothing confirms it, so a new one goes twice.
-  const uint64_t dropped = context_.outbox.dropped();
-  source->channel.send(message);
-  // If the search for a carrier has spent the budget, the next review tries again.
-  subscribed_on_ = context_.outbox.dropped() > dropped && carrier_of(*source) ? nullptr : source;
-  if (terms) source->channel.send(message);
+  for (int copies = terms ? 2 : 1; copies > 0; --copies) {
+    if (carrier_of(*source)) context_.outbox.insist();  // The search has spent the budget.
+    source->channel.send(message);
+  }
+  subscribed_on_ = source;
 }
 
 Instant Contact::next_poll(size_t path) const {
@@ -639,7 +645,9 @@ void Contact::poll_by_carriers(size_t path, Instant now) {
   const OneWay::Need need = polling.unanswered == 0 || covered_ ? none
                             : routeless_                        ? sweep
                                                                 : missed;
+  const uint64_t dropped = context_.outbox.dropped();
   polling.one_way->poll(sources_[path]->channel, need, poll_made_at, now);
+  if (context_.outbox.dropped() > dropped) polling.one_way->race_again();
 }
 
 // The carriers were cut off at the same moment, and find their own ways one by one.

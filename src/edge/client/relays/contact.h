@@ -224,7 +224,7 @@ class Contact {
   void doubt_vouchers();
   void doubt_spare_of(size_t path);
   bool is_in_use(const wire::Sealed& sealed, size_t path, Instant sent, Instant now);
-  void follow_answer(size_t path, size_t address, const wire::PollReply& reply);
+  void follow_answer(size_t path, size_t address, const wire::PollReply& reply, Instant arrived);
   bool knows_key(uint16_t epoch) const;
   Instant next_poll(size_t path) const;
   std::span<const wire::Path> remotes_of(size_t path) const;

@@ -119,17 +119,13 @@ void OneWay::poll(wire::Channel& channel, Need need,
   }
 }
 
-bool OneWay::on_answer(uint64_t nonce) {
+void OneWay::on_answer(uint64_t nonce) {
   const auto found = std::ranges::find(tries_, nonce, &Try::nonce);
-  if (found == tries_.end()) {
-    detour_.carrier.reset();
-    return false;
-  }
-  if (!stalled_ && carrier() && chosen_by_ == found->sent) return true;
+  if (found == tries_.end()) return detour_.carrier.reset();
+  if (!stalled_ && carrier() && chosen_by_ == found->sent) return;
   if (found->decides) chosen_by_ = found->sent;
   detour_.carrier = found->lead.carrier;
   detour_.sidestep = found->lead.sidestep;
-  return true;
 }
 
 }  // namespace tessera::client

@@ -74,11 +74,13 @@ class OneWay {
   // Sends a poll by the carrier and by the next candidates, each with a nonce from before `now`.
   void poll(wire::Channel& channel, Need need,
             const std::function<wire::Poll(Instant)>& poll_made_at, Instant now);
+  // Some of those polls did not leave, so the quickest carrier may have had no race.
+  void race_again() { races_left_ = candidates_.size(); }
   Instant polled() const { return polled_; }
   // When the poll that goes straight, just before those, is to seem made. The latest stamp wins.
   Instant straight_stamp(Instant now) const;
-  // The latest poll to be answered had this nonce. False if it went straight to the relay.
-  bool on_answer(uint64_t nonce);
+  // The latest poll to be answered had this nonce.
+  void on_answer(uint64_t nonce);
   bool has_carried(uint64_t nonce) const {
     return std::ranges::count(tries_, nonce, &Try::nonce) > 0;
   }
