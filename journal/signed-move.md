@@ -15,6 +15,8 @@ The table has tickets' public parts and no secrets, which the relay derives agai
 A push must come from the address that the client polls, or a NAT drops it. The slow path knows sockets only by number, and a move renumbers them. So passes use the old number and the one that the roster
 implies, by turns. `Cases.signed_move_ends_hijack` has a firewall for that.
 
+A client that restarted during the hijack had a new port, and never got the move: a model tester saw two of two stay `stale`. Its state now keeps the port (`ports_file.h`).
+
 ## Not done
 
 [neighbour-1605](bugs/neighbour-1605-revoked-relay-is-the-only-way.md) stays open. Those clients' tickets are of a key that the relay has given up, so it cannot seal for them, and they would need a new admission by a carrier.

@@ -3,7 +3,7 @@
 operators announce a new prefix for each relay, sign a move to it, and reload one relay. All clients
 must be `fresh` within 15 s, although each is behind a firewall that lets in only answers.
 
---crash: every relay is killed and started again during the hijack.
+--crash: every relay and client is killed and started again during the hijack.
 """
 # Variant: --crash
 import os
@@ -31,15 +31,19 @@ for i in range(3):
     reload(i)
 (first := DIR / "first.toml").write_text(ROSTER.read_text())
 names = [f"client-{n}" for n in range(4)]
-for n, name in enumerate(names):
+
+
+def client(n):
     flags = ["--bind", home.host(f"198.18.64.{n + 1}")] + ["--key", DIR / "pool.key"] * (n == 0)
-    home.start(name, "tessera-client", "follow", "--roster", first, *flags)
+    flags += ["--state", DIR / f"state-{n}"] * ("--crash" in sys.argv)
+    return home.start(names[n], "tessera-client", "follow", "--roster", first, *flags)
 
 
 def all_are(wanted):
     return {state(name) for name in names} == {wanted}
 
 
+clients = [client(n) for n in range(4)]
 assert until(lambda: all_are("fresh"), 10)
 assert until(lambda: any(file.stat().st_size > 4 * 64 for file in DIR.glob("net/**/clients")), 40)
 hijack(thief, regional, [host.prefixes[0] for host in hosts])
@@ -49,7 +53,12 @@ if "--crash" in sys.argv:
         os.killpg(relays[i].pid, signal.SIGKILL)
         relays[i].wait()
         host.start(f"relay-{i}", "tessera-relay", "run", "--config", settings(i))
+    for n, each in enumerate(clients):
+        each.kill()
+        each.wait()
+        client(n)
     assert ready(20, 3)
+    assert until(lambda: all_are("stale"), 15)
 
 for i, host in enumerate(hosts):
     host.announce(*host.prefixes, f"198.19.{i}.0/24")

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/warm_heap.h"
 #include "runner/hidden_addresses.h"
+#include "runner/ports_file.h"
 #include "runner/reporter.h"
 #include "runner/risk_file.h"
 #include "runner/sockets.h"
@@ -62,7 +63,7 @@ class Runner::Impl : public Reporter {
       : Reporter(state.get(), options, listener, delivery, [this] { stop(); }),
         options_(std::move(options)),
         state_(std::move(state)),
-        sockets_(options_),
+        sockets_(options_, kept_ports_),
         mempool_(options_.mempool_bytes),
         client_(client_options(), open_hidden(), sockets_, assembler_, *this, monotonic_now()),
         root_(*client_.headers().root()) {
@@ -289,6 +290,10 @@ class Runner::Impl : public Reporter {
       remember(std::move(memory));
       for (const auto& hidden : hidden_) hidden->keep_house();
     }
+    if (keeps_ports_ && sockets_.ports() != kept_ports_) {
+      kept_ports_ = sockets_.ports();
+      write_soon([this, ports = kept_ports_] { write_ports(options_.state, ports); });
+    }
     take_snapshot();
   }
 
@@ -500,6 +505,9 @@ class Runner::Impl : public Reporter {
   // Its user has moved its file away, or has named another folder.
   const bool refetches_tip_ = last_tip_ != nullptr && options_.follow && !options_.blocks.empty() &&
                               !exists(block_file(options_.blocks, last_tip_->hash));
+  const bool keeps_ports_ = state_ && options_.follow;
+  std::vector<wire::Endpoint> kept_ports_ =
+      keeps_ports_ ? read_ports(options_.state) : std::vector<wire::Endpoint>();
   Sockets sockets_;
   transfer::Mempool mempool_;
   transfer::Assembler assembler_{&mempool_, options_.roster->chain.witness_time};

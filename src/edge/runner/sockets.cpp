@@ -79,22 +79,35 @@ std::vector<Bound> with_serving(std::vector<Bound> sockets,
   return sockets;
 }
 
+void take_former_port(Bound& bound, std::span<const wire::Endpoint> former) {
+  const auto its =
+      std::ranges::find(former, host_of(bound.wanted), [](auto& each) { return host_of(each); });
+  if (bound.wanted.port != 0 || its == former.end()) return;
+  try {
+    bound.socket = net::bind_udp(*its, kAheadOptions);
+  } catch (const InputError&) {
+    return;  // Another program has it by now.
+  }
+}
+
 }  // namespace
 
-std::vector<Sockets::Local> Sockets::open_udp(const Options& options) {
+std::vector<Sockets::Local> Sockets::open_udp(const Options& options,
+                                              std::span<const wire::Endpoint> former) {
   if (options.tcp.proxy) return {};
   const std::vector<wire::Endpoint> addresses = addresses_to_bind(options);
   std::vector<Local> locals;
-  for (auto& [wanted, socket] :
+  for (Bound& bound :
        with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), options.serve)) {
-    locals.push_back({wanted, std::move(socket)});
+    take_former_port(bound, former);
+    locals.push_back({bound.wanted, std::move(bound.socket)});
   }
   if (options.serve) locals.back().wanted = locals.back().first;  // Others know that port.
   return locals;
 }
 
-Sockets::Sockets(const Options& options)
-    : locals_(open_udp(options)),
+Sockets::Sockets(const Options& options, std::span<const wire::Endpoint> former)
+    : locals_(open_udp(options, former)),
       serves_(options.serve.has_value()),
       naps_(!serves_ && !options.pool_key && options.hidden_bind.empty()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
@@ -122,6 +135,14 @@ std::vector<wire::Endpoint> Sockets::locals() const {
   std::vector<wire::Endpoint> locals(locals_.size());
   std::ranges::transform(locals_, locals.begin(), &Local::first);
   return locals;
+}
+
+std::vector<wire::Endpoint> Sockets::ports() const {
+  std::vector<wire::Endpoint> ports;
+  for (const Local& local : locals_) {
+    if (local.wanted.port == 0) ports.push_back(local.present);
+  }
+  return ports;
 }
 
 void Sockets::show_ports(std::span<client::RelayView> relays) const {

@@ -15,11 +15,14 @@ class Sockets final : public wire::Outbox {
  public:
   // Without addresses: a wildcard of each family that the host has, for any later roster. Otherwise
   // the host must have one of them, and the log names those that it lacks as yet. The serving port
-  // or the hidden addresses come last. Behind a proxy there are none.
-  explicit Sockets(const Options& options);
+  // or the hidden addresses come last. Behind a proxy there are none. Where the user has left the
+  // port open, it takes a `former` one if that is free.
+  Sockets(const Options& options, std::span<const wire::Endpoint> former);
 
   // As they were at the start. One whose port the user has left open may move: see PortTrial.
   std::vector<wire::Endpoint> locals() const;
+  // Those whose port the user has left open, as they are now.
+  std::vector<wire::Endpoint> ports() const;
   // Gives these views the ports that are in use now.
   void show_ports(std::span<client::RelayView> relays) const;
   const Traffic& traffic() const { return traffic_; }
@@ -49,7 +52,8 @@ class Sockets final : public wire::Outbox {
     Nap nap{};
   };
 
-  static std::vector<Local> open_udp(const Options& options);
+  static std::vector<Local> open_udp(const Options& options,
+                                     std::span<const wire::Endpoint> former);
   net::UdpOutbox make_outbox() const;
   void prefer_lasting_address(const Descriptor& socket) const;
   void try_other_port(Local& local, const wire::Endpoint& to, ByteView datagram);
