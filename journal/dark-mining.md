@@ -13,8 +13,8 @@ also when it reaches one relay or only neighbours.
 | Words bound to the signer's tip | No clock. But a liar holds six blocks back, and gives them all with words that still count. |
 | **A survey over the client's nonce,** which its relay has two peers sign too | Chosen. It reuses the nonce tree and the roll call of extents. |
 
-The price is one datagram of about 750 bytes to each client every 2 s: 0.26% of eight 10 Gbit/s ports with 70,000 clients, by arithmetic. A client with a relay in reach sends nothing more, since the question
-rides on a poll. One behind neighbours sends one question in 2 s. A longer period would delay each credit, and the hidden address.
+The price is one datagram of about 650 bytes to each client every 2 s: 0.23% of eight 10 Gbit/s ports with 70,000 clients, by arithmetic. A client with a relay in reach sends nothing more, since the question
+rides on a poll. One behind neighbours sends one question in 2 s. A longer period would delay each credit.
 
 Three findings are enough whoever picks them: with one liar, their median lies between two honest ones. Two count only if they agree.
 
@@ -52,4 +52,4 @@ One line still reads how a client of 0.5.0 says that it has no other relay, sinc
 
 1. Count the sends of surveys and of deaf pools' signs in `world-attack` at full size.
 2. Let a stranded client's question travel with its attestation's. It costs one send in 2 s now, and its server one.
-3. Have an emptied relay take the pools' states from two peers that agree.
+3. Say `unknown`, and not 0, while a listed pool with no stated share has never been heard. That needs a way to list a key that does not mine.

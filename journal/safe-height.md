@@ -61,6 +61,9 @@ In `world-attack`, 1,341 to 2,805 clients told the hold `not_fresh` as the hijac
 The safe height stands still from the first moment, as before: only the word `hold` waits. The 15 s run on through spells of `fresh` that are too short to
 make a block safe, so a line that flaps is a hold too. A client that starts without freshness cannot know how long that has lasted, and says so at once.
 
+On a tenth of `world-attack` (1,400 nodes, 35 pools, seed 11, virtual time), 61 clients held before and 10 after. Those ten got no block after the hijack began,
+since it cut them off from every relay and neighbour, so they should hold. Nobody held for another reason.
+
 ## Rivals that a client is not sent
 
 See [client-3301](bugs/client-3301-unjudged-rival-holds-nothing.md).
