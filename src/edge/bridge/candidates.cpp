@@ -139,7 +139,7 @@ void Candidates::add(const CandidatePtr& candidate, const Txids& listed) {
   text_bytes_ += candidate->text.size() + kTailBytes;
 }
 
-void Candidates::strike_out(const ledger::Block& block, std::vector<Place>& places) const {
+void Candidates::strike_out(const ledger::Block& block, Places& places) const {
   ledger::TxFields fields;
   for (const ledger::BlockTx& transaction : block.transactions()) {
     if (const auto mined = by_txid_.find(transaction.txid); mined != by_txid_.end()) {
@@ -155,11 +155,7 @@ void Candidates::strike_out(const ledger::Block& block, std::vector<Place>& plac
   }
 }
 
-Candidates::Filling Candidates::fill(std::span<const ledger::BlockPtr> blocks, const Terms& terms,
-                                     std::string opening) const {
-  std::vector<Place> places(entries_.size(), kOpen);
-  for (const ledger::BlockPtr& block : blocks) strike_out(*block, places);
-
+Candidates::Filling Candidates::fill(Places places, const Terms& terms, std::string opening) const {
   Filling filling{.text = std::move(opening)};
   std::vector<const Entry*> chosen;
   std::vector<ledger::Hash> wtxids(1);  // The first stands for the coinbase.

@@ -48,6 +48,9 @@ using CandidatePtr = std::shared_ptr<const Candidate>;
 
 class Candidates {
  public:
+  // An entry's place in the template, from 1, or kOpen, kMined or kLeftOut.
+  using Place = int32_t;
+  using Places = std::vector<Place>;
   struct Terms {
     ledger::BlockContext context;
     Room room;
@@ -67,9 +70,11 @@ class Candidates {
   size_t size() const { return entries_.size(); }
   // Of a template with all of them.
   size_t text_bytes() const { return text_bytes_; }
-  // `blocks` are tip() and each of its descendants up to the new block's parent, in any order.
-  Filling fill(std::span<const ledger::BlockPtr> blocks, const Terms& terms,
-               std::string opening) const;
+  Places none_struck_out() const { return Places(entries_.size(), kOpen); }
+  void strike_out(const ledger::Block& block, Places& places) const;
+  // tip() and each of its descendants up to the new block's parent must be struck out, in any
+  // order.
+  Filling fill(Places places, const Terms& terms, std::string opening) const;
 
  private:
   // With a copy of what fill() reads: each step to another place in memory costs it 100 ns.
@@ -85,14 +90,11 @@ class Candidates {
 
     bool suits(const Terms& terms) const;
   };
-  // An entry's place in the template, from 1, or one of these.
-  using Place = int32_t;
   static constexpr Place kOpen = 0;
   static constexpr Place kMined = -1;
   static constexpr Place kLeftOut = -2;
 
   void add(const CandidatePtr& candidate, const Txids& listed);
-  void strike_out(const ledger::Block& block, std::vector<Place>& places) const;
 
   ledger::Hash tip_;
   size_t text_bytes_;

@@ -20,12 +20,12 @@ void TemplateFiller::on_read(const NodeRpc& node, std::shared_ptr<const Candidat
   const size_t most = kTextPerByte * most_.bytes;
   if (const size_t bytes = std::min(candidates->text_bytes(), most); paper_.size() < bytes)
     paper_ = std::string(std::min(2 * bytes, most), ' ');
-  candidates_[&node] = std::move(candidates);
+  readings_[&node] = {std::move(candidates)};
 }
 
 size_t TemplateFiller::transactions() const {
   size_t most = 0;
-  for (const auto& [node, candidates] : candidates_) most = std::max(most, candidates->size());
+  for (const auto& [node, reading] : readings_) most = std::max(most, reading.candidates->size());
   return most;
 }
 
@@ -34,23 +34,29 @@ ledger::BlockPtr TemplateFiller::body(const ledger::Hash& block) const {
   return own != own_.end() ? *own : chain_.body(block);
 }
 
-std::optional<std::vector<ledger::BlockPtr>> TemplateFiller::blocks_since(
-    const Candidates& candidates, ledger::Hash top) const {
-  std::vector<ledger::BlockPtr> blocks;
-  while (const ledger::BlockPtr block = body(top)) {
-    blocks.push_back(block);
-    if (top == candidates.tip()) return blocks;
-    top = block->header().parent;
+std::optional<Candidates::Places> TemplateFiller::places_at(Reading& reading,
+                                                            ledger::Hash top) const {
+  const Candidates& candidates = *reading.candidates;
+  if (!reading.at_own_tip) {
+    const ledger::BlockPtr own = body(candidates.tip());
+    const ledger::Entry* entry = chain_.find(candidates.tip());
+    if (!own && (entry == nullptr || entry->height > 0)) return std::nullopt;
+    reading.at_own_tip = candidates.none_struck_out();
+    if (own) candidates.strike_out(*own, *reading.at_own_tip);
   }
-  const ledger::Entry* entry = chain_.find(top);
-  const bool is_genesis = entry != nullptr && entry->height == 0;
-  return top == candidates.tip() && is_genesis ? std::optional(blocks) : std::nullopt;
+  std::vector<ledger::BlockPtr> later;
+  for (; top != candidates.tip() && body(top); top = later.back()->header().parent)
+    later.push_back(body(top));
+  if (top != candidates.tip()) return std::nullopt;
+  Candidates::Places places = *reading.at_own_tip;
+  for (const ledger::BlockPtr& block : later) candidates.strike_out(*block, places);
+  return places;
 }
 
-bool TemplateFiller::awaits_body(const NodeRpc& node, const NewTip& tip) const {
-  const auto read = candidates_.find(&node);
-  return read != candidates_.end() && read->second->size() > 0 && !body(tip.hash) &&
-         blocks_since(*read->second, tip.header.parent);
+bool TemplateFiller::awaits_body(const NodeRpc& node, const NewTip& tip) {
+  const auto read = readings_.find(&node);
+  return read != readings_.end() && read->second.candidates->size() > 0 && !body(tip.hash) &&
+         places_at(read->second, tip.header.parent);
 }
 
 Candidates::Terms TemplateFiller::terms_of(const json& fields, const NewTip& tip) const {
@@ -72,15 +78,16 @@ Candidates::Terms TemplateFiller::terms_of(const json& fields, const NewTip& tip
 
 TemplateFiller::Filled TemplateFiller::fill(json fields, const NodeRpc& node, const NewTip& tip,
                                             std::string_view opening) {
-  const auto read = candidates_.find(&node);
-  const auto blocks =
-      read != candidates_.end() ? blocks_since(*read->second, tip.hash) : std::nullopt;
+  const auto read = readings_.find(&node);
+  const auto places = read != readings_.end() ? places_at(read->second, tip.hash) : std::nullopt;
   Candidates::Filling filling{.text = std::exchange(paper_, {})};
   filling.text.assign(opening).append(R"({"transactions":[)");
-  if (blocks) filling = read->second->fill(*blocks, terms_of(fields, tip), std::move(filling.text));
+  if (places)
+    filling =
+        read->second.candidates->fill(*places, terms_of(fields, tip), std::move(filling.text));
   fields.erase("transactions");
   fields["coinbasevalue"] = fields["coinbasevalue"].get<ledger::Amount>() + filling.fees;
-  if (blocks && fields.contains("default_witness_commitment"))
+  if (places && fields.contains("default_witness_commitment"))
     fields["default_witness_commitment"] = filling.commitment;
   filling.text.append("],").append(fields.dump(-1, ' ', false, json::error_handler_t::replace), 1);
   return {std::move(filling.text), filling.fees};

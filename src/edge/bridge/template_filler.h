@@ -34,23 +34,29 @@ class TemplateFiller {
   void on_read(const NodeRpc& node, std::shared_ptr<const Candidates> candidates);
   void on_own_block(ledger::BlockPtr block) { own_.push_back(std::move(block)); }
 
-  // Whether the template would be better if the tip's body had come.
-  bool awaits_body(const NodeRpc& node, const NewTip& tip) const;
+  // Whether the template would be better if the tip's body had come. It does meanwhile what needs
+  // no body.
+  bool awaits_body(const NodeRpc& node, const NewTip& tip);
   // `fields` are from empty_template().
   Filled fill(nlohmann::json fields, const NodeRpc& node, const NewTip& tip,
               std::string_view opening);
   size_t transactions() const;
 
  private:
+  struct Reading {
+    std::shared_ptr<const Candidates> candidates;
+    std::optional<Candidates::Places> at_own_tip{};
+  };
+
   ledger::BlockPtr body(const ledger::Hash& block) const;
-  // From the candidates' tip up to this block. Nothing unless each is at hand.
-  std::optional<std::vector<ledger::BlockPtr>> blocks_since(const Candidates& candidates,
-                                                            ledger::Hash top) const;
+  // With each block from the candidates' tip up to `top` struck out. Nothing unless all are at
+  // hand.
+  std::optional<Candidates::Places> places_at(Reading& reading, ledger::Hash top) const;
   Candidates::Terms terms_of(const nlohmann::json& fields, const NewTip& tip) const;
 
   const ChainView& chain_;
   const Room most_;  // by the roster
-  std::map<const NodeRpc*, std::shared_ptr<const Candidates>> candidates_;
+  std::map<const NodeRpc*, Reading> readings_;
   boost::circular_buffer<ledger::BlockPtr> own_{2};
   // Memory for the next template's text. To touch it then would cost 1 ms a megabyte.
   std::string paper_;

@@ -26,6 +26,8 @@ constexpr size_t kMostRunBytes = 1 << 20;
 constexpr ledger::Height kTakenSingly = 112;
 // To describe less takes under 0.2 ms, which is not worth a job.
 constexpr size_t kLeastBytesToLookAhead = 500'000;
+// To write more after the verdict takes longer than the second sync that it saves.
+constexpr size_t kMostLateCandidateBytes = 2'000'000;
 constexpr size_t kMostVerdicts = 1 << 14;
 constexpr Duration kRetry = 200ms;
 // A block that has waited this long is forgotten. If it matters, someone still has it.
@@ -422,7 +424,8 @@ void Quarantine::validate(Item& item, Instant started) {
   const bool vouched =
       item.vouched || (item.repairs && context_.chain.note(entry.hash) == blocks[0].note);
   const auto tell_valid = [this, &entry, candidate](Instant now) {
-    if (candidate && context_.has_validator) floor_.candidate().propose(candidate, entry.work);
+    if (candidate && context_.has_validator && candidate->bytes().size() <= kMostLateCandidateBytes)
+      floor_.candidate().propose(candidate, entry.work);
     owner_.on_valid(entry, now);
   };
   std::function<void()> on_valid;

@@ -7,7 +7,8 @@
 //      silent until it has that much work, or has found the block invalid.
 //   3. Neither is overwritten before the floor's copy has as much work.
 //   4. One that is not accepted is withdrawn, so that a restart does not wait for it.
-//   5. An external validator may never answer, so a block that it judges is written only then.
+//   5. An external validator may never answer, so a block that it judges is written only then, and
+//      only if that is quicker than a second sync.
 #pragma once
 
 #include "slowpath/context.h"
