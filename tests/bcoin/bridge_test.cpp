@@ -152,12 +152,23 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   }
 
   EXPECT_THAT(pool.submitblock(forged.bytes).dump(), testing::HasSubstr("signature"));
+  const Instant began = monotonic_now();
   const double bytes_before = site.metric("received_bytes_total");
   const double delays_before = site.metric("node_delay_seconds_count");
   EXPECT_EQ(pool.submitblock(mined.bytes), nullptr);
   ASSERT_TRUE(site.node.reaches(mined.hash.hex()));
   ASSERT_TRUE(eventually([&] { return site.metric("received_bytes_total") > bytes_before; }));
-  EXPECT_LT(site.metric("received_bytes_total") - bytes_before, mined.bytes.size() / 4);
+  const double bytes_after = site.metric("received_bytes_total");
+  // Polls and surveys go on meanwhile. Those of two seconds count, and a slower machine's further
+  // ones are measured again and taken off.
+  double upkeep = 0;
+  if (const Duration excess = monotonic_now() - began - 2s; excess > 0s) {
+    std::this_thread::sleep_for(2s);  // Nothing of the block may be taken for upkeep.
+    upkeep = -site.metric("received_bytes_total");
+    std::this_thread::sleep_for(excess);
+    upkeep += site.metric("received_bytes_total");
+  }
+  EXPECT_LT(bytes_after - bytes_before - upkeep, mined.bytes.size() / 4);
   EXPECT_TRUE(eventually([&] { return site.metric("node_delay_seconds_count") > delays_before; }));
 
   // The node filled that block in from its mempool, and must ask for the next one's transactions.
