@@ -19,8 +19,9 @@ void Nap::on_datagram(ByteView datagram, Instant arrived) {
   ++gaps_;
   if (std::exchange(last_, arrived) + kPause < arrived || arrived < first_)
     std::tie(first_, gaps_) = std::pair(arrived, 0);
-  const uint32_t ahead = std::min(
-      {header.left * 7U / 8, kMostDatagrams, std::min(gaps_, kMostDatagrams) * kForesight});
+  const uint32_t sure = std::min(gaps_, kMostDatagrams);
+  // The more gaps it has seen, the closer to the reply's end it dares to wake.
+  const uint32_t ahead = std::min({header.left * sure / (sure + 1), kMostDatagrams, sure * kForesight});
   until_ = gaps_ < kLeastGaps ? kLongAgo
                               : arrived + std::min((arrived - first_) / gaps_ * ahead, kLongest);
 }
