@@ -326,7 +326,7 @@ void Neighbours::review(uint64_t turn, Instant now) {
   if (finds_) finder_.review(turn, now);
   if (server_) {
     server_->enlister.review(turn, now);
-    server_->watchers.review(turn, now);
+    server_->watchers.review(now);
   }
   neighbourhood_.review(turn);
   lines_.review(now);

@@ -17,9 +17,6 @@ constexpr Duration kLateness = 500ms;
 // A path that returns leaves the block 4 s of its 5. By the end the watcher has polled.
 constexpr Duration kRepeatGap = 1s;
 constexpr Duration kRepeatedFor = wire::kWatchLife / 3;
-// A lost way fades through every nearness, at all servers. To tell each step cost 35 sends for each
-// client in a hijack, and meanwhile a Have may do it for nothing.
-constexpr uint64_t kReviewsPerLesserChange = 5;
 
 }  // namespace
 
@@ -164,12 +161,13 @@ void Watchers::tell(Watcher& watcher, const auto& message, Instant now) {
     port_.ration(Ration::brief, watcher.channel.path, now, [&] { watcher.channel.send(message); });
 }
 
-void Watchers::review(uint64_t turn, Instant now) {
+// A lost way fades through every nearness, at all servers. To tell each step cost 35 sends for each
+// client in a hijack. Those who use this hop ask, and a Have tells the others for nothing.
+void Watchers::review(Instant now) {
   ways_ = setup_.host.ways();
   port_.set_time(now);
   for (Watcher& watcher : watchers_) {
-    if (watcher.wants_ways && watcher.channel.pass != ways_.bits &&
-        (turn % kReviewsPerLesserChange == 0 || ways_.corrects({watcher.channel.pass})))
+    if (watcher.wants_ways && ways_.corrects({watcher.channel.pass}))
       tell(watcher, wire::Watching{}, now);
   }
 }

@@ -8,8 +8,8 @@
 //    datagrams. A word that has come here late does not wait again.
 // 4. While most relays have a block, a watcher also learns of it from its own relays or guide.
 //    Otherwise word of it is repeated, until the watcher has noted it or its next poll is due.
-// 5. All that it sends bears its Ways. A change does not wait for that: at the next review,
-//    the watchers who carry get a Watching that answers no poll.
+// 5. All that it sends bears its Ways. A change that matters does not wait for that: at the next
+//    review, the watchers who carry get a Watching that answers no poll.
 //
 // Watchers have Places, and what they are told is rationed like any reply.
 #pragma once
@@ -37,7 +37,7 @@ class Watchers {
   void on_watch(wire::Channel& channel, const wire::Watch& watch, bool wants_ways, Instant now);
   void on_noted(const wire::Path& path, const wire::Noted& noted);
   Instant advance(Instant now);
-  void review(uint64_t turn, Instant now);
+  void review(Instant now);
 
   // Whether a watcher's last poll had this nonce. Nobody off its path can know that.
   bool has_polled(const wire::Path& path, uint64_t nonce) const;
