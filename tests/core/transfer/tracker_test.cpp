@@ -148,6 +148,21 @@ TEST_F(Following, AForkThatWasReadInVainIsReadAgainThoughOtherHoldingsComeBetwee
   EXPECT_NE(tree.find(fork->hash), nullptr);
 }
 
+// The line's queue takes only the first page of each reply.
+TEST_F(Following, AReadThatBeginsAboveAForkIsNotReadToItsEnd) {
+  tracker.add_branch(*grow(truth, truth.root(), 110));
+  const ledger::Entry* fork = grow(truth, truth.root(), 111, 1);
+  FakeHolder& relay = add(0, truth);
+  announce(0, fork);
+  for (const Instant end = now + 20s; now < end && tree.find(fork->hash) == nullptr;) {
+    run(5ms);
+    while (relay.on_the_way.size() > 1) relay.on_the_way.erase(std::prev(relay.on_the_way.end()));
+  }
+  EXPECT_NE(tree.find(fork->hash), nullptr);
+  constexpr size_t kPages = 221 / 14 + 1;
+  EXPECT_LT(relay.asked, 2 * kPages);
+}
+
 // It passes on two relays' holdings, and those that name the fork arrive first.
 TEST_F(Following, AForkThatANeighbourHasNamedStaysSoughtWhenOtherHoldingsFollow) {
   const ledger::Entry* tip = grow(truth, truth.root(), 3);

@@ -260,7 +260,16 @@ void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, I
     leader_ = id;
     leads_until_ = now + kRetryLimit;
   }
-  if (connects && !task.reader->ended()) return;
+  // A branch that forks below the read shows at once, and no later page would connect it. It may be
+  // another than the orphan's, so only a shallow read makes way for a deeper one.
+  const auto is_loose = [&](const ledger::Header& header) {
+    return tree_.find(header.parent) == nullptr;
+  };
+  const bool too_shallow =
+      task.orphan && task.depth && *task.depth <= wire::kForkWindow && !task.saw_early &&
+      std::min(task.orphan->read_from, best->height + 1) > tree_.root()->height + 1 + *task.depth &&
+      tree_.size() == known && std::ranges::any_of(page.headers, is_loose);
+  if (connects && !too_shallow && !task.reader->ended()) return;
   task.reader.reset();
   if (task.saw_early) account(id).sides_read = 0;
   if (task.holdings && !task.orphan && !task.saw_early) connect(id, task, now);
