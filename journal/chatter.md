@@ -79,3 +79,51 @@ In `LongRunsOnAThinLine.*`, resting each carrier cut them by about 30%, and late
 Most of that line goes to offers of one branch that come by five ways, and to five readers of the same headers, which is deadline-9.
 
 None of this lowered the total. At 61eb0e3b, with surveys and pages through neighbours, an eighth with four clients in five stranded makes about 200.
+
+## What each kind buys
+
+At 63fea618 and soon after, at an eighth with no flood or poison, `real-graph+hidden+no-renting`, in virtual time, one run each. [A patch](chatter-trace.patch) logs every send, and slows the servers. The patches here apply to that commit.
+Seed 8104 strands three clients in four. Its sends for each client and block:
+
+| For | Sends | Of those, in the hijack's first 3 s |
+|---|---|---|
+| `Have`s, two in three of them late | 27 | |
+| Straight polls | 24 | 6 |
+| Carried polls, at all hops | 21 | 4 |
+| Watches and their answers | 19 | 12 |
+| Attestations, carried ones too | 18 | 3 |
+| Greetings | 9 | 4 |
+| Lanes' upkeep | 8 | 2 |
+| Surveys and reports | 8 | |
+| Blocks, pages, transactions and the rest | 41 | |
+
+Times are the means over the hijack's seven blocks of the median, the 99th percentile and the last client, in ms. The last moves by 100 with any change, and *stale* by a tenth. That is how many of 1,794 clients said so falsely.
+Reach was 99.72% and every promise held in each run, since the scenario has no liar.
+
+| Change | Sends | Times | Stale | Outcome |
+|---|---|---|---|---|
+| None | 175.4 | 136, 333, 642 | 531 | |
+| No late watches | 148.4 | 140, 333, 572 | 449 | They buy only P2 beside liars, and so stay. |
+| An attestation every 2 s, and 250 ms at a hop | 172.1 | 138, 329, 685 | 558 | Attestations fall by 7, but chains lapse and 5 more are carried. |
+| **No word of a way's lesser changes**; pages reported 200 ms later | 173.1 | 138, 340, 620 | 547 | The first saves 1.2, and is kept. The second saves 0.4. |
+| [No greet beside a repeated watch](chatter-greeting.patch): a watch that fails its seal draws the greeting | 3.5 fewer | | | On a full line the greet is the second chance that keeps a neighbour. `LongRunsOnAThinLine.*` had over 200 late deliveries on three of six seeds, and with the greet at most 2. |
+| That, and [a server with a chain has only two relays' polls carried](chatter-few-carriers.patch) | 166.0 | 138, 334, 651 | 509 | It saves 6, and gives up six ways to the one honest relay. |
+| That, and such a server keeps no one-way path | 164.2 | 140, 333, 637 | 428 | 15 fewer are carried, and others rise by 7. |
+| A pool's transactions as trains | 174.8 | 137, 338, 597 | 554 | They did not join. I did not find out why. |
+
+Datagrams for the same peer within 0.5 ms are 21 sends, and no one pair of types is over 3. To join them into trains would lower the count and leave every datagram on the wire, so it was not built.
+
+**70 is missed, and no thinning reaches it.** The changes that keep every promise save 1%, and all of the above together would leave about 130. What could reach it is one answer that every relay has signed, gathered over the mesh as a survey is.
+While that comes, a client needs neither late watches nor polls of relays out of reach, straight or carried. That is about 60 sends. It costs eight signatures for each answer, and one dead relay brings all of it back.
+
+## Slow servers
+
+The same seed, with each server's processor time multiplied, and the greeting's patch:
+
+| Factor | Sends | Carried | Requests | Times |
+|---|---|---|---|---|
+| 20 | 168.8 | 34 | 7.8 | 153, 343, 551 |
+| 100 | 183.0 | 42 | 9.5 | 170, 695, 1,377 |
+
+So servers that double the wait draw 8% more, mostly searches for carriers, and each block's burst has ended before the next. It does not feed itself there. It did behind a thin line, by
+[reads of headers](bugs/deadline-9-rare-seeds.md).

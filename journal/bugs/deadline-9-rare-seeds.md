@@ -119,5 +119,14 @@ Seeds marked with a commit pass since, which may be by timing alone.
 In `LongRunsOnAThinLine.*` the gateway read one fork's headers from five relays side by side: 933 KB, on a line of 1 Mbit/s. With [a patch](deadline-9-trailing-reads.patch), a read that trails by over a page
 goes on from the branch's end. That made it 795 KB, and 174 missed deadlines for 410. It was not kept, since another mend had come first, and it has no test of its own.
 
+Each of those reads also began above the fork, and was read to its end twice before one went deep enough. A page with a header whose parent is unknown now ends a shallow read at once
+(`Following.AReadThatBeginsAboveAFork*`: 29 questions, and 52 without that). These are the story's missed deadlines with world seeds 1 to 9. What was left on the three seeds that were read is `saved`, up to 2 s late.
+
+| | Missed |
+|---|---|
+| Before | 2, 71, 0, 7, 11, **706**, 0, 0, **669** |
+| Now | 2, 71, 1, 7, 11, 0, 0, 0, 4; with seeds 10 to 15: 7, 0, 0, 2, 0, 4 |
+| And a read that trails goes on from the branch's end, at any depth. Not kept: a liar's branch could keep it from the true one. | 4, 1, 4, 0, 2, 0, 2, 0, 3 |
+
 **Tests.** `Seed.ThatFailsKeeps*`, `Seed.AlongChainsKeepsTheTightBoundsOnSends` and
 `LongRunsOnAThinLine.*`, all expected to fail.
