@@ -21,7 +21,8 @@ void Nap::on_datagram(ByteView datagram, Instant arrived) {
     std::tie(first_, gaps_) = std::pair(arrived, 0);
   const uint32_t sure = std::min(gaps_, kMostDatagrams);
   // The more gaps it has seen, the closer to the reply's end it dares to wake.
-  const uint32_t ahead = std::min({header.left * sure / (sure + 1), kMostDatagrams, sure * kForesight});
+  const uint32_t ahead =
+      std::min({header.left * sure / (sure + 1), kMostDatagrams, sure * kForesight});
   until_ = gaps_ < kLeastGaps ? kLongAgo
                               : arrived + std::min((arrived - first_) / gaps_ * ahead, kLongest);
 }
