@@ -160,12 +160,19 @@ class InflowsFromMany : public testing::Test {
         std::make_shared<Cargo>(wire::Manifest{.body = body.info()}, Bytes(1), wire::Object::body);
     return {cargo, lanes, assembler, counters, now};
   }
-  void deliver(Inflow& inflow, const ParentPtr& parent) {
+  void deliver(Inflow& inflow, const ParentPtr& parent, size_t pieces = 0) {
     const uint8_t stripe = parent->granted().front().stripe;
     ASSERT_TRUE(inflow.on_follows(parent, {wire::Object::body, stripe, true}, now));
     const uint64_t token = stripe_token(parent->source->channel.session, inflow.cargo()->manifest,
                                         wire::Object::body, stripe);
-    inflow.on_data({{.token = token}, 0, *body.stripe(stripe), now, now}, true);
+    const ByteView bytes = *body.stripe(stripe);
+    const uint8_t left = pieces > 0 ? UINT8_MAX : 0;
+    inflow.on_data({{.left = left, .token = token},
+                    0,
+                    pieces > 0 ? bytes.first(pieces * kPieceBytes) : bytes,
+                    now,
+                    now},
+                   true);
   }
   // For further stripes.
   ptrdiff_t questions_within(Inflow& inflow, Duration time) {
@@ -214,6 +221,18 @@ TEST_F(InflowsFromMany, ALaneIsWaitedForUntilMostOthersHaveBegun) {
   for (size_t place = 1; place + 1 < parents.size(); ++place) deliver(inflow, parents[place]);
   inflow.postpone(1s);
   EXPECT_GT(questions_within(inflow, kLoad * 3 / 4), 0);
+}
+
+TEST_F(InflowsFromMany, ThatBreakOffTogetherStallSoonAndWarnTheDownload) {
+  const std::vector<ParentPtr> parents = settle();
+  Inflow inflow = open();
+  deliver(inflow, parents[0]);
+  for (const ParentPtr& parent : std::span(parents).subspan(1)) deliver(inflow, parent, 20);
+  questions_within(inflow, Inflow::kPatience);
+  EXPECT_GT(inflow.stalls_at(), now);
+  questions_within(inflow, Inflow::kPatience);
+  EXPECT_LT(inflow.stalls_at(), now);
+  EXPECT_NE(parents[1]->source->backoff.failed, kLongAgo);
 }
 
 TEST_F(InflowsFromMany, QuestionsThatBringNothingDoNotHoldUpTheDownload) {

@@ -76,11 +76,27 @@ Duration Inflow::wait_at(const Sender& sender) const {
   return sender.load / (lanes_.terms().passed_on > 0 || is_narrow(lanes_.terms()) ? 2 : 1);
 }
 
-// Before its turn little has come, and questions that bring nothing must not hold up its download.
+// Questions that bring nothing must not hold up its download. One parent may pause in a stripe, but
+// if several do while nothing else comes, they are probably cut off.
 Instant Inflow::stalls_at() const {
   if (!open()) return kLongAgo;
-  return has_turn_ ? stalls_at_
-                   : std::min(stalls_at_, heard_ + kPatience + std::max(load_, kPatience));
+  const auto is_halfway = [](const Flow& flow) {
+    return flow.state == State::awaited && flow.pieces > 1;
+  };
+  const bool broken_off = std::ranges::count_if(flows_, is_halfway) > 1;
+  return std::min(stalls_at_,
+                  heard_ + kPatience + (broken_off ? kLeastGain : std::max(load_, kPatience)));
+}
+
+// Its download would try them one by one, and further questions would spend its send budget.
+void Inflow::blame_silent(Instant now) {
+  if (layout().object_bytes <= kLargeBytes) return;
+  for (const Flow& flow : flows_) {
+    if (flow.state != State::awaited || now < due_of(flow) + kLeastGain) continue;
+    Source& source = *flow.sender->parent->source;
+    if (std::exchange(flow.sender->free_at, kNever) != kNever && source.neighbour)
+      source.backoff.on_failure(now, now);
+  }
 }
 
 uint64_t Inflow::token_of(const Flow& flow, const wire::Session& session) const {
@@ -489,7 +505,8 @@ void Inflow::share_line(Running all, Instant now) {
   others_ = all.stripes - own.stripes;
   const bool overflows = all.kbit / 5 * 4 > lanes_.terms().line_kbit;
   const uint32_t most = share_kbit(own.stripes);
-  const uint32_t least = share_kbit(std::ranges::count(flows_, State::awaited, &Flow::state));
+  const ptrdiff_t awaited = std::ranges::count(flows_, State::awaited, &Flow::state);
+  const uint32_t least = share_kbit(static_cast<double>(awaited));
   for (Flow& flow : flows_) {
     if (overflows && flow.kbit > most && is_running(flow, now)) {
       set_rate(flow, most, now);
@@ -512,6 +529,7 @@ bool Inflow::is_flooded() const {
 void Inflow::postpone(Duration time) {
   if (!has_turn_) return excuse(time);
   stalls_at_ += time;
+  heard_ += time;
 }
 
 void Inflow::excuse(Duration time) {
@@ -521,6 +539,7 @@ void Inflow::excuse(Duration time) {
 }
 
 Instant Inflow::advance(bool wanted, Instant now) {
+  if (open() && now >= std::max(stalls_at(), heard_ + kPatience)) blame_silent(now);
   if (now < due_) return open() ? due_ : kNever;
   // Two trains say nothing of a line.
   if (open() && layout().needed > 1 && is_flooded()) {

@@ -11,7 +11,8 @@
 //    stripes that it already owes. Once enough of those run, the others are stopped.
 // 3. What a stripe has lost beyond its repair data is asked again, and so is a stripe that its
 //    parent could have begun: twice at most.
-// 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it.
+// 4. It gives up only when most lanes lose heavily. While it stalls, its download asks beside it,
+//    and those who are silent then count as having failed.
 // 5. The stripes of all objects have equal shares of the line. One is slowed to its share when they
 //    would overflow that, and hurried when others have ended. No rate follows from an earlier one.
 #pragma once
@@ -127,6 +128,7 @@ class Inflow {
   bool lasts(const Flow& flow) const;
   void set_rate(Flow& flow, uint32_t kbit, Instant now);
   bool is_flooded() const;
+  void blame_silent(Instant now);
   void time_streams(Instant now);
 
   CargoPtr cargo_;
