@@ -83,14 +83,19 @@ TEST_F(Lanes, BringALeafOnlyOneBodyOfARace) {
   for (int count = 0; count < 2; ++count) publish(mine({.bytes = kBytes}));
   strand(node);
   const Block& one = mine({.bytes = kBytes});
-  const Block& other = mine({.parent = one.block->header().parent, .bytes = kBytes});
-  size_t count = 0;
-  const auto tap = apply({counting(~Hosts{}, only(node.host()), wire::Type::data, count)});
+  const Block& other = mine({.parent = one.block->header().parent, .bytes = kBytes, .variant = 1});
+  std::map<ledger::Hash, size_t> stopped;
+  const auto tap = apply({{only(node.host()), ~Hosts{}, Harm::none, [&](Packet& packet) {
+                             const auto sealed = wire::Sealed::split(packet.bytes);
+                             if (!sealed || sealed->type() != wire::AskStripe::kType) return true;
+                             const auto ask = wire::parse<wire::AskStripe>(sealed->payload).value();
+                             stopped[ask.block] += ask.kbit == 0;
+                             return true;
+                           }}});
   pool.submit(one);
   pool.submit(other);
-  world.run_for(2s);
-  EXPECT_TRUE(node.holds(one) && node.holds(other));
-  EXPECT_LT(count, 1.7 * kPieces);
+  EXPECT_TRUE(world.run_until([&] { return node.holds(one) && node.holds(other); }, 2s));
+  EXPECT_GE(std::max(stopped[one.hash], stopped[other.hash]), wire::kLanes);
 }
 
 TEST_F(Lanes, OfALeafStayWhereTheyAreThroughAHijack) {
