@@ -94,6 +94,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [Several relays for a fetch, or one](relay-choice.md) | Replaced: [standing-requests](standing-requests.md) |
 | [Sharing a submitter's uplink](uplink.md) | Replaced: [upload-lease](upload-lease.md) |
 | [Spare lanes, the order of sending, and a narrower head](spare-lanes.md) | Current |
+| [The last clients of large blocks](last-clients-of-large-blocks.md) | Current |
 | [Spending a volunteer's budget evenly](daily-budgets.md) | Current |
 | [Starting near the tip](starting-near-the-tip.md) | Current |
 | [Telling a pool where it stands, and what it gains](standing.md) | Current |

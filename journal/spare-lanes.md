@@ -67,7 +67,7 @@ In seed 102's ten blocks that were traced for it, only one relay chose a split.
 
 ## What is left
 
-**The targets are missed.** All runs here also have the relays' surveys and pages through neighbours, and not yet hedged requests or the cheaper repair after wrong bytes.
+**The targets are missed.** [A later entry](last-clients-of-large-blocks.md) traces and mends the last clients. All runs here also have the relays' surveys and pages through neighbours, and not yet hedged requests or the cheaper repair after wrong bytes.
 
 At full size, seed 9201 of `whole-network` on dd41591d took **5,926 ms**, with a pool delay of 660 and a reach of 99.9%. It broke P2 for nine deliveries, and 0.05% of the mining power was cut off.
 A client was sent 2,224 KB by neighbours and 341 by relays, which is about 1.7 times what it lacks. That seed was not run before these changes. Seed 71 then had medians of 1,207 to 2,403.

@@ -510,6 +510,9 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-54](deadline-54-proxy-slow-after-silent-cut.md) | A client behind a proxy came back late after a silent cut |  |
 | [deadline-56](deadline-56-words-by-the-clock.md) | Old blocks came through a server at a third of the earlier pace |  |
 | [deadline-2900](deadline-2900-pushed-pages-inflate-the-line.md) | A home line was measured at 10 Gbit/s |  |
+| [deadline-3100](deadline-3100-lane-rates-only-fall.md) | The rates of two blocks' lanes only fell |  |
+| [deadline-3101](deadline-3101-side-block-unclaimed.md) | No neighbour claimed a side block |  |
+| [deadline-3102](deadline-3102-hijack-slows-lanes.md) | A hijack that cut one reply short slowed all lanes |  |
 | [deadline-57](deadline-57-last-clients-of-two-large-blocks.md) | The last clients of two large blocks are late | yes |
 | [deadline-58](deadline-58-relays-sign-different-heads.md) | Relays signed different heads |  |
 | [deadline-59](deadline-59-renewed-session-loses-stripes.md) | A client dropped its stripes after a new greeting |  |
