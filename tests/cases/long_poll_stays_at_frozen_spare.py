@@ -10,7 +10,7 @@ from kit.bridges import save
 from kit.chain import empty_chain
 from kit.door import Door
 from kit.harness import GENESIS, bridge, until, verdict
-from kit.pools import MiningNode, polled_jobs
+from kit.pools import MiningNode, polled_jobs, template
 
 
 class Node(MiningNode):
@@ -26,6 +26,8 @@ class Node(MiningNode):
 first, spare = Node(9000), MiningNode(9002)
 door = Door(9001, first.port)
 bridge(*door.flags, *spare.flags)
+# The spare has the calls until the first has answered the bridge.
+assert until(lambda: template(8404)["coinbaseaux"]["flags"] == f"{first.port}", 10)
 jobs = polled_jobs(8404)
 assert until(lambda: first.polls, 10)
 spare.may_answer.clear()

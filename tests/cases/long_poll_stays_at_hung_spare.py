@@ -18,6 +18,8 @@ from kit.pools import MiningNode, polled_jobs, template
 first, spare = MiningNode(9000), MiningNode(9002)
 door = Door(9001, first.port)
 bridge(*door.flags, *spare.flags)
+# The spare has the calls until the first has answered the bridge.
+assert until(lambda: template(8404)["coinbaseaux"]["flags"] == f"{first.port}", 10)
 jobs = polled_jobs(8404)
 (spare.may_validate if "--behind" in sys.argv else spare.may_answer).clear()
 time.sleep(4)
