@@ -13,5 +13,6 @@
 With two tables it takes the worst of each figure, and says nothing while they differ on a twentieth of the power that it does not hear. A relay that has not
 caught up gives only what it had stored, so emptied relays are no witnesses for each other.
 
-- **Limit:** If only one peer in reach knows anything, it is believed, since a network in which all others have lost their disks looks the same. A peer that comes within ten minutes is still weighed.
+- **Wrong at first:** With both honest relays of three emptied, the tester's liar was the only witness, and ended the hold. `pool_percent` now counts as a second table then.
+- **Limits:** Without `pool_percent` that one witness is believed, since a network in which only one honest relay has kept its disk looks the same. A peer that comes within ten minutes is still weighed. With three relays, a liar beside an emptied one can keep exchanges at `dark_unknown`, by overstating a pool that is dark, until that is heard, is taken off the roster, or a day has passed. Four relays are enough against that.
 - **Tests:** `Returning.*`, `DarkMining.ARelayWithAnOldOrEmptyDiskCatchesUp…`, `Cases.deposits_held_beside_a_liar`.

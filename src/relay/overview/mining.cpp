@@ -242,9 +242,19 @@ void Mining::restore(const Table& miners) {
 void Mining::adopt(std::vector<const Table*> tables, size_t peers, Instant now) {
   const auto is_old = [&](const Table* table) { return !is_current(*table, now); };
   const auto current = std::ssize(tables) - std::ranges::count_if(tables, is_old);
+  const bool is_emptied = tables.front()->empty();
   // Of two, one is honest.
   if (current >= 2 || (current == 1 && peers == 1)) std::erase_if(tables, is_old);
   std::erase_if(tables, std::mem_fn(&Table::empty));
+  // If others could have been witnesses, one peer alone does not outweigh the operator.
+  Table stated;
+  if (is_emptied && tables.size() == 1 && peers > 1) {
+    for (const Miner& miner : *tables.front()) {
+      if (stated_.contains(miner.pool))
+        stated.push_back({.pool = miner.pool, .heard = now - kRenewal});
+    }
+    if (!stated.empty()) tables.push_back(&stated);
+  }
   std::map<std::string_view, std::vector<Miner>> by_pool;
   for (const Table* table : tables) {
     for (const Miner& miner : *table) {

@@ -77,7 +77,7 @@ class Mining {
   // From this relay's own disk.
   void restore(const Table& miners);
   void fall_behind() { before_ = miners(); }
-  // One may be a liar's. The roster has so many `peers`.
+  // The first is its own, and one may be a liar's. The roster has so many `peers`.
   void adopt(std::vector<const Table*> tables, size_t peers, Instant now);
 
  private:

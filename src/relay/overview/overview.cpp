@@ -26,10 +26,10 @@ PassageNews news_of(const Block& block, Instant now) {
           {now - own.offered, now - own.given, now - own.held, now - own.announced}};
 }
 
-Instant first_start_of_a_pool(const Census& census) {
+Instant when_pools_joined(const Census& census) {
   Instant first = kNever;
   for (const Client& client : census.clients()) {
-    if (client.is_pool) first = std::min(first, client.heard - int64_t{client.uptime_ds} * 100ms);
+    if (client.is_pool) first = std::min({first, client.first, client.local.started});
   }
   return first;
 }
@@ -41,7 +41,7 @@ Overview::Overview(wire::RelayId id, wire::RosterPtr roster, uint64_t seed, Broa
       broadcast_(std::move(broadcast)),
       incidents_(id, census_, witnesses_, blame_,
                  [this](Instant until) {
-                   return blocks_.shares(*roster_, stated_shares_, first_start_of_a_pool(census_),
+                   return blocks_.shares(*roster_, stated_shares_, when_pools_joined(census_),
                                          until);
                  }),
       news_{.run = static_cast<uint32_t>(wire::siphash({seed, 0}, {}))} {

@@ -22,6 +22,7 @@ class DarkShare : public testing::Test {
   void restart(const Mining::Table& kept, const std::vector<Mining::Table>& peers = {}) {
     mining = {};
     mining.set_roster(roster);
+    mining.set_stated(stated);
     mining.restore(kept);
     std::vector<const Mining::Table*> tables{&kept};
     for (const Mining::Table& table : peers) tables.push_back(&table);
@@ -51,6 +52,7 @@ class DarkShare : public testing::Test {
   int dark() const { return mining.unheard(now).back(); }
 
   wire::Roster roster;
+  PoolPercent stated;
   Mining mining;
   std::set<std::string> heard{"north", "south"};
   Instant now{1000h};
@@ -315,6 +317,23 @@ TEST_F(Returning, BesideOneHonestPeerItTellsTheTruthOrNothing) {
   now = start;
   restart(old, {honest, honest});
   EXPECT_THAT(told(), ElementsAre(60));
+}
+
+TEST_F(Returning, IfOnlyOnePeerHasKeptItsDiskThatDoesNotOutweighTheStatedShares) {
+  stated = {{"north", 60}, {"south", 30}};
+  const Instant start = now;
+  for (const Mining::Table& lie : lies()) {
+    now = start;
+    restart({}, {lie, {}});
+    run(20s);
+    EXPECT_TRUE(!mining.knows(now) || (dark() >= 60 && dark() < 65)) << dark();
+  }
+  stated["idle"] = 10;
+  now = start;
+  restart({}, {honest, {}});
+  run(20s);
+  EXPECT_TRUE(mining.knows(now)) << "the peer has no word of that pool";
+  EXPECT_EQ(dark(), 70);
 }
 
 TEST_F(Returning, ItWaitsForEveryPeerThatItHearsAndWeighsALateOne) {
