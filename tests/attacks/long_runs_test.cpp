@@ -9,8 +9,9 @@ namespace {
 
 class LongRuns : public ChainStory {
  protected:
-  explicit LongRuns(size_t count = 1, size_t nodes = 0)
-      : ChainStory(count, {.relays = 5, .addresses_per_relay = 2, .block_bytes = 300'000}) {
+  explicit LongRuns(size_t count = 1, size_t nodes = 0, uint64_t seed = 1)
+      : ChainStory(count,
+                   {.seed = seed, .relays = 5, .addresses_per_relay = 2, .block_bytes = 300'000}) {
     while (nodes-- > 0) world.add_client();
     world.send_bounds = kLooseSendBounds;
   }
@@ -139,25 +140,46 @@ TEST_F(LongRuns, APollThatHasComeRoundALoopGoesNoFurther) {
   EXPECT_EQ(passes, 0U);
 }
 
-class LongRunsOnAThinLine : public LongRunsForMany {
- protected:
-  void TearDown() override {
-    known_bug(
-        "deadline-9", [this] { Story::TearDown(); },
-        [this] { expect_only_late(world.observer.violations(), 200); });
+// As neighbours' seed 910000062.
+class ThinGateway : public LongRuns {
+ public:
+  explicit ThinGateway(uint64_t seed) : LongRuns(5, 5, seed) {}
+
+  std::vector<Violation> play() {
+    SetUp();
+    TestBody();
+    return world.observer.violations();
+  }
+
+ private:
+  void TestBody() override {
+    const auto branch = mine_deep_fork();
+    set_delay(world.client_hosts(), ~Hosts{}, 25ms);
+    const auto attack = hijack();
+    world.run_for(5s);
+    world.network.set_line(gateway().host(), {1, 20});
+    for (const Block* block : branch) pool.submit(*block);
+    world.run_for(40s);
+    EXPECT_EQ(node.tip(), branch.back());
   }
 };
 
-// As neighbours' seed 910000062.
-TEST_F(LongRunsOnAThinLine, PassTheOnlyWayOutInTime) {
-  const auto branch = mine_deep_fork();
-  set_delay(world.client_hosts(), ~Hosts{}, 25ms);
-  const auto attack = hijack();
-  world.run_for(5s);
-  world.network.set_line(gateway().host(), {1, 20});
-  for (const Block* block : branch) pool.submit(*block);
-  world.run_for(40s);
-  EXPECT_EQ(node.tip(), branch.back());
+// Any change of timing moves one draw between none and hundreds of late deliveries.
+TEST(LongRunsOnAThinLine, PassTheOnlyWayOutInTime) {
+  std::vector<std::vector<Violation>> draws;
+  for (uint64_t seed = 1; seed <= 7; ++seed) draws.push_back(ThinGateway(seed).play());
+  expect_only_late(draws.front(), 200);
+  std::ranges::sort(draws, {}, [](const std::vector<Violation>& violations) {
+    size_t count = 0;
+    for (const Violation& violation : violations) count += violation.count;
+    return count;
+  });
+  known_bug(
+      "deadline-9", [&] { EXPECT_THAT(draws.back(), testing::IsEmpty()); },
+      [&] {
+        expect_only_late(draws[draws.size() / 2], 200);
+        for (const auto& draw : draws) expect_only_late(draw, 1500);
+      });
 }
 
 class LongRunsInALine : public LongRuns {

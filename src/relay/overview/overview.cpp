@@ -199,6 +199,12 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
     }
     return record;
   }
+  // What nobody has taken yet must be told by the next run.
+  for (const Incident& changed : changes_ | std::views::reverse) {
+    const auto its = std::ranges::find(record.incidents, changed.id, &Incident::id);
+    if (its != record.incidents.end())
+      its->told = changed.lasts() ? Incident::Told::nothing : Incident::Told::beginning;
+  }
   record.history = blocks_.history();
   record.miners.value = mining_.miners();
   record.clients.reserve(census_.size());

@@ -64,6 +64,18 @@ TEST_F(Blaming, AMoveThatEndsTheHijackLeavesItsPrefixesOnRecord) {
   EXPECT_EQ(named(nullptr), all);
 }
 
+TEST_F(Blaming, AnIncidentThatBeginsJustBeforeAStopIsToldOnceAfterIt) {
+  set_route(0, 100, std::nullopt);
+  run(28s);
+  for (const size_t due : {1, 0}) {
+    const Record stored = record(0, Overview::Part::all);
+    start(0);
+    relays[0]->merge(stored);
+    run(5s);
+    EXPECT_EQ(relays[0]->take_changes().size(), due);
+  }
+}
+
 TEST_F(Blaming, OneWayPathsShowThatTheRelaysPrefixesAreLost) {
   set_route(0, 100, Said::one_way);
   run(28s);
