@@ -12,10 +12,18 @@
 
 Without `--node-rpc` nothing can be checked, and nothing is announced.
 
-**Shown** (real time, `Cases.cut_off_node_gets_transactions`). bcoin has only the bridge, and that only a neighbour. At a demand of 1.3, before each of six blocks, it had 100% of the fees that a connected node could mine, with blocks of 40 and of 400 transactions. Those fit a forecast many times over. With full blocks a forecast is 1.5 blocks deep, so just after a block the node has about half of the next until new pages come. That was not measured.
+**Shown** (real time, `Cases.cut_off_node_gets_transactions`). bcoin has only the bridge, and that only a neighbour. At a demand of 1.3, before each of six blocks, it had 100% of the fees that a connected node could mine, with blocks of 40 and of 400 transactions. Those fit a forecast many times over.
+
+**With full blocks** (real time, `bench/pools/run cut_off_fees`): 7,000 transactions and 1.56 MB every 30 s on average, and an empty mempool at first. The connected pool is an ideal one, which has each transaction at once. Nothing had to be mended.
+
+| Demand, way, seed | Share of its fees after five blocks, over time | Just after each of those blocks | The worst interval |
+|---|---|---|---|
+| 1.3, a neighbour, 1 | 96.6% | 77 to 88% | 79%, for 1 s |
+| 0.8, the hidden address, 2 | 95.6% | 77 to 85% | 93% |
 
 **Wrong guesses.**
 
+- That a forecast of 1.5 blocks would leave the node half of the fees after a block. New pages come while it still validates.
 - The first test of forged transactions passed with the check of signatures taken out: bcoin does not punish a bad witness. It now also counts what was offered, and fails so (306 offered of 300 valid).
 - With a block 1 s after its transactions, the share fell to 45 to 83%. The relay gives up a well-paying child whose parent was passed over, before it has paged it. And the only neighbour stopped giving pages after a few blocks that its forecast had missed, probably by its own pause. A request now wakes a server that has paused, and this timing was not run again.
 

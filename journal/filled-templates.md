@@ -22,33 +22,54 @@ None of the losing options was built.
 
 ## Validity
 
-bcoin accepted a block on each of 1,000 templates: `Cases.instant_templates_are_valid` with `COUNT=250` and the seeds 1001 to 1004. They had 14,882 transactions, and 60 were empty, each after a reorganisation that the bridge could not read. A first run stopped because the test's own rival had too many signature operations. The rereading of ranks and the period of 100 ms came after those runs. CI plays 16.
+bcoin accepted a block on each of 1,000 templates: `Cases.instant_templates_are_valid` with `COUNT=250` and the seeds 1001 to 1004, and after later changes with 2001 to 2004 and 3001 to 3004. Each time 60 were empty, each after a reorganisation that the bridge could not read. A first run stopped because the test's own rival had too many signature operations. CI plays 16, and 8 more with `UPSETS=1`: replaced transactions, and restarts of the bridge and the node.
 
-`tests/mutations/templates` takes out 18 safeguards in turn, and bcoin rejected a block each time. No real mempool here held a locked or immature transaction, so the test adds those to the node's list. The limit on bytes and the rules before segwit have unit tests only. Bitcoin Core was not run.
+`tests/mutations/templates` takes out 19 safeguards in turn, and bcoin rejected a block each time. No real mempool here held a locked, immature or replaced transaction, so the test adds those to the node's list. The limit on bytes and the rules before segwit have unit tests only. Bitcoin Core was not run.
+
+The bound on signature operations reads a public key as a script. Of 3,000 keys the mean was 1.7 where 1 is true, and 3.5% counted over 10. So a block's worth of spends by one such key would be cut to about 3,900.
 
 ## Fees
 
-`bench/pools/run instant_templates fees`, with bcoin, 20 blocks and one seed:
+`bench/pools/run instant_templates fees`, with bcoin and 20 blocks. The first two rows have the seeds 1 and 2, and the others 1.
 
 | Demand | Interval | Of the fees in the node's next template | Of those that had come when the rival was found |
 |---|---|---|---|
-| 0.8 | 30 s | 85.1% | 99.8% |
-| 1.3 | 30 s | 91.1% | 99.9% |
+| 0.8 | 30 s | 85.1%, 90.5% | 99.8%, 99.6% |
+| 1.3 | 30 s | 91.1%, 93.9% | 99.9%, 99.4% |
 | 0.8 | 10 s | 75.7% (73.4% when read every 200 ms) | 97.0% |
 | 1.3 | 10 s | 85.1% | 100.6% |
 
 What is missing comes while the node validates, so a slower node lowers the share.
 
-## Delay: the target of 25 ms is missed
+## Delay: within 25 ms at 1.5 MB, and at that limit at 4
 
-`bench/pools/run instant_templates delay`, from the notice to the last byte of a long poll. Each figure is a run's median in ms, of 3 to 7 blocks.
+`bench/pools/run instant_templates delay`, from the notice to the last byte of a long poll. The relays have an external validator, and the block of 4 MB has 11,800 transactions.
 
-| Block | Filled | Empty |
-|---|---|---|
-| 1.5 MB | 36.7, 31.6 | 3.7, 3.0 |
-| 4 MB | 80.6, 68.8 | 1.4, 11.8 |
+| Later than an empty one, ms | Median of 15 blocks | Worst | Over 25 |
+|---|---|---|---|
+| 1.5 MB, busy machine at real-time priority | 10.4 | 18.9 | 0 |
+| 4 MB, the same | **25.5** | 51.6 | 8 |
 
-At 4 MB the body comes 20 to 50 ms after the notice, since a relay gives it only after its sync. The other 28 to 42 ms are filling and moving 9.5 MB of text, beside two stand-in nodes that read the block on the same cores. Memory that is touched beforehand showed no gain in this noise (66.5 before). An idle machine was not measured.
+The steps at 4 MB are from traced runs of 5 to 11 blocks, at several priorities. Those in the bridge are of processor time. The floor is an estimate from the copies, hashes and syncs that each needs.
+
+| Step | Before | After | Floor | Change |
+|---|---|---|---|---|
+| From the verdict to the announcement | 23 | 7 to 11 | 3 | The relay writes the body while the validator judges it. |
+| | | About 3 less | | Above 2 MB it writes no [candidate](../src/relay/slowpath/mesh/candidate.h) after the verdict, and takes a second small sync. The whole went from 27.2 to 23.9, in one run each. |
+| The client's rebuild | 10 | 10 | 5 | None |
+| Striking out | 2.4 | About 1, not traced | 0.5 | The node's own tip is struck out while the body is awaited. |
+| Choosing | 2.3 | 0.6 | 0.3 | What it reads lies in one array. |
+| 9.9 MB of text | 4.5 | 2.8 | 2 | Prefetching |
+| The commitment | 1.7 | 0.1 | 0 | It is hashed beside the text. |
+| The node's copy, made before the reply | 2.8 | 0.2 | 0 | It waits 25 ms while the tip is lent. |
+| The socket | 4.5 to 9 | The same | 3.5 | None |
+
+The client also rebuilds from the mempool that is read for templates. With `--shown 0.5` at 1.5 MB, that took the median from 16.7 to 12.5, and the worst of 11 blocks from 440 to 37.
+
+**Wrong guesses.**
+
+- An idle machine gave 18 to 21 at 4 MB and 7 to 8 at 1.5, half-way through these changes. But its empty templates took 14 to 16 at 4 MB, most likely waiting for the stand-in's word on the password, and the filled ones 30 to 37. The benchmark now uses `--rpc-credentials`, and an empty one takes 1.
+- Neither page faults nor the mempool's reader showed in a profile. The slow blocks lost their time in the relay's sync, or waiting for one of three cores.
 
 ## Real pool software
 
@@ -64,7 +85,6 @@ ckpool subscribes to every topic, and logs three errors for each block.
 
 ## Next steps
 
-1. Measure the delay on an idle machine. Then let a relay give pools the body before its sync, and send the template before the node's copy of the block is made.
-2. Keep a caller's loans when its node fails and a spare is up. It now needs one template from the spare first.
-3. A model tester saw a call that had waited 4 s for a second new tip get the node's template below the lent one. It is older than this work, and has no test.
-4. Run all of it against Bitcoin Core.
+1. Let pools fetch a body while the relay still validates it. That would take the sync and the rebuild, two thirds of the delay, off the way. Until then a slow disk at the relay adds its sync, and above 2 MB with an external validator two. It needs a second kind of download in the client.
+2. Write the text into the socket piece by piece, for about 2 ms.
+3. Run all of it against Bitcoin Core, and the real pool software again.

@@ -12,7 +12,7 @@ way from pool to pool took 99 ms in place of 60.
 
 The first three were reasoned through and not built. With the block at hand the restart need not guess: it judges the block again, and then has the work or knows
 that it never announced it. The copy is still written, after the announcement, so its format and meaning are unchanged. If the block's write is slow or fails,
-the copy covers the announcement as before. The rules are in `slowpath/mesh/candidate.h`.
+the copy covers the announcement as before. The rules are in `slowpath/mesh/candidate.h`. With an external validator, a block of over 2 MB has since [gone without one](filled-templates.md).
 
 **What it costs.** Each tip is written twice, which is 4.3 GB a day on the second disk at 1.5 MB in 30 s. A relay that crashes during a validation by an external node
 is silent until that node answers.

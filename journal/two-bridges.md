@@ -13,10 +13,14 @@
 
 With a block of 3 MB submitted at the moment of the failure, work on it came after 0.73 s (killed) and 1.37 s (frozen), in real time on busy cores. `Cases.one_of_two_bridges_fails` requires 2 s, and passed 10 of 10 each way.
 
+Five at a time on three cores, a frozen bridge took 1.1 to 1.64 s, which left too little slack. Checks now come every 100 ms and wait 300, not 200 and 400, and ten such runs took 0.95 to 1.4 s. The price is that a bridge which stalls for 0.7 s, and not 1 s, loses the pool to its spare.
+
+**A spare had no template to lend from,** so with a busy node the pool had no work until that was done: 10 s and more in the case's `BUSY=1`. To ask at the failover is too late, since a node that validates does not answer. So a bridge that has served nobody for a minute asks with its own password, on the usual terms. Work then came after 0.8 s. That also serves a restarted bridge, and should serve one whose first node has failed, which no test has.
+
 **A model tester found three faults in the first version.**
 
 - The rule for repeating matched anywhere in the body, so a payment with the comment "getblock" was made twice. It now reads the method.
 - Each call takes two connections. With 100 long polls the limit left none for the second, and a block was lost. The limit is now on the outer tier. Those polls cost HAProxy 840 MB.
 - The watchdog opened a socket for each sign of life, so the bridge ended when descriptors ran out for a moment, and waited when systemd did not read.
 
-**Limits.** A ZeroMQ notice during the change is lost, so the software must also poll. The second bridge has no instant template until it has passed on one of the node's. The watchdog was tried against a stand-in for systemd, and does not cover the HTTP server's thread.
+**Limits.** A ZeroMQ notice during the change is lost, so the software must also poll. A pool with another password than the bridge's, or other terms, has no instant template at the spare until that has passed on one of the node's. `--rpc-credentials` avoids the first. The watchdog was tried against a stand-in for systemd, and does not cover the HTTP server's thread.
