@@ -49,6 +49,12 @@ The early stall was timed with one pair of rivals and a hijack of 100 prefixes 1
 
 With the hijack before the blocks it changed neither the times nor the bytes. An eighth of `world-herd`, seed 103, takes 992 with all of these, and took 997.
 
+## At a twentieth
+
+`scale/twentieth-of-whole-network.toml`, seed 72, **still breaks P2**, so deadline-57 is open. It took 6.0 s before, 5.6 s without the early stall, and 5.9 s with it and with other changes of the same day.
+Its last two blocks are rivals, and the second hijack begins about a second after them. The other five took 3.1 s at most in the last run. Its last client got no lanes, since its line's rate was held at 11 Mbit/s for 52.
+Why was not traced. It then needed 1.6 s to find a relay.
+
 ## What failed
 
 | Tried | Result |
@@ -60,13 +66,16 @@ With the hijack before the blocks it changed neither the times nor the bytes. An
 
 ## What is left
 
-1. **A hijack's first seconds.** A client that loses its parents and most relays in mid-block tries the others one at a time, for 1.3 to 2.5 s. Two downloads repeat the same search,
+1. **Two heads for one block.** In that last run the relays split two of seven blocks in two ways, and most clients were pushed parts of both heads. Those blocks' medians were 250 and 550 ms later than in the run before,
+   where that hit only 50 clients. By the code, a relay keeps its own split if that is the smaller, even when a peer has already announced the other. The earlier split should stand. A relay can tell that from its arrival and half of the round trip.
+2. **A hijack's first seconds.** A client that loses its parents and most relays in mid-block tries the others one at a time, for 1.3 to 2.5 s. Two downloads repeat the same search,
    and half-finished stripes are lost.
-2. **A stranded miner.** Its 1 MB of private transactions took 0.9 to 1.3 s to reach a relay while its rival's stripes filled the servers' uplinks. The cause was not traced.
-3. **Pool delay.** Servers have a head at 0.55 to 0.65 s, and their gaps 0.2 s later. A stranded pool, and a hidden address, needs a server that has the block, so it takes 0.85 to 1.1 s.
+3. **A stranded miner.** Its 1 MB of private transactions took 0.9 to 1.3 s to reach a relay while its rival's stripes filled the servers' uplinks. The cause was not traced.
+4. **Pool delay.** Servers have a head at 0.55 to 0.65 s, and their gaps 0.2 s later. A stranded pool, and a hidden address, needs a server that has the block, so it takes 0.85 to 1.1 s.
    With half of the mining power stranded and the rest at 0.3 to 0.4 s, 500 ms needs servers at 0.55. The order of pools does not matter to that. Servers could ask for their gaps
    0.2 s sooner if the sketch came first, but from the relays that is half as many bytes again.
-4. **Bytes.** A home is sent 10 to 18% more than its head, a server 45% and a wide leaf 15%. A head is 15 to 30% more than the private transactions, and the first forecasts are 250 KB a block.
+5. **Bytes.** A home is sent 10 to 18% more than its head, a server 45% and a wide leaf 15%. A head is 15 to 30% more than the private transactions, and the first forecasts are 250 KB a block.
    Each of these buys time, and no one of them is a tenth of the whole.
-5. **`world-herd`.** Its last clients are 130 to 200 ms from all parents. Their last lane begins 0.3 s after the first, and a higher rate reaches its parent too late. A parent that
+6. **`world-herd`.** Its last clients are 130 to 200 ms from all parents. Their last lane begins 0.3 s after the first, and a higher rate reaches its parent too late. A parent that
    sent a late stripe faster of its own accord would save up to 150 ms.
+7. **The table of requests.** At a twentieth, with a table of full size, relays answered `busy` 6,400 times and `queued` 175,000 times. That says nothing of the full size.

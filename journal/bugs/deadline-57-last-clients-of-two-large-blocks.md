@@ -20,3 +20,5 @@ A later run of seed 72 took 6.7 s, with six late deliveries, all of two blocks t
 Two others got no data for 0.5 and 0.7 s just before their end, while they pulled from neighbours. The cause of those pauses was not found. With deadline-5's fix and others it takes 6.2 s.
 
 With [spare lanes](../spare-lanes.md) seed 72 takes 6.0 s, with four late deliveries, and seed 9201 at full size 5.9 s, with nine. That entry has the next steps.
+
+[Six causes](../last-clients-of-large-blocks.md) have since been mended. Seed 72 still takes 5.9 s: its last clients are caught in mid-block by the second hijack.
