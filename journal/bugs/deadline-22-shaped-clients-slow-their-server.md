@@ -1,6 +1,6 @@
 # deadline-22: clients on shaped lines talk their server's rate down
 
-**Found by** a model tester. Rank 2. **Partly open.**
+**Found by** a model tester. Rank 2. **Closed.**
 
 **How it shows.** Eight cut-off clients, each on a line of 5 Mbit/s with a token bucket of 64 KB, share a server with a free uplink.
 In five runs the first block of 1 MB took 1.9 to 2.5 s and the second 5.6 to 6.2 s. The tester saw 9.7 s for the fourth. On even lines each takes 2 s at most.
@@ -39,6 +39,7 @@ In real time, on a busy machine, the eight clients took 4.0 to 6.3 s in one run 
 **A third cause.** Word of one lost push made the server count all the repeats that it had just laid to its askers' lines, and cut its rate again. Now only lost pushes count there.
 Clients also [find their bucket's rate](deadline-222-policer-draws-many-copies.md), and draw under twice a block's bytes. Twenty on 5 Mbit/s then had each of 20 blocks within 4.7 s, where 9 had been late.
 
-**Open.** The first pushes over lines that were overrated still cut the server's rate to a third. Where the shapers' queues hold only 100 ms, 3 of 12 blocks were late for twenty clients, by up to 1.4 s. It was 8.
+**The last cause.** The first pushes over lines that were overrated still cut the server's rate to a third, in every run of sixteen or twenty clients. That rule came from [deadline-46](deadline-46-pushes-flood-a-slow-uplink.md),
+and is deleted: clients now notice a flood themselves, and ask for the rest. In virtual time no shaped client then cuts the rate at all. A home server's three blocks cost 2.21, 1.20 and 1.18 times their bytes, against 2.25, 1.17 and 1.15.
 
-**Tests.** `ShapedClients.DoNotSlowTheirServer` and `TwentyShapedClients.*`, which failed before. `tests/cases/shaped_clients_slow_their_server.py` passed its last ten runs, with up to 4.5 s, and keeps its mark.
+**Tests.** `ShapedClients.DoNotSlowTheirServer` and `TwentyShapedClients.*`, now at four distances. `Cases.shaped_clients_slow_their_server` took up to 2.6 s in ten runs, against 4.5 in five before, and has lost its mark.

@@ -113,7 +113,7 @@ TEST_P(TwentyShapedClients, HaveEachBlockInTime) {
     world.run_for(3s);
   }
 }
-INSTANTIATE_TEST_SUITE_P(Far, TwentyShapedClients, testing::Values(40));
+INSTANTIATE_TEST_SUITE_P(Far, TwentyShapedClients, testing::Values(5, 40, 60, 100));
 
 }  // namespace
 }  // namespace tessera::sim

@@ -8,7 +8,7 @@ import time
 
 from kit import chain
 from kit.followers import Run, host_on_line, relays_for_other_hosts
-from kit.harness import CONTROL, known_bug, sh, until, verdict
+from kit.harness import CONTROL, sh, until, verdict
 from kit.neighbours import padded, tip_of
 from kit.operators import save
 from kit.wire import cut_off, follow
@@ -16,7 +16,6 @@ from kit.wire import cut_off, follow
 SERVER = "10.7.0.1:8405"
 BURST = "3kb" if CONTROL else "64kb"
 
-known_bug("deadline-22")
 relays_for_other_hosts()
 sh("ip addr add 10.7.0.1/32 dev lo")
 save([tip := chain.mine(chain.GENESIS)])
@@ -34,4 +33,4 @@ while len(took) < 4 and max(took, default=0) < 5:
     began = time.monotonic()
     until(lambda: all(run.at(tip) for run in runs), 15)
     took.append(round(time.monotonic() - began, 1))
-verdict(max(took) < 5, f"seconds to the last client: {took}", bounded=max(took) < 15)
+verdict(max(took) < 5, f"seconds to the last client: {took}")

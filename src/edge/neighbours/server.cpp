@@ -100,11 +100,7 @@ bool Server::answer(wire::Channel& channel, const wire::Sealed& sealed, Instant 
         watchers.on_watch(channel, watch, sealed.envelope.pass == wire::kWantsWays, now);
       },
       [&](const wire::HoldLanes& hold) { pusher.on_hold(channel, hold, now); },
-      [&](const wire::AskStripe& ask) {
-        if (ask.lost > 0)
-          requests.uplink().on_push_lost(wire::network_of(channel.path.remote), ask.lost, now);
-        pusher.on_ask(channel, ask, now);
-      },
+      [&](const wire::AskStripe& ask) { pusher.on_ask(channel, ask, now); },
       [&](const wire::Noted& noted) { watchers.on_noted(channel.path, noted); },
       [&](const wire::GetHeaders& request) {
         transfer::send_headers(channel, setup_.tree, request, listed);

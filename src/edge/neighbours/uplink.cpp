@@ -91,22 +91,6 @@ void Uplink::on_request(const wire::Channel& asker,
   cut_if_heavy(lost_since_cut_.total(now), now);
 }
 
-void Uplink::on_pushed(wire::Network network, uint32_t datagrams, Instant now) {
-  sent_since_cut_.charge(network, datagrams, now);
-  fill_queue(network, datagrams, now);
-}
-
-void Uplink::on_push_lost(wire::Network network, uint32_t datagrams, Instant now) {
-  lost_.charge(network, datagrams, now);
-  const double most = sent_since_cut_.of(network, now) - lost_since_cut_.of(network, now);
-  // A first push overruns thin lines at the far end as well. Requests adapt to those, so only they
-  // take the search further.
-  if (most <= 0 || cap_.rate() <= cap_.ceiling() / 2) return;
-  lost_since_cut_.charge(network, std::min<double>(datagrams, most), now);
-  // Repeats count only by rule 3.
-  cut_if_heavy(lost_since_cut_.total(now) - lost_since_cut_.of(kAnyone, now), now);
-}
-
 void Uplink::cut_if_heavy(double lost, Instant now) {
   if (lost < std::max(kLeastHeavyDatagrams, kHeavyLoss * sent_since_cut_.total(now))) {
     return;

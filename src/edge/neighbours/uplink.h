@@ -3,7 +3,7 @@
 // 1. Loss is what an asker asks for again. Its own report misses a reply of which nothing came,
 //    which is how a full queue drops, and tells of a large loss only as fast as that is made good.
 //    So only bytes that left within the last second count, each of them once. A push
-//    is not asked for again, so its heavy loss is told as it is stopped.
+//    counts for nothing, since a first one overruns thin lines at the far end as well.
 // 2. Light loss moves the rate by the rules of transfer::Port. Heavy loss cuts it deeply at
 //    once, and what left at a higher rate counts no further.
 // 3. An asker's own queue has room for the *opening* of a reply that follows a pause, and the
@@ -33,8 +33,9 @@ class Uplink {
   void on_withdrawal(const wire::Channel& asker, uint64_t token);
   // Call it whenever the queue has had its turn.
   void on_sent(uint32_t datagrams, Instant now);
-  void on_pushed(wire::Network network, uint32_t datagrams, Instant now);
-  void on_push_lost(wire::Network network, uint32_t datagrams, Instant now);
+  void on_pushed(wire::Network network, uint32_t datagrams, Instant now) {
+    fill_queue(network, datagrams, now);
+  }
   // Whether it asks for only a few datagrams, of a block that this asker has just been sent.
   bool is_repair(const wire::Channel& asker, const wire::Request& request, Instant now) const;
 

@@ -13,8 +13,12 @@ TEST(Uplinks, LostDatagramsDoNotSlowTheSameNetworksStream) {
   Uplink uplink(cap);
   const Instant now{1s};
   const wire::Endpoint asker = wire::parse_endpoint("192.0.2.1:5000").value();
-  uplink.on_pushed(wire::network_of(asker), 1000, now);
-  uplink.on_push_lost(wire::network_of(asker), 1000, now);
+  const wire::Channel channel{.path = {.remote = asker}};
+  for (uint64_t token = 1; token <= 4; ++token) {
+    const wire::Request request{.token = token, .ranges = {{0, wire::kMaxRequestBytes}}};
+    uplink.on_request(channel, std::make_shared<const wire::Request>(request), now);
+    uplink.on_sent(transfer::count_datagrams(request.range_span()), now);
+  }
 
   ASSERT_LT(cap.rate(), cap.ceiling());
   EXPECT_EQ(uplink.rate_for({.remote = asker}, now), std::nullopt);
