@@ -482,7 +482,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-19](deadline-19-overtaken-tip.md) | A tip that was overtaken on its way did not end freshness |  |
 | [deadline-20](deadline-20-burst-of-waves.md) | Blocks on each other's heels make a serving port send too much at once |  |
 | [deadline-21](deadline-21-cut-outlasts-a-throttle.md) | A relay's port stays at a 64th after its mesh paths were throttled |  |
-| [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down | yes |
+| [deadline-22](deadline-22-shaped-clients-slow-their-server.md) | Clients on shaped lines talk their server's rate down |  |
 | [deadline-30](deadline-30-true-download-stands-still.md) | Beside false sizes and heavy loss, a true download stands still |  |
 | [deadline-31](deadline-31-withdrawals-take-the-last-tokens.md) | Under heavy loss, withdrawals take the tokens that requests need |  |
 | [deadline-32](deadline-32-dated-too-late.md) | Two more ways in which an old block passed for new |  |
@@ -576,7 +576,7 @@ among the [known issues](../../docs/known-issues.md).
 | [store-2700](store-2700-pruning-cost-more-than-it-freed.md) | Pruning took more disk than keeping everything |  |
 | [deadline-2000](deadline-2000-search-starves-requests.md) | The search at a hijack's onset held up its first block |  |
 | [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |
-| [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one | yes |
+| [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one |  |
 | [deadline-2800](deadline-2800-small-bursts.md) | A policer with small bursts holds a download to a few Mbit/s | yes |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template could fall back below the lent tip |  |

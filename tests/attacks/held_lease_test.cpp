@@ -118,6 +118,28 @@ INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, ThrottledPath,
                          testing::Values(std::tuple(false, 5.0), std::tuple(true, 3.0),
                                          std::tuple(false, 10.0), std::tuple(true, 10.0)));
 
+// Reordering makes the neighbour ask as if its path were fast, as one that lies would.
+class ThinUplinkBesideANeighbour : public HeldLease {};
+
+TEST_P(ThinUplinkBesideANeighbour, IsNotSharedWithIt) {
+  ClientHost& neighbour = world.add_client({.serves_mbit = 1000});
+  submitter.name_neighbour(neighbour);
+  world.start_all();
+  world.run_for(3s);
+  size_t bytes = 0;
+  const auto bunch = [&](Packet& packet) {
+    if (!is_upload(packet)) return true;
+    bytes += packet.bytes.size();
+    world.network.inject(packet, 300ms - world.now() % 300ms);
+    return false;
+  };
+  const auto tap = apply({{only(submitter.host()), only(neighbour.host()), Harm::none, bunch}});
+  EXPECT_TRUE(a_block_gets_out());
+  EXPECT_GT(bytes, 0U);
+}
+INSTANTIATE_TEST_SUITE_P(OfAPool, ThinUplinkBesideANeighbour,
+                         testing::Values(std::tuple(true, 1.5), std::tuple(true, 2.0)));
+
 // A shaper that saves up credit lets the probe pass, so the uplink seems far faster than it is.
 class OverratedUplink : public HeldLease {};
 

@@ -24,6 +24,16 @@ TEST(ThrottledWay, ToEveryRelayIsLeftForANeighbour) {
   expect_within(1500ms, {.way = {.mbit = 50}, .throttled = Throttled::all_relays});
 }
 
+TEST(ThrottledWay, ToEveryRelayDoesNotHoldAnUpload) {
+  const LineCase line{.upload = true, .way = {.mbit = 50}, .throttled = Throttled::all_relays};
+  expect_within(line.deadline(), line, 1.5);
+}
+TEST(ThrottledWay, NorDoesOneThatTheUplinkWasMeasuredBy) {
+  const LineCase line{
+      .upload = true, .way = {.mbit = 5}, .throttled = Throttled::nearest_relay, .further = 100ms};
+  expect_within(line.deadline(), line, 1.5);
+}
+
 TEST(Reordering, DoesNotSlowADownload) {
   expect_within(1s, {.blocks = 4, .way = {.mbit = 100, .reordering = 80ms}});
 }

@@ -109,7 +109,8 @@ void Submission::remove(const Taker& taker) {
 bool Submission::stalled(Instant now) const {
   if (options_.only_first) return false;
   return delivered() ? now >= delivered_at_ + kReceiptLife
-                     : now >= began_ + head_start() && !uploads_.holder(now);
+                     : now >= began_ + head_start() &&
+                           (!uploads_.holder(now) || uploads_.crawls(prepared_->hash(), now));
 }
 
 bool Submission::lacks_a_way() const {

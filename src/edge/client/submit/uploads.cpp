@@ -16,14 +16,29 @@ constexpr size_t kKeptBlocks = 16;
 constexpr size_t kMostTokens = 1024;
 // Answers that wait, however small.
 constexpr size_t kMostQueued = 1024;
+// A first push and one request. Reordering, or a shaper's burst, makes a thin uplink seem wide.
+constexpr uint32_t kMostBesideHolder = 400'000;
 // Enough to show whether data gets there, and for the taker to measure the link.
 constexpr uint32_t kSampleBytes = transfer::Line::kLeastTrain * wire::kPieceBytes;
 
 constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
-// No path need carry more than this.
-constexpr double kMostDemandedRate = transfer::mbit_to_bytes_per_s(16);
-// How far a holder may get ahead of that, and how long one that fell behind leaves to the others.
-// The next block's first push may wait as long in the queue.
+constexpr double kTrickle = kAssumedRate / 3;
+// Of the uplink's rate. Framing, loss and pacing alone leave more.
+constexpr double kSlowShare = 0.6;
+// The least that a client needs, and what is left of that after framing and loss.
+constexpr double kLeastLine = transfer::mbit_to_bytes_per_s(3);
+constexpr double kCrawlingRate = transfer::mbit_to_bytes_per_s(2.2);
+// A few requests, even on a slow path. One sample in this time takes a tenth of 3 Mbit/s.
+constexpr Duration kRatePeriod = 250ms;
+// A shorter rest of an upload is not worth another path, and a longer one not showing neighbours
+// where a block began.
+constexpr Duration kLongRest = 500ms;
+constexpr Duration kVeryLongRest = 2s;
+constexpr Duration kRefusalsAhead = 2s;
+// How long either side of an aside may pause.
+constexpr Duration kLongestLead = 1s;
+// How far a holder may get ahead of a trickle, and how long one that fell behind leaves to the
+// others. The next block's first push may wait as long in the queue.
 constexpr Duration kPatience = 400ms;
 // A queue of 64 KB at 3 Mbit/s, and a little more.
 constexpr Duration kLongestGrace = 200ms;
@@ -38,42 +53,25 @@ bool is_dear(const TakerPath& route, const Uploads::Item& item) {
   return route.taker->relay() && (item.for_another || is_carried(route));
 }
 
-// Of the uplink's rate, which a holder must keep up. Another would start from nothing, and all
-// paths may be as slow, so much is asked only in the first moments of a long upload.
-double share_due(const TakerPath& route, const Uploads::Item& item, double rate) {
-  constexpr double kTrialSeconds = 0.7;
-  double acknowledged = 0;
-  bool has_choice = false;
+// Of all of them together, since the first could have got data. 0 if that is not long ago.
+double relays_rate(const Uploads::Item& item, Instant now) {
+  double bytes = 0;
+  Instant began = now;
   for (const auto& [path, account] : item.accounts) {
-    acknowledged += account.acknowledged;
-    has_choice |= path != route.path && !account.awaited;
+    if (account.acknowledged == 0 || !account.taker->relay()) continue;
+    bytes += account.acknowledged;
+    began = std::min(began, account.first_asked + path->path.rtt());
   }
-  const bool on_trial = route.taker->relay() && has_choice &&
-                        item.info.body_bytes > rate * kTrialSeconds &&
-                        acknowledged < rate * kTrialSeconds;
-  return on_trial ? 0.75 : 1.0 / 3;
+  return now > began + kRatePeriod ? bytes / to_seconds(now - began) : 0;
 }
 
-bool is_furthest(const TakerPath& route, const Uploads::Item& item) {
-  return std::ranges::none_of(item.accounts, [&](const auto& other) {
-    return other.second.acknowledged > item.accounts.at(route.path).acknowledged;
-  });
+uint32_t bytes_asked(const wire::Request& request) {
+  return transfer::count_datagrams(request.range_span()) * wire::kPieceBytes;
 }
 
-// Every taker that asks has had the lease, and none has got further than this path.
-bool is_best_of_all(const TakerPath& route, const Uploads::Item& item) {
-  std::set<const Taker*> asking;
-  std::set<const Taker*> tried;
-  for (const auto& [path, account] : item.accounts) {
-    if (account.first_asked != kNever) asking.insert(account.taker);
-    if (account.leased) tried.insert(account.taker);
-  }
-  return tried.size() > 1 && tried == asking && is_furthest(route, item);
-}
-
-// A relay asks again after a third of the wait.
-void refuse(const wire::Request& request, transfer::Source& path) {
-  path.channel.send(wire::RequestStatus{request.token, State::busy, kPatience / 2ms});
+// A taker asks for 40 ms of its line at most, but for four datagrams however slow that is.
+double rate_shown_by(const wire::Request& request) {
+  return bytes_asked(request) > kSampleBytes / 2 ? bytes_asked(request) / 0.04 : 0;
 }
 
 }  // namespace
@@ -235,7 +233,9 @@ std::optional<TakerPath> Uploads::holder(Instant now) const {
 
 void Uploads::grant(const Route& route, bool urgent, Instant now) {
   const Instant ends = now + patience_with(route);
-  lease_ = {route, urgent, ends, ends};
+  if (!lease_ || lease_->route != route || now > lease_ends() + 2 * kPatience)
+    lease_ = {.route = route, .counted_from = now + route.path->path.rtt()};
+  std::tie(lease_->urgent, lease_->silent_at, lease_->earned) = std::tuple(urgent, ends, ends);
 }
 
 // Whether the lease keeps this path from getting this block.
@@ -246,36 +246,118 @@ bool Uploads::bars(const Route& route, const Item& item, Instant now) const {
   return now < lease_ends() && rank(route, item.urgent()) <= rank(lease_->route, lease_->urgent);
 }
 
+// For all the blocks that no relay has yet.
+Duration Uploads::time_left(const Route& route, double bytes_per_s) const {
+  double bytes = 0;
+  for (const auto& [hash, item] : items_) {
+    if (!item.urgent()) continue;
+    const auto account = item.accounts.find(route.path);
+    const uint32_t done = account != item.accounts.end() ? account->second.acknowledged : 0;
+    bytes += item.info.body_bytes - std::min(done, item.info.body_bytes);
+  }
+  return from_seconds(bytes / std::max(bytes_per_s, kTrickle / 100));
+}
+
+bool Uploads::holder_is_slow() const {
+  return lease_ && lease_->rate > 0 &&
+         lease_->rate < std::max(rate() * kSlowShare, kCrawlingRate) &&
+         time_left(lease_->route, lease_->rate) > kLongRest;
+}
+
+bool Uploads::crawls(const ledger::Hash& hash, Instant now) const {
+  const Item& item = items_.at(hash);
+  const double rate = relays_rate(item, now);
+  return item.urgent() && !item.for_another && lease_ && rate > 0 && rate < kCrawlingRate &&
+         lease_->rate < kCrawlingRate && time_left(lease_->route, rate) > kVeryLongRest;
+}
+
+bool Uploads::outruns_holder(const Route& route, const Item& item, double asks_at) const {
+  const bool of_relay = route.taker->relay().has_value();
+  if (!item.urgent() || !holder_is_slow() || (!of_relay && lease_->route.taker->relay()))
+    return false;
+  const Account& own = item.accounts.at(route.path);
+  // A sample may pass on a shaper's credit, and a probe may have been throttled too.
+  const double untried =
+      std::max(std::min(rate(), 2 * asks_at), of_relay ? std::min(kLeastLine, asks_at) : 0);
+  const double hope = own.rate > 0 ? own.rate : untried;
+  return hope > 0 && time_left(route, hope) * 5 / 4 + patience_with(route) + kRatePeriod <
+                         time_left(lease_->route, lease_->rate);
+}
+
 // The path has just acknowledged so many more bytes of the block.
-void Uploads::update_lease(const Route& route, Item& item, uint32_t bytes, Instant now) {
+bool Uploads::serves_aside(const Route& route, Item& item, double asks_at, uint32_t bytes,
+                           Instant now) {
+  const bool of_relay = route.taker->relay().has_value();
+  if (!item.aside && !of_relay && item.accounts[route.path].has_measured() &&
+      crawls(item.block->hash(), now) && asks_at > 1.5 * relays_rate(item, now))
+    item.aside = {relays_rate(item, now), now + kLongestLead, now + kLongestLead};
+  if (!item.aside || now >= item.aside->ends()) return false;
+  Instant& until = of_relay ? item.aside->relays : item.aside->neighbours;
+  const double due = item.aside->rate * (of_relay ? 2.0 / 3 : 4.0 / 3);
+  until = std::min(until + from_seconds(bytes / due), now + kLongestLead);
+  return !of_relay;
+}
+
+// Likewise.
+void Uploads::update_lease(const Route& route, Item& item, double asks_at, uint32_t bytes,
+                           Instant now) {
   const bool own_lease = lease_ && lease_->route == route;
   Account& own = item.accounts[route.path];
   if (bytes > 0) item.moved = now;
-  // A shaper's queue makes a holder pause, and what it has got would be lost with its lease.
-  const Duration grace = std::min(from_seconds(own.acknowledged / rate()), kLongestGrace);
+  if (own_lease && bytes > 0 && now >= lease_->counted_from) {
+    Lease& lease = *lease_;
+    // The count begins with the first word of what was sent under the lease.
+    if (lease.counted == 0 && lease.rate == 0) lease.counted_from = now;
+    lease.counted += bytes;
+    if (now >= lease.counted_from + kRatePeriod) {
+      const double sample = std::exchange(lease.counted, 0) /
+                            to_seconds(now - std::exchange(lease.counted_from, now));
+      lease.rate = std::max((lease.rate + sample) / 2, sample);
+    }
+  }
   if (own_lease && now < lease_ends()) {
     if (bytes == 0) return;
-    const double most = is_best_of_all(route, item) ? kAssumedRate / 3 : kMostDemandedRate;
-    const double rate_due = std::min(rate() * share_due(route, item, rate()), most);
+    // A shaper's queue makes a holder pause, and what it has got would be lost with its lease.
+    const Duration grace = std::min(from_seconds(own.acknowledged / rate()), kLongestGrace);
     lease_->urgent |= item.urgent();
     lease_->silent_at = now + patience_with(route) + grace;
-    lease_->earned = std::min(lease_->earned + from_seconds(bytes / rate_due),
+    lease_->earned = std::min(lease_->earned + from_seconds(bytes / kTrickle),
                               now + patience_with(route) + kPatience);
     return;
   }
-  if (!own.renewed || !own.has_measured() || bars(route, item, now)) return;
-  // After a holder has fallen behind, those that have not had the lease try first.
-  const bool fell_behind =
-      lease_ && lease_->earned < lease_->silent_at && now < lease_->earned + kPatience;
-  if (fell_behind && (own_lease || own.leased) && !is_best_of_all(route, item)) return;
+  // A neighbour that is served aside may be why the holder pauses.
+  if (!own.has_measured() || (item.aside && now < item.aside->ends() + kPatience && !own_lease))
+    return;
+  // A delay that has just built up makes each holder seem silent at first.
+  if (bars(route, item, now) && !own.returned && bytes > 0 && lease_->rate == 0 && own.rate == 0 &&
+      route.taker->relay() &&
+      time_left(route, rate()) + kUplinkQueue < time_left(lease_->route, rate())) {
+    own.returned = true;
+  } else if (bars(route, item, now)) {
+    if (own.awaited || !outruns_holder(route, item, asks_at)) return;
+    Account& former = item.accounts[lease_->route.path];
+    std::tie(former.taker, former.rate) = std::pair(lease_->route.taker, lease_->rate);
+  } else if (!own.renewed || (own_lease && lease_->earned < lease_->silent_at &&
+                              now < lease_->earned + kPatience)) {
+    return;  // After a trickle, the others try first.
+  }
   own.renewed = false;
-  own.leased = true;
   grant(route, item.urgent(), now);
   if (uplink_.wide()) return;
   queue_.cancel_if([&](Lane lane, const Transmission& job) {
     return job.path() != route.path->channel.path || lane == lane_of(Priority::spare) ||
            lane == lane_of(Priority::doubtful);
   });
+}
+
+// A relay asks again after a third of the wait, so one that has long been refused asks less often.
+// One that loses the refusals does not, and must not draw one for each request.
+void Uploads::refuse(const wire::Request& request, transfer::Source& path, Duration waited,
+                     Instant now) {
+  if (refusals_.free_at() > now + kRefusalsAhead) return;
+  refusals_.charge(1, now);
+  const Duration wait = std::clamp(waited / 4, kPatience / 2, kPatience * 3 / 2);
+  path.channel.send(wire::RequestStatus{request.token, State::busy, wire::to_wire_ms(wait)});
 }
 
 void Uploads::on_request(const Route& route, const wire::UploadRequest& message, Instant now) {
@@ -298,7 +380,12 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   Account& account = item->accounts[&path];
   account.taker = route.taker;
   if (account.is_copy(request)) return;
-  update_lease(route, *item, account.acknowledge(message, item->info.body_bytes), now);
+  const uint32_t acknowledged = account.acknowledge(message, item->info.body_bytes);
+  // Until it has timed a whole train, a taker asks as if the path were fast.
+  const bool has_timed = account.acknowledged >= (now >= account.timed_from ? 1 : 4) * kSampleBytes;
+  const double asks_at = has_timed ? rate_shown_by(request) : 0;
+  update_lease(route, *item, asks_at, acknowledged, now);
+  const bool aside = serves_aside(route, *item, asks_at, acknowledged, now);
 
   const auto own = [&](const Transmission& job) {
     return job.path() == path.channel.path && job.block() == request.block;
@@ -310,20 +397,26 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
     });
   }
   const bool leased = lease_ && lease_->route == route && now < lease_ends();
-  // A sample from before the lease would wait behind all of the next blocks' pushes.
-  queue_.cancel_if([&](Lane lane, const Transmission& job) {
-    return leased && own(job) && lane >= lane_of(Priority::spare);
-  });
   const bool waits = queue_.holds([&](Lane /*lane*/, const Transmission& job) { return own(job); });
-  const bool at_once = leased && (uplink_.wide() || !waits);
+  Instant& sampled = item->sampled.at(route.taker->relay() ? 1 : 0);
+  const bool samples =
+      (account.timed_from == kNever ||
+       (account.acknowledged < kSampleBytes && account.sent <= 3 * kSampleBytes)) &&
+      !waits && now >= sampled + kRatePeriod && item->urgent() && holder(now) && !leased &&
+      (route.taker->relay() || !lease_->route.taker->relay() ? holder_is_slow()
+                                                             : crawls(request.block, now));
+  if (samples) std::tie(sampled, account.timed_from) = std::pair(now, now + patience_with(route));
+  const bool at_once = samples || aside || (leased && (uplink_.wide() || !waits));
   // A block or sketch of one datagram costs the holder no more than refusing it again and again.
   const bool dear = is_dear(route, *item);
   const bool out_of_turn = dear && now < item->turn_ends && route.taker != item->turn_of;
   const bool barred = item->prepared->bytes(request.part).size() > wire::kPieceBytes &&
                       (out_of_turn || bars(route, *item, now));
-  const bool wide = uplink_.wide() && !dear;
+  const bool wide = uplink_.wide() && !dear &&
+                    (!barred || account.sent + bytes_asked(request) <= kMostBesideHolder);
   const bool spare = wide || (!waits && !barred);
-  if (!at_once && (!spare || queue_.size() >= kMostQueued)) return refuse(request, path);
+  if (!at_once && (!spare || queue_.size() >= kMostQueued))
+    return refuse(request, path, now - account.first_asked, now);
 
   if (dear && !at_once) {
     const Duration gap = std::min(kSampleGapStep * account.samples.times(), kLongestSampleGap);
@@ -333,21 +426,20 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
 
   wire::Request granted = request;
   granted.patience_ms = wire::to_wire_ms(kPatience);
-  if (auto asked = request.ranges; !at_once && !wide)
+  if (auto asked = request.ranges; samples || (!at_once && !wide))
     granted.ranges = transfer::take_front(asked, kSampleBytes);
   Transmission reply(path.channel, granted, item->prepared);
   reply.owner = route.taker;
   const uint32_t datagrams = reply.datagrams_left();
-  if (!affords(route, *item, datagrams, now)) return refuse(request, path);
-  // A thin uplink's queue may be nearly full with the last train of a push.
-  const bool crowded = uplink_.thin() && queue_.free_at() > now + kUplinkQueue * 3 / 4;
+  if (!affords(route, *item, datagrams, now))
+    return refuse(request, path, now - account.first_asked, now);
   // A neighbour is offered a block when the relays take none, so it must not wait for their
   // samples. Nor must they wait for long for a neighbour's that never arrive.
   const bool doubtful =
       account.awaited && (route.taker->relay() || (account.acknowledged == 0 &&
                                                    now > account.first_asked + kLongestSampleGap));
   if (at_once) {
-    send(crowded ? Priority::push : Priority::burst, std::move(reply), now);
+    send(Priority::burst, std::move(reply), now);
   } else if (!queue_.on_request(path.channel, granted,
                                 lane_of(doubtful ? Priority::doubtful : Priority::spare),
                                 std::move(reply), now)) {

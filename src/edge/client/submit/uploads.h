@@ -5,15 +5,18 @@
 // others get what is spare, and usually have the block from the holder first.
 //
 // - Acknowledged bytes renew the lease. It lapses when none come within the path's timeout and a
-//   grace, or when they come at under a third of the uplink's rate, or at first three quarters.
-// - Once every taker has had it, the uplink is slower than it seems. The path that has got furthest
-//   then keeps it at the rate of an unmeasured one.
-// - A path that has acknowledged a sample takes a lapsed lease.
+//   grace, or only a trickle. A path that has acknowledged a sample then takes it.
+// - A *slow* holder takes well under the uplink's rate, or under that of any line that a client may
+//   have. Other paths then get a sample, and one that should finish clearly sooner takes the lease.
+//   Its rate is what it has shown as holder, or else the uplink's as far as its requests bear that
+//   out.
+// - If all relays are that slow, a neighbour is served *aside*. It may lie, so that ends for good
+//   once it takes little more than they did, or they lose a third of their rate.
 // - A lease for a neighbour, or for a block that some relay has, never holds up a relay that is
 //   taking in a new block.
 // - A push stops if its taker keeps asking, and acknowledges none of it within that timeout.
-// - A wide uplink's spare time goes to anyone. Any other has none while the lease is live, and
-//   otherwise carries one sample at a time for each path, to find those that data reaches.
+// - A wide uplink's spare time goes to anyone, but beside a live lease only for a small share of a
+//   block. Any other has none then, and otherwise carries one sample at a time for each path.
 // - Bytes are *dear* if a volunteer pays for them: those for a relay by way of a carrier, and those
 //   of a neighbour's block. No uplink is wide for these. The other relays wait until a push has had
 //   time to be acknowledged, and for the mesh once one has the block. So it leaves about once.
@@ -60,13 +63,15 @@ class Uploads {
     uint64_t download = 0;  // the secret part of its requests' tokens
     uint32_t reported = 0;  // the most that any of them has shown
     Instant first_asked = kNever;
-    uint32_t sent = 0;          // bytes
-    uint32_t acknowledged = 0;  // of those; twice the block at most
-    bool renewed = false;       // It has acknowledged more since it last took the lease.
-    bool awaited = false;       // It has acknowledged none of what was sent last.
-    bool leased = false;        // It has had the lease.
-    transfer::Retry samples;    // since it last acknowledged anything
-    std::set<uint64_t> tokens;  // of its requests
+    uint32_t sent = 0;            // bytes
+    uint32_t acknowledged = 0;    // of those; twice the block at most
+    bool renewed = false;         // It has acknowledged more since it last took the lease.
+    bool awaited = false;         // It has acknowledged none of what was sent last.
+    bool returned = false;        // It has taken a lapsed lease back.
+    double rate = 0;              // when it last lost the lease to a quicker path
+    Instant timed_from = kNever;  // By then its taker has timed a sample beside a slow holder.
+    transfer::Retry samples;      // since it last acknowledged anything
+    std::set<uint64_t> tokens;    // of its requests
 
     // A copy of a small request must not buy a large reply again.
     bool is_copy(const wire::Request& request);
@@ -87,6 +92,16 @@ class Uploads {
     const Taker* turn_of = nullptr;
     Instant turn_ends = kLongAgo;
     Instant moved = kLongAgo;
+    std::array<Instant, 2> sampled{kLongAgo, kLongAgo};  // beside the holder: a neighbour, a relay
+    // The relays' rate as a neighbour began, and how far each side has kept up with it.
+    struct Aside {
+      double rate = 0;
+      Instant relays;
+      Instant neighbours;
+
+      Instant ends() const { return std::min(relays, neighbours); }
+    };
+    std::optional<Aside> aside;
     std::map<const transfer::Source*, Account> accounts;
 
     bool urgent() const { return submissions > 0 && !delivered; }
@@ -134,6 +149,8 @@ class Uploads {
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;
   Instant lease_ends() const;
+  // The relays take the block more slowly than any line that a client may have, and will for long.
+  bool crawls(const ledger::Hash& hash, Instant now) const;
 
   void on_request(const Route& route, const wire::UploadRequest& message, Instant now);
   // It wants no more of the block.
@@ -158,6 +175,9 @@ class Uploads {
     bool urgent = false;
     Instant silent_at;  // unless more is acknowledged
     Instant earned;     // Each acknowledged byte moves this on.
+    Instant counted_from;
+    uint32_t counted = 0;  // bytes
+    double rate = 0;       // of late; 0 until it has had time to show one
   };
 
   // How soon what has been sent should be acknowledged. However slow its path, a silent taker must
@@ -173,7 +193,12 @@ class Uploads {
   // Takes out what waits for that taker, of one block or of all.
   void cancel(const Taker& taker, const ledger::Hash* block = nullptr);
   bool bars(const Route& route, const Item& item, Instant now) const;
-  void update_lease(const Route& route, Item& item, uint32_t bytes, Instant now);
+  Duration time_left(const Route& route, double bytes_per_s) const;
+  bool holder_is_slow() const;
+  bool outruns_holder(const Route& route, const Item& item, double asks_at) const;
+  bool serves_aside(const Route& route, Item& item, double asks_at, uint32_t bytes, Instant now);
+  void update_lease(const Route& route, Item& item, double asks_at, uint32_t bytes, Instant now);
+  void refuse(const wire::Request& request, transfer::Source& path, Duration waited, Instant now);
   void grant(const Route& route, bool urgent, Instant now);
 
   const UplinkProbe& uplink_;
@@ -182,6 +207,7 @@ class Uploads {
   std::map<ledger::Hash, Item> items_;
   std::list<ledger::Hash> kept_;  // those that nothing holds, the oldest first
   transfer::Pacer pacer_{rate()};
+  transfer::Pacer refusals_{80};  // a second
   transfer::SendQueue queue_;
   std::optional<Lease> lease_;
   Instant last_sent_ = kLongAgo;
