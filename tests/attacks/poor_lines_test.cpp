@@ -50,6 +50,11 @@ TEST(Policer, ThatPassesOnlyTwoOrThreeDatagramsStillPassesBlocks) {
   for (const size_t burst : {1500, 3000})
     expect_within(kClientDeadline, {.rtt = 40ms, .way = {20, 0s, burst}}, 2.5);
 }
+TEST(Policer, ThatPassesFourDatagramsIsAskedOftenByARelay) {
+  const LineCase line{
+      .upload = true, .block_bytes = 4'000'000, .rtt = 40ms, .way = {100, 0s, 4000}};
+  expect_within(4s, line, 2);
+}
 TEST(Policer, WithSmallBurstsPassesTheLargestBlockInTime) {
   const LineResult result =
       run_line({.block_bytes = 4'000'000, .blocks = 1, .rtt = 40ms, .way = {100, 0s, 4000}});

@@ -52,15 +52,17 @@ constexpr double kWaryGain = 1.25;
 // One overflow may have been a rival's. A second shows how the line is built.
 constexpr Duration kShortMemory = 1min;
 constexpr Duration kLongMemory = 10min;
-// About what a node may send, and how many its budget lets wait for their answers.
-constexpr double kMostRequestsPerS = 110;
+// So many requests a node's budget lets wait for their answers.
 constexpr double kMostUnanswered = 12;
 // Beyond this a path does not count.
 constexpr Duration kLongestLag = 1s;
 
 }  // namespace
 
-Line::Line(double bytes_per_s) : pacer_(kAssumedRate) { start_over(bytes_per_s); }
+Line::Line(double bytes_per_s, double requests_per_s)
+    : pacer_(kAssumedRate), requests_per_s_(requests_per_s) {
+  start_over(bytes_per_s);
+}
 
 void Line::start_over(double bytes_per_s) {
   peak_ = bytes_per_s > 0 ? std::clamp(bytes_per_s, kLeastRate, kMostRate) : kAssumedRate;
@@ -89,7 +91,7 @@ void Line::update_rate() {
   pieces =
       std::clamp<double>(pieces, least_train_, wire::kMaxRequestBytes / double{wire::kPieceBytes});
   const double burst =
-      std::max<double>(limit_.burst, rate() / kWireBytesPerDatagram / kMostRequestsPerS);
+      std::max<double>(limit_.burst, rate() / kWireBytesPerDatagram / requests_per_s_);
   request_bytes_ =
       static_cast<uint32_t>(rate() < peak_ ? std::min(pieces, burst) : pieces) * wire::kPieceBytes;
 }

@@ -34,8 +34,12 @@ class Line {
   // All rates are bytes a second on the wire.
   static constexpr double kAssumedRate = mbit_to_bytes_per_s(50);
 
-  // 0: not known yet.
-  explicit Line(double bytes_per_s = 0);
+  // A policer passes one burst for each request. So many a second a node may send, and a relay.
+  static constexpr double kNodesRequests = 110;
+  static constexpr double kRelaysRequests = 1000;
+
+  // A rate of 0 is not known yet.
+  explicit Line(double bytes_per_s = 0, double requests_per_s = kNodesRequests);
 
   // What was measured is of another path. What is in flight still counts.
   void start_over(double bytes_per_s);
@@ -150,6 +154,7 @@ class Line {
   void update_rate();
 
   Pacer pacer_;
+  double requests_per_s_;
   double peak_ = 0;
   std::array<float, 7> samples_{};
   uint32_t samples_taken_ = 0;

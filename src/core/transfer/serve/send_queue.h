@@ -63,8 +63,6 @@ class SendQueue {
   size_t size() const { return table_.size(); }
   // How long what enters this lane now would wait for the others in the queue.
   Duration backlog(Lane lane = 0) const { return pace().time_for(table_.ahead_of(lane)); }
-  // When all that it has sent should have left.
-  Instant free_at() const { return free_at_; }
   uint64_t datagrams_sent() const { return datagrams_sent_; }
   uint64_t bytes_sent() const { return bytes_sent_; }
 

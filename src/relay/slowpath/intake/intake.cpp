@@ -169,8 +169,8 @@ Intake::Offerer& Intake::offerer_for(const fastpath::Sender& sender, const wire:
   Offerer& offerer = offerers_[key];
   if (!offerer.source) {
     offerer.name = name_of(sender, channel);
-    offerer.source = std::make_shared<transfer::Source>(
-        transfer::Source{channel, std::make_shared<transfer::Line>()});
+    offerer.source = std::make_shared<transfer::Source>(transfer::Source{
+        channel, std::make_shared<transfer::Line>(0, transfer::Line::kRelaysRequests)});
   }
   offerer.source->channel.session = channel.session;
   // It answers to the address that asks, and may have lost its way to the one that it used first.
