@@ -132,7 +132,7 @@ Another mend of the story was merged instead. With this one, an overflow slows t
 
 - **Merge the patch part by part,** with the stories after each. Then run the marked cases ten times each: `policer_draws_many_copies` passed its one run with step 1.
 - **A throttled relay still pushes** the first train of each block, and mends its own losses (step 4).
-- **Steps 2 and 4** have not been begun. [The patch for deadline-900](bugs/deadline-900-wait-while-pages-come.patch) turns `NoCheckpoint.*` red, so that bug waits for step 2.
+- **Steps 2 and 4** have not been begun.
 - **Stories with next to no slack,** which any change of timing can turn: `SmallCrowd.MoreThanThePortsCarry*`, `Crowds.PacketsAt1*`,
   `Crowds.SmoothedAt150Percent`, `SmoothedAt300Percent` and `LongRunsOnAThinLine.*`.
 - `Source::link` keeps its old name.

@@ -549,7 +549,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-543](deadline-543-no-attestation-no-offer.md) | A block waited for an attestation before it went to any neighbour |  |
 | [deadline-580](deadline-580-promise-renewed-unasked.md) | A relay could hold a request for ever by repeating its promise |  |
 | [deadline-691](deadline-691-parallel-requests-blame-supplier.md) | One pause put the only working supplier half a minute behind |  |
-| [deadline-900](deadline-900-headers-behind-a-queue.md) | Headers that wait in a long queue are asked for again | yes |
+| [deadline-900](deadline-900-headers-behind-a-queue.md) | Headers that wait in a long queue are asked for again |  |
 | [test-2](test-2-excused-by-liars.md) | The simulator excused too much |  |
 | [test-3](test-3-relaxed-checks.md) | Checks that were relaxed after 0.2.0 |  |
 | [test-4](test-4-unreviewed-tests.md) | Tests that nobody had reviewed |  |

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "transfer/header_chains.h"
 
 namespace tessera::transfer {
@@ -54,9 +53,7 @@ TEST_F(HeadersOnAShapedLine, ComeAtNearlyItsRate) {
     reader.advance(holder, now, [&](wire::Cursor from) { answer(from.height); });
     deliver();
   }
-  known_bug(
-      "deadline-900", [&] { EXPECT_LT(to_seconds(now - Instant{}), 1.5 * to_seconds(once)); },
-      [&] { EXPECT_TRUE(reader.ended()); });
+  EXPECT_LT(to_seconds(now - Instant{}), 1.5 * to_seconds(once));
 }
 
 }  // namespace

@@ -21,6 +21,10 @@ constexpr Duration kOvertaking = 15ms;
 constexpr uint32_t kGapsOfAThinLine = 4;
 // Between the pages of a reply. One takes so long at 200 kbit/s.
 constexpr Duration kLongestPause = 50ms;
+// Pages that bring a long read no further put its timeout off, for so long at most. A shorter one
+// fills no long queue, and a new tip may wait for it.
+constexpr Duration kLongestQueue = 2s;
+constexpr uint32_t kLongRead = 1500;
 // A new tip may wait for the first page, and no data has yet shown what the line loses. At 45% each
 // way, one read in 300 needs more tries than these.
 constexpr uint32_t kEagerTries = 16;
@@ -47,6 +51,7 @@ void HeaderReader::on_page(wire::Headers page) {
     page.from = {page.from.height + 1, 0};
   if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
   if (thin_ && under_way_ == 0) mends_.clear();
+  just_heard_ = true;
   if (page.from < cursor_ && page.next <= cursor_) return;
   page_came_ = true;
   if (pages_.try_emplace(page.from, page).second && thin_) gap_seen_ = kNever;
@@ -110,11 +115,14 @@ Instant HeaderReader::overdue_at(const Holder& holder, Instant now) const {
   const Duration timeout = holder.timeout(now);
   const bool eager =
       taken_ == kLongAgo && pages_.empty() && timeouts_ < kEagerTries && timeout < kEagerWait;
+  const bool is_long = expected_end_ - std::min(expected_end_, cursor_.height) >= kLongRead;
+  const Instant moved = is_long ? std::clamp(heard_, taken_, taken_ + kLongestQueue) : taken_;
   return std::max(retry_.due(timeout, eager ? kEagerWait : kRetryLimit),
-                  taken_ + std::min(timeout, kLongestPause));
+                  moved + std::min(timeout, kLongestPause));
 }
 
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
+  if (std::exchange(just_heard_, false)) heard_ = now;
   if (now >= overdue_at(holder, now)) {
     if (std::exchange(page_came_, false)) retry_ = {};
     ++timeouts_;

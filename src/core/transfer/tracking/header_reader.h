@@ -2,7 +2,8 @@
 //
 // Requests go a reply's worth of heights apart, at the link's pace. Replies come in order, so a gap
 // below a page that has come is asked for at once, or in a short read after a moment. The number
-// under way grows by one with each reply, and halves when nothing comes in time.
+// under way grows by one with each reply, and halves when nothing comes in time. While any pages
+// come, the next may be queued behind them, and asking again would only lengthen that queue.
 //
 // A thin line drops part of every reply. So each gap is asked for by itself, all side by side. A
 // timeout counts from the request, if no more pages are coming, and only a holder that sends none
@@ -58,9 +59,11 @@ class HeaderReader {
   Retry retry_;
   Instant asked_ = kLongAgo;
   Instant taken_ = kLongAgo;
+  Instant heard_ = kLongAgo;  // any page, even a repeated one
   Instant asked_in_full_ = kLongAgo;
   Instant gap_seen_ = kNever;  // since the last new page
   bool page_came_ = false;     // since the last timeout
+  bool just_heard_ = false;    // since the last advance()
   bool thin_ = false;
   bool ended_ = false;
 };
