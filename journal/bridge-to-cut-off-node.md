@@ -20,10 +20,13 @@ Without `--node-rpc` nothing can be checked, and nothing is announced.
 |---|---|---|---|
 | 1.3, a neighbour, 1 | 96.6% | 77 to 88% | 79%, for 1 s |
 | 0.8, the hidden address, 2 | 95.6% | 77 to 85% | 93% |
+| 1.3, a neighbour, 3, with external validators, beside five other tests | 96.6% | 42 to 84% | 66%, between two blocks in a row |
+
+So the share is below 80% for a moment after many blocks, and the more so after two in a row.
 
 **Wrong guesses.**
 
-- That a forecast of 1.5 blocks would leave the node half of the fees after a block. New pages come while it still validates.
+- That a forecast of 1.5 blocks would leave the node half of the fees after each block. As a rule it has three quarters or more.
 - The first test of forged transactions passed with the check of signatures taken out: bcoin does not punish a bad witness. It now also counts what was offered, and fails so (306 offered of 300 valid).
 - With a block 1 s after its transactions, the share fell to 45 to 83%. The relay gives up a well-paying child whose parent was passed over, before it has paged it. And the only neighbour stopped giving pages after a few blocks that its forecast had missed, probably by its own pause. A request now wakes a server that has paused, and this timing was not run again.
 
