@@ -153,3 +153,12 @@ The bug stays open: a tenth of a second is no slack, and the last three rows are
 | Herds follow [the rules for a backlog](deadline-5-backlog.md). | 5.2 to 5.4 s |
 
 **Tests.** `Serving.AnElderWhoHasAnotherRelay…`, `Feed.ANodeGetsNoNotice…` and `Feed.ANodeThatMustAsk…`.
+
+## Juniors with a choice
+
+With blocks of 400 KB most elders are juniors, and only a senior let others pass at a busy relay. So relay 0 served nodes with a choice for 1.5 s before any that had none. Now a timely junior does so too.
+The newcomers' crowd, in virtual time on seeds 31 to 33, took 4.55, 5.01 and 4.80 s, for 5.25, 4.75 and 5.07 on a slightly older tree. That is still no slack.
+To hold seniors back for juniors' requests too gave 4.28, 4.77 and 4.73, and failed `SentTwice.*`. A longer time to leave, or one for all nodes, gained nothing. To tell of a queue half as long again gained 0.15 s more, and was not tried on other crowds.
+
+At a tenth of its size, `ambush-modest` takes 3.15 s in virtual time. In real time on four shared cores the run was void, and its profile flat: the swarm 39%, the fast paths about 17, validation 15, the slow paths' loops 11 and the fronts 7.
+No function had 2%. So 3.5 s in real time is not shown, and the next step is a run on separate hosts.

@@ -32,3 +32,28 @@ Clients still waited up to 12.7 s, and a crowd of juniors could then take 2.5 s 
 |---|---|---|---|
 | 1.5, 101 to 104 | 56 to 59% | 43 to 46 s | 47.8 to 49.7 s |
 | 3, 101 to 103 | 52 to 54% | 89 to over 115 s, with two deliveries still open | 99 to 109.5 s |
+
+## Where a full port's packets go
+
+By traces of every packet, in virtual time. On ports that count packets, about 66% were data and 22% small: polls 8, requests and their statuses 8, heartbeats 4. The rest was unused.
+The burst of notices and requests at each new block lost a few percent for one period. That cut the rate and ended the clean periods, so it never grew back: some ports stayed at 0.55 of their setting beside others at 0.70.
+
+**Fix.** A period with less loss than the target now gains in proportion, as one with more loses. `Bottleneck.BriefBursts*` fails without that.
+
+| Seconds to recover from a load of 1.5, with 50 allowed; one run each | `smoothed`, seeds 21, 22 | `packets`, 21 | A backlog of 3.5 s on `smoothed`, 21: the last client |
+|---|---|---|---|
+| Before | Never, never | 47.4 | 5.42 |
+| **The fix** | 48.4, 48.8 | 43.0 | 5.19 |
+| And each move must gain twice the last | 47.8, 47.4 | 42.7 | 5.08 |
+| And in its place, a move goes by the queues that requests have met ([patch](deadline-7-fewer-moves.patch)) | 47.5, 47.9 | 42.5 | 5.08 |
+
+Half of the moves are a download's fourth or later, since a poll's answer tells of the short queue for a new block. But the first cure lets a liar hold a request for 6 s, and the second cost a backlog on `true` ports 2 to 5 points of goodput.
+
+| Also tried | Result |
+|---|---|
+| Small replies are charged as one or two full datagrams | No gain, and some relays cut themselves to 0.15 and stayed there. |
+| A cut needs two lossy periods; a target of 4%; quicker cautious growth | `packets` gains 2 to 4 s, and `smoothed` nothing or loses. |
+| A node with no mempool asks for no sketch on its forecast's word | A backlog gains 1 or 2 points. To do so only for old blocks was not built. |
+
+**A backlog that needs 70% of the deadline** (`hijack-end --block-time 1.15`, seeds 1 and 2, before the fix) took 4.3 to 4.7 s on ports that count bytes, and 5.1 to 5.7 s on those that count packets.
+There small packets take 0.9 s. Each returning client asks for 16 vouchers and subscribes 10 times, which is the next thing to cut.

@@ -1,6 +1,7 @@
 // A relay that cannot keep up with its peers must not pass for current, and no peer can make it
 // seem so by a claim.
 #include "attacks/story.h"
+#include "support/known_bug.h"
 
 namespace tessera::sim {
 namespace {
@@ -323,6 +324,36 @@ TEST_F(LaggingOfFive, StrayHeartbeatsMakeUpNoHalfWhileTwoPeersMayHideABlock) {
   EXPECT_FALSE(world.run_until([&] { return node.status() != Status::fresh; }, 20s));
   const Interference others = overflow(only(1) | only(2), 5);
   EXPECT_TRUE(becomes(node, Status::isolated, 6s));
+}
+
+// Relay 0's port drops five heartbeats in a row from each peer now and then, and soon all of relay
+// 1's.
+TEST_F(LaggingOfFive, ASilentHolderIsNotTakenForDeadWhileMostHeartbeatsAreLost) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const auto breaks = [this](Packet&) { return world.now() % 2s > 750ms; };
+  const Interference port = apply({{only(2) | only(3) | only(4), only(0), Harm::impairs, breaks},
+                                   block_bodies(only(1) | only(pool.host()), ~only(1))});
+  world.run_for(5s);
+  pool.submit(mine(), {.first = {1}, .only_first = true});
+  world.run_for(500ms);
+  const Interference silence = apply({cut(only(1), only(0))});
+  world.run_for(5s);
+  EXPECT_FALSE(becomes(node, Status::fresh, 6s));
+  EXPECT_TRUE(becomes(node, Status::fresh, 6s));
+}
+
+// Relay 1's port drops all that it sends relay 0 and the node. Relay 2 hears it, and says nothing.
+TEST_F(LaggingOfFive, ARelayLearnsOfABlockThatOnlyItsPeersHaveSeen) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const Interference faint = overflow(only(1), 5);
+  const Interference port =
+      apply({cut(only(1), only(0)), block_bodies(only(pool.host()), ~only(1))});
+  world.run_for(15s);
+  pool.submit(mine(), {.first = {1}, .only_first = true});
+  world.run_for(6s);
+  known_bug(
+      "relay-3201", [&] { EXPECT_NE(node.status(), Status::fresh); },
+      [&] { EXPECT_NE(world.relay(2).report().behind_because, ""); });
 }
 
 TEST_F(Lagging, WhenTheBlocksOfMostPeersNeverArriveAndItStillServesItsOwn) {

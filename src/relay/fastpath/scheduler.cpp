@@ -79,9 +79,10 @@ Duration Scheduler::least_told(const Job& job, Instant now) const {
 }
 
 bool Scheduler::should_leave(const Job& job, Instant now) const {
-  constexpr Lane kLastSeniors = kFirstSeniors + Cohorts::kSeniorParts - 1;
-  return job.place == Order::kSeniors &&
-         pace(now).time_for(table_.ahead_of(kLastSeniors)) > kSeniorsQueue &&
+  // Juniors' requests hold back no senior.
+  const Place last = job.place == Order::kSeniors ? job.place : last_timely();
+  return job.in_share && job.place >= Order::kSeniors && job.place <= last &&
+         pace(now).time_for(table_.ahead_of(lane_of(last + 1, {}) - 1)) > kSeniorsQueue &&
          setup_.order.has_choice(job.asker(), now);
 }
 

@@ -22,7 +22,7 @@
 // 6. No port idles while anything but background work waits.
 // 7. The *timely* are the seniors, and as many more as the ports have time for while blocks are
 //    small. Once their requests fill 1.5 s, even the eldest is told of that whole queue, and so
-//    leaves the port to nodes that have no other. Every node comes to see that queue, so a senior
+//    leaves the port to nodes that have no other. Every node comes to see that queue, so one
 //    that has asked other relays too is not served before it could withdraw.
 //
 // For one thread at a time, but for expected_wait(). It sends nothing: callers do that after

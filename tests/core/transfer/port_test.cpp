@@ -80,6 +80,18 @@ TEST_P(Bottleneck, TheRateSettlesNearTheCapacity) {
   EXPECT_TRUE(port.strained(now));
 }
 
+// The small packets that come with each block take a fifth of the port for a moment.
+TEST_P(Bottleneck, BriefBurstsDoNotRatchetItDown) {
+  double mean = 0;
+  for (int block = 0; block < 100; ++block) {
+    capacity = 0.6;
+    run(Port::kPeriod);
+    capacity = 0.75;
+    mean = run(3 * Port::kPeriod);
+  }
+  EXPECT_GT(mean, 0.9 * capacity);
+}
+
 TEST_P(Bottleneck, AfterARoughCutItSettlesFarUnderTheFloor) {
   for (const double share : {0.3, 0.1, 0.04}) {
     capacity = share;

@@ -31,6 +31,9 @@ constexpr double kHeavyLoss = 0.5;
 // rate at which a loss last ended, it takes five times as long.
 constexpr double kGrowth = 0.0003;
 constexpr double kCautiousGrowth = kGrowth / 125;
+// Of what a period's loss is under the target, so 4% a second at most. The burst that comes with
+// each block ends the clean periods, and would otherwise ratchet the rate down.
+constexpr double kRegain = 2 * kGain;
 // Double in six minutes.
 constexpr double kIdleGrowth = 1.0004;
 // Eight relays' upkeep is 2% of 25 Mbit/s. After a deep cut it may be more than the whole rate, and
@@ -128,6 +131,7 @@ void Port::judge(double data_loss, double small_loss, Instant now) {
   }
   const double steepest = data_loss > kHeavyLoss && loss_ > kHeavyLoss / 2 ? 0 : kSteepestCut;
   const double growth =
+      kRegain * std::min(arrived - 1, kTarget) +
       (rate() < knee_ ? kGrowth : kCautiousGrowth) * clean_periods_ * clean_periods_;
   const double factor = arrived < 1 ? std::max(std::pow(arrived, kGain), steepest) : 1 + growth;
   set_rate(std::clamp(rate() * factor, least, ceiling_));

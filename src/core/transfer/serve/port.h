@@ -12,7 +12,7 @@
 //    Only cut() goes deeper.
 // 4. A halving that does not lower the loss is undone. That much loss then counts as the
 //    paths' own.
-// 5. While a busy port loses nothing the rate grows, slowly at first. An idle one forgets a cut in
+// 5. While a busy port loses less the rate grows, slowly at first. An idle one forgets a cut in
 //    minutes.
 // 6. A cut for a cause that may pass is undone once the port has been idle for some seconds. That
 //    wait doubles each time, so a port that really is slow overflows ever more seldom.

@@ -124,6 +124,16 @@ void Lag::carry_credits_over(const ledger::Work& before, const ledger::Work& own
   }
 }
 
+// While most heartbeats are being lost, a few seconds without the holder's do not show its death.
+bool Lag::is_faint(const Peer& peer, Instant now) const {
+  if (peer.trickle.is_faint(now)) return true;
+  if (!behind() || target_.holder != peer.id || peer.heard() || peer.trickle.is_dead(now))
+    return false;
+  const size_t faint = std::ranges::count_if(
+      mesh_.peers(), [&](const auto& each) { return each.second.trickle.is_faint(now); });
+  return 2 * faint > mesh_.peers().size();
+}
+
 // That the blocks do not come shows no withholding while its own port is in trouble.
 bool Lag::cannot_blame(const Tip& tip, Instant now) const {
   return behind() && target_.holder == tip.holder && context_.port.strained(now, 5 * kGrace);
@@ -135,7 +145,7 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   size_t heard = 0;
   lapsed_mask_ = 0;
   for (const auto& [id, peer] : mesh_.peers()) {
-    const bool faint = peer.trickle.is_faint(now);
+    const bool faint = is_faint(peer, now);
     if (!peer.heard() && !faint) continue;
     const wire::Holdings& holdings = faint ? peer.trickle.holdings() : peer.holdings;
     const auto tip = holdings.work > own ? proven_tip(id, holdings) : std::nullopt;
@@ -168,8 +178,8 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     if (++sound == 2) return tip;
     if (early || !is_linked(tip)) {
       if (credit_for(tip, own).work > own) in_doubt = tip;
-    } else if (const Trickle& trickle = mesh_.peers().at(tip.holder).trickle;
-               (trickle.is_faint(now) || cannot_blame(tip, now)) && !trickle.resyncs(now)) {
+    } else if (const Peer& holder = mesh_.peers().at(tip.holder);
+               (is_faint(holder, now) || cannot_blame(tip, now)) && !holder.trickle.resyncs(now)) {
       return tip;
     }
   }

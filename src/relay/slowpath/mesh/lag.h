@@ -9,7 +9,7 @@
 //     clock is shown to be slow, or the headers prove a lead so long that either may have pruned;
 //   - one is, and it is faint (trickle.h), so that its own clients may not hear of the block. The
 //     time then counts from its last heartbeat without it. While its own port is strained, that
-//     does not end by hearing the peer better;
+//     does not end by hearing the peer better, nor by a silence while most other peers are faint;
 //   - one is, with a tip that the relay cannot judge: their clocks disagree on it, or no headers
 //     link it. The relay cannot tell who is wrong, so that peer is believed for as much work as
 //     the tips that it has shown have themselves. A liar so pays a block's work for each block.
@@ -93,6 +93,7 @@ class Lag {
   const Credit& credit_for(const Tip& tip, const ledger::Work& own);
   bool has_lapsed(const Tip& tip, const ledger::Work& own);
   void carry_credits_over(const ledger::Work& before, const ledger::Work& own);
+  bool is_faint(const Peer& peer, Instant now) const;
   bool cannot_blame(const Tip& tip, Instant now) const;
   std::optional<Tip> find_target(const ledger::Work& own, Instant now);
   std::string cause() const;

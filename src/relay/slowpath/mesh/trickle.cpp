@@ -33,6 +33,10 @@ bool Trickle::is_faint(Instant now) const {
   return ((deaf_ || silence > kBreak) && silence < kFirstBreak) || came_back(now);
 }
 
+bool Trickle::is_dead(Instant now) const {
+  return arrivals_.empty() || now >= arrivals_.back() + kFaintFor;
+}
+
 bool Trickle::came_back(Instant now) const {
   return (break_ended_ > arrivals_.front() && now < arrivals_.back() + kFaintFor) ||
          (breaks_recur_ && now < break_ended_ + kFaintFor);

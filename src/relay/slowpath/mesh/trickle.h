@@ -22,6 +22,7 @@ class Trickle {
   // It still asks what a restarted relay asks, and so announces nothing.
   bool resyncs(Instant now) const;
   bool is_faint(Instant now) const;
+  bool is_dead(Instant now) const;
   // It is faint, and may have announced a block since so long ago that no word may outlast it.
   bool may_hide_a_block(Instant now) const;
   // Over half of the recent ones have arrived, as on what the promises call a path.
