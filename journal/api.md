@@ -21,6 +21,7 @@ lacks. So there are no `gap` lines. A block that no relay has is status 410 at t
 `bench/api/run`, in real time, with two relays, the client and the readers on three cores of a busy
 machine. Of 30 blocks of 1 MB, the last of 100 readers had its `connect` a median of 1.5 ms after the
 client's own `tip` line, and 3.9 ms at worst, beside 20 readers that never read. The target is 50 ms.
+Three later runs on two busy cores gave medians of 3.3, 3.0 and 1.0 ms, and 7.8 ms at worst.
 
 ## Wrong at first
 

@@ -62,7 +62,7 @@ The safe height stands still from the first moment, as before: only the word `ho
 make a block safe, so a line that flaps is a hold too. A client that starts without freshness cannot know how long that has lasted, and says so at once.
 
 On a tenth of `world-attack` (1,400 nodes, 35 pools, seed 11, virtual time), 61 clients held before and 10 after. Those ten got no block after the hijack began,
-since it cut them off from every relay and neighbour, so they should hold. Nobody held for another reason.
+since it cut them off from every relay and neighbour, so they should hold. Nobody held for another reason. At full size (`real-graph+hidden+no-renting`, seed 12, virtual time, one run), 11 of 14,350 held, and 11 were cut off.
 
 ## Rivals that a client is not sent
 
