@@ -612,7 +612,7 @@ Instant Client::Impl::advance_contacts(Instant now) {
       .lacks_a_block = freshness_.first_heard_of_more() <= now - kPollPeriod,
       .has_a_way = neighbours_.hops(now) && !neighbours_.way_fails(now),
       .mesh_is_whole = neighbours_.mesh_is_whole(now),
-      .routeless = !neighbours_.hops(now),
+      .routeless = !neighbours_.hops(now) || (last_chance && neighbours_.is_islanded()),
       .one_way = neighbours_.one_way(),
       .near = subscriptions_.nearest(),
       .needs_all = options_.pool_key || !submitter_.idle() ||

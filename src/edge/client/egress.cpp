@@ -27,6 +27,8 @@ constexpr double kLossyFactor = 4;
 // What grows with the roster grows less, since one relay's answer is enough. And overloaded relays
 // look like such a line to all their clients at once.
 constexpr double kLossySearchFactor = 2;
+// As a hijack begins most carriers have yet to find their ways, so one sweep is too few.
+constexpr double kFirstSweeps = 2;
 constexpr Duration kCreditLife = 1s;
 // The least rate brings two tokens in this time. Of a search's rate, loans take a quarter at most.
 constexpr Duration kLongestLoanGap = 400ms;
@@ -83,7 +85,8 @@ Egress::Budget Egress::budget_for(const Duties& duties) {
   };
   const double chain =
       neighbours > 0 ? kChainPerS + (duties.served ? 0 : kPerNeighbourPerS * neighbours) : 0;
-  const double for_carriers = carried(kFirstCarriersTried) + carried(kCarriersTried + 1);
+  const double for_carriers =
+      carried(kFirstCarriersTried) + kFirstSweeps * carried(duties.neighbours);
   const double search = chain + carried(OneWay::swept_in(kPollPeriod, duties.neighbours) + 1) /
                                     to_seconds(kPollPeriod);
   return {factor * kLeastPerS + (duties.served ? 0 : search_factor * sweep) + search,

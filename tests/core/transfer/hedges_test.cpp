@@ -62,6 +62,24 @@ TEST_F(Hedging, ANearSketchIsWaitedFor) {
   EXPECT_LT(bytes_asked_of(0), prepared.info().body_bytes / 4);
 }
 
+TEST_F(Hedging, ASmallRequestsSpareGoesToAnotherNeighbour) {
+  know_all_but_each(200);
+  add_neighbour(Manner::silent, 40ms);
+  add_neighbour(Manner::honest, 50ms);
+  start();
+  download->take_checked(wire::Part::sketch, 0, prepared.bytes(wire::Part::sketch), now);
+  EXPECT_TRUE(run_for(60ms));
+}
+
+TEST_F(Hedging, ACarriedRelayTakesOverFromALateNeighbour) {
+  suppliers.stranded = true;
+  add_neighbour(Manner::halting, 20ms);
+  add_relay(Manner::honest, 60ms);
+  run_for(200ms);
+  EXPECT_GT(download->bytes_received(), wire::kMaxRequestBytes / 4);
+  EXPECT_EQ(counters.timeouts, 0U);
+}
+
 TEST_F(Hedging, NoBytesAreAskedTwiceInAHerd) {
   add_neighbour(Manner::halting, 20ms);
   add_neighbour(Manner::honest, 40ms);

@@ -46,7 +46,7 @@ bool Download::loses_by_chance(const Source& source, Instant now) {
 // only the mending of a small loss has one.
 std::optional<wire::Request> Download::spare_for(const Flight& flight, wire::Request request,
                                                  Instant now) {
-  Feed& feed = feeds_[flight.feed];
+  const Feed& feed = feeds_[flight.feed];
   const Source& source = *feed.source;
   const bool queued = source.wait > kShortQueue;
   const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
@@ -67,7 +67,6 @@ std::optional<wire::Request> Download::spare_for(const Flight& flight, wire::Req
              source.link->time_for(flight.bytes) + source.time_for(flight.bytes) > kLongestSpare) {
     return std::nullopt;
   }
-  request.token = feeds_.next_token(feed);
   if (!queued) request.lost = 0;
   request.patience_ms = wire::to_wire_ms(queued ? kMendsPatience : kShortQueue);
   return request;
@@ -93,7 +92,7 @@ bool Download::goes_twice(const Flight& flight, bool is_spared) const {
          source.wait <= kAtOnce && flight.datagrams >= wire::kTrainPieces;
 }
 
-// The second holder is a neighbour, since relays that are late are probably all busy.
+// Relays that are late are probably all busy, so one is the second holder only behind a carrier.
 Instant Download::hedge_at(const Flight& flight, Instant now) {
   const Feed& feed = feeds_[flight.feed];
   const Source& source = *feed.source;
@@ -102,7 +101,8 @@ Instant Download::hedge_at(const Flight& flight, Instant now) {
   Duration second = Duration::max();
   for (const Feed& each : feeds_) {
     const Source& other = *each.source;
-    if (&each != &feed && other.neighbour && other.usable && !other.by_stream() &&
+    if (&each != &feed && (other.neighbour || (source.neighbour && suppliers_.stranded)) &&
+        other.usable && !other.seems_cut() && !other.by_stream() &&
         each.state == Feed::State::holds && now >= each.rested && other.path.misses() == 0 &&
         other.backoff.failed < started_ && other.expected_wait(now) <= kShortQueue)
       second = std::min(second, std::max(other.cost(now), other.present_rtt()) +
@@ -115,7 +115,10 @@ Instant Download::hedge_at(const Flight& flight, Instant now) {
                             : flight.train.last;
   if (flight.waits() && unasked().empty() && now + second + kWorthTheBytes < comes) return now;
   // It may wait in the line's queue behind other replies, but behind only one once it has begun.
-  const Instant behind = flight.waits() ? kNever : comes + line.time_for(line.request_bytes());
+  // Nor is one waited for that has just failed.
+  const Instant behind = flight.waits() && source.backoff.failed < started_
+                             ? kNever
+                             : comes + line.time_for(line.request_bytes());
   return std::clamp(last_progress_, comes, behind) + kLate + line.reordering() +
          source.time_for(std::min<uint32_t>(flight.bytes, wire::kTrainPieces * wire::kPieceBytes));
 }

@@ -83,7 +83,8 @@ void Download::on_first_data(Flight& flight, Duration wait, Instant arrived) {
   const Duration took = arrived - flight.sent;
   const bool of_repeat = flight.retry.times() > 1 && took > source.path.best_rtt() - kShortMargin &&
                          took < source.present_rtt() + kShortMargin;
-  if (flight.acknowledged == kNever && wait <= kAtOnce && !of_repeat)
+  if (flight.acknowledged == kNever && wait <= kAtOnce && !of_repeat &&
+      flight.began >= source.rerouted)
     source.link->on_answer(flight.train, source.path.best_rtt(), arrived);
   on_answer(flight, wait, arrived);
   flight.limit =

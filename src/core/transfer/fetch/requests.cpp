@@ -1,5 +1,6 @@
 // What a download asks for, of whom, and when.
 #include "transfer/coding/packer.h"
+#include "transfer/coding/page.h"
 #include "transfer/fetch/download.h"
 #include "transfer/serve/request_table.h"
 
@@ -135,7 +136,7 @@ bool Download::has_had_its_share(const Feed& relay, uint32_t bytes, Instant now)
 }
 
 void Download::send(Flight& flight, Instant now) {
-  const Feed& feed = feeds_[flight.feed];
+  Feed& feed = feeds_[flight.feed];
   Source& source = *feed.source;
   const Duration rtt = source.path.rtt();
   const Duration own_queue = source.time_for(source.bytes_due - flight.bytes_due);
@@ -160,7 +161,7 @@ void Download::send(Flight& flight, Instant now) {
       .ranges = {flight.ranges.begin(), flight.ranges.end()}};
   // Every supplier drops the second of two copies.
   const uint32_t counter = source.channel.counter;
-  const std::optional<wire::Request> spare = spare_for(flight, request, now);
+  std::optional<wire::Request> spare = spare_for(flight, request, now);
   const bool is_spared = spare && spare->part == request.part;
   for (int copies = goes_twice(flight, is_spared) ? 2 : 1; copies > 0; --copies) {
     source.channel.counter = counter;
@@ -168,10 +169,19 @@ void Download::send(Flight& flight, Instant now) {
                              : feed.send(request);
   }
   ++counters_.requests;
-  if (spare && source.channel.outbox->takes_request_at() <= now) {
-    repair_asked_ |= !is_spared;
-    feed.send(*spare);
+  if (!spare || source.channel.outbox->takes_request_at() > now) return;
+  repair_asked_ |= !is_spared;
+  Feed* to = &feed;
+  // A copy at another neighbour also covers one that is only heard, or is a rogue.
+  if (is_spared && source.neighbour && !met_a_liar() && !feeds_.is_proven(feed)) {
+    const Feeds::Choice other = feeds_.choose(
+        {.now = now, .progress = last_progress_, .but = &feed, .neighbours_only = true});
+    if (other.feed != nullptr && !other.feed->source->by_stream() &&
+        other.feed->source->path.rtt() < timeout + rtt)
+      to = other.feed;
   }
+  spare->token = feeds_.next_token(*to);
+  to->send(*spare);
 }
 
 void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
@@ -253,7 +263,8 @@ Instant Download::request_more(Instant now, FullLinks& full) {
     if (feed == nullptr) return best.next_ready;
     const Source& source = *feed->source;
     Line& link = *source.link;
-    link.turn_to(&source, now);
+    // Those who bring pages count as one, or a rogue among them would slow the next block.
+    link.turn_to(source.neighbour && is_page(info_.header) ? nullptr : &source, now);
     // A neighbour that has claimed a new tip has as good as answered. So has a very far relay.
     // Otherwise one that gets nothing, as one of a false description does, leaves link and budget
     // to others.

@@ -361,7 +361,7 @@ void Contact::follow_answer(size_t path, size_t address, const wire::PollReply& 
     if (one_way->carrier() != former) {
       subscribed_on_ = nullptr;
       sources_[path]->path.on_new_route();
-      if (!former) sources_[path]->rerouted = arrived;
+      if (!former || sources_[path]->path.misses() > 0) sources_[path]->rerouted = arrived;
     }
     wire::Channel& channel = sources_[path]->channel;
     if (reply.state == wire::PollReply::State::unproven) {

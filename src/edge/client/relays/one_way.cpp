@@ -92,8 +92,8 @@ void OneWay::poll(wire::Channel& channel, Need need,
                   const std::function<wire::Poll(Instant)>& poll_made_at, Instant now) {
   std::erase_if(tries_, [&](const Try& each) { return each.sent < now - kTryLife; });
   const bool missed = need != Need::none;
-  const Duration gap = now - std::max(polled_, now - kPollPeriod);
-  const size_t on_miss = need == Need::sweep ? swept_in(gap, candidates_.size()) : kCarriersTried;
+  const size_t on_miss =
+      need == Need::sweep ? swept_in(kPollPeriod, candidates_.size()) : kCarriersTried;
   polled_ = now;
   if (voucher() == 0) return;
   const bool races = relied_on_ && carrier() && !missed && !doubted_;
