@@ -7,6 +7,8 @@
 **Cause.** A page's pushed sketch is kept until its download begins. The slices were then handed over with one time, and the line took them for a train that had come all at once.
 Four pages in a row made that its median.
 
-**Fix.** Each slice keeps the time at which it came.
+**Fix.** Such a push is no measure of the line.
+
+**First tried.** Each slice kept the time at which it came. That gave `Line` and the push's deadline times from the past, and `Crowds.PacketsAt150Percent` fell from a goodput of 0.60 to 0.58.
 
 **Test.** `PassedPages.DoNotMakeAHomeLineSeemFast`.

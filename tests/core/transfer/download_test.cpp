@@ -310,6 +310,7 @@ TEST_F(Downloading, ADoubtedRelayYieldsToAFartherNeighbour) {
 }
 
 TEST_F(Downloading, ARelayThatAnswersGoesBeforeNeighboursThatAreOnlyHeard) {
+  suppliers.stranded = true;
   for (int heard = 0; heard < 12; ++heard) add_neighbour(Manner::silent, 100ms);
   Supplier& relay = add_relay(Manner::honest, 150ms);
   relay.source->usable = false;

@@ -80,6 +80,26 @@ TEST_F(Hedging, ACarriedRelayTakesOverFromALateNeighbour) {
   EXPECT_EQ(counters.timeouts, 0U);
 }
 
+TEST_F(Hedging, AFewGapsGoToANeighbourOnceARelaysPromiseHasRunOut) {
+  know_all_but_each(SIZE_MAX);
+  add_relay(Manner::promising, 20ms);
+  add_neighbour(Manner::honest, 20ms).source->handicap = 150ms;
+  start();
+  download->take_checked(wire::Part::sketch, 0, prepared.bytes(wire::Part::sketch), now);
+  ASSERT_FALSE(run_for(100ms));
+  EXPECT_TRUE(run_for(150ms));
+}
+
+TEST_F(Hedging, ALostDatagramDoesNotWaitForAFarRelay) {
+  know_all_but_each(20);
+  add_relay(Manner::honest, 250ms);
+  add_neighbour(Manner::honest, 120ms).source->handicap = 200ms;
+  start();
+  download->take_checked(wire::Part::sketch, 0, prepared.bytes(wire::Part::sketch), now);
+  lost_datagram = 3;
+  EXPECT_TRUE(run_for(450ms));
+}
+
 TEST_F(Hedging, NoBytesAreAskedTwiceInAHerd) {
   add_neighbour(Manner::halting, 20ms);
   add_neighbour(Manner::honest, 40ms);

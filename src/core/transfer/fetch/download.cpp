@@ -203,9 +203,9 @@ bool Download::is_needless(const Flight& flight, bool due) const {
 
 bool Download::is_misplaced(const Flight& flight) const {
   const Feed& feed = feeds_[flight.feed];
-  return feed.source->seems_cut()
-             ? feeds_.has_one_in_reach()
-             : unanswered() && !feeds_.is_proven(feed) && feeds_.has_a_proven();
+  return feed.source->seems_cut() ? feeds_.has_one_in_reach()
+                                  : suppliers_.stranded && unanswered() &&
+                                        !feeds_.is_proven(feed) && feeds_.has_a_proven();
 }
 
 Instant Download::advance(Instant now, FullLinks& full, bool waits) {

@@ -138,8 +138,11 @@ Duration Feeds::cost_of(const Feed& feed, const Terms& terms) const {
   if (source.neighbour ? !in_herd && terms.futile == 0 : terms.futile == 0) cost += source.handicap;
   if (source.seems_cut() || (!source.neighbour && spares_relays && a_neighbour_holds()))
     cost += kGrudge / 2;
+  // Even a neighbour that may have lied is better.
+  if (source.doubted && source.path.seems_dead()) cost += kGrudge;
   // A hijack leaves many that are heard and not reached, and each would cost a timeout.
-  if (source.answered < started_ && (one_has_failed(true) || one_has_failed(false)))
+  if (source.answered < started_ && a_neighbour_holds() &&
+      (one_has_failed(true) || one_has_failed(false)))
     cost += kWorthTrying;
   // Blocks are minutes apart, and there are other neighbours to try.
   if (source.neighbour) cost += std::min(source.backoff.wasted, kGrudge);

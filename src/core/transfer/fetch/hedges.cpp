@@ -96,8 +96,12 @@ bool Download::goes_twice(const Flight& flight, bool is_spared) const {
 Instant Download::hedge_at(const Flight& flight, Instant now) {
   const Feed& feed = feeds_[flight.feed];
   const Source& source = *feed.source;
-  if (flight.pushed() || source.by_stream() || (!source.neighbour && source.wait > kShortQueue))
+  // A relay that has promised may die, and a neighbour hardly feels a few gaps.
+  const bool queued = !source.neighbour && source.wait > kShortQueue;
+  if (flight.pushed() || source.by_stream() ||
+      (queued && (flight.datagrams > wire::kTrainPieces || flight.acknowledged == kNever)))
     return kNever;
+  const bool mends = flight.lost > 0 && flight.datagrams <= kMostSparedMend;
   Duration second = Duration::max();
   for (const Feed& each : feeds_) {
     const Source& other = *each.source;
@@ -105,15 +109,18 @@ Instant Download::hedge_at(const Flight& flight, Instant now) {
         other.usable && !other.seems_cut() && !other.by_stream() &&
         each.state == Feed::State::holds && now >= each.rested && other.path.misses() == 0 &&
         other.backoff.failed < started_ && other.expected_wait(now) <= kShortQueue)
-      second = std::min(second, std::max(other.cost(now), other.present_rtt()) +
-                                    other.time_for(flight.bytes_due));
+      second = std::min(
+          second, std::max(other.cost(now) - (mends ? other.handicap : 0s), other.present_rtt()) +
+                      other.time_for(flight.bytes_due));
   }
   if (second == Duration::max() || undelivered(flight) == 0) return kNever;
+  if (queued && flight.retry.times() > 1) return now;
   const Line& line = *source.link;
   const Instant comes = flight.waits()
                             ? std::max(flight.sent + source.present_rtt(), flight.promised)
                             : flight.train.last;
-  if (flight.waits() && unasked().empty() && now + second + kWorthTheBytes < comes) return now;
+  if (!queued && flight.waits() && unasked().empty() && now + second + kWorthTheBytes < comes)
+    return now;
   // It may wait in the line's queue behind other replies, but behind only one once it has begun.
   // Nor is one waited for that has just failed.
   const Instant behind = flight.waits() && source.backoff.failed < started_

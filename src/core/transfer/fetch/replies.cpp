@@ -232,7 +232,8 @@ void Download::end_flight(size_t index, Instant now) {
     feed.abandoned = flight.train;
     feed.abandoned.asked = flight.sent;
   }
-  if (flight.train.received == 0) return;
+  // A page's pushed sketch has waited for its download, and so seems to have come all at once.
+  if (flight.train.received == 0 || (flight.pushed() && is_page(info_.header))) return;
   lost_some_ |= flight.train.received < flight.datagrams;
 
   Source& source = *feed.source;

@@ -239,6 +239,7 @@ Instant Download::request_more(Instant now, FullLinks& full) {
   while (!unasked().empty()) {
     const auto asked = std::ranges::count(flights_, false, &Flight::pushed);
     const bool untried = !answered_ && !suppliers_.first_in_line;
+    if (unanswered() && asked > 0 && !suppliers_.stranded) return kNever;
     // When one relay has a queue, another may have as long a one, or few clients near it. Each
     // receiver guesses differently, so some go and see, and an even herd does not move at once.
     const Duration wait = suppliers_.first_in_line ? 0s : feeds_.last_wait().value_or(0s);

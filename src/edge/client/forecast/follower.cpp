@@ -112,7 +112,7 @@ bool ForecastFollower::take_list(const SignedPages& pages, Instant now) {
 }
 
 void ForecastFollower::take_slice(const wire::PagePush& push, uint32_t number,
-                                  const wire::Session& session, Instant arrived) {
+                                  const wire::Session& session) {
   const auto found = wanted_.find(number);
   if (found == wanted_.end() || found->second.slices.size() == SignedPages::kMostSlices) return;
   Wanted& page = found->second;
@@ -124,7 +124,7 @@ void ForecastFollower::take_slice(const wire::PagePush& push, uint32_t number,
   out.put(uint32_t{push.offset});
   out.put(static_cast<uint16_t>(push.slice.size()));
   out.write(push.slice);
-  append(page.slices.emplace_back(Bytes(), arrived).first, out.written());
+  append(page.slices.emplace_back(), out.written());
 }
 
 void ForecastFollower::on_pages(const SignedPages& pages, const wire::Session& session,
@@ -132,7 +132,7 @@ void ForecastFollower::on_pages(const SignedPages& pages, const wire::Session& s
   refused_ |=
       upstream_.parent && (pages.hops >= SignedPages::kTooManyHops || !is_proven(pages, now));
   if (!refused_ && take_list(pages, now) && !pages.push.slice.empty())
-    take_slice(pages.push, pages.ready_end - 1, session, now);
+    take_slice(pages.push, pages.ready_end - 1, session);
 }
 
 void ForecastFollower::note_held(Instant now) {
@@ -206,8 +206,7 @@ Instant ForecastFollower::fetch(transfer::Source& path, Instant now) {
       const uint64_t token =
           page.slices.empty() ? 0 : transfer::push_token(path.channel.session, page.hash);
       fetcher_.fetch_from_relay(page.info, page.hash, source_, {.push_token = token}, false, now);
-      for (const auto& [slice, arrived] : std::exchange(page.slices, {}))
-        fetcher_.on_data(slice, arrived);
+      for (const Bytes& slice : std::exchange(page.slices, {})) fetcher_.on_data(slice, now);
     }
     next = fetcher_.advance(now);
   } while (wanted_.size() < left);

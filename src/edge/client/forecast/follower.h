@@ -58,15 +58,13 @@ class ForecastFollower final : transfer::Fetcher::Owner {
     wire::BlockInfo info;
     ledger::Hash hash;
     bool pushed = false;
-    // As data, until its download takes them. Their spacing is a measure of the line.
-    std::vector<std::pair<Bytes, Instant>> slices{};
+    std::vector<Bytes> slices{};  // as data, until its download takes them
   };
 
   transfer::Source* path_upstream(Instant now) const;
   bool is_proven(const wire::SignedPages& pages, Instant now);
   bool take_list(const wire::SignedPages& pages, Instant now);
-  void take_slice(const wire::PagePush& push, uint32_t number, const wire::Session& session,
-                  Instant arrived);
+  void take_slice(const wire::PagePush& push, uint32_t number, const wire::Session& session);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   void stop_fetching();
   void note_held(Instant now);
