@@ -24,7 +24,7 @@ None of the losing options was built.
 
 bcoin accepted a block on each of 1,000 templates: `Cases.instant_templates_are_valid` with `COUNT=250` and the seeds 1001 to 1004, and after later changes with 2001 to 2004 and 3001 to 3004. Each time 60 were empty, each after a reorganisation that the bridge could not read. A first run stopped because the test's own rival had too many signature operations. CI plays 16, and 8 more with `UPSETS=1`: replaced transactions, and restarts of the bridge and the node.
 
-`tests/mutations/templates` takes out 19 safeguards in turn, and bcoin rejected a block each time. No real mempool here held a locked, immature or replaced transaction, so the test adds those to the node's list. The limit on bytes and the rules before segwit have unit tests only. Bitcoin Core was not run.
+`tests/mutations/templates` takes out 19 safeguards in turn, and bcoin rejected a block each time. In a second run under load, the one for a trailing mempool went unnoticed, probably because the bridge had not yet read that mempool. The test now waits for that, and caught it 3 of 3 times. No real mempool here held a locked, immature or replaced transaction, so the test adds those to the node's list. The limit on bytes and the rules before segwit have unit tests only. Bitcoin Core was not run.
 
 The bound on signature operations reads a public key as a script. Of 3,000 keys the mean was 1.7 where 1 is true, and 3.5% counted over 10. So a block's worth of spends by one such key would be cut to about 3,900.
 

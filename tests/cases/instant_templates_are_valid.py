@@ -133,6 +133,7 @@ class World:
 
     def trail_a_block(self):
         """The mempool is still that of the tip's parent."""
+        held.await_reading()
         self.listing = call(NODE, "getrawmempool")
         self.extend(mine(self.tip, self.rivals_choice()))
 
