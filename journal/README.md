@@ -168,5 +168,6 @@ Each is of the commit that it names. [Performance](../docs/performance.md) has t
 - [The promises on separate machines](separate-machines.md)
 - [Stripes under a hijack, among rogues and on thin ports](stripes-under-attack.md)
 - [What a tester tried of 0.6.0](trials-0.6.0.md)
+- [Holds, hijacks, lanes and drains, tried as a user](trials-as-a-user.md)
 - [The tuning of release 0.4.0, in one place](tuning-0.4.0.md)
 - [Virtual time against real time](virtual-against-real.md)

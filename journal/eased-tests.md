@@ -150,7 +150,7 @@ A model tester read the changes to existing tests, scenarios, the model, the che
 
 In 154470ea, two stories were **eased**: `DarkMining.ItIsUnknownToAClientThatIsCutOff` and `…NorByRepeatingOldOnes` wait 16 s for the share to become unknown, where they waited 10 s. A survey now lasts longer, since crowded relays are asked less often. Both are **restored** to 10 s: only a busy client's survey lasts longer.
 
-In 77e70f66, `alerts_test.yml` lost one expectation of the retired `TesseraLargePoolSilent`, and the other now names `TesseraMiningCutOff`. `Hidden.ItsReportsDoNotShow…` reads the report's new form. Nobody else has checked either.
+In 77e70f66, `alerts_test.yml` lost one expectation of the retired `TesseraLargePoolSilent`, and the other now names `TesseraMiningCutOff`. `Hidden.ItsReportsDoNotShow…` reads the report's new form. A model tester compared both with 3ab5f293, and found them as strict. Four changes to the rule of `TesseraMiningCutOff` each fail the test. One pool with 5 to 10% now raises only `TesseraIncident`. It found `BehindABucket.AShaperDrawsFewCopies` stricter without its mark: under 2 copies, where 3 passed.
 
 `Bridge.APoolsBlockReachesNodes…InFewBytes` counted all that came until the node had the block, and failed once on a slow machine. Its limit is unchanged. If that takes over 2 s, it now measures the idle bytes of the further time, and takes them off. A model tester read it, and found it as strict about the block's bytes. Steady chatter after a block would be taken off too, in such a run. With a stall of 9 s put in, it counted 18,806 bytes and took off 4,956.
 
@@ -158,3 +158,5 @@ In 77e70f66, `alerts_test.yml` lost one expectation of the retired `TesseraLarge
 It now plays the first seven. The bug must show in one, the first and the median keep the bound of 200, and each must deliver the branch with nothing but lateness. The other draws may have 1,500, since the product does not keep 200 on every seed. A model tester found that as strict.
 
 `Cases.signed_move_ends_hijack --crash` now kills the clients too, with the same 15 s. A model tester found it as strict.
+
+`long_poll_stays_at_frozen_spare` and `long_poll_stays_at_hung_spare` now begin their poll once the first node has the calls. Under load the spare often had them first, so the one failed in its set-up, and the other missed its fault. No limit changed. Another model read the change, and found it as strict.
