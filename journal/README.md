@@ -13,6 +13,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [A forecast takes two pools' word](two-pools.md) | Current |
 | [A hidden address as a second client](hidden-address.md) | Current |
 | [A hidden address without the wait](hidden-at-once.md) | Taken out |
+| [Heard is not reached: the last clients at full size](heard-is-not-reached.md) | Current |
 | [A hijack's last clients: hedges, the onset, and liars](hedging.md) | Current |
 | [A quick check of everything](ci.md) | Current |
 | [A relay that cannot keep up](behind.md) | Current |

@@ -68,12 +68,12 @@ In `world-shifting` at an eighth, these changes halved the deliveries over 0.9 s
 
 ## Next steps
 
-1. The last client of seed 8201 found a carrier at 644 ms, and then sent requests 400 ms apart to dead relays. Probably the early search ended when a chain appeared, and the budget fell back to that of a served client. Keep both until the tip is whole.
-2. The last of seed 8202 heard 21 neighbours and reached 2, and tried them one at a time. Once two have failed, ask for the first bytes of several at once, or poll all who have claimed the block.
-3. A client that hears nothing learns of a hijack only by a lost poll, up to 1 s later. That bounds a block at the onset, whatever else is done.
-4. After a failed check no repair data is taken, so one lost datagram costs a round trip.
-5. Let `Line` pace arrivals and not requests, and delete `would_collide`. Its return has no test of its own, nor have the loans, a carrier's own estimate, or the end of the wait for a first stripe.
-6. Measure the chatter with servers that are short of processor time, by [the model](short-of-cores-model.patch).
+[A later entry](heard-is-not-reached.md) has taken up the search and the neighbours that are only heard. These are left:
+
+1. A client that hears nothing learns of a hijack only by a lost poll, up to 1 s later. That bounds a block at the onset, whatever else is done.
+2. After a failed check no repair data is taken, so one lost datagram costs a round trip.
+3. Let `Line` pace arrivals and not requests, and delete `would_collide`. Its return has no test of its own, nor have the loans, a carrier's own estimate, or the end of the wait for a first stripe.
+4. Measure the chatter with servers that are short of processor time, by [the model](short-of-cores-model.patch).
 
 ## Full size, before hedging
 

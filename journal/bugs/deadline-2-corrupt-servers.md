@@ -39,3 +39,5 @@ After the changes for deadline-1 and deadline-5, the test's run was void, with a
 `world-attack` has [collapsed like that](deadline-1-crowds.md#shedding) on this seed before. With honest servers, the first block of its hijack already keeps 31 of the 32 cores busy.
 
 A liar now [voids only its own bytes](../hedging.md). In virtual time at an eighth, every promise held, and the worst block took 1.3 s. The test in real time has not been run since, so the bug stays open.
+
+At full size in virtual time, seed 9114 [held every promise](../heard-is-not-reached.md), and its worst block took 2.6 s.
