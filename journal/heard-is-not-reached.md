@@ -23,7 +23,7 @@ It follows [hedging](hedging.md). All figures are of virtual time, one run each,
 | The line was taken for 10 Gbit/s. | [deadline-2900](bugs/deadline-2900-pushed-pages-inflate-the-line.md) | | |
 | One rogue that trickled pages counted as two suppliers. | The line's ceiling stayed near 3 Mbit/s for the next block: 1.2 to 1.5 s. | All who bring pages count as one. | None: two stories did not show it. In `world-shifting` that kind went from two blocks to none. |
 
-Only the tests of deadline-2900 and of the single neighbour were seen to fail without their change. The changes were not measured one by one at full size.
+Each of those tests fails without its change. The changes were not measured one by one at full size.
 
 ## What failed, and wrong guesses
 

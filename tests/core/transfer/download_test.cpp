@@ -323,7 +323,7 @@ TEST_F(Downloading, ARelayThatAnswersGoesBeforeNeighboursThatAreOnlyHeard) {
 
 TEST_F(Downloading, ARequestIsRepeatedAsSoonAsItsPathLeadsAnotherWay) {
   Supplier& relay = add_relay(Manner::silent, 100ms);
-  ASSERT_FALSE(run_for(1s));
+  ASSERT_FALSE(run_for(1150ms));
   relay.manner = Manner::honest;
   relay.source->rerouted = now;
   run_for(relay.rtt + 5ms);

@@ -91,7 +91,8 @@ TEST_F(Hedging, AFewGapsGoToANeighbourOnceARelaysPromiseHasRunOut) {
 }
 
 TEST_F(Hedging, ALostDatagramDoesNotWaitForAFarRelay) {
-  know_all_but_each(20);
+  link->start_over(mbit_to_bytes_per_s(3));  // No spare is worth its time.
+  know_all_but_each(35);
   add_relay(Manner::honest, 250ms);
   add_neighbour(Manner::honest, 120ms).source->handicap = 200ms;
   start();
