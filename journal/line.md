@@ -9,7 +9,7 @@ queue that had just built up. One downlink had seven controllers, each tuned on 
 |---|---|---|---|
 | 1 | `transfer::Line`, at the receiver | `Bucket`, the backoff, the bulk loop, `would_collide`, the hurrying of lanes | Done |
 | 2 | One queue of credit for all bulk | The small windows, `Questions`, `Egress`'s classes, `FullLinks`, the lanes' ceiling and `share_line` | |
-| 3 | Receivers count what arrived, and senders pace by that | `Uplink`, `UplinkProbe`, `LossMeter`, `RightOfWay`, `PathRace`, most of `Port` | `RightOfWay` [is gone](bugs/deadline-6-slow-entry.md). Spacing and races are [a patch](line-step-3.patch). |
+| 3 | Receivers count what arrived, and senders pace by that | `Uplink`, `UplinkProbe`, `LossMeter`, `RightOfWay`, `PathRace`, most of `Port` | `RightOfWay` [is gone](bugs/deadline-6-slow-entry.md). So is `Uplink`'s count of lost pushes. [The lease goes by expected time](#the-lease-goes-by-expected-time). |
 | 4 | One table of ways | Six detectors of a way that answers and carries nothing | |
 
 ## The yardstick
@@ -86,7 +86,8 @@ A download by TCP had 47.3 Mbit/s before a block, and 43.8 in the second after t
 
 ## Step 3
 
-[The patch](line-step-3.patch) applies to ac69e52e, which has its wire field, `Request::spacing`. Until it is merged nobody sends or heeds that.
+[The patch](line-step-3.patch) applies to ac69e52e, which has its wire field, `Request::spacing`. That field is gone again, and the patch is kept for its spacing.
+Its quicker requests, its share of a wide uplink and deadline-414 were merged singly. Its races lost to [the next section](#the-lease-goes-by-expected-time).
 
 | Part | What it does | Virtual time, for each of three blocks |
 |---|---|---|
@@ -103,7 +104,7 @@ A download by TCP had 47.3 Mbit/s before a block, and 43.8 in the second after t
 | down | 1.37, 1.33 | 23.5, 13.3 | 79.0%, 79.3% | 1, 0 |
 | up | 1.26, 1.28 | 41.3, 9.8 | 75.0%, 76.5% | 29, 19 |
 
-It is not merged, since three of 1,041 stories and seeds fail with it. Which part turns each was not found out.
+As a whole it failed three of 1,041 stories and seeds. The first was probably for want of a bound on refusals. The false gap has not shown with the merged parts, and was never traced.
 
 1. `SmallCrowd.MoreThanThePortsCarry*`: a pool sends 2,863 refusals too many, probably for the 1,000 requests a second. And [a client is `fresh` for 0.4 s too long](bugs/client-1904-late-notice-looks-new.md), which has since been mended.
 2. `Gaps.ANeighbourThatNeedsLongForEachBlockIsWaitedFor` reports a false gap.
@@ -128,11 +129,76 @@ With [this patch](line-second-supplier.patch), of 77e70f66, the next supplier st
 Tying that to a change from the suspect was wrong, since the overflow may be noticed only after the change.
 Another mend of the story was merged instead. With this one, an overflow slows the start of other suppliers for a minute, and its cost to `world-attack` has not been measured.
 
+## The lease goes by expected time
+
+A holder had to keep up a share of the uplink's measured rate. Where that measure was too high, every relay had the lease in turn. Where it was of a throttled path, nobody else got a byte.
+Now the holder's rate is measured, and another path takes over only if it should finish sooner. `uploads.h` has the rules. The shares and the turns are gone, but the file has grown by over 100 lines.
+
+Seeds 2,000,000 to 2,000,999, in virtual time and in floors, with 63fea618 and then with this, the quicker requests and others' changes of that day. Downloads were not the aim.
+
+| Lines | Blocks | Median | p99 | Near | Missed | Copies, median |
+|---|---|---|---|---|---|---|
+| down, all | 1,461 | 1.27, 1.26 | 15.1, 12.8 | 81.6%, 81.9% | 37, 29 | 1.14, 1.14 |
+| up, all | 1,539 | 1.15, 1.13 | 52.2, 14.0 | 78.7%, 82.7% | 89, 41 | 1.75, 1.71 |
+| up, shaper | 285 | 1.17, 1.13 | 69.2, 6.7 | 78.2%, 87.0% | 14, 0 | 2.58, 1.95 |
+| up, policer | 183 | 2.85, 2.50 | 41.1, 28.0 | 39.9%, 47.5% | 41, 33 | 2.02, 2.34 |
+| up, growing queue | 204 | 1.44, 1.44 | 25.6, 27.3 | 69.1%, 70.6% | 23, 26 | 3.01, 2.67 |
+| up, one throttled | 141 | 1.56, 1.53 | 30.3, 10.4 | 72.3%, 74.5% | 9, 6 | 3.10, 2.49 |
+| up, all throttled | 87 | 12.06, 3.03 | 193.3, 12.2 | 27.6%, 40.2% | 39, 4 | 1.17, 1.63 |
+
+Five uploads of those got much slower, four of them behind a growing queue. Seed 2,000,933's first block took over 40 s, for 18.
+Of 400 fresh seeds (6,100,000 on) in each of the plain, `--neighbours` and `--pools` families, none failed.
+
+| Rule; on seeds 0 to 239, which were for tuning | Without | With |
+|---|---|---|
+| A neighbour is served aside | Seed 45: 16 to 18 s | 2.6 s |
+| A wide uplink gives others only 400 KB beside a holder | Seed 139: 4.8 copies | 2.7 |
+| A relay asks an offerer up to 1,000 times a second | Seed 106: 7.3 s | 2.3 to 3.3 s |
+| Refusals are bounded | An overloaded pool sent a burst of 3,600 | Within its bound of 400 |
+
+| Tried | Why it lost |
+|---|---|
+| Believing the rate at which a relay asks after its sample | It asks as if the path were fast until it has timed a whole train, and a shaper's credit passes that. `shaped_upload_is_late` took up to 8.9 s. |
+| A slow start for the neighbour, or a lead of under a second | Uploads beside a growing queue stayed on the throttled paths. |
+| A second chance for the neighbour | One that only seems fast then made a thin uplink late. |
+| Longer patience once a holder has turned out only late | Seed 2,000,933 gained, four others lost, and as many blocks missed. |
+
+## What each deletion costs
+
+The rules of this table, but for the two that were tried by themselves, were switched off together for 1,440 stories and unit tests, without the large crowds and the fixed seeds. Twenty failed, and those were run again for each rule or group.
+
+| Without | What fails | Outcome |
+|---|---|---|
+| `Uplink`'s count of lost pushes | Its unit test | [Deleted](bugs/deadline-22-shaped-clients-slow-their-server.md) |
+| The uploads' `crowded`, and the cancelling of an old sample | Nothing | Deleted |
+| `Uplink`'s openings (by itself) | Twenty shaped clients at 0.2 s cut their server to 8 Mbit/s, and are late. | Kept |
+| All of `Uplink`'s cuts (by itself) | A home server sends 3.6 copies, for 1.2. | Kept |
+| `PathRace` | No story, but all four cases of a bad mesh path: 3 s or over 8, for 2 | Kept |
+| `Questions`' turns for silent holders | `Anchors.WhenNobodyAnswers*`, and `LossyStart.TwoDozen*` | Kept. `Egress` bounds a client too, but less tightly, and no relay. |
+| `Egress`'s tokens for requests, its loan for questions, its part for carriers | A unit test for each of the first two; `OneWayInMany.*` and a seed for the third | Kept |
+| The header reader's thin mode | `NoCheckpoint.SoDoReplies*` | Kept |
+| `FullLinks`, `demote_disputed`, `barren`, `kMostAtOnce`, the lease's grace | Nothing by themselves. With all off, `LongRuns.ComeFromANeighbour*` and `SwallowedUploads.*` fail. | Candidates, once the cases of catching up have been run without them |
+| The leap, the refund, abandoned requests, a neighbour's least rate | Only `LongRunsOnAThinLine.*`, which then had no slack | Likewise |
+
+`UplinkProbe`, `LossMeter`, `Port` and the six detectors were not switched off. A blind push has no other measure than the probe.
+So the plan's 2,000 lines are not there to be had by deletion: each large part needs a replacement, and a count from the receiver needs a field that released servers and pools would not parse.
+
 ## What is left
 
-- **Merge the patch part by part,** with the stories after each. Then run the marked cases ten times each: `policer_draws_many_copies` passed its one run with step 1.
-- **A throttled relay still pushes** the first train of each block, and mends its own losses (step 4).
-- **Steps 2 and 4** have not been begun.
-- **Stories with next to no slack,** which any change of timing can turn: `SmallCrowd.MoreThanThePortsCarry*`, `Crowds.PacketsAt1*`,
-  `Crowds.SmoothedAt150Percent`, `SmoothedAt300Percent` and `LongRunsOnAThinLine.*`.
+- **The sweep is far from its aim** of 99% near and no miss. Most misses have a policer or a growing queue.
+  - A policer passes one burst for each request: [deadline-2800](bugs/deadline-2800-small-bursts.md). Only a sender that paces can mend that.
+  - A first download can stay on a throttled relay, as seeds 2,000,693 and 2,000,064 do for 25 to 28 s. That was not traced, and has no test. Start there.
+  - Uploads behind a growing queue, such as seeds 2,000,435 and 2,000,600, were not traced either.
+- **Marked cases,** in real time on a busy machine:
+
+| Bug | Runs that passed | What stands in the way |
+|---|---|---|
+| deadline-14 | 8 of 8 | `LateThrottle.*`: relays would have to share parts of a body. |
+| deadline-202 | 4 of 6, and 7 of 8 before | Under load a block takes 2.8 s for 2.2, which is one more round trip. An offerer gets no spare request. |
+| deadline-221 | 13 of 13 | Nothing was mended, and TCP's timeouts are its cause, so it keeps its mark. |
+| deadline-223 | 12 of 13 | Nothing shows a new client that its line is lossy. |
+| deadline-383 | 12 of 13 | Not traced |
+
+- **Steps 2 and 4** have not been begun. A throttled relay still pushes the first train of each block.
+- **Nobody reads `AskStripe::lost`** any more. It can go with the next change of that message.
 - `Source::link` keeps its old name.

@@ -13,3 +13,5 @@ That makes only the first cut, within 0.4 s and not after 0.8. The block takes 2
 Letting pushes make every cut gave 2.2, but eight clients on thin lines of their own then took 6.9 s for a block, against 2.3.
 
 **Test.** The one above.
+
+**Since deleted.** With [one controller at each client](../line.md) the test passes without it, and it [slowed shaped clients](deadline-22-shaped-clients-slow-their-server.md).
