@@ -7,5 +7,7 @@
 - **What is left:** A relay that gets no heartbeat with the block at all, while some of its peers do. Over seeds 1 to 24 on `packets` and `smoothed` ports, 3 runs of 48 still have a wrong answer, for 5 before. Two are
   late by 0.1 and 0.2 s and were not traced. In the third a client stayed `fresh` for 3.8 s too long:
   `tessera-sim --crowd --clients 40 --block-time 4 --blocks 10 --load 10 --claim 3 --patience 12 --seed 9`. Its ports carry a tenth of the load, and a third of what the relays believe.
-- **Next step:** Let a heartbeat carry the header that its sender is behind, and count that as a faint holder's. A liar would need real work for it.
+- **Tried:** [A patch](relay-3201-sightings.patch) by which a relay tells its peers, with each heartbeat, of a faint holder's tip. The story below then passes, and so do the other stories of lag.
+  But 4 of those 48 runs have a wrong answer, late by 0.3 to 1.9 s (`packets` 9, 15 and 17; `smoothed` 12). They were not traced, and the simulator's seeds were not run. So it mends one cause, and the crowd has another.
+- **Next steps:** Trace those four. Count a holder's signed announcements with a new `seq` as heartbeats, since some came while none of those did. Then consider that a relay which finds most of its peers faint vouches for nothing.
 - **Test:** `LaggingOfFive.ARelayLearnsOfABlock*`, expected to fail. It has the cause alone, by a cut, so the checker sees no broken promise there.
