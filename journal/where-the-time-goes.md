@@ -65,3 +65,8 @@ And what the hosts' cores did in that time, in percent, by `/proc/stat` every 50
 
 **What follows.** Nobody is short of line or disk, and the typical client is within twice its limit in virtual time. So the work goes to the tail, by repeating and moving the slow ones' requests, and to the chatter, which is what
 keeps the clients' hosts busy: a client sends about 190 times for each block in real time.
+
+## After the work on the tail, at 65c71462
+
+**The question:** the header came 55 ms later in real time than in virtual time, with the clients' hosts two thirds busy or withheld. Is that their cores? The same seed runs on 35 and on 70 hosts for clients.
+`ambush-modest`, which fills one machine's cores too, runs there once.
