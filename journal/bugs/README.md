@@ -580,6 +580,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2800](deadline-2800-small-bursts.md) | A policer with small bursts holds a download to a few Mbit/s | yes |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template could fall back below the lent tip |  |
+| [deadline-3202](deadline-3202-debt-after-late-readers.md) | Beside a crowd, some admitted nodes get no block at all | yes |
 | [relay-3201](relay-3201-holder-unheard.md) | A relay that hears nothing of a block's only holder vouches for the tip below | yes |
 | [client-3200](client-3200-forwarded-tip-undated.md) | A block that a neighbour told of first made a client `stale` for a moment |  |
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |
