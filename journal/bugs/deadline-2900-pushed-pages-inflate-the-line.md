@@ -12,3 +12,6 @@ Four pages in a row made that its median.
 **First tried.** Each slice kept the time at which it came. That gave `Line` and the push's deadline times from the past, and `Crowds.PacketsAt150Percent` fell from a goodput of 0.60 to 0.58.
 
 **Test.** `PassedPages.DoNotMakeAHomeLineSeemFast`.
+
+**Not checked.** A client with a mempool may now have no measure of its line at its first block, or only the first sample, which `Line::on_datagram` still takes from those slices.
+On real hosts the calm first block of `world-attack` took 2.5 to 2.8 s after this change and others, for 0.5 to 0.8. Those runs were void and their relays slower, so the cause is unknown.
