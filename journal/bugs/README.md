@@ -578,6 +578,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2001](deadline-2001-one-lost-greeting.md) | One lost greeting made a client `stale` |  |
 | [deadline-1903](deadline-1903-throttled-upload.md) | An upload stays on throttled paths beside a sound one |  |
 | [deadline-2800](deadline-2800-small-bursts.md) | A policer with small bursts holds a download to a few Mbit/s | yes |
+| [deadline-2801](deadline-2801-older-headers-delay-first-tip.md) | Older headers took seconds from a thin line's first tip |  |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template could fall back below the lent tip |  |
 | [deadline-3202](deadline-3202-debt-after-late-readers.md) | Beside a crowd, some admitted nodes get no block at all | yes |

@@ -688,6 +688,22 @@ TEST_F(Anchors, WhenNobodyAnswersAllQuestionsTogetherHaveAFixedRate) {
   EXPECT_TRUE(reaches(truth.best(), 15s));
 }
 
+TEST_F(Anchors, OlderHeadersAreNotReadWhileATipIsOnItsWay) {
+  start();
+  join(0, truth);
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  const Height root = client->tree.root()->height;
+  client->gets_blocks = false;
+  grow(truth, truth.best(), 1, 0, kSpacing);
+  join(0, truth);
+  ASSERT_TRUE(run_until([&] { return client->tracker.fetching_tip(client->now); }, 1s));
+  client->anchoring.reach_back();
+  run_for(4s);
+  EXPECT_EQ(client->tree.root()->height, root);
+  // One that does not come holds them up no longer than its deadline.
+  EXPECT_TRUE(run_until([&] { return client->tree.root()->height == 0; }, 20s));
+}
+
 TEST_F(Anchors, ReachingBackKeepsTheTipAndDeliversNothingAgain) {
   start();
   join(0, truth).lowest_block = 77;

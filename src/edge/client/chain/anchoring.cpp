@@ -177,7 +177,8 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   const bool has_gaps = !progress_.record().values().gaps.empty();
   if (!has_gaps) claims_.clear();
   if (wanted < root || surveys_ || has_gaps) older_.survey(now);
-  if (wanted >= root) return kNever;
+  // On a thin line a read and its repeats would take seconds from a client's first tip.
+  if (wanted >= root || (!older_.busy() && tracker_.fetching_tip(now))) return kNever;
   OlderHeaders::Outcome outcome = older_.advance(wanted, now, wall);
   if (outcome.found) {
     replace(transfer::graft(std::move(*outcome.found), tree_), now);
