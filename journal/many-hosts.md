@@ -117,7 +117,7 @@ A host of 683 clients peaked at 4.8 to 6.4 cores. The flooded relay's peaked at 
 
 ## Next
 
-1. Repeat the three seeds' runs with the release's code, on hosts that were chosen by the time that they lose.
+1. Repeat the three seeds' runs with the release's code, on hosts that were chosen by the time that they lose and by their processors. [Later runs](where-the-time-goes.md) have more.
 2. The flooded relay's host has next to no slack on eight cores.
 3. A train from another host is expanded, and not folded again, so its clients take the slower way of
    `LinkQueue::deliver`. Fold it in `Shard::read_inbox` if the clients' hosts are short of cores.

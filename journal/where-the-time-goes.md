@@ -70,3 +70,23 @@ keeps the clients' hosts busy: a client sends about 190 times for each block in 
 
 **The question:** the header came 55 ms later in real time than in virtual time, with the clients' hosts two thirds busy or withheld. Is that their cores? The same seed runs on 35 and on 70 hosts for clients.
 `ambush-modest`, which fills one machine's cores too, runs there once.
+
+**It is not their cores alone.** All four runs were **void**, since the flooded relay's host was full and its flood came at 90 to 94% of the rate. So they are no figures of the product's, and the table above stands.
+Every promise held in them. They were on another 79 of 104 hosts, some with older processors, and a relay's host needed a quarter more processor time than before.
+
+| Hosts for clients | Seed | Each block's time-to-all | The attacked blocks' medians | Clients' hosts idle | The flooded relay's |
+|---|---|---|---|---|---|
+| 35 | 7401 | **2724** 1034 1196 1102 1132 1297 860 1160 | 264 to 465 | 37% | 3% |
+| 70 | 7401 | **2782** 1469 1050 1433 1397 868 972 1031 | 272 to 400 | 44% | 3% |
+| 70 | 7402 | **2562** 1884 1243 921 994 1180 972 927 | 269 to 372 | 46% | 5% |
+| 70 | 7403 | **2508** 1378 1236 965 1059 979 1033 1073 | 286 to 409 | 46% | 3% |
+
+Twice the hosts for clients changed nothing, so that guess was wrong. What is left is the relays' hosts, where the lab uses two thirds of the processor time, and its trunk lags by up to 0.5 s.
+Next, time a datagram from the relay's socket to the trunk, and give the gateways and the flood's generator cores that the relay does not have.
+
+**The calm first block is new, and not explained.** It took 0.5 to 0.8 s before. Many clients lacked pages when it came, pulled it, and overflowed their lines: 2.8 million drops in seed 7401, for 0.7 before.
+Either the slower relays had not finished sending the forecast, or a change of the line's first estimate ([deadline-2900](bugs/deadline-2900-pushed-pages-inflate-the-line.md)) shows only in real time. In virtual time at an eighth, that block takes 183 ms, for 178 before.
+Both commits must run by turns on the same hosts.
+
+**The crowd found a bug.** `ambush-modest` with seed 7404, on 44 of those hosts, was not void. Half of the deliveries took 3.8 s, 90% took 4.3 and 99% took 4.7, for a limit of 2.3. The clients' downlinks were busy for 113 ms of that, and their hosts were
+three quarters idle, while the relays' spent 54% in the kernel. But 59 admitted nodes had the first block late, and some had none in 17 s, which breaks P2 and P7: [deadline-3202](bugs/deadline-3202-debt-after-late-readers.md).
