@@ -55,6 +55,19 @@ With the hijack before the blocks it changed neither the times nor the bytes. An
 Its last two blocks are rivals, and the second hijack begins about a second after them. The other five took 3.1 s at most in the last run. Its last client got no lanes, since its line's rate was held at 11 Mbit/s for 52.
 Why was not traced. It then needed 1.6 s to find a relay.
 
+## At full size
+
+**The target is missed, and P2 is still broken.** These runs are of c87001e3, in virtual time, with seeds that were fixed beforehand. Seed 9212 was stopped after 900 s of real time, and has no result.
+No seed was run both before and after these changes.
+
+| Seed | Time-to-all | Each block's last | Worst p99 | Pool delay | Reach | Mining cut off | Late deliveries | KB from relays; neighbours | Answers of `busy`; `queued` |
+|---|---|---|---|---|---|---|---|---|---|
+| 9211 | 7,120 | 2,008; 6,249; 6,383; 7,120; 3,743; 3,159 | 2,065 | 478 | 99.84% | 0% | 122 | 298; 2,387 | 318,000; 2.2 million |
+| 9213 | 5,622 | 1,845; 3,585; 3,001; 2,746; 3,198; 5,622; 5,109 | 2,448 | 535 | 99.98% | 0.83% | 2 | 294; 2,310 | 364,000; 3.2 million |
+
+Clients were sent 1.7 to 1.8 times what they lack. Seed 9211's late blocks are single ones, 6 to 12 s after the first block, and their last clients are stranded. **Those were not traced,** and no smaller run showed the like.
+So it is not known whether a change of the same day brought them: run that seed on 63fea618 first. Seed 9213's last clients are stranded and have no mempool, in a pair of rivals.
+
 ## What failed
 
 | Tried | Result |
@@ -78,4 +91,4 @@ Why was not traced. It then needed 1.6 s to find a relay.
    Each of these buys time, and no one of them is a tenth of the whole.
 6. **`world-herd`.** Its last clients are 130 to 200 ms from all parents. Their last lane begins 0.3 s after the first, and a higher rate reaches its parent too late. A parent that
    sent a late stripe faster of its own accord would save up to 150 ms.
-7. **The table of requests.** At a twentieth, with a table of full size, relays answered `busy` 6,400 times and `queued` 175,000 times. That says nothing of the full size.
+7. **The table of requests.** At full size relays still answer `busy` about five times for each client in a run. When, and to which requests, was not traced.

@@ -22,3 +22,4 @@ Two others got no data for 0.5 and 0.7 s just before their end, while they pulle
 With [spare lanes](../spare-lanes.md) seed 72 takes 6.0 s, with four late deliveries, and seed 9201 at full size 5.9 s, with nine. That entry has the next steps.
 
 [Six causes](../last-clients-of-large-blocks.md) have since been mended. Seed 72 still takes 5.9 s: its last clients are caught in mid-block by the second hijack.
+At full size, seeds 9211 and 9213 take 7.1 and 5.6 s, with 122 and 2 late deliveries. Those of 9211 are of single blocks, and were not traced.
