@@ -1,4 +1,4 @@
-// What a run records, and its form as JSON lines. docs/lab.md lists the fields.
+// What a run records, and its form as JSON lines. README.md lists the fields.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// A rehearsal as its file describes it. docs/lab.md explains every key.
+// A rehearsal as its file describes it. scenarios/README.md explains every key.
 //
 // Every time counts from the first block. A Scenario from read_scenario() is consistent: each
 // index and name in it refers to something that exists.
