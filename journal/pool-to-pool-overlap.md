@@ -1,6 +1,6 @@
 # Pool to pool: overlapping the steps
 
-**The problem.** After [the first round](pool-to-pool.md), a block took 52 ms from one pool to the other's template on an idle machine, and 28 on a busy one at real-time
+**The problem.** After [the first changes](pool-to-pool.md), a block took 52 ms from one pool to the other's template on an idle machine, and 28 on a busy one at real-time
 priority. The target is 20. Some blocks were 60 to 230 ms late. All figures are of real time, in ms, for 1.5 MB of which 98% went ahead.
 
 | On the idle machine, to the other pool's template | Before | After | With the fronts (1e7f5795) | Target |
@@ -10,7 +10,7 @@ priority. The target is 20. Some blocks were 60 to 230 ms late. All figures are 
 | Also a validator and a node of 300 ms, with instant templates | About 355 | 328 | 322, 326, 326 (worst 332) | 330 |
 | bcoin at each pool, with instant templates | Not run there | 21 (worst 25) | Not run | 60 |
 
-Each new figure is the median of a run of seven blocks, and with bcoin of three. The second and third rows' earlier figures are the first round's. The versions did not run by turns there. A missed target is in bold.
+Each new figure is the median of a run of seven blocks, and with bcoin of three. The second and third rows' earlier figures are from [the first entry](pool-to-pool.md). The versions did not run by turns there. A missed target is in bold.
 
 The gain is smaller on the busy machine at real-time priority, where threads had been cheap. By turns, the first row there took 26.2, 26.8 and 28.0 before, and 25.8, 23.7 and 21.4 after,
 with the fronts (1e7f5795). The worst blocks took 43, 34 and 34 before, and 71, 48 and 24 after.

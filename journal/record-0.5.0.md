@@ -15,14 +15,14 @@ Earlier runs broke P6 and P2 in ways that are [still known issues](#what-earlier
 
 | Source | Promise | Rules |
 |---|---|---|
-| The brief; P1 | A valid block given to a live relay is at every reachable one in 2 s, and is never rejected. A submitter gets it there in 2 s, or 5 s through servers. | `P1_*` |
-| The brief; P2 | It is at every client with a path or a chain in 5 s, also in a hijack. | `P2_*` |
-| The brief; P3 | Saved means that two relays have validated and synced it. A crash or a power cut loses no held block, and a lost disk is filled again. | `P3_*` |
-| The brief; P4 | A relay resyncs before it advertises, and never announces less than before. | `P4_*` |
-| The brief; P5 | Nothing invalid is served, announced or given to a node. | `P5_*` |
-| The brief; P6 | A client's tip only gains work, also across restarts with its state. Heights and works are true. | `P6_*` |
-| The brief; P7 | Admitted clients keep their deadline under a flood. | None |
-| The brief; P8 | Announcements carry a signed time. A client that is cut off or lacks a block is not `fresh`, and one that lacks nothing is. | `P8_*` |
+| P1 | A valid block given to a live relay is at every reachable one in 2 s, and is never rejected. A submitter gets it there in 2 s, or 5 s through servers. | `P1_*` |
+| P2 | It is at every client with a path or a chain in 5 s, also in a hijack. | `P2_*` |
+| P3 | Saved means that two relays have validated and synced it. A crash or a power cut loses no held block, and a lost disk is filled again. | `P3_*` |
+| P4 | A relay resyncs before it advertises, and never announces less than before. | `P4_*` |
+| P5 | Nothing invalid is served, announced or given to a node. | `P5_*` |
+| P6 | A client's tip only gains work, also across restarts with its state. Heights and works are true. | `P6_*` |
+| P7 | Admitted clients keep their deadline under a flood. | None |
+| P8 | Announcements carry a signed time. A client that is cut off or lacks a block is not `fresh`, and one that lacks nothing is. | `P8_*` |
 | `clients.md` | A block's file is on disk before its line. The state survives kills and power cuts. No block is skipped, hooks run for each tip, and the route and `submit`'s exit code are true. TCP serves as UDP does, and a proxy's client sends no datagram. An ordered stream fits together through any restart. | `CLIENTS_*` |
 | `bridge.md` | The answers to `submitblock`, and `won` and `lost`, are true. The node gets each tip. An instant template is right, is given only while `fresh` and one block above the node, and ends in 5 s. | `BRIDGE_*` |
 | `pools.md`, `neighbours.md`, `protocol.md` | A hidden address shows no key and is not exposed needlessly. `--relays-only` speaks to no client. No datagram has over 1,232 bytes. | `POOLS_*`, `NEIGHBOURS_*`, `PROTOCOL_*` |

@@ -509,6 +509,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-53](deadline-53-stale-while-carriers-learn.md) | A one-way client is `stale` while its carriers learn their ways | yes |
 | [deadline-54](deadline-54-proxy-slow-after-silent-cut.md) | A client behind a proxy came back late after a silent cut |  |
 | [deadline-56](deadline-56-words-by-the-clock.md) | Old blocks came through a server at a third of the earlier pace |  |
+| [pages-2101](pages-2101-saved-credit-taken-for-speed.md) | A shaper's saved credit was taken for the line's speed |  |
 | [deadline-2900](deadline-2900-pushed-pages-inflate-the-line.md) | A home line was measured at 10 Gbit/s |  |
 | [deadline-3100](deadline-3100-lane-rates-only-fall.md) | The rates of two blocks' lanes only fell |  |
 | [deadline-3101](deadline-3101-side-block-unclaimed.md) | No neighbour claimed a side block |  |
