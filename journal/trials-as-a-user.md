@@ -79,7 +79,7 @@ Then 169 cases and variants ran once at 780173ba, twelve at a time, and 119 at 4
 | Case | Its least slack |
 |---|---|
 | `bufferbloat_makes_blocks_late` | 4.1 to 4.6 s of 5. One more round trip would fail it. |
-| `one_of_two_bridges_fails` with `HOW=SIGSTOP` | Up to 1.6 s of 2, with two relays' syncs inside |
+| `one_of_two_bridges_fails` with `HOW=SIGSTOP` | Up to 1.6 s of 2. It has since [gained 0.2 s](two-bridges.md). |
 
 ## Next
 

@@ -15,6 +15,8 @@ With a block of 3 MB submitted at the moment of the failure, work on it came aft
 
 Five at a time on three cores, a frozen bridge took 1.1 to 1.64 s, which left too little slack. Checks now come every 100 ms and wait 300, not 200 and 400, and ten such runs took 0.95 to 1.4 s. The price is that a bridge which stalls for 0.7 s, and not 1 s, loses the pool to its spare.
 
+**Each bridge has its own patience.** To move to the spare costs little, and to move to the node costs the relays. So a check now waits 200 ms, and the first bridge may fail two and the spare four. By turns, five at a time on three busy cores, 30 runs with a frozen bridge took 0.84 to 1.11 s before and 0.69 to 1.04 s after, and the median fell by 0.2 s. The first bridge now loses the pool by a stall of 0.5 s, and the spare by 1.1 s. With the first dead and the spare frozen, the node gave work after 1.3 s. Syncs were suspected of the rest, wrongly: with each 1 s longer, no variant was slower. The rest is the wait for a core.
+
 **A spare had no template to lend from,** so with a busy node the pool had no work until that was done: 10 s and more in the case's `BUSY=1`. To ask at the failover is too late, since a node that validates does not answer. So a bridge that has served nobody for a minute asks with its own password, on the usual terms. Work then came after 0.8 s. That also serves a restarted bridge, and should serve one whose first node has failed, which no test has.
 
 **A model tester found three faults in the first version.**
