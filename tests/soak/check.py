@@ -8,6 +8,7 @@ from pathlib import Path
 from checker.bridges import check_bridge
 from checker.client import Client
 from checker.delivery import check_cuts, check_delivery
+from checker.exchanges import check_exchanges
 from checker.history import History, load
 from checker.machines import check_machines, count_faults
 from checker.mesh import Mesh
@@ -29,6 +30,7 @@ def check(lines):
     check_machines(history)
     check_relays(history, reach, mesh)
     check_cuts(history, reach, mesh, clients)
+    check_exchanges(history, mesh, clients)
     for client in clients:
         check_submissions(history, reach, mesh, client)
         check_output(history, mesh, client)

@@ -15,6 +15,10 @@ from checker.rules import Rule
 STEADY, FULL_NODE, ORDERED, HIDDEN, HOOKED, BRIDGE = "c0", "c1", "c3", "c4", "c8", "c9"
 
 
+def _is_lent(job):
+    return job["longpollid"] != job["previousblockhash"]
+
+
 class Forgery:
     """`last` is the last block, which is mined once all faults are over."""
 
@@ -80,7 +84,7 @@ class Forgery:
         self.lines.append({**self.trace("signed"), "t": self.one(k="start", who="r3")["t"] + 1})
 
     def instant_template(self):
-        return [line for line in self.all(k="template") if not line["job"]["transactions"]][-1]
+        return [line for line in self.all(k="template") if _is_lent(line["job"])][-1]
 
     def silence_node(self):
         self.drop(self.all(k="node_tip", who=FULL_NODE, hash=self.hash))
@@ -91,6 +95,27 @@ class Forgery:
     def expose(self):
         self.drop(line for line in self.all(k="log") if "leaves from" in line["text"])
         self.add("log", HIDDEN, self.time, text=f"block {self.hash} leaves from the hidden address")
+
+    def darken(self, start):
+        """Claims that every pool was cut off from then on."""
+        roles = self.one(k="setup")["roles"]
+        self.lines += [
+            {"k": "dark", "id": -1, "t": start, "pools": list(roles)},
+            {"k": "cut", "id": -1, "t": start},
+            {"k": "healing", "id": -1, "t": self.end},
+        ]
+
+    def untold_hold(self):
+        self.darken(self.end - 40)
+        for line in self.all(k="event", who=STEADY, event="risk"):
+            line["e"]["hold"] = None
+
+    def risk(self, time, **fields):
+        self.say(time, **{**self.event("risk"), **fields})
+
+    def ignore_rival(self):
+        for line in self.all(k="event", hold="rival"):
+            line["e"]["hold"] = None
 
     def packet(self, name):
         self.one(k="wire")["packets"][name] = 1
@@ -151,6 +176,17 @@ PLANTS = {
     Rule.CLIENTS_SUBMIT: lambda f: f.one(k="answer", code=0).update(out=""),
     Rule.CLIENTS_ORDER: lambda f: f.event("connect", ORDERED).update(event="disconnect"),
     Rule.CLIENTS_SEQ: lambda f: f.drop(f.all(who=ORDERED, event="connect")[-2:-1]),
+    Rule.API_ORDER: lambda f: f.drop(f.all(k="api", event="connect")[-9:-8]),
+    Rule.API_BLOCK: lambda f: f.one(k="api", event="connect").update(sha=""),
+    Rule.API_REFUSED: lambda f: f.add("api_refusal", ORDERED, f.time, status=404, text=""),
+    Rule.RISK_EARLY: lambda f: f.risk(f.time + 1, safe_height=f.last["height"], hash=f.hash),
+    Rule.RISK_DARK: lambda f: f.darken(f.time - 1),
+    Rule.RISK_HOLD: Forgery.untold_hold,
+    Rule.RISK_STALE: lambda f: f.say(f.time - 60, event="status", state="stale"),
+    Rule.RISK_RIVAL: Forgery.ignore_rival,
+    Rule.RISK_END: lambda f: f.risk(f.end, safe_height=5, hold=None),
+    Rule.BRIDGE_FILLING: lambda f: f.instant_template()["job"].update(transactions=[10**6]),
+    Rule.SECOND: lambda f: f.add("twin", STEADY, f.time, code=None, text=""),
     Rule.BRIDGE_DUPLICATE: lambda f: f.submitblock("duplicate", block=f.unknown_block()),
     Rule.BRIDGE_WAIT: lambda f: f.submitblock(None, 5.5),
     Rule.BRIDGE_NOTFOUND: lambda f: f.add("node_notfound", BRIDGE, f.time, hashes=[f.hash]),
@@ -158,7 +194,7 @@ PLANTS = {
     Rule.BRIDGE_OUTCOME: lost_outcome,
     Rule.BRIDGE_TEMPLATE: lambda f: f.instant_template()["job"].update(coinbasevalue=1),
     Rule.BRIDGE_LOAN: lambda f: f.instant_template().update(t=f.end - 1),
-    Rule.BRIDGE_CALL_OFF: lambda f: f.one(k="template")["job"].update(transactions=0),
+    Rule.BRIDGE_CALL_OFF: lambda f: f.one(k="template")["job"].update(longpollid=""),
     Rule.BRIDGE_OLD_WORK: Forgery.keep_old_work,
     Rule.POOLS_ONCE: lambda f: f.say(f.end, **f.event("block")),
     Rule.POOLS_EXPOSED: Forgery.expose,

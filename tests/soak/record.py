@@ -31,6 +31,8 @@ def arguments():
     add("--big", type=int, default=1200, help="transactions in a large block, of 378 bytes each")
     add("--big-weight", type=int, default=1, help="large blocks for every seven others")
     add("--uplink", type=int, default=0, help="the relays' uplink_mbit")
+    add("--far", type=int, default=0, help="the longest line to the router, in ms each way")
+    add("--validators", action="store_true", help="each relay asks a scripted node")
     add("--old", type=Path, help="a folder with an older release's programs, which start the run")
     add("--sync-ms", type=int, default=40, help="the longest delay of a sync, with power cuts")
     add("--lying-disks", action="store_true", help="syncs do nothing, so the check must fail")

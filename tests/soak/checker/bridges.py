@@ -5,6 +5,8 @@ from checker.history import until_next
 from checker.rules import Rule
 from checker.timeline import lasting, overdue, union
 
+WIDTH, FEE = 64, 13  # As in recorder/blocks.py.
+
 
 def node_tips(history, client):
     """Each of the node's tips, with its time. It starts at the last block of the first call."""
@@ -34,7 +36,7 @@ def check_node(history, mesh, client):
         links = until_next(history.of("node_link", who), history.end)
         takes = union(history.inside(line["t"], end) for line, end in links if line["up"])
     else:
-        takes = _new_program(history, client) & ~_stalls(history, who)
+        takes = history.always & ~_stalls(history, who)
     takes &= client.fresh & union([*client.paths.values(), *client.chains.values()])
     tips = node_tips(history, client)
     late = union(
@@ -45,13 +47,29 @@ def check_node(history, mesh, client):
     history.broke_during(Rule.BRIDGE_NODE_LAGS, who, late)
 
 
-def _new_program(history, client):
-    return union(history.inside(run["t"], run["end"]) for run in client.runs if not run["old"])
-
-
 def _stalls(history, who):
     lines = [line for line in history.of("weak strong", who) if line["what"] == "stalled-node"]
     return union(history.touching(a["t"], b["t"]) for a, b in zip(lines[::2], lines[1::2]))
+
+
+def check_filling(history, line):
+    """A template lists its transactions by their numbers in the one stream that all blocks take."""
+    job, listed = line["job"], set()
+    mined = history.blocks[job["previousblockhash"]]["used"]
+    history.counts["instant templates with transactions"] += bool(job["transactions"])
+    for number in job["transactions"]:
+        parent = max(number - WIDTH, 0)
+        if (
+            number < mined
+            or number in listed
+            or number
+            and mined <= parent
+            and parent not in listed
+        ):
+            return history.broke(Rule.BRIDGE_FILLING, line, f"{number}, with {mined} mined")
+        listed.add(number)
+    if not line["commits"]:
+        history.broke(Rule.BRIDGE_FILLING, line, "its witness commitment")
 
 
 def check_loan(history, mesh, client, line, tips):
@@ -60,7 +78,10 @@ def check_loan(history, mesh, client, line, tips):
     height = history.height(block) + 1
     least_time = history.setup["first_time"] + height - 5  # Each block is a second after the last.
     true = {"height": height, "mintime": least_time, "bits": "207fffff"}
-    true["coinbasevalue"] = 50 * 10**8 >> height // 150
+    true["coinbasevalue"] = (50 * 10**8 >> height // 150) + FEE * sum(
+        map(bool, job["transactions"])
+    )
+    check_filling(history, line)
     validated = history.is_valid(block) and mesh.arrival.get(block, history.end) < line["t"]
     if not validated or job["curtime"] < least_time or not true.items() <= job.items():
         history.broke(Rule.BRIDGE_TEMPLATE, line, job)
@@ -77,12 +98,12 @@ def check_loan(history, mesh, client, line, tips):
 
 
 def check_templates(history, mesh, client):
-    tips, runs = node_tips(history, client), client.up & _new_program(history, client)
+    tips, runs = node_tips(history, client), client.up
     for line, end in until_next(history.of("template", client.who), history.end):
         history.counts["templates"] += 1
         job, stands = line["job"], history.inside(line["t"], end) & runs
         name = history.name(job["previousblockhash"])
-        if not job["transactions"]:
+        if job["longpollid"] != job["previousblockhash"]:
             check_loan(history, mesh, client, line, tips)
             history.broke_during(Rule.BRIDGE_CALL_OFF, client.who, overdue(stands, 5), name)
         passed = union(when for tip, when in tips if history.height(tip) >= job["height"])

@@ -1,6 +1,7 @@
 """What one client said over time, and which ways to the relays it had."""
 import collections
 import re
+from functools import cache
 
 from checker.history import until_next, work_at
 from checker.timeline import lasting, union
@@ -43,7 +44,11 @@ class Client:
         self.chains = self._chains(reach, mesh)
 
     def of(self, *kinds, run=None):
-        lines = run["events"] if run else self.events
+        return self._of(kinds, run and run["run"])
+
+    @cache
+    def _of(self, kinds, run):
+        lines = self.runs[run - 1]["events"] if run else self.events
         return [line for line in lines if line["e"]["event"] in kinds]
 
     def lives(self):

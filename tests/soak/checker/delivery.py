@@ -41,7 +41,7 @@ def lacks_of(history, mesh, client):
         if block in mesh.main and not client.is_bridge:
             incomplete |= client.is_owed(new) & ~client.has[block]
             lacks |= incomplete & ~rivals[height]
-        if "ordered" in client.role and not client.runs[0]["old"]:
+        if "ordered" in client.role:
             lacks |= ~client.connected[height]
         yield block, lacks & history.since(new)
 

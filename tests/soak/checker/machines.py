@@ -24,6 +24,10 @@ def check_machines(history):
                 history.counts[name] = packets
             elif packets:
                 history.broke(FORBIDDEN[name], line, f"{packets} packets")
+    for line in history.of("twin"):
+        history.counts["second programs"] += 1
+        if line["code"] in (None, 0):
+            history.broke(Rule.SECOND, line, line["text"])
     for line in history.of("harness_error"):
         history.broke(Rule.RECORDER, line, line["text"])
     for line in history.of("power"):
@@ -38,6 +42,9 @@ def count_faults(history):
             "clients" if who in history.roles else "relays" if who in history.relays else "fronts"
         )
         history.counts[f"{'power cuts' if line['k'] == 'power' else 'faults'} of {kind}"] += 1
+    for line in history.of("spoiled"):
+        history.counts[f"lines: {line['what']}"] += 1
+    history.counts["full disks"] = sum(line["how"] == "full" for line in history.of("down"))
     history.counts["cuts"] = len(history.of("cutting"))
     history.counts["weak ports, stalls and bursts"] = len(history.of("weak"))
     for who in history.setup["addresses"]:

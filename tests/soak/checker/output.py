@@ -70,7 +70,8 @@ def check_run(history, mesh, client, run):
         if not least - 0.5 < event["time_ms"] / 1000 - history.epoch < line["t"] + 0.1:
             history.broke(Rule.P8_TIME, line, event)
     for line in client.of("block", run=run):
-        if line["e"]["hash"] in seen and not client.is_bridge:
+        # A block that is fetched again for a reader of the API has a line again.
+        if line["e"]["hash"] in seen and not {"bridge", "api"} & set(client.role):
             history.broke(Rule.POOLS_ONCE, line, history.name(line["e"]["hash"]))
         seen.add(line["e"]["hash"])
     if "hook" in client.role:
@@ -131,7 +132,7 @@ def check_order(history, mesh, client):
         killed = history.next_after(run["t"], kills) <= next_start
         cut = history.next_after(run["t"], history.of("power", client.who)) <= next_start
         may_repeat = len(stream.told) if cut else max(may_repeat, KEPT_LINES if killed else 1)
-    if stream.top != mesh.tip and not client.runs[-1]["old"]:
+    if stream.top != mesh.tip:
         text = f"its stream is at {history.name(stream.top)}"
         history.broke(Rule.END, {"who": client.who, "t": history.end}, text)
 

@@ -23,6 +23,9 @@ class Reach:
             for pair in map(tuple, line["pairs"]):
                 self._maybe_shut[pair] |= maybe
                 self._shut[pair] |= surely
+        for line in history.of("spoiled"):
+            for pair in map(tuple, line["pairs"]):
+                self._maybe_shut[pair] |= history.touching(line["since"] + line["t"], line["t"])
 
     @cache
     def up(self, who):

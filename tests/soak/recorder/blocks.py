@@ -12,6 +12,7 @@ FEE = 13
 _WIDTH = 64  # So many chains of spends run side by side.
 
 BLOCKS, _STREAM, _CHILDREN, _LOCK = {}, [], collections.Counter(), threading.RLock()
+NUMBER_OF = {}  # A transaction's place in the stream, by its id as nodes show it.
 
 
 def _keep(block, parent, used, valid):
@@ -35,6 +36,7 @@ def transactions(start, count):
             else:
                 coin = _STREAM[0].coin(n - 1) if n <= _WIDTH else _STREAM[n - _WIDTH].coin(0)
                 _STREAM.append(chain.spend([coin], [coin[2] - FEE - 7] + [1] * 7))
+            NUMBER_OF[_STREAM[n].txid[::-1].hex()] = n
         return _STREAM[start : start + count]
 
 
@@ -54,6 +56,7 @@ def make(parent, count=0, flaw=None):
         block = chain.mine(parent, txs + _flawed(flaw), tag, extra)
         _keep(block, parent, parent.used + len(txs), parent.valid and not flaw)
     facts = {"height": block.height, "valid": block.valid, "size": len(block.raw)}
+    facts["used"] = block.used
     sha = hashlib.sha256(block.raw).hexdigest()
     note("mined", hash=block.hash, parent=parent.hash, sha=sha, **facts)
     return block

@@ -5,6 +5,7 @@ import re
 import shutil
 import threading
 
+from kit import api
 from kit.harness import BIN, DIR, ROSTER, start
 from recorder.hosts import Host
 from recorder.log import note
@@ -12,10 +13,10 @@ from recorder.log import note
 PEER_PORT, RPC_PORT, SERVE_PORT, TCP_PORT, NODE_PORT = 8403, 8404, 8405, 8443, 8332
 WITHOUT_UDP = {"tcp", "listed", "proxy"}
 ROLES = """
-bridge pool state node templates, serve state servetcp, state files ordered,
+bridge pool state node templates, serve state servetcp, state files ordered api,
 bridge pool hidden state, hidden pool state files, serve servetcp, watch, state only hook watch,
-bridge node state, serve state files servetcp, hidden pool, state, bridge pool node templates,
-bridge pool hidden state node, pool state watch, serve bridge state, plain,
+bridge node state, serve state files servetcp, hidden pool, state api, bridge pool node templates,
+bridge pool hidden state node, pool state watch, serve bridge state api, api,
 tcp state files ordered, bridge pool templates state, proxy state, listed, serve state,
 bridge tcp pool node, named state files ordered, bridge pool templates named, serve,
 serve state files, bridge named node state, named
@@ -66,6 +67,9 @@ class Client(Host):
     def command(self):
         flags = {
             "watch": ["--announcements"],
+            "ordered": ["--ordered"],
+            "servetcp": ["--serve-tcp", f"{self.addresses[0]}:{TCP_PORT}"],
+            "templates": ["--instant-templates", "--node-rpc", f"http://127.0.0.1:{NODE_PORT}"],
             "state": ["--state", self.data],
             "files": ["--blocks", self.blocks, "--history", 0],
             "hook": ["--on-tip", 'echo "HOOK $TESSERA_HASH"'],
@@ -73,11 +77,8 @@ class Client(Host):
             "pool": ["--key", self.key],
             "hidden": ["--bind", self.addresses[0], "--hidden-bind", self.addresses[-1]],
         }
-        if self.bin == BIN:  # The release that is upgraded from may lack these.
-            flags["servetcp"] = ["--serve-tcp", f"{self.addresses[0]}:{TCP_PORT}"]
-            flags["ordered"] = ["--ordered"]
-            flags["templates"] = ["--instant-templates", "--node-rpc"]
-            flags["templates"] += [f"http://127.0.0.1:{NODE_PORT}"]
+        if self.bin == BIN:  # The release that is upgraded from lacks this.
+            flags["api"] = ["--api", api.PORT]
         words = ["follow", "--block-events", "--headers", "--neighbour-events"]
         if "bridge" in self.role:
             words = ["bridge", "--rpc", RPC_PORT]

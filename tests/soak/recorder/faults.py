@@ -1,5 +1,6 @@
 """The faults. Each public method of Faults draws one, lets it last, and undoes it."""
 import random
+import re
 import shutil
 import signal
 import time
@@ -8,10 +9,13 @@ from kit.harness import BIN
 from kit.operators import soon
 from recorder import load, network
 from recorder.blocks import BLOCKS, branch, lineage
-from recorder.log import OVER, join, note, thread
+from recorder.log import NUMBERS, OVER, join, note, thread
 from recorder.network import cut
 
-AT_ONCE = {"client": 4, "net": 2, "front": 2, "power": 3}
+AT_ONCE = {"client": 4, "net": 2, "front": 2, "power": 3, "throttle": 3, "port": 3}
+FIRST_CHOSEN_PORT = 32768
+WAYS = ("iifname", "udp sport"), ("oifname", "udp dport")
+PORT_TRIAL_S = 3  # A question, 1.5 s of silence, and the next question.
 
 
 def addresses(hosts):
@@ -223,6 +227,75 @@ class Faults:
             left, right = left + clients[::2], right + clients[1::2]
         seconds = self._span() + self.rng.choice([0, 6])
         cut(f"mesh-{kind}", addresses(left), addresses(right), seconds, kind != "one-way")
+
+    def dark(self):
+        """Half of the pools hear nobody, and go on mining."""
+        pools = [each for each in self.victims if "pool" in each.role]
+        pools, number = self.rng.sample(pools, (len(pools) + 1) // 2), next(NUMBERS)
+        if not OVER.wait(self.rng.uniform(5, 15)):
+            note("dark", id=number, pools=[each.name for each in pools])
+            cut("dark", addresses(pools), self.everyone, self.rng.choice([8, 22, 36]), True, number)
+            OVER.wait(15)
+
+    def throttle(self):
+        """Policers stand between some clients and most or all relays, in one direction."""
+        some = addresses(self._some(4))
+        relays = addresses(self.rng.sample(self.relays, len(self.relays) - self.rng.randrange(2)))
+        rate = self.rng.choice([20, 60, 150, 400])
+        action = f"limit rate over {rate} kbytes/second drop"
+        ends = (some, relays) if self.rng.random() < 0.6 else (relays, some)
+        network.spoil("throttled", action, *ends, self.rng.uniform(5, 20))
+
+    def liar(self):
+        """A server or a relay sends the clients wrong bytes, in some or all of its data."""
+        liar = self.rng.choice(self.relays + [c for c in self.victims if "serve" in c.role] * 2)
+        action = f"udp length > 700 numgen random mod {self.rng.choice([1, 10, 200])} 0"
+        action += " @th,4800,32 set 0x600d1e55"
+        network.spoil("altered", action, addresses([liar]), addresses(self.victims), 15)
+
+    @alone
+    def _move_ports(self, client):
+        """As a NAT that has forgotten its entries."""
+        flip, lines = self.rng.randrange(1, 4096), []
+        for way, port in WAYS:
+            lines += [
+                f"{way} {client.name} {port} >= {FIRST_CHOSEN_PORT} {port} set {port} ^ {flip}"
+            ]
+        note("spoiled", who=client.name, what="new outside ports", since=0, pairs=[])
+        with network.rules(*lines):
+            OVER.wait(self._span() + 2)
+
+    @alone
+    def _spoil_ports(self, client):
+        """As a NAT whose entries lead nowhere. Only a new port helps."""
+        sockets = open(f"/proc/{client.process.pid}/net/udp").read()
+        ports = {int(port, 16) for port in re.findall(r"\d: \w{8}:(\w{4})", sockets)}
+        ports = [str(port) for port in ports if port >= FIRST_CHOSEN_PORT] or ["1"]
+        lines = [f"{way} {client.name} {port} {network.as_set(ports)} drop" for way, port in WAYS]
+        with network.rules(*lines):
+            with network.excused("dead ports", client.addresses, self.everyone):
+                OVER.wait(PORT_TRIAL_S)
+            OVER.wait(12)
+
+    def port(self):
+        self.rng.choice([self._move_ports, self._spoil_ports])(self.rng.choice(self.victims))
+
+    @alone
+    def _fill(self, host):
+        host.fill_disk(self._span() + 2)
+
+    def full(self):
+        bridges = [each for each in self.victims if {"bridge", "state"} <= each.role]
+        self._fill(self.rng.choice(self.relays + bridges))
+
+    @alone
+    def _twin(self, host):
+        time.sleep(1)
+        host.start_twin()
+
+    def twin(self):
+        """A second program is started with the same directory."""
+        self._twin(self.rng.choice(self.relays + [c for c in self.victims if "state" in c.role]))
 
     def _anyone(self):
         return self.rng.choice(self.relays if self.rng.random() < 0.5 else self.world.clients)

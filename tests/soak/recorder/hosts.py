@@ -9,7 +9,8 @@ import threading
 import time
 from contextlib import suppress
 
-from kit.harness import BIN, DIR, STARTED, settings
+from kit.disks import fill
+from kit.harness import BIN, DIR, STARTED, output, settings, sh, start
 from kit.meters import child
 from kit.operators import add_setting, home, keygen
 from kit.power import Disk
@@ -17,6 +18,7 @@ from recorder import network
 from recorder.log import OVER, note, read_lines, thread
 
 FEED_PORT = 8403
+ROOM_MB = 900
 
 
 class Host:
@@ -109,6 +111,25 @@ class Host:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
         note("resumed", who=self.name)
+
+    def fill_disk(self, seconds):
+        """The first disk must be a small file system of its own."""
+        assert self.first.is_mount() and not self.disks
+        note("down", who=self.name, how="full")
+        sh(f"mount -o remount,size={shutil.disk_usage(self.first).used + 10**7} {self.first}")
+        fill(self.first)
+        OVER.wait(seconds)
+        sh(f"rm {self.first}/filler && mount -o remount,size={ROOM_MB}m {self.first}")
+        note("resumed", who=self.name)
+
+    def start_twin(self):
+        program, *words = self.command()
+        twin = start("twin", shutil.which("nsenter"), self.there[1], self.bin / program, *words)
+        with suppress(subprocess.TimeoutExpired):
+            twin.wait(10)
+        note("twin", who=self.name, code=twin.poll(), text=output("twin")[-200:])
+        if twin.poll() is None:
+            os.killpg(twin.pid, signal.SIGKILL)
 
     def change_disk(self, wanted):
         """Leaves `data` empty, old or kept, and says which. A kept one is copied for later."""

@@ -3,12 +3,15 @@ import os
 import re
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 
 from kit.harness import STARTED, sh, until
+from recorder.distance import DEVICE
 from recorder.log import NUMBERS, OVER, note
 
 _CUTS, _LOSS, _LOCK = {}, {}, threading.Lock()
+_AGAIN = f"iifname {DEVICE} accept"  # With distance, a packet passes the router twice.
 
 
 def _feed(words, lines):
@@ -27,6 +30,7 @@ def make_router():
         "add chain ip soak counts { type filter hook forward priority -2; }",
         "add chain ip soak firewall { type filter hook forward priority -1; }",
         "add chain ip soak faults { type filter hook forward priority 0; }",
+        f"add rule ip soak counts {_AGAIN}",
     )
 
 
@@ -76,6 +80,7 @@ def count_packets(matches):
 
 def _apply():
     lines = ["flush chain ip soak faults", "flush set ip soak cut"]
+    lines.append(f"add rule ip soak faults {_AGAIN}")
     lines.append("add rule ip soak faults ip saddr . ip daddr @cut drop")
     if pairs := {f"{a} . {b}" for each in _CUTS.values() for a, b in each}:
         lines.append(f"add element ip soak cut {as_set(pairs)}")
@@ -85,10 +90,39 @@ def _apply():
     _nft(*lines)
 
 
-def cut(name, sources, targets, seconds, both_ways=True):
+def _pairs(sources, targets, both_ways):
     pairs = [(a, b) for a in sources for b in targets if a != b]
-    pairs += [(b, a) for a, b in pairs if both_ways]
-    number = next(NUMBERS)
+    return pairs + [(b, a) for a, b in pairs if both_ways]
+
+
+@contextmanager
+def rules(*lines):
+    """They have a chain of their own, so that no other fault resets their limits."""
+    chain = f"ip soak own{next(NUMBERS)}"
+    hook = f"add chain {chain} {{ type filter hook forward priority 1; }}"
+    _nft(hook, *(f"add rule {chain} {line}" for line in lines))
+    yield
+    _nft(f"flush chain {chain}", f"delete chain {chain}")
+
+
+@contextmanager
+def excused(what, sources, targets):
+    """No deadline is owed on these paths meanwhile, but they may still pass something."""
+    began = time.time()
+    yield
+    note("spoiled", what=what, since=began - time.time(), pairs=_pairs(sources, targets, True))
+
+
+def spoil(what, action, sources, targets, seconds):
+    """Does so to the datagrams of each of these paths."""
+    paths = [f"ip saddr {a} ip daddr {b}" for a, b in _pairs(sources, targets, False)]
+    lines = (f"{path} meta l4proto udp {action}" for path in paths)
+    with excused(what, sources, targets), rules(_AGAIN, *lines):
+        OVER.wait(seconds)
+
+
+def cut(name, sources, targets, seconds, both_ways=True, number=None):
+    pairs, number = _pairs(sources, targets, both_ways), number or next(NUMBERS)
     with _LOCK:
         note("cutting", id=number, name=name, pairs=pairs)
         _CUTS[number] = pairs

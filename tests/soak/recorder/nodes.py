@@ -12,11 +12,17 @@ from contextlib import suppress
 from kit import chain
 from kit.peer_node import MAGIC, items
 from kit.pools import serve_rpc, template
-from recorder.blocks import BLOCKS, FEE, hash_of, lineage, transactions
+from recorder.blocks import BLOCKS, FEE, NUMBER_OF, hash_of, lineage, transactions
 from recorder.clients import NODE_PORT, PEER_PORT, RPC_PORT
 from recorder.log import note, thread
 
 TRANSACTION, BLOCK, WITH_WITNESS = 1, 2, 0x40000000
+MEMPOOL = 250
+
+
+def _commitment(raws):
+    root = chain.merkle([bytes(32), *map(chain.sha2, raws)])
+    return "6a24aa21a9ed" + chain.sha2(root + bytes(32)).hex()
 
 
 def _listed(parts):
@@ -159,7 +165,7 @@ class RpcNode(Node):
 
     def run(self):
         self.owner.enter()
-        serve_rpc(NODE_PORT, self.answer)
+        serve_rpc(NODE_PORT, self.answer, takes_batches=True)
         while True:
             with suppress(OSError, http.client.HTTPException):
                 self.poll()
@@ -168,8 +174,10 @@ class RpcNode(Node):
     def poll(self):
         terms, asked = {}, time.time()
         while "height" in (job := template(RPC_PORT, **terms)):
-            job["transactions"] = len(job["transactions"])
-            note("template", who=self.owner.name, asked=asked, job=job)
+            raws = [bytes.fromhex(each["data"]) for each in job["transactions"]]
+            commits = job.get("default_witness_commitment") == _commitment(raws)
+            job["transactions"] = [NUMBER_OF[each["txid"]] for each in job["transactions"]]
+            note("template", who=self.owner.name, asked=asked, job=job, commits=commits)
             terms, asked = {"longpollid": job["longpollid"]}, time.time()
 
     def submit(self, block):
@@ -189,20 +197,41 @@ class RpcNode(Node):
         with self.moved:
             self.moved.wait_for(lambda: self.best.hash != terms.get("longpollid"))
             tip = self.best
-        txs = [each.raw for each in transactions(tip.used, 20)]
+        txs = transactions(tip.used, 20)
         return {
             "version": 0x20000000,
+            "rules": ["!segwit"],
+            "sigoplimit": 80_000,
+            "weightlimit": 4_000_000,
             "previousblockhash": tip.hash,
             "longpollid": tip.hash,
             "height": tip.height + 1,
             "transactions": [
-                {"data": raw.hex(), "hash": chain.sha2(raw)[::-1].hex(), "fee": FEE} for raw in txs
+                {
+                    "data": each.raw.hex(),
+                    "txid": each.txid[::-1].hex(),
+                    "hash": chain.sha2(each.raw)[::-1].hex(),
+                    "fee": FEE,
+                }
+                for each in txs
             ],
+            "default_witness_commitment": _commitment(each.raw for each in txs),
             "coinbasevalue": (50 * chain.COIN >> (tip.height + 1) // 150) + FEE * len(txs),
             "mintime": chain.START + tip.height - 4,
             "curtime": int(time.time()),
             "bits": "207fffff",
         }
+
+    def look_up(self, method, txid, index=0, *_):
+        number, mined = NUMBER_OF.get(txid), self.best.used
+        if number is None or (number < mined) != (method == "gettxout"):
+            return None, None if method == "gettxout" else {"code": -5, "message": "Not found"}
+        [tx], fee = transactions(number, 1), FEE * bool(number) / chain.COIN
+        if method == "gettxout":
+            return {"value": tx.values[index] / chain.COIN, "confirmations": 1}, None
+        if method == "getrawtransaction":
+            return tx.raw.hex(), None
+        return {"vsize": len(tx.raw), "fees": {"base": fee, "modified": fee}}, None
 
     def answer(self, method, params):
         if method == "submitblock":
@@ -214,7 +243,12 @@ class RpcNode(Node):
         if method == "getpeerinfo":
             return [{"subver": "/other/"}], None
         if method == "getblockheader" and params[0] in self.whole:
-            return {"height": BLOCKS[params[0]].height}, None
+            block = BLOCKS[params[0]]
+            return {"height": block.height, "previousblockhash": (block.parent or block).hash}, None
+        if method == "getrawmempool":
+            return [each.txid[::-1].hex() for each in transactions(self.best.used, MEMPOOL)], None
+        if method in ("getmempoolentry", "getrawtransaction", "gettxout"):
+            return self.look_up(method, *params)
         return None, {"code": -5 if method == "getblockheader" else -32601, "message": "Not found"}
 
 

@@ -5,15 +5,18 @@ import re
 import shutil
 import time
 
+from kit.disks import small_disk
 from kit.harness import DIR, ROSTER, init, start, until
 from kit.meters import like_tessera
-from recorder import blocks, load, network, power
+from recorder import blocks, distance, load, network, power
 from recorder.clients import WITHOUT_UDP, Client, digests
 from recorder.faults import addresses
-from recorder.hosts import Relay
+from recorder.hosts import ROOM_MB, Relay
 from recorder.log import join, note, thread
 from recorder.network import as_set
 from recorder.nodes import start_node
+from recorder.readers import start_readers
+from recorder.validators import start_validator
 
 # Offsets from the UDP header, in bits: a datagram's type, and the key that issued its ticket.
 TYPE, TICKET_KEY = "meta l4proto udp @th,72,8", "@th,80,16"
@@ -34,14 +37,20 @@ class World:
         keys = sorted(ROSTER.parent.glob("pool*.key"))
         self.clients = [Client(i, set(next(roles).split()), key) for i, key in enumerate(keys)]
         for client in self.clients:
-            client.role -= WITHOUT_UDP if args.old else set()
             client.meet(self.clients)
         if {"power", "blackout"} & set(args.faults):
             env = power.uneven_syncs(args.sync_ms, args.lying_disks)
             for host in self.relays + self._with("state"):
                 host.use_real_disks(env)
+        elif "full" in args.faults:
+            for host in self.relays + self._with("bridge"):
+                small_disk(host.first, ROOM_MB)
         for relay in self.relays:
-            relay.configure([f"uplink_mbit = {args.uplink}"] * bool(args.uplink))
+            relay.configure([self._shares()] + [f"uplink_mbit = {args.uplink}"] * bool(args.uplink))
+            if args.validators:
+                start_validator(relay)
+        if args.far:
+            distance.spread(self.relays + self.fronts + self.clients, args.far, args.seed)
         for host in self.relays + self.clients:
             host.bin = args.old or host.bin
         network.block_udp(addresses(self._with(*WITHOUT_UDP)))
@@ -50,6 +59,11 @@ class World:
 
     def _with(self, *words):
         return [client for client in self.clients if client.role & set(words)]
+
+    def _shares(self):
+        numbers = [each.key.stem[5:] or 0 for each in self._with("pool")]
+        shares = ", ".join(f"pool-{n} = {999 // len(numbers) / 10}" for n in numbers)
+        return f"pool_percent = {{ {shares} }}"
 
     def _write_addresses(self):
         head, *entries = ROSTER.read_text().split("[[relay]]")
@@ -106,6 +120,7 @@ class World:
         for client in self.clients:
             client.start("empty")
             start_node(client, self.base)
+            start_readers(client, self.base)
         time.sleep(6)
 
     def finish(self):
