@@ -36,7 +36,7 @@ class Forgery:
         return self.all(**wanted)[-1]
 
     def event(self, kind, who=STEADY):
-        return self.one(who=who, event=kind)["e"]
+        return self.one(k="event", who=who, event=kind)["e"]
 
     def trace(self, event):
         return self.one(k="trace", who="r3", event=event)
@@ -115,7 +115,7 @@ class Forgery:
 
     def ignore_rival(self):
         for line in self.all(k="event", hold="rival"):
-            line["e"]["hold"] = None
+            line["e"]["safe_height"] += 1
 
     def packet(self, name):
         self.one(k="wire")["packets"][name] = 1
@@ -168,14 +168,14 @@ PLANTS = {
     Rule.P8_FRESH: lambda f: f.say(f.time + 3, event="status", state="stale"),
     Rule.CLIENTS_FILE: lambda f: f.event("connect", ORDERED).update(file=None),
     Rule.CLIENTS_FILE_LOST: lambda f: f.one(k="files")["files"].clear(),
-    Rule.CLIENTS_FIRST_LINE: lambda f: f.drop(f.all(who=ORDERED, event="tip")[1:]),
+    Rule.CLIENTS_FIRST_LINE: lambda f: f.drop(f.all(k="event", event="tip")),
     Rule.CLIENTS_HEADER: lambda f: f.say(f.end, **f.event("header")),
     Rule.CLIENTS_GAP: lambda f: f.say(f.time, event="gap", from_height=5, to_height=6),
     Rule.CLIENTS_HOOK: skipped_hook,
     Rule.CLIENTS_ROUTE: lambda f: f.say(f.time, event="route", via="none"),
     Rule.CLIENTS_SUBMIT: lambda f: f.one(k="answer", code=0).update(out=""),
     Rule.CLIENTS_ORDER: lambda f: f.event("connect", ORDERED).update(event="disconnect"),
-    Rule.CLIENTS_SEQ: lambda f: f.drop(f.all(who=ORDERED, event="connect")[-2:-1]),
+    Rule.CLIENTS_SEQ: lambda f: f.drop(f.all(k="event", who=ORDERED, event="connect")[-2:-1]),
     Rule.API_ORDER: lambda f: f.drop(f.all(k="api", event="connect")[-9:-8]),
     Rule.API_BLOCK: lambda f: f.one(k="api", event="connect").update(sha=""),
     Rule.API_REFUSED: lambda f: f.add("api_refusal", ORDERED, f.time, status=404, text=""),

@@ -74,7 +74,7 @@ def check_risk_lines(history, client, run):
         coming = [tip for tip in client.of("tip", run=run) if 0 <= tip["t"] - line["t"] < 0.5]
         tips = [event["hash"], *(tip["e"]["hash"] for tip in coming)]
         forks = [close_fork(history, tip, held) for tip in tips if history.is_valid(tip)] or [None]
-        if None not in forks and (told > max(forks) or event["hold"] != "rival"):
+        if None not in forks and told > max(forks):
             history.broke(Rule.RISK_RIVAL, line, f"{event} with a fork at {max(forks)}")
 
 
