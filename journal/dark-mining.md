@@ -39,7 +39,7 @@ The overview already had `silent_mining_percent`, frozen and stored. It could no
 - A pool that is heard can mine in secret. A miner with no key is never dark.
 - A pool that lives only on its hidden address counts as dark. To say otherwise would tie that address to it.
 - A pool that closes for good is dark for a day, unless it is taken off the roster. A clean stop only delays that by ten minutes, since the pool may have come back to a hijack.
-- A new or emptied relay believes one peer if no other that it hears knows anything ([operator-3300](bugs/operator-3300-one-peer-misleads-emptied-relay.md)).
+- An emptied relay with only one witness cannot know the share of a silent pool, and says so ([operator-3900](bugs/operator-3900-last-record-sets-the-shares.md)).
 - A pool whose block has timed out while relays answered stays dark until its next block gets out, or for an hour.
 - A pool on the roster can claim others' blocks, and then fall silent.
 

@@ -160,3 +160,7 @@ It now plays the first seven. The bug must show in one, the first and the median
 `Cases.signed_move_ends_hijack --crash` now kills the clients too, with the same 15 s. A model tester found it as strict.
 
 `long_poll_stays_at_frozen_spare` and `long_poll_stays_at_hung_spare` now begin their poll once the first node has the calls. Under load the spare often had them first, so the one failed in its set-up, and the other missed its fault. No limit changed. Another model read the change, and found it as strict.
+
+## With the doubt of emptied relays
+
+`Returning.ItWaitsForEveryPeer…` required that one late peer's table be believed, which was [operator-3900](bugs/operator-3900-last-record-sets-the-shares.md). It now requires that of two, and forbids it of one.

@@ -14,5 +14,5 @@ With two tables it takes the worst of each figure, and says nothing while they d
 caught up gives only what it had stored, so emptied relays are no witnesses for each other.
 
 - **Wrong at first:** With both honest relays of three emptied, the tester's liar was the only witness, and ended the hold. `pool_percent` now counts as a second table then.
-- **Limits:** Without `pool_percent` that one witness is believed, since a network in which only one honest relay has kept its disk looks the same. A peer that comes within ten minutes is still weighed. With three relays, a liar beside an emptied one can keep exchanges at `dark_unknown`, by overstating a pool that is dark, until that is heard, is taken off the roster, or a day has passed. Four relays are enough against that.
+- **Limits:** Without `pool_percent` that one witness was still believed, until [operator-3900](operator-3900-last-record-sets-the-shares.md). A peer that comes within ten minutes is still weighed. With three relays, a liar beside an emptied one can keep exchanges at `dark_unknown`, by overstating a pool that is dark, until that is heard, is taken off the roster, or a day has passed. Four relays are enough against that.
 - **Tests:** `Returning.*`, `DarkMining.ARelayWithAnOldOrEmptyDiskCatchesUp…`, `Cases.deposits_held_beside_a_liar`.

@@ -9,8 +9,8 @@ namespace {
 // `pool` has a quarter of the mining power, and `large` the rest.
 class DarkMining : public Story {
  protected:
-  explicit DarkMining(size_t relay_count = 5)
-      : Story({.relays = relay_count, .block_bytes = kBlockBytes}) {}
+  explicit DarkMining(size_t relay_count = 5, size_t pool_keys = 4)
+      : Story({.relays = relay_count, .pool_keys = pool_keys, .block_bytes = kBlockBytes}) {}
 
   void SetUp() override {
     Story::SetUp();
@@ -277,6 +277,81 @@ TEST_F(DarkMining, ARelayCannotPretendToHearAPool) {
     world.run_for(1s);
   }
   EXPECT_EQ(dark(), 75);
+}
+
+// Of so many relays. No shares are stated, and no key is idle.
+class EmptiedRelays : public DarkMining, public testing::WithParamInterface<size_t> {
+ protected:
+  EmptiedRelays() : DarkMining(GetParam(), 2) {}
+
+  void empty_all_but_0() {
+    for (wire::RelayId id = 1; id < GetParam(); ++id) world.relay(id).harm_disk(DiskFault::empty);
+    for (wire::RelayId id = 1; id < GetParam(); ++id) world.relay(id).start();
+  }
+  // It tells its peers that the pools mine nothing, or else that it knows none.
+  Interference relay_0_belittles(bool names_pools) {
+    return apply({{only(0), relays(), Harm::none, [=, this](Packet& packet) {
+                     auto page = sealed_message<overview::Miners>(packet);
+                     if (!page) return true;
+                     if (!names_pools) page->miners.clear();
+                     for (auto& miner : page->miners) miner = {.pool = miner.pool, .seen = 5000};
+                     return forger.reseal(packet, wire::Type::miners, encoded(*page));
+                   }}});
+  }
+};
+
+TEST_P(EmptiedRelays, TheOnlyRecordLeftHidesNoPoolThatIsDark) {
+  auto cut = cut_off(large);
+  ASSERT_TRUE(becomes_dark(75, 24s));
+  for (const bool names_pools : {true, false}) {
+    const auto lie = relay_0_belittles(names_pools);
+    empty_all_but_0();
+    world.run_for(10s);
+    const auto hides = relay_0_says(0);
+    EXPECT_FALSE(world.run_until([&] { return dark().value_or(75) != 75; }, 60s)) << names_pools;
+  }
+  cut.lift();
+  EXPECT_TRUE(becomes_dark(0, 10s));
+}
+
+TEST_P(EmptiedRelays, NorOneThatIsCutOffLater) {
+  const auto lie = relay_0_belittles(true);
+  empty_all_but_0();
+  world.run_for(15s);
+  ASSERT_TRUE(stays(0, 30s));
+  const auto hides = relay_0_says(0);
+  const auto cut = cut_off(large);
+  world.run_for(15s);
+  EXPECT_FALSE(world.run_until([&] { return dark().has_value(); }, 60s));
+}
+
+TEST_P(EmptiedRelays, OneAfterAnotherHoldNobody) {
+  for (RelayHost& relay : world.relays) {
+    relay.harm_disk(DiskFault::empty);
+    relay.start();
+    EXPECT_TRUE(stays(0, 30s));
+  }
+  const auto cut = cut_off(large);
+  world.run_for(25s);
+  EXPECT_EQ(dark(), GetParam() > 2 ? std::optional(75) : std::nullopt);
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, EmptiedRelays, testing::Values(2, 3, 5));
+
+class DarkMiningOfThreeRelays : public DarkMining {
+ protected:
+  DarkMiningOfThreeRelays() : DarkMining(3) {}
+};
+
+TEST_F(DarkMiningOfThreeRelays, TwoWitnessesVouchForIdleKeysEvenIfOneComesLate) {
+  for (RelayHost& relay : world.relays) {
+    auto cut = separate(only(relay.id()), only((relay.id() + 1) % 3));
+    relay.harm_disk(DiskFault::empty);
+    relay.start();
+    EXPECT_TRUE(stays(0, 30s));
+    cut.lift();
+    EXPECT_TRUE(stays(0, 10s));
+  }
 }
 
 class DarkMiningOfTwoRelays : public DarkMining {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "overview/record.h"
 #include "sim/world.h"
 #include "slowpath/intake/inventory.h"
 #include "transfer/coding/prepared_block.h"
@@ -66,6 +67,7 @@ RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)
   clients_.listen(std::bind_front(&RelayHost::receive_from_client, this));
   mesh_.listen(std::bind_front(&RelayHost::receive_from_peer, this));
   preload();
+  overview_ = overview::to_bytes({});  // The network begins with the prefix.
 }
 
 RelayHost::~RelayHost() { end_slow_path(); }

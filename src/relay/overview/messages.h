@@ -121,8 +121,9 @@ struct Miners {
     uint32_t seen = 0;
     int64_t life_ms = 0;
     Duration life_ago{};
+    bool doubts = false;
 
-    TESSERA_FIELDS(pool, state, heard_ago, mined, seen, life_ms, life_ago)
+    TESSERA_FIELDS(pool, state, heard_ago, mined, seen, life_ms, life_ago, doubts)
   };
   PoolMark after = 0;
   wire::List<Told, 24> miners;  // The last page is not full.

@@ -10,13 +10,16 @@ constexpr Duration kAskAgain = 500ms;
 
 Miners MinersExchange::answer(const AskMiners& ask, Instant now) const {
   std::map<PoolMark, Miner> by_mark;
-  for (const Miner& miner : mining_.miners()) by_mark[mark_of(miner.pool)] = miner;
+  const auto doubts = [](const Miner& miner) { return miner.doubt != Miner::Doubt::none; };
+  if (const Mining::Table table = mining_.miners(); !std::ranges::all_of(table, doubts)) {
+    for (const Miner& miner : table) by_mark[mark_of(miner.pool)] = miner;
+  }
   Miners page{.after = ask.after};
   for (auto next = by_mark.upper_bound(ask.after);
        next != by_mark.end() && page.miners.size() < page.miners.capacity(); ++next) {
     const auto& [mark, miner] = *next;
     page.miners.push_back({mark, static_cast<uint8_t>(miner.state), now - miner.heard, miner.mined,
-                           miner.seen, miner.life_ms, now - miner.life_at});
+                           miner.seen, miner.life_ms, now - miner.life_at, doubts(miner)});
   }
   return page;
 }
@@ -35,7 +38,8 @@ void MinersExchange::on_answer(wire::RelayId peer, const Miners& page, Instant s
       continue;
     const Miner::State state = std::min(Miner::State{told.state}, Miner::State::only_submits);
     answer.table.push_back({std::string(names.at(told.pool)), state, at(told.heard_ago), told.mined,
-                            told.seen, told.life_ms, at(told.life_ago)});
+                            told.seen, told.life_ms, at(told.life_ago),
+                            told.doubts ? Miner::Doubt::all : Miner::Doubt::none});
   }
   answer.ask_at = page.miners.size() < page.miners.capacity() ? kNever : kLongAgo;
 }
@@ -67,7 +71,7 @@ std::map<wire::RelayId, AskMiners> MinersExchange::advance(std::span<const wire:
   const auto is_current = [&](const auto* table) { return Mining::is_current(*table, now); };
   const bool has_enough = std::ranges::count_if(tables, is_current) >= Mining::kEnough;
   if (awaits && !has_enough) return asks;
-  if (std::exchange(weighed_, tables.size()) < tables.size()) mining_.adopt(tables, peers, now);
+  if (std::exchange(weighed_, tables.size()) < tables.size()) mining_.adopt(tables, now);
   if (has_enough || tables.size() > peers || now >= began_ + Mining::kCurrent) {
     answers_.clear();
     began_ = kNever;

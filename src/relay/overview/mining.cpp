@@ -6,6 +6,7 @@
 namespace tessera::overview {
 namespace {
 
+using Doubt = Miner::Doubt;
 using State = Miner::State;
 
 constexpr Duration kDark = wire::kUnheardFor.back();
@@ -30,6 +31,16 @@ constexpr double kSecondsPerMs = 1.01e-3;
 bool counts(const Miner& miner, Instant now) {
   return (miner.state == State::heard || miner.state == State::dark) && now < miner.heard + kGone;
 }
+
+// For wire::kUnheardFor's `age`.
+bool is_unheard(const Miner& miner, Duration age, Instant now) {
+  return counts(miner, now) &&
+         (miner.state == State::dark ||
+          (age < kDark && now >= miner.heard + (miner.life_ms != 0 ? age : kRenewal)));
+}
+
+// The pool itself has reached this relay.
+void meet(Miner& miner) { miner.doubt = std::min(miner.doubt, Doubt::share); }
 
 // By rule 4.
 Instant made_at(const Miner& miner, const wire::Life& life, Instant now) {
@@ -65,6 +76,7 @@ void Mining::set(Entry& entry, State state) {
 void Mining::count_blocks(Entry& entry, bool watched) {
   const uint64_t blocks = blocks_ - std::exchange(entry.counted, blocks_);
   if (watched || entry.state == State::only_submits) entry.seen += static_cast<uint32_t>(blocks);
+  if (entry.doubt == Doubt::share && entry.seen >= kRecount) entry.doubt = Doubt::none;
   while (entry.seen >= 2 * kDay) {
     entry.mined /= 2;
     entry.seen /= 2;
@@ -73,6 +85,7 @@ void Mining::count_blocks(Entry& entry, bool watched) {
 
 void Mining::hear(Entry& entry, bool direct, Instant at) {
   count_blocks(entry, direct && entry.is_watched(at));
+  meet(entry);
   entry.direct = direct;
   entry.disputed = 0;
   entry.heard = std::max(entry.heard, at);
@@ -86,7 +99,7 @@ void Mining::on_subscribed(const std::string& pool, Way way, Instant now) {
 bool Mining::is_news(const std::string& pool, const wire::Life& life, Instant now) const {
   const auto found = entries_.find(pool);
   return found == entries_.end() ||
-         (life.time_ms > found->second.life_ms &&
+         (found->second.doubt != Doubt::all && life.time_ms > found->second.life_ms &&
           (life.state == wire::Life::State::leaving || now >= found->second.heard + kJustHeard));
 }
 
@@ -111,6 +124,7 @@ void Mining::on_life(const std::string& pool, const wire::Life& life, Way way, I
   entry.life_at = proven ? now : made_at(entry, life, now);
   entry.life_ms = life.time_ms;
   if (proven) entry.proven = now;
+  meet(entry);
   if (now >= entry.life_at + kDark) return;
   const bool is_last = is_last_run(entry, life, now);
   if (life.state == wire::Life::State::served)
@@ -129,9 +143,12 @@ void Mining::credit(Recent& recent, const std::string& pool, Instant now) {
   if (const auto former = entries_.find(recent.pool); former != entries_.end())
     former->second.mined -= std::min(former->second.mined, 1U);
   recent.pool.clear();
-  const bool only_submits = !entries_.contains(pool) && !stated_.contains(pool);
+  const bool is_new = !entries_.contains(pool);
   Entry& entry = entry_of(pool, now);
-  if (only_submits) entry.state = State::only_submits;
+  if ((is_new || entry.doubt == Doubt::all) && !stated_.contains(pool)) {
+    entry.state = State::only_submits;
+    meet(entry);
+  }
   const bool watched = entry.is_watched(now);
   if (watched || entry.state == State::only_submits) {
     ++entry.mined;
@@ -167,6 +184,7 @@ void Mining::review(Instant listening_since, Instant now) {
     const bool is_missed =
         entry.state == State::heard || (entry.state == State::left && now >= entry.heard + kLeave);
     if (is_missed && std::max(entry.heard, listening_since) <= now - kDark) set(entry, State::dark);
+    if (now >= entry.heard + kGone) entry.doubt = Doubt::none;
   }
 }
 
@@ -186,13 +204,10 @@ double Mining::share_of(const Miner& miner, size_t pools) const {
 wire::Unheard Mining::unheard(Instant now) const {
   std::array<double, wire::kUnheardFor.size()> shares{};
   for (const auto& [pool, entry] : entries_) {
-    const bool dark = entry.state == State::dark;
-    if (!counts(entry, now) || (!dark && now < entry.heard + wire::kUnheardFor.front())) continue;
+    if (!is_unheard(entry, wire::kUnheardFor.front(), now)) continue;
     const double share = share_of(pool);
     for (size_t step = 0; step < shares.size(); ++step) {
-      const Duration age = wire::kUnheardFor.at(step);
-      if (dark || (age < kDark && now >= entry.heard + (entry.life_ms != 0 ? age : kRenewal)))
-        shares.at(step) += share;
+      if (is_unheard(entry, wire::kUnheardFor.at(step), now)) shares.at(step) += share;
     }
   }
   wire::Unheard percent;
@@ -206,6 +221,9 @@ bool Mining::knows(Instant now) const {
   if (before_ || listening_since_ == kNever) return false;
   double unsure = 0;
   for (const auto& [pool, entry] : entries_) {
+    if (entry.doubt != Doubt::none && stated_.empty() &&
+        is_unheard(entry, wire::kUnheardFor.front(), now))
+      return false;
     const bool is_awaited = now < listening_since_ + kDark && entry.state == State::heard &&
                             entry.life_ms != 0 && now >= entry.heard + kDark;
     unsure += is_awaited ? share_of(pool) : counts(entry, now) ? entry.disputed : 0;
@@ -224,7 +242,9 @@ std::vector<std::string> Mining::dark_pools(Instant now) const {
 }
 
 bool Mining::is_current(const Table& table, Instant now) {
-  return std::ranges::any_of(table, [&](const Miner& each) { return now < each.heard + kCurrent; });
+  return std::ranges::any_of(table, [&](const Miner& each) {
+    return each.doubt == Doubt::none && now < each.heard + kCurrent;
+  });
 }
 
 Mining::Table Mining::miners() const {
@@ -239,32 +259,55 @@ void Mining::restore(const Table& miners) {
   }
 }
 
-void Mining::adopt(std::vector<const Table*> tables, size_t peers, Instant now) {
-  const auto is_old = [&](const Table* table) { return !is_current(*table, now); };
-  const auto current = std::ssize(tables) - std::ranges::count_if(tables, is_old);
-  const bool is_emptied = tables.front()->empty();
-  // Of two, one is honest.
-  if (current >= 2 || (current == 1 && peers == 1)) std::erase_if(tables, is_old);
-  std::erase_if(tables, std::mem_fn(&Table::empty));
-  // If others could have been witnesses, one peer alone does not outweigh the operator.
-  Table stated;
-  if (is_emptied && tables.size() == 1 && peers > 1) {
-    for (const Miner& miner : *tables.front()) {
-      if (stated_.contains(miner.pool))
-        stated.push_back({.pool = miner.pool, .heard = now - kRenewal});
-    }
-    if (!stated.empty()) tables.push_back(&stated);
+void Mining::doubt_all(Instant now) {
+  before_.emplace();
+  for (const std::string& pool : listed_) {
+    const Doubt doubt = entries_.contains(pool) ? Doubt::share : Doubt::all;
+    Entry& entry = entry_of(pool, now);
+    entry.doubt = doubt;
+    before_->push_back(entry);
   }
-  std::map<std::string_view, std::vector<Miner>> by_pool;
-  for (const Table* table : tables) {
-    for (const Miner& miner : *table) {
-      if (listed_.contains(miner.pool)) by_pool[miner.pool].push_back(miner);
+}
+
+void Mining::begin_anew() {
+  std::erase_if(entries_, [](const auto& each) { return each.second.doubt == Doubt::all; });
+  for (Entry& entry : std::views::values(entries_)) entry.doubt = Doubt::none;
+  if (before_) std::erase_if(*before_, [](const Miner& each) { return each.doubt != Doubt::none; });
+}
+
+void Mining::adopt(const std::vector<const Table*>& tables, Instant now) {
+  // A table that lacks a pool says that it counts for nothing.
+  const Miner nothing{.state = State::only_submits, .heard = now - kHistory};
+  std::map<std::string, std::vector<Miner>> by_pool;  // and by table
+  std::vector<bool> are_current;
+  for (size_t i = 0; i < tables.size(); ++i) {
+    are_current.push_back(is_current(*tables[i], now));
+    for (const Miner& miner : *tables[i]) {
+      if (listed_.contains(miner.pool))
+        by_pool.try_emplace(miner.pool, tables.size(), nothing).first->second[i] = miner;
     }
   }
-  for (std::vector<Miner>& told : std::views::values(by_pool)) {
-    // A table that lacks the pool says that it counts for nothing.
-    told.resize(tables.size(), {.state = State::only_submits, .heard = now - kHistory});
-    adopt(std::move(told), current >= kEnough, by_pool.size(), now);
+  for (const auto& [pool, words] : by_pool) {
+    const auto is_witness = [&tables, &all = words](size_t i) {
+      return !tables[i]->empty() && all[i].doubt == Doubt::none;
+    };
+    ptrdiff_t current = 0;
+    for (size_t i = 0; i < tables.size(); ++i) current += is_witness(i) && are_current[i];
+    std::vector<Miner> told;
+    for (size_t i = 0; i < tables.size(); ++i) {
+      // Of two, one is honest.
+      if (is_witness(i) && (current < 2 || are_current[i])) told.push_back(words[i]);
+    }
+    if (told.size() >= 2 || is_witness(0)) {
+      if (const auto own = entries_.find(pool); own != entries_.end())
+        own->second.doubt = Doubt::none;
+    } else if (told.size() == 1 && !told.front().pool.empty() && !stated_.empty()) {
+      told.push_back(stated_.contains(pool) ? Miner{.pool = pool, .heard = now - kRenewal}
+                                            : nothing);
+    } else {
+      continue;
+    }
+    adopt(pool, std::move(told), current >= kEnough, by_pool.size(), now);
   }
   for (Entry& entry : std::views::values(entries_)) entry.counted = blocks_;
   before_.reset();
@@ -273,8 +316,8 @@ void Mining::adopt(std::vector<const Table*> tables, size_t peers, Instant now) 
 
 // Each figure is picked by itself, since a liar may be in the middle with one and far off with the
 // rest.
-void Mining::adopt(std::vector<Miner> told, bool by_median, size_t pools, Instant now) {
-  const std::string pool = told.front().pool;
+void Mining::adopt(const std::string& pool, std::vector<Miner> told, bool by_median, size_t pools,
+                   Instant now) {
   const auto pick = [&](const auto& how_bad) {
     std::ranges::stable_sort(told, {}, how_bad);
     return by_median ? told[told.size() / 2] : told.back();

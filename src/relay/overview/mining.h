@@ -14,7 +14,11 @@
 //    signs. So it gains a peer nothing to keep old ones, and pass them on one by one.
 // 5. After a start it knows nothing until it has adopted its peers' tables (miners_exchange.h). Of
 //    three current ones it takes each figure's median. Of fewer it takes the worst, and does not
-//    know the share of an unheard pool on which they differ.
+//    know the share of an unheard pool on which they differ. One peer alone is never believed.
+// 6. A relay that has lost its record doubts every listed pool, and is no witness for it. Two
+//    witnesses end that, and so do kRecount blocks by rule 1, or kGone. Meanwhile it does not know
+//    the share of one that is unheard, unless shares are stated. Nor can it date a sign by rule 4
+//    until the pool has reached it.
 //
 // Limits: a pool that is heard may still mine in secret, and a miner with no key is never dark.
 #pragma once
@@ -35,6 +39,8 @@ class Mining {
   // A table is current if it has a pool that was heard within this, in which a block or so comes.
   static constexpr Duration kCurrent = 10min;
   static constexpr ptrdiff_t kEnough = 3;
+  // So many blocks tell a share of a fifth to within 5 points, 19 times in 20.
+  static constexpr uint32_t kRecount = BlockLog::kRecent / 10;
 
   // Forgets the pools that are not on it.
   void set_roster(const wire::Roster& roster);
@@ -62,8 +68,8 @@ class Mining {
   uint64_t changes() const { return changes_; }
 
   wire::Unheard unheard(Instant now) const;
-  // Whether that may be told. Not by rule 5, nor while a large pool may have been dark before the
-  // relay began to listen.
+  // Whether that may be told. Not by rules 5 and 6, nor while a large pool may have been dark
+  // before the relay began to listen.
   bool knows(Instant now) const;
   // From 0 to 1.
   double share_of(const std::string& pool) const;
@@ -76,9 +82,13 @@ class Mining {
   Table miners() const;
   // From this relay's own disk.
   void restore(const Table& miners);
+  // Instead, if that has no record.
+  void doubt_all(Instant now);
+  // No block has been mined, so nothing can have been lost.
+  void begin_anew();
   void fall_behind() { before_ = miners(); }
-  // The first is its own, and one may be a liar's. The roster has so many `peers`.
-  void adopt(std::vector<const Table*> tables, size_t peers, Instant now);
+  // The first is its own, and one may be a liar's.
+  void adopt(const std::vector<const Table*>& tables, Instant now);
 
  private:
   struct Run {
@@ -105,7 +115,8 @@ class Mining {
   };
 
   double share_of(const Miner& miner, size_t pools) const;
-  void adopt(std::vector<Miner> told, bool by_median, size_t pools, Instant now);
+  void adopt(const std::string& pool, std::vector<Miner> told, bool by_median, size_t pools,
+             Instant now);
   Entry& entry_of(const std::string& pool, Instant now);
   void count_blocks(Entry& entry, bool watched);
   void credit(Recent& recent, const std::string& pool, Instant now);

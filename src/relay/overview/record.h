@@ -277,6 +277,8 @@ struct Vanished {
 // A pool, as mining.h knows it.
 struct Miner {
   enum class State : uint8_t { heard, dark, left, only_submits };
+  // What the relay has not learned again since it lost its record.
+  enum class Doubt : uint8_t { none, share, all };
   std::string pool;
   State state = State::heard;
   Instant heard;
@@ -284,8 +286,9 @@ struct Miner {
   uint32_t seen = 0;    // blocks of anyone's
   int64_t life_ms = 0;  // of its latest sign of life
   Instant life_at;      // when that was made
+  Doubt doubt = Doubt::none;
 
-  TESSERA_FIELDS(pool, state, heard, mined, seen, life_ms, life_at)
+  TESSERA_FIELDS(pool, state, heard, mined, seen, life_ms, life_at, doubt)
 };
 
 struct Record {

@@ -17,16 +17,18 @@ class DarkShare : public testing::Test {
   DarkShare() {
     for (const char* name : {"north", "south", "idle"}) roster.pools.push_back({name});
     restart({});
+    mining.begin_anew();
   }
 
   void restart(const Mining::Table& kept, const std::vector<Mining::Table>& peers = {}) {
     mining = {};
     mining.set_roster(roster);
     mining.set_stated(stated);
-    mining.restore(kept);
-    std::vector<const Mining::Table*> tables{&kept};
+    kept.empty() ? mining.doubt_all(now) : mining.restore(kept);
+    const Mining::Table own = mining.miners();
+    std::vector<const Mining::Table*> tables{&own};
     for (const Mining::Table& table : peers) tables.push_back(&table);
-    mining.adopt(tables, peers.size(), now);
+    mining.adopt(tables, now);
     started = now;
   }
   void run(Duration time) {
@@ -240,7 +242,7 @@ TEST(Summary, HasNoDarkShareWhileTheRelayCannotKnowIt) {
       {"north", Miner::State::heard, start - 1min, 60, 100, 1, start - 1min}};
   mining.restore(outdated);
   EXPECT_EQ(shown(0s), nullptr);
-  mining.adopt({&outdated}, 0, start);
+  mining.adopt({&outdated}, start);
   EXPECT_EQ(shown(19s), nullptr);
   EXPECT_EQ(shown(20s), 60);
 }
@@ -336,6 +338,84 @@ TEST_F(Returning, IfOnlyOnePeerHasKeptItsDiskThatDoesNotOutweighTheStatedShares)
   EXPECT_EQ(dark(), 70);
 }
 
+TEST_F(Returning, WithNoStatedSharesItBelievesNoLonePeerAndIsNoWitnessForIt) {
+  const Instant start = now;
+  std::vector<Mining::Table> tables = lies();
+  tables.push_back(honest);
+  for (const Mining::Table& lone : tables) {
+    now = start;
+    restart({}, {lone});
+    EXPECT_THAT(told(), ElementsAre(-1));
+    const Mining::Table emptied = mining.miners();
+    restart(emptied, {lone});
+    EXPECT_THAT(told(), ElementsAre(-1)) << "after a restart";
+    restart({}, {lone, emptied, emptied});
+    EXPECT_THAT(told(), ElementsAre(-1)) << "at the next emptied relay";
+    restart(emptied, {lone, honest, honest});
+    EXPECT_THAT(told(), ElementsAre(60)) << "once witnesses are back";
+  }
+}
+
+TEST_F(Returning, ItKnowsWhileAllAreHeardAndOfAShareOnceItHasCountedThat) {
+  honest.front().mined = 0;
+  restart({}, {honest});
+  mining.on_block(next_block(), "idle", now);
+  for (const int tens : {27, 2}) {
+    heard.insert("north");
+    run(1s);
+    EXPECT_THAT(told(), ElementsAre(0));
+    mine(tens);
+    heard.erase("north");
+    run(20s);
+    EXPECT_EQ(mining.knows(now), tens == 2);
+  }
+  EXPECT_NEAR(dark(), 60, 1);
+}
+
+TEST_F(Returning, ItsDoubtEndsWithStatedSharesAShorterRosterOrADay) {
+  restart({}, {honest});
+  run(20s);
+  const Mining doubting = mining;
+  ASSERT_FALSE(mining.knows(now));
+  mining.set_stated({{"north", 55}, {"south", 30}});
+  EXPECT_THAT(told(), ElementsAre(55));
+  mining = doubting;
+  run(kGone);
+  EXPECT_TRUE(mining.knows(now));
+  now = started;
+  mining = doubting;
+  roster.pools = {{"south"}};
+  mining.set_roster(roster);
+  run(20s);
+  EXPECT_TRUE(mining.knows(now));
+}
+
+TEST_F(Returning, ALonePeerCannotPassOffOldSignsAsNew) {
+  stated = {{"north", 60}, {"south", 30}};
+  honest.front() = {"north", Miner::State::heard, now, 60, 100, last_sign.time_ms, now};
+  restart({}, {honest});
+  for (int second = 0; second < 30; ++second) {
+    run(1s);
+    last_sign.time_ms += 1000;
+    mining.on_life("north", last_sign, Way::signed_only, now);
+  }
+  EXPECT_EQ(dark(), 60);
+}
+
+TEST_F(Returning, NorSetTheSharesOfANewNetwork) {
+  honest.front().mined = 0;
+  mining = {};
+  mining.set_roster(roster);
+  const Mining::Table none;
+  mining.adopt({&none, &honest}, now);
+  heard.insert("north");
+  mine(1);
+  run(1s);
+  heard.erase("north");
+  run(20s);
+  EXPECT_THAT(told(), ElementsAre(60));
+}
+
 TEST_F(Returning, ItWaitsForEveryPeerThatItHearsAndWeighsALateOne) {
   for (int i = 0; i < 60; ++i) {
     roster.pools.push_back({std::to_string(i)});
@@ -360,7 +440,8 @@ TEST_F(Returning, ItWaitsForEveryPeerThatItHearsAndWeighsALateOne) {
   EXPECT_EQ(ask({0, 1}, 0), -1);
   EXPECT_THAT(mining.miners(), testing::IsEmpty()) << "others must not take it for a witness";
   EXPECT_EQ(ask({0}, 0), 0) << "a new network looks so";
-  EXPECT_EQ(ask({0, 1}, 1), 60);
+  EXPECT_EQ(ask({0, 1}, 1), 0) << "one witness";
+  EXPECT_EQ(ask({0, 1, 2}, 2), 60);
   EXPECT_EQ(mining.miners().size(), honest.size());
 }
 

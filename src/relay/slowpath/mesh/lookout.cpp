@@ -200,16 +200,21 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overvi
 }
 
 // Only the wall clock can say how long the relay was down.
-void Lookout::restore(Instant now) {
+void Lookout::restore(ledger::Height height, Instant now) {
   const ByteView bytes = context_.host.kept(Host::Memo::overview);
   std::optional<overview::Record> record = overview::parse_record(bytes);
-  if (!record) return;
+  if (!record) return overview_.mining().doubt_all(now);
   const int64_t wall_ms = context_.wall.time_since_epoch().count();
   const int64_t down_ms =
       std::clamp<int64_t>(wall_ms - record->wall_ms, 0, overview::kHistory / 1ms);
   record = overview::parse_record(bytes, now - down_ms * 1ms);
   if (!record) return;
   overview_.merge(*record);
+  // An older release's has blocks and no pools. One with neither serves only if it has missed none.
+  if (record->miners.value.empty() && record->history.blocks.empty()) {
+    first_height_ = height;
+    return overview_.mining().doubt_all(now);
+  }
   overview_.mining().restore(record->miners.value);
 }
 
@@ -274,8 +279,9 @@ Instant Lookout::advance_fetch(Instant now) {
 }
 
 Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
-  if (ticked_ == kLongAgo) restore(now);
+  if (ticked_ == kLongAgo) restore(vitals.height, now);
   if (vitals.advertising) {
+    if (std::exchange(first_height_, {}) == vitals.height) overview_.mining().begin_anew();
     // A cut may come before any peer's news.
     if (!height_at_start_ && is_level_with_peers(mesh_, vitals.height))
       height_at_start_ = vitals.height;
