@@ -67,8 +67,7 @@ std::optional<wire::Word> WordDesk::give(const ledger::Hash& block, uint8_t hops
   const std::optional<wire::BlockInfo> info = stock_.describe(block);
   Bodies::WordPtr word = bodies_.word_on(block, info, true);
   if (!word) {
-    const bool is_valid = setup_.host.is_done_with(*entry) || setup_.tracker.seeks(*entry);
-    if (is_valid && hops < kMostHops) need(block, hops + 1);
+    if (setup_.host.is_done_with(*entry) && hops < kMostHops) need(block, hops + 1);
     word = bodies_.word_on(block, info, false);
   }
   if (!word || std::ranges::count(given, word) > 0) return std::nullopt;

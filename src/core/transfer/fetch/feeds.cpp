@@ -25,6 +25,9 @@ bool may_have(const Feed& feed) {
 
 }  // namespace
 
+// The cost has the first failures already.
+Duration Feed::disfavour() const { return std::max(in_vain, kGrudge); }
+
 Feed& Feeds::of(const SourcePtr& source) {
   const auto found = std::ranges::find(feeds_, source, &Feed::source);
   if (found != feeds_.end()) return *found;
@@ -171,8 +174,7 @@ Feeds::Choice Feeds::choose(const Terms& terms) {
       continue;
     }
     const Duration cost = cost_of(feed, terms);
-    // The cost has the first failures already.
-    const Duration rank = cost + std::max(feed.in_vain, kGrudge);
+    const Duration rank = cost + feed.disfavour();
     if (rank < least) std::tie(best.feed, best.cost, least) = std::tuple(&feed, cost, rank);
   }
   return best;

@@ -43,6 +43,9 @@ struct Feed {
   void send(const wire::Request& request) const {
     source->channel.send(request, archive ? wire::Type::archive_request : wire::Type::request);
   }
+
+  // What a choice adds to its cost.
+  Duration disfavour() const;
 };
 
 class Feeds {

@@ -60,7 +60,9 @@ bool Download::move_if_better(size_t index, Instant now) {
   if (other.feed == nullptr) return false;
   const Duration gain = promised ? other.cost + std::min(kLeastGain * (1 + moves_), kMostGain)
                                  : std::min(other.cost, kLeastGain);
-  if (source.usable && other.cost + gain >= staying) return false;
+  // The choice would otherwise fall on this one again, and the request be sent at every turn.
+  const Duration worse = std::max<Duration>(other.feed->disfavour() - feed.disfavour(), 0s);
+  if (source.usable && other.cost + std::max(gain, worse) >= staying) return false;
 
   if (promised) {
     moves_ += source.neighbour || !other.feed->source->neighbour ? 1 : 0;
