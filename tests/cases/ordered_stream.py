@@ -3,9 +3,13 @@
 
 A reader applies the lines of all runs to a stack, and knows a repeated line by its `seq`.
 A follower is killed at random, while the chain grows and is reorganised. Then streams begin anew.
+--file: its lines go to a file, and a kill repeats one at most.
 """
+# Variant: --file
+import json
 import random
 import signal
+import sys
 import time
 import urllib.request
 
@@ -16,7 +20,29 @@ from kit.harness import DIR, output, until, verdict
 from kit.neighbours import relays
 
 FLAGS = "--ordered", "--state", DIR / "state", "--blocks", DIR / "blocks"
+FILE = "--file" in sys.argv
 lots, runs, early = random.Random(1), [], []
+
+
+class RunIntoFile(Run):
+    def __init__(self, *flags, **more):
+        self.path = DIR / f"lines-{time.monotonic_ns()}"
+        self.path.touch()
+        super().__init__(*flags, before=["sh", "-c", 'exec "$@" >"$0"', self.path], **more)
+
+    def read(self):
+        rest, has_ended = b"", False
+        with open(self.path, "rb") as file:
+            while not has_ended:
+                time.sleep(0.002)
+                has_ended = self.process.returncode is not None
+                *texts, rest = (rest + file.read()).split(b"\n")
+                for text in texts:
+                    self.lines.append(json.loads(text))
+                    self.on_line(self, self.lines[-1])
+
+
+Follower = RunIntoFile if FILE else Run
 
 
 def check_file(_, line):
@@ -31,6 +57,8 @@ def read(some_runs, first):
         lines = [line for line in list(run.lines) if "seq" in line]
         seqs = [line["seq"] for line in lines]
         assert all(a + 1 == b for a, b in zip(seqs, seqs[1:])), "only a restart repeats lines"
+        if FILE:
+            assert sum(seq in seen for seq in seqs) <= 1, "a kill repeats one line at most"
         for line in lines:
             if line["seq"] in seen:
                 assert seen[line["seq"]] == line
@@ -67,7 +95,7 @@ relays()
 best = [chain.GENESIS, *chain.empty_chain(400)]
 assert save(best[1:]).returncode == 0
 for turn in range(1, 13):
-    runs.append(Run(*FLAGS, "--from", 5, on_line=check_file))
+    runs.append(Follower(*FLAGS, "--from", 5, on_line=check_file))
     wanted = lots.randrange(40)
     until(lambda: len(runs[-1].of("connect")) >= wanted, 0.3)
     if turn > 3 and turn % 3:
@@ -76,7 +104,7 @@ for turn in range(1, 13):
         time.sleep(lots.random() / 50)
     runs[-1].end(signal.SIGKILL)
     reorganise(lots.randrange(30), lots.randrange(1, 30), 100 + turn)
-runs.append(Run(*FLAGS, "--metrics", 8406, on_line=check_file))
+runs.append(Follower(*FLAGS, "--metrics", 8406, on_line=check_file))
 require_chain(runs, 5)
 reorganise(3, 1, 200)
 require_chain(runs, 5)

@@ -121,17 +121,23 @@ class Stream:
 
 def check_order(history, mesh, client):
     first_heights = set()  # An older state goes on with an earlier stream.
+    kills = [line for line in history.of("down", client.who) if line["how"] == "SIGKILL"]
     for run, next_start in until_next(client.runs, history.end):
         if run["disk"] != "kept":
-            stream, may_repeat = Stream(history, first_heights), 0
-        for line in client.of("connect", "disconnect", run=run):
+            stream, may_repeat, unsure = Stream(history, first_heights), 0, set()
+        lines = client.of("connect", "disconnect", run=run)
+        for line in lines:
             stream.read(line, may_repeat)
             may_repeat = 0
-        # After a kill the client cannot know what has left its pipe.
-        kills = [line for line in history.of("down", client.who) if line["how"] == "SIGKILL"]
-        killed = history.next_after(run["t"], kills) <= next_start
         cut = history.next_after(run["t"], history.of("power", client.who)) <= next_start
-        may_repeat = len(stream.told) if cut else max(may_repeat, KEPT_LINES if killed else 1)
+        may_repeat = len(stream.told) if cut else max(may_repeat, 1)
+        # Lines in a pipe may die with its reader. Only a clean stop shows that they did not.
+        if "piped" in client.role and lines:
+            killed = history.next_after(run["t"], kills) <= next_start
+            unsure = unsure | {line["e"]["seq"] for line in lines} if killed else set()
+            began = lines[-1]["e"]["time_ms"] / 1000 - history.epoch
+            last_burst = sum(line["t"] >= began for line in lines)
+            may_repeat = max(may_repeat, min(len(unsure), KEPT_LINES + last_burst))
     if stream.top != mesh.tip:
         text = f"its stream is at {history.name(stream.top)}"
         history.broke(Rule.END, {"who": client.who, "t": history.end}, text)

@@ -14,12 +14,13 @@ PEER_PORT, RPC_PORT, SERVE_PORT, TCP_PORT, NODE_PORT = 8403, 8404, 8405, 8443, 8
 WITHOUT_UDP = {"tcp", "listed", "proxy"}
 ROLES = """
 bridge pool state node templates, serve state servetcp, state files ordered api,
-bridge pool hidden state, hidden pool state files, serve servetcp, watch, state only hook watch,
-bridge node state, serve state files servetcp, hidden pool, state api, bridge pool node templates,
+bridge pool hidden state, hidden pool state files ordered piped, serve servetcp, watch,
+state only hook watch, bridge node state, serve state files servetcp ordered piped, hidden pool,
+state api, bridge pool node templates,
 bridge pool hidden state node, pool state watch, serve bridge state api, api,
 tcp state files ordered, bridge pool templates state, proxy state, listed, serve state,
 bridge tcp pool node, named state files ordered, bridge pool templates named, serve,
-serve state files, bridge named node state, named
+serve state files ordered piped, bridge named node state, named
 """
 
 
@@ -37,6 +38,7 @@ class Client(Host):
         super().__init__(f"c{number}", addresses, DIR / f"c{number}")
         self.role, self.key, self.roster, self.named = role, key, ROSTER, []
         self.data, self.blocks = self.first / "state", self.second / "blocks"
+        self.prints_to_a_file = "ordered" in role and "piped" not in role
         self.tip, self.node, self.powered = None, None, threading.Lock()
 
     def meet(self, clients):

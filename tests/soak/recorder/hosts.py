@@ -7,7 +7,7 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from kit.disks import fill
 from kit.harness import BIN, DIR, STARTED, output, settings, sh, start
@@ -15,7 +15,7 @@ from kit.meters import child
 from kit.operators import add_setting, home, keygen
 from kit.power import Disk
 from recorder import network
-from recorder.log import OVER, note, read_lines, thread
+from recorder.log import OVER, follow_file, note, read_lines, thread
 
 FEED_PORT = 8403
 ROOM_MB = 900
@@ -23,6 +23,8 @@ ROOM_MB = 900
 
 class Host:
     """`busy` is held by the one fault that may act on it."""
+
+    prints_to_a_file = False
 
     def __init__(self, name, addresses, folder):
         self.name, self.addresses, self.dir = name, addresses, folder
@@ -52,16 +54,20 @@ class Host:
         program, *words = self.command()
         self.run, self.since = (run := self.run + 1), time.time()
         note("start", who=self.name, run=run, disk=disk, old=self.bin != BIN)
-        self.process = process = subprocess.Popen(
-            [*self.there, self.bin / program, *map(str, words)],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            process_group=0,
-            env=self.env,
-        )
+        path = self.dir / f"lines-{run}"  # It is on neither of the disks.
+        with open(path, "wb") if self.prints_to_a_file else nullcontext(subprocess.PIPE) as out:
+            self.process = process = subprocess.Popen(
+                [*self.there, self.bin / program, *map(str, words)],
+                stdout=out,
+                stderr=subprocess.PIPE,
+                process_group=0,
+                env=self.env,
+            )
         STARTED.append(process)
         process.meant = False
-        for stream in process.stdout, process.stderr:
+        if self.prints_to_a_file:
+            thread(follow_file, path, process, lambda text: self.on_line(run, text))
+        for stream in filter(None, (process.stdout, process.stderr)):
             read_lines(stream, lambda text: self.on_line(run, text))
         thread(
             lambda: note("exit", who=self.name, run=run, code=process.wait(), meant=process.meant)

@@ -42,6 +42,18 @@ def read_lines(stream, on_line):
     _STREAMS.register(stream, selectors.EVENT_READ, {"rest": b"", "on_line": on_line})
 
 
+def follow_file(path, process, on_line):
+    """Reads what the process writes there, until it has ended."""
+    rest, has_ended = b"", False
+    with open(path, "rb") as file:
+        while not has_ended:
+            time.sleep(0.005)
+            has_ended = process.returncode is not None
+            *lines, rest = (rest + file.read()).split(b"\n")
+            for line in lines:
+                on_line(line.decode(errors="replace"))
+
+
 def pump():
     """Reads the output of all processes."""
     while True:
