@@ -2,6 +2,7 @@
 // and the simulator reads them off its machines. They say nothing of who succeeded.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "scenario/liveness.h"
@@ -42,6 +43,8 @@ struct Leeway {
   bool any_first_relay = false;            // A block is delivered even to a relay that is not live.
   // A client whose path returns may for a moment believe a relay that has just lost its peers.
   bool isolation_by_relay = false;
+  // "Not confirmed" stands for `saved` where only receipts, which expose an address, could tell.
+  bool unknowable_saves = false;
 };
 
 struct Conditions {
@@ -49,8 +52,9 @@ struct Conditions {
   std::vector<RelayConditions> relays;
   std::vector<ClientConditions> clients;
   scenario::ServerLinks links;
-  Spans attacked;         // by a flood or a crowd
-  Spans relay_lies;       // to its clients
+  Spans attacked;                      // by a flood or a crowd
+  Spans relay_lies;                    // to its clients
+  std::map<uint32_t, Duration> liars;  // those relays, and since when
   Spans tip_withheld;     // A relay announces a block with real work that it gives to nobody.
   bool poisoned = false;  // Invalid blocks were on offer that the history does not name.
   // The history has what only a look inside the machines shows: the records from `mined` on.

@@ -130,6 +130,34 @@ class DeliveryRules {
     }
   }
 
+  // When the words of two honest relays of those can reach the pool. An announcement speaks only
+  // for its own relay.
+  Spans hears_two(size_t index, const Submission& submission,
+                  const std::vector<Spans>& by_relay) const {
+    Spans one;
+    Spans two;
+    for (uint32_t relay = 0; relay < by_relay.size(); ++relay) {
+      std::vector<Spans> alone(by_relay.size());
+      alone[relay] = by_relay[relay];
+      if (const auto liar = conditions_.liars.find(relay); liar != conditions_.liars.end())
+        alone[relay] = alone[relay] & Span{-kForever, liar->second};
+      const Spans heard = chances(index, submission, std::move(alone), By::hidden_address);
+      two |= one & heard;
+      one |= heard;
+    }
+    return two;
+  }
+
+  // The pool had no tip yet, and its first lay above the block. An old block that it submits again
+  // looks the same, and the relays may lack that one.
+  bool is_below_first_tip(size_t index, const Submission& submission) const {
+    const Duration at = submission.submit->at;
+    if (conditions_.clients[submission.client].following.contains(at)) return false;
+    const auto& tips = facts_.clients[submission.client].tips;
+    const auto first = std::ranges::find_if(tips, [&](const Record* tip) { return tip->at > at; });
+    return first != tips.end() && (*first)->work > facts_.blocks[index].work;
+  }
+
   // Otherwise a pool that never said saved would pass.
   void check_saving(size_t index, const Submission& submission) {
     const std::vector<Spans>& owed = duties_.blocks[index].owed;
@@ -141,9 +169,9 @@ class DeliveryRules {
                                              (duties_.liveness.link(relay, peer) & owed[peer]));
       }
     }
-    const auto require = [&](By way, Duration allowed, Duration told, std::string_view remark) {
-      for (const Span& due :
-           duties_.deadlines(chances(index, submission, has_partner, way), allowed)) {
+    const auto require = [&](const Spans& ways, Duration allowed, Duration told,
+                             std::string_view remark) {
+      for (const Span& due : duties_.deadlines(ways, allowed)) {
         findings_.tested[3] = true;
         if (told <= due.end) continue;
         findings_.missed(
@@ -151,16 +179,23 @@ class DeliveryRules {
             due.end, submission.saved, "{}: {}", name(submission), lateness(due, submission.saved));
       }
     };
-    require(By::chain, kSaveDeadline, submission.saved, "");
+    require(chances(index, submission, has_partner, By::chain), kSaveDeadline, submission.saved,
+            "");
     if (!hides(submission)) return;
     const auto left = facts_.left_hidden.find(facts_.blocks[index].hash);
     const bool used_all =
         left != facts_.left_hidden.end() &&
         left->second.size() == conditions_.clients[submission.client].hidden_addresses;
-    // Receipts would expose an address, and announcements cannot always tell. The pool must say so.
-    require(By::hidden_address, kSaveDeadline + scenario::kHiddenWait,
-            std::min(submission.saved, used_all ? kForever : submission.unconfirmed),
-            used_all ? "" : " and a hidden address was unused");
+    const Duration allowed = kSaveDeadline + scenario::kHiddenWait;
+    Spans ways = chances(index, submission, has_partner, By::hidden_address);
+    // Where only receipts could tell, which would expose the address, the pool must say so.
+    if (!used_all && conditions_.leeway.unknowable_saves) {
+      require(ways, allowed, std::min(submission.saved, submission.unconfirmed),
+              " and the pool was told nothing");
+      if (is_below_first_tip(index, submission)) return;
+      ways = hears_two(index, submission, has_partner);
+    }
+    require(ways, allowed, submission.saved, used_all ? "" : " and a hidden address was unused");
   }
 
   void check_mesh(size_t index, uint32_t relay) {

@@ -138,7 +138,9 @@ check::Conditions ConditionLog::conditions(Time end) const {
   check::Conditions all{
       .run = {0s, end}, .links = scenario::ServerLinks(clients.size()), .sees_inside = true};
   for (const auto& [host, since] : liars) {
-    if (host < count) all.relay_lies |= check::Span{since};
+    if (host >= count) continue;
+    all.relay_lies |= check::Span{since};
+    all.liars[host] = since;
   }
   all.tip_withheld = check::Span{tip_withheld};
   for (const Relay& relay : std::span(relays).first(count)) {

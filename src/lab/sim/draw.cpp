@@ -148,6 +148,7 @@ std::vector<Violation> first_of_each_severity(std::vector<Violation> violations)
 Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
   World world(draw_options(seed, trace, family));
   if (family != Family::relays) world.send_bounds = kLooseSendBounds;
+  if (family == Family::pools) world.observer.expect_unknowable_saves();
   std::deque<Puppet> puppets;
   Tally drawn;
   try {

@@ -105,7 +105,8 @@ std::vector<Violation> Observer::violations() {
                        .resync = kResyncTime,
                        .submit_by_chain = kClientDeadline - scenario::kSubmitDeadline,
                        .any_first_relay = true,
-                       .isolation_by_relay = true};
+                       .isolation_by_relay = true,
+                       .unknowable_saves = unknowable_saves_};
   const check::Facts facts(history_, world_.relays.size(), conditions.clients.size(), 0);
   check::Findings findings;
   if (world_.options.has_deadlines) {

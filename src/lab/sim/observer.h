@@ -79,6 +79,8 @@ class Observer {
   bool lies(HostId host) const { return log_.liars.contains(host); }
   // This many blocks will come at once. The deadlines are for one block, and grow to match.
   void expect_backlog(size_t blocks) { backlog_ = kCatchUpPerBlock * static_cast<int64_t>(blocks); }
+  // The faults are drawn, and may leave a hidden pool no way to learn that a block is saved.
+  void expect_unknowable_saves() { unknowable_saves_ = true; }
   Duration backlog() const { return backlog_; }
 
   // For what a history cannot show. It stops the run.
@@ -109,6 +111,7 @@ class Observer {
   std::multimap<const ClientHost*, ledger::Hash> submitting_;
   std::map<const ClientHost*, std::set<std::tuple<ledger::Hash, uint64_t, bool>>> heard_;
   Duration backlog_{};
+  bool unknowable_saves_ = false;
   std::optional<Violation> failure_;
   Tally tally_;
 };

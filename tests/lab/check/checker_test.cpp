@@ -600,6 +600,15 @@ TEST_F(CheckerWithHiddenAddresses, ItsOwnBlockMayWaitButMustLeave) {
   EXPECT_THAT(broken_with(kLonger), ElementsAre(1));
 }
 
+TEST_F(CheckerWithHiddenAddresses, NotConfirmedIsNotSaved) {
+  constexpr auto kLonger = R"({at_s = 30, do = "rebind"})";
+  EXPECT_THAT(broken_with(kLonger), IsEmpty());
+  for (Record& record : history_) {
+    if (record.kind == saved && record.block == hash(2)) record.kind = unconfirmed;
+  }
+  EXPECT_THAT(broken_with(kLonger), ElementsAre(3));
+}
+
 TEST_F(CheckerWithHiddenAddresses, ItCountsWhatLeftAndBlamesWhatNeedNotHave) {
   add({.kind = left_hidden, .who = 3, .at = 10s, .block = hash(2)});
   EXPECT_THAT(broken_with(), IsEmpty());

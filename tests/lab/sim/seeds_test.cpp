@@ -212,9 +212,9 @@ TEST(Seed, ThatOnceFailedTellsAHiddenPoolThatItsBlockIsSaved) {
   }
 }
 
-// In two the block lies below a new pool's first tip. In the others one of only two relays lies.
+// The block lies below a new pool's first tip, or only one honest relay's word can reach the pool.
 TEST(Seed, ThatOnceFailedTellsAHiddenPoolInTimeThatItsBlockIsNotConfirmed) {
-  for (const uint64_t seed : {583909250, 1011002617, 1011006641, 1011008757, 1012007341})
+  for (const uint64_t seed : {583909250, 1011002617, 1011006641, 1011008757, 1012007341, 910455})
     expect_promises_to_pools(seed);
 }
 
