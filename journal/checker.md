@@ -159,6 +159,7 @@ Files without a folder are in `check/`. "Inside" marks a rule that needs records
 | `submit_by_chain` | 0 | 3 s | The same: the promise says 5 s. |
 | `any_first_relay` | no | yes | The promise says "a relay". A pool may reach only one that is resyncing. |
 | `isolation_by_relay` | no | yes | The promise counts 8 s from the relay's loss of its peers, and not from an earlier cut of the client. |
+| `unknowable_saves` | no | in the seeds of `--pools` | Their faults may leave a hidden pool [no way to learn](eased-tests.md#two-checks-that-stayed-eased) that a block is saved. |
 
 **Where the merged checker asks less than an old one did.** In all three the old one asked more than docs/promises.md.
 

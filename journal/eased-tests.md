@@ -96,7 +96,7 @@ A model tester that had not written the changes read each, and ran the case of s
 | `Lagging.StrayHeartbeats…`, `Cases.stray_heartbeats_keep_client_fresh` | For `isolated`, as expected failures | That no client is `fresh` [without a block](bugs/relay-413-stray-heartbeats.md#what-matters), with `Sweep/LossySides.*` | As strict about what matters. At 50 and 90% loss the case lacked no block for long, so that variant has 80 and 90 since. |
 | `SeldomPolled.ARelaysBlockIsNotTaken…` | For `block_overdue` | For `claimed_by_one_relay` | As strict |
 | `CompleteWork.FollowsAChainBack…` | | The same. Its rival is announced, or it would not become the tip. | As strict |
-| `Cases.ordered_stream`, and the soak | That a kill repeats one line at most | That holds for a file, in `both_killed_skips_unread_lines --file`. For a pipe it was [what lost lines](bugs/client-1401-both-killed-skips-lines.md). | As strict about loss and order, and **eased** about repeats into a pipe. The soak has since been given a bound of 1,024. |
+| `Cases.ordered_stream`, and the soak | That a kill repeats one line at most | That holds for a file, in `both_killed_skips_unread_lines --file`. For a pipe it was [what lost lines](bugs/client-1401-both-killed-skips-lines.md). | As strict about loss and order, and **eased** about repeats into a pipe. It is [replaced](#two-checks-that-stayed-eased) since. |
 
 ## A second reading of the changes since 8be38202
 
@@ -164,3 +164,23 @@ It now plays the first seven. The bug must show in one, the first and the median
 ## With the doubt of emptied relays
 
 `Returning.ItWaitsForEveryPeer…` required that one late peer's table be believed, which was [operator-3900](bugs/operator-3900-last-record-sets-the-shares.md). It now requires that of two, and forbids it of one.
+
+## Two checks that stayed eased
+
+**Repeats of the ordered stream.** Release 8be38202 promised one repeated line after a kill, and lost the lines in a pipe if the reader was killed too ([client-1401](bugs/client-1401-both-killed-skips-lines.md)).
+For a pipe no program can keep both: the killed client leaves the same state whether its reader took the lines or died with them. The reader's process may even live and drop them, as a supervisor does that closes the pipe.
+So the old check demanded a loss there. A file keeps both, and so do `--after` and the API.
+
+| Who | May repeat after a kill |
+|---|---|
+| The soak's `ordered` clients, which now print to a file, and `Cases.ordered_stream --file` | One line, by the old rule as it was |
+| Further clients, `ordered piped` | Only lines that no clean stop has confirmed, and of those the manual's 1,024 and the last burst. The eased rule allowed any 1,024, but no burst. |
+
+**"Not confirmed" in P3.** At 8be38202 the checker required `saved` everywhere, and the seeds of `--pools` excused any miss beside an unused hidden address, as test-3. The eased checker took "not confirmed" for it everywhere.
+Now stories and the lab require `saved` again. Only those seeds take the other word, within the same deadline, and only if the run itself shows that no announcement could tell:
+
+- the word of only one honest relay can reach the pool; or
+- the pool had no tip when it submitted, and its first lay above the block, as in seed 583909250. An old block that it submits again looks the same, and the relays may lack that one.
+
+Receipts would tell in both, and expose the address. With a pool whose descendants never stand for a block, the eased checker failed none of the first 200 seeds, and this one fails 2.
+Neither fails one of those for a client that takes no second relay's word.

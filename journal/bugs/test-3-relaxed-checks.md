@@ -30,4 +30,4 @@
   Asking for receipts would tell, and expose the address.
 - **Fix.** The bridge said "not saved" of such a block, after a minute. It now says "not confirmed" 3 s after the block is known to be out, and the status and the alert have those words too.
   The offers go on, so the block is sent again if it is lost, and may still end as saved. To end the submission at that point would have given up both.
-  The checker takes that word for `saved` only where the pool has just hidden ways, and one of them is unused. Seed 583909250 was one more of a pool that had just started. Test: `Seed.ThatOnceFailedTellsAHiddenPoolInTime…`.
+  The checker takes that word for `saved` only [where the pool cannot know](../eased-tests.md#two-checks-that-stayed-eased). Seed 583909250 was one more of a pool that had just started. Test: `Seed.ThatOnceFailedTellsAHiddenPoolInTime…`.
