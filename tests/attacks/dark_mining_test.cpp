@@ -1,4 +1,6 @@
 // A client learns how much mining power the relays do not hear, and no one party can move that.
+#include <ranges>
+
 #include "attacks/story.h"
 #include "overview/messages.h"
 #include "wire/survey.h"
@@ -285,8 +287,8 @@ class EmptiedRelays : public DarkMining, public testing::WithParamInterface<size
   EmptiedRelays() : DarkMining(GetParam(), 2) {}
 
   void empty_all_but_0() {
-    for (wire::RelayId id = 1; id < GetParam(); ++id) world.relay(id).harm_disk(DiskFault::empty);
-    for (wire::RelayId id = 1; id < GetParam(); ++id) world.relay(id).start();
+    for (RelayHost& relay : world.relays | std::views::drop(1)) relay.harm_disk(DiskFault::empty);
+    for (RelayHost& relay : world.relays | std::views::drop(1)) relay.start();
   }
   // It tells its peers that the pools mine nothing, or else that it knows none.
   Interference relay_0_belittles(bool names_pools) {
