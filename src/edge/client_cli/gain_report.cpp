@@ -81,7 +81,7 @@ std::string describe_fees(const Json& sums) {
 }
 
 std::string describe_times(const Json& times, std::string_view flag) {
-  if (times["blocks"] == 0) return fmt::format("no block; it needs `bridge {}`", flag);
+  if (times["blocks"] == 0) return fmt::format("no block was timed (see `bridge {}`)", flag);
   return fmt::format(
       "ahead on {} of {}; median lead {:.0f} ms, mean {:.0f} ms; {:.2f}% of work saved",
       times["ahead"].dump(), times["blocks"].dump(), times["median_lead_ms"].get<double>(),

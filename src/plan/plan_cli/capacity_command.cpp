@@ -242,7 +242,7 @@ Output CapacityCommand::run() const {
       "These are floors, but for the expected time. That allows for forecasts, sketches, lanes,\n"
       "loss and a home line's round trips. Blocks that come close together take longer.\n",
       port_mbit, port_packets_per_s ? fmt::format(" and {:g} packets/s", *port_packets_per_s) : "",
-      fewest ? fmt::format("at least {} relays must be up", *fewest)
+      fewest ? fmt::format("at least {} relay{} must be up", *fewest, *fewest == 1 ? "" : "s")
              : fmt::format("even {} relays are too few", wire::kMaxRelays),
       ports.largest_crowd(relays), std::ceil(downlink_mbit * 100) / 100, interval_s,
       std::ceil(mbit.mean(relays)), std::ceil(ports.packets.mean(relays)));

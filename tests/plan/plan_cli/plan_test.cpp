@@ -269,6 +269,8 @@ TEST_F(Plan, CapacityGivesTheFloors) {
   EXPECT_NEAR(floors["by_relays_up"][7]["time_to_all_s"], 18.5, 0.3);
   EXPECT_EQ(floors["fewest_relays"], 4);
   EXPECT_EQ(json("capacity --known-tx-percent 90")["fewest_relays"], 1);
+  EXPECT_THAT(run_plan(folder_, "capacity --known-tx-percent 90").out,
+              HasSubstr("at least 1 relay must be up"));
   EXPECT_EQ(floors["framing_bytes"], 66);
   const Json ipv6 = json("capacity --ipv6-percent 100");
   EXPECT_EQ(ipv6["framing_bytes"], 86);
