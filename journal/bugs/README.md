@@ -588,4 +588,5 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |
 | [operator-3500](operator-3500-drain-makes-old-client-stale.md) | A drain made a client of 0.5.0 `stale` at its only relay |  |
 | [operator-3900](operator-3900-last-record-sets-the-shares.md) | If all other relays had lost their disks, a liar could hide dark mining |  |
+| [operator-4500](operator-4500-pool-without-a-path-is-dark.md) | A pool with no path to any relay counted as dark |  |
 | [client-3901](client-3901-storm-over-a-lost-block.md) | A block that every relay had lost drew storms of requests and questions |  |

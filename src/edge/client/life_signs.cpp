@@ -25,8 +25,8 @@ bool is_direct(const Contact& contact, Instant now) {
 
 std::vector<wire::Session> sessions_of(const Contact& contact) {
   std::vector<wire::Session> sessions;
-  if (!takes_signs(contact) || contact.sources().empty()) return sessions;
-  sessions.push_back(contact.sources().front()->channel.session);
+  if (!takes_signs(contact)) return sessions;
+  sessions.push_back(contact.session().value());
   if (const auto other = contact.other_session()) sessions.push_back(*other);
   return sessions;
 }
@@ -66,17 +66,16 @@ void LifeSigns::ride(const Contact& contact, transfer::Source& path, wire::Waiti
 
 // Without a carrier, to each of its addresses.
 void LifeSigns::send(const Contact& contact, const std::optional<wire::Path>& carrier,
-                     const wire::SignedLife& life) const {
+                     const wire::SignedLife& life) {
   Detour detour(context_.outbox, contact.id());
   detour.carrier = carrier;
   for (const wire::Session& session : sessions_of(contact)) {
-    uint32_t& counter = contact.sources().front()->channel.counter;
-    wire::Channel channel{.outbox = &detour, .session = session, .counter = counter};
+    wire::Channel channel{.outbox = &detour, .session = session, .counter = counter_};
     for (const wire::Path& path : carrier ? std::span(&*carrier, 1) : contact.routes()) {
       channel.path = path;
       channel.send(wire::Alive{life, UINT64_MAX});
     }
-    counter = channel.counter;
+    counter_ = channel.counter;
   }
 }
 
@@ -107,7 +106,7 @@ void LifeSigns::send_by_detours(const wire::SignedLife& life, Instant now) {
   send(*contact, carrier, life);
 }
 
-void LifeSigns::send_blindly(const wire::SignedLife& life) const {
+void LifeSigns::send_blindly(const wire::SignedLife& life) {
   for (const Contact& contact : contacts_) send(contact, {}, life);
   for (const auto& carrier : likely_carriers(neighbours_.all().neighbourhood())) {
     for (const Contact& contact : contacts_) send(contact, carrier.port, life);

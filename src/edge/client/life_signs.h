@@ -41,15 +41,16 @@ class LifeSigns {
   const wire::SignedLife& sign(wire::Life::State state, Instant now);
   uint64_t out_of_reach(Instant now) const;
   void send(const Contact& contact, const std::optional<wire::Path>& carrier,
-            const wire::SignedLife& life) const;
+            const wire::SignedLife& life);
   void send_by_detours(const wire::SignedLife& life, Instant now);
-  void send_blindly(const wire::SignedLife& life) const;
+  void send_blindly(const wire::SignedLife& life);
 
   Context& context_;
   const std::deque<Contact>& contacts_;
   const NeighbourSide& neighbours_;
   Instant started_;
   uint32_t run_;
+  uint32_t counter_ = run_;       // Its own, since a client behind a proxy has no path to a relay.
   wire::Life::State standing_{};  // by rule 4
   Duration clock_{};              // what it signs as the time, less the monotonic clock
   wire::Life::State state_{};

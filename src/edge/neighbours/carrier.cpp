@@ -1,6 +1,7 @@
 #include "neighbours/carrier.h"
 
 #include "transfer/coding/packer.h"
+#include "wire/by_stream.h"
 #include "wire/dispatch.h"
 
 namespace tessera::neighbours {
@@ -39,6 +40,20 @@ uint64_t mark_on_the_way(const wire::Carried& carried, const Hop& hop) {
   const wire::Endpoint& to = hop.path.remote;
   return wire::siphash({wire::siphash({wire::network_of(to), to.port}, bytes_of(head)), 0},
                        carried.rest);
+}
+
+// A relay takes a datagram only in the name of an address that it could answer. A sign of life
+// needs no answer, so toward a relay that lacks the sender's family it goes in the name of no host.
+wire::Endpoint name_of_sender(const wire::Endpoint& sender, const wire::Carried& carried,
+                              const wire::Roster& roster) {
+  const wire::RosterRelay* relay = roster.find(carried.head.way.relay);
+  const auto is_alike = [&](const wire::Endpoint& each) {
+    return is_ipv4(each) == is_ipv4(sender);
+  };
+  if (carried.is_upload() || wire::type_of(carried.rest) != wire::Type::alive || relay == nullptr ||
+      std::ranges::any_of(relay->addresses, is_alike))
+    return sender;
+  return is_ipv4(sender) ? wire::Endpoint{} : wire::stand_in(0, 0);
 }
 
 }  // namespace
@@ -155,7 +170,8 @@ bool Carrier::receive(const wire::Path& path, wire::Carried carried, Instant now
                         : known         ? Ration::known_question
                                         : Ration::carried_question;
   if (!port_.has_share(ration, network, now)) return false;
-  if (way.carriers++ == 0 || upload) carried.head.from = path.remote;
+  if (way.carriers++ == 0 || upload)
+    carried.head.from = name_of_sender(path.remote, carried, *setup_.roster);
   const std::optional<Hop> hop = next_hop(path, carried, now);
   if (!hop) return false;
   carried.sidestep = 0;

@@ -86,7 +86,8 @@ class Contact {
   void leave_carriers();
   void on_voucher(const wire::Sealed& sealed, const wire::Voucher& voucher);
 
-  bool has_session() const { return identity_.session().has_value(); }
+  const std::optional<wire::Session>& session() const { return identity_.session(); }
+  bool has_session() const { return session().has_value(); }
   std::optional<wire::Session> other_session() const { return identity_.other_session(); }
   bool is_pool() const { return identity_.is_pool(); }
   bool key_refused() const { return identity_.key_refused(); }
