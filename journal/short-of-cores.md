@@ -68,3 +68,7 @@ On a port or a processor that is too slow, that queue is over 1 s, which starts 
 | Pages go on for nodes with no mempool | 1,302 | 849 KB there |
 
 None was kept, since the loop costs time and the cure cost reach. A relay would have to tell a port that drops from one that only queues, before its first block.
+
+## The attack on one machine, against 0.5.0
+
+**The question:** with all 32 cores full, `world-attack` took 3.4 and 7.4 s in real time where 0.5.0 took 1.7 and 1.8, though it is quicker in virtual time. What takes the cores? It needs the full size on an otherwise idle machine, with a profile.
