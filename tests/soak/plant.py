@@ -168,7 +168,7 @@ PLANTS = {
     Rule.P8_FRESH: lambda f: f.say(f.time + 3, event="status", state="stale"),
     Rule.CLIENTS_FILE: lambda f: f.event("connect", ORDERED).update(file=None),
     Rule.CLIENTS_FILE_LOST: lambda f: f.one(k="files")["files"].clear(),
-    Rule.CLIENTS_FIRST_LINE: lambda f: f.drop(f.all(k="event", event="tip")),
+    Rule.CLIENTS_FIRST_LINE: lambda f: f.drop(f.all(k="event", event="tip", run=2)),
     Rule.CLIENTS_HEADER: lambda f: f.say(f.end, **f.event("header")),
     Rule.CLIENTS_GAP: lambda f: f.say(f.time, event="gap", from_height=5, to_height=6),
     Rule.CLIENTS_HOOK: skipped_hook,
