@@ -184,3 +184,11 @@ Now stories and the lab require `saved` again. Only those seeds take the other w
 
 Receipts would tell in both, and expose the address. With a pool whose descendants never stand for a block, the eased checker failed none of the first 200 seeds, and this one fails 2.
 Neither fails one of those for a client that takes no second relay's word.
+
+A model tester that wrote none of the three read them.
+
+| Change | Verdict |
+|---|---|
+| The soak's repeats | As strict as 8be38202's for a file, and the rule fired nine times on a record of pipes. For a pipe it asks exactly what the manual says. |
+| "Not confirmed" | As strict as 8be38202's in stories and the lab, and stricter in the seeds. It excuses a little more than it must: a pool that hears two relays in turn, and never both at once. |
+| `Returning.ItWaitsForEveryPeer…` | Stricter: the late table is still required to count, and one alone is forbidden to. |
