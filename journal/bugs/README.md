@@ -590,3 +590,4 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-3900](operator-3900-last-record-sets-the-shares.md) | If all other relays had lost their disks, a liar could hide dark mining |  |
 | [operator-4500](operator-4500-pool-without-a-path-is-dark.md) | A pool with no path to any relay counted as dark |  |
 | [client-3901](client-3901-storm-over-a-lost-block.md) | A block that every relay had lost drew storms of requests and questions |  |
+| [relay-3700](relay-3700-rest-after-silence.md) | An emptied relay filled its thin link, and then rested because nobody answered |  |

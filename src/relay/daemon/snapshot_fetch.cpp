@@ -20,7 +20,9 @@ std::string try_on_disk(const std::function<void()>& action) {
 }  // namespace
 
 void SnapshotFetch::receive(wire::RelayId peer, const snapshot::Piece& piece, Instant now) {
-  if (download_ && peer == relay_) download_->receive(piece, now);
+  if (!download_ || peer != relay_) return;
+  heard_ = true;
+  download_->receive(piece, now);
 }
 
 void SnapshotFetch::give_up_source(std::string_view why) {

@@ -39,6 +39,8 @@ class SnapshotFetch {
 
   // It may be destroyed once it has left `running`.
   State state() const { return state_; }
+  // Whether any peer has answered, even one that then fell silent.
+  bool has_heard() const { return heard_; }
   std::string progress() const;
   // What was wrong with the last snapshot that a peer had. Empty if none had one.
   const std::string& fault() const { return fault_; }
@@ -56,6 +58,7 @@ class SnapshotFetch {
   std::optional<snapshot::Download> download_;
   uint64_t stored_ = 0;
   bool busy_ = false;  // A worker has a job of its.
+  bool heard_ = false;
   bool answered_ = false;
   std::string fault_;
 };

@@ -17,7 +17,8 @@ namespace {
 constexpr size_t kMaxReadsWaiting = 64;
 // Blocks come first: nothing is served while the port is booked further ahead than this.
 constexpr Duration kBusyPort = 20ms;
-// After a failed fetch a stranded relay waits this long, and four times as long as that took.
+// After a failed fetch a stranded relay waits this long, and four times as long as that took. That
+// spares its peers' links and its own disk, so questions that were only lost earn no rest.
 constexpr Duration kLeastRest = 3s;
 constexpr Duration kAnswerTurn = 100ms;
 
@@ -229,10 +230,11 @@ void Snapshots::on_fetch_ended(Instant now) {
   using State = SnapshotFetch::State;
   const State state = fetch_->state();
   fetch_fault_ = fetch_->fault();
+  const Duration rest = fetch_->has_heard() ? kLeastRest + 4 * (now - fetch_began_) : kAnswerTurn;
   fetch_.reset();
   if (!starting_) {
     replaced_chain_ = state == State::installed;
-    fetch_at_ = now + kLeastRest + 4 * (now - fetch_began_);
+    fetch_at_ = now + rest;
     return;
   }
   const bool may_come = state == State::unanswered || (state == State::refused && fetch_was_early_);

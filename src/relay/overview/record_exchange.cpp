@@ -3,9 +3,11 @@
 namespace tessera::overview {
 namespace {
 
-// Longer than any round trip between relays.
+// Longer than any round trip between relays, but for queues.
 constexpr Duration kRetry = 500ms;
 constexpr Duration kPatience = 10 * kRetry;
+// A window then takes a fifth of 1 Mbit/s, and is still tried three times within the patience.
+constexpr Duration kBackoff = 3 * kRetry;
 
 }  // namespace
 
@@ -36,14 +38,17 @@ std::optional<Record> RecordFetch::on_piece(const RecordPiece& piece, Instant se
   if (piece.size > kMostRecordBytes || piece.bytes.empty()) return std::nullopt;
   if (std::exchange(checksum_, piece.checksum) != piece.checksum) bytes_.clear();
   window_over_ |= piece.offset + piece.bytes.size() >= std::min<size_t>(window_end_, piece.size);
+  if (piece.offset < bytes_.size()) backoff_ = kBackoff;
   if (piece.offset != bytes_.size() || piece.offset >= piece.size) return std::nullopt;
   append(bytes_, piece.bytes);
   progress_ = sent;
+  if (bytes_.size() == window_end_ && sent < asked_ + kRetry / 2) backoff_ /= 2;
   if (bytes_.size() < piece.size) return std::nullopt;
   return parse_record(bytes_, sent - piece.age_ms * 1ms);
 }
 
 Instant RecordFetch::advance(wire::Channel& peer, Duration pause, Instant now) {
+  pause = std::max(pause, backoff_);
   const auto due = [&] { return asked_ + (window_over_ ? pause : std::max(pause, kRetry)); };
   if (now >= due()) {
     peer.send(AskRecord{static_cast<uint32_t>(bytes_.size())});

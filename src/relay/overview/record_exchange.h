@@ -1,7 +1,8 @@
 // Hands a relay's record to a peer that has been away.
 //
-// The asker drives: it asks for a window of pieces, and again from the first that it lacks. The
-// giver makes one copy, and keeps it for as long as anyone asks.
+// The asker drives: it asks for a window of pieces, and again from the first that it lacks. A piece
+// that comes twice shows a queue, as no loss does. It then asks seldom, since whatever fills the
+// link matters more. The giver makes one copy, and keeps it for as long as anyone asks.
 #pragma once
 
 #include <functional>
@@ -42,6 +43,7 @@ class RecordFetch {
   size_t window_end_ = 0;
   bool window_over_ = true;
   Instant asked_ = kLongAgo;
+  Duration backoff_{};  // Each window that is in time halves it.
   Instant progress_;
 };
 

@@ -255,6 +255,41 @@ TEST_F(Blocks, ARecordCrossesALossyLink) {
   EXPECT_EQ(to_bytes(got.value()), whole);
 }
 
+TEST_F(Blocks, ARecordIsNotAskedForTwiceBehindAQueue) {
+  struct Link : wire::Outbox {
+    void send_train(const wire::Path& /*path*/, ByteView train, size_t /*stride*/) override {
+      bytes += train.size();
+      datagrams.emplace_back(now + 450ms, Bytes(train.begin(), train.end()));
+    }
+    Instant now;
+    size_t bytes = 0;
+    std::deque<std::pair<Instant, Bytes>> datagrams;
+  } link;
+  add_nodes(5000);
+  run(10s);
+  const Bytes whole = to_bytes(record(0, Overview::Part::all));
+  ASSERT_GT(whole.size(), 8 * kWindowBytes);
+  wire::Channel channel{&link};
+  RecordGiver giver;
+  RecordFetch fetch(now);
+  std::optional<Record> got;
+  for (; !got && !fetch.has_failed(now); now += 10ms) {
+    link.now = now;
+    fetch.advance(channel, 20ms, now);
+    for (; !got && !link.datagrams.empty() && link.datagrams.front().first <= now;
+         link.datagrams.pop_front()) {
+      wire::dispatch(
+          wire::Sealed::split(link.datagrams.front().second).value(),
+          [&](const AskRecord& ask) {
+            giver.on_ask(channel, ask, [&] { return Bytes(whole); }, now);
+          },
+          [&](const RecordPiece& piece) { got = fetch.on_piece(piece, now); });
+    }
+  }
+  EXPECT_TRUE(got);
+  EXPECT_LT(link.bytes, whole.size() * 5 / 4);
+}
+
 TEST(Prefixes, AreWrittenAsRoutersDo) {
   EXPECT_EQ(to_string(Prefix{network(3), 0, 16}), "10.3.0.0/16");
   EXPECT_EQ(to_string(Prefix{0x2001'0db8'0001, 0, 48}), "2001:db8:1::/48");

@@ -15,12 +15,17 @@ constexpr uint32_t kHeadersPerPage = kHeadersPerReply / kPagesPerReply;
 constexpr uint32_t kHeaderBytes = kPagesPerReply * wire::kPieceBytes / kHeadersPerReply;
 // 1.9 MB: 75 Mbit/s at a round trip of 200 ms.
 constexpr uint32_t kMostAhead = 64;
+// Twice what a sound line queues. Two replies stay under way, so that the line never idles.
+constexpr Duration kMostQueue = 200ms;
+constexpr uint32_t kLeastAhead = 2;
 // The page before a gap may only have been overtaken, by its own reply or by an earlier read's.
 constexpr Duration kOvertaking = 15ms;
 // In half of a reply. Loss by chance seldom makes so many.
 constexpr uint32_t kGapsOfAThinLine = 4;
 // Between the pages of a reply. One takes so long at 200 kbit/s.
 constexpr Duration kLongestPause = 50ms;
+// A shaper may hold a reply for as long as it would take, and then pass it at once: 1 Mbit/s.
+constexpr Duration kPauseOfAShaper = 300ms;
 // Pages that bring a long read no further put its timeout off, for so long at most. A shorter one
 // fills no long queue, and a new tip may wait for it.
 constexpr Duration kLongestQueue = 2s;
@@ -52,6 +57,7 @@ void HeaderReader::on_page(wire::Headers page) {
   if (page.then != Then::more_follow && under_way_ > 0) --under_way_;
   if (thin_ && under_way_ == 0) mends_.clear();
   just_heard_ = true;
+  if (asked_at_.contains(page.from.height)) begun_ = page.from.height;
   if (page.from < cursor_ && page.next <= cursor_) return;
   page_came_ = true;
   if (pages_.try_emplace(page.from, page).second && thin_) gap_seen_ = kNever;
@@ -64,7 +70,8 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
     if (page.from < cursor_ && page.next <= cursor_) continue;
     ended_ = page.then == Then::done || page.next <= cursor_;
     if (page.next.height / kStride > cursor_.height / kStride)
-      window_ = std::min(window_ + 1, kMostAhead);
+      window_ =
+          std::clamp(queue_ > kMostQueue ? window_ - 1 : window_ + 1, kLeastAhead, kMostAhead);
     cursor_ = page.next;
     timeouts_ = 0;
     retry_ = {};
@@ -73,6 +80,16 @@ std::optional<wire::Headers> HeaderReader::take(Instant now) {
     return page;
   }
   return std::nullopt;
+}
+
+// A repeated request is timed from the repeat, so that loss does not pass for a queue.
+void HeaderReader::time_reply(Instant now) {
+  if (const auto asked = asked_at_.extract(std::exchange(begun_, 0))) {
+    least_wait_ = std::min(least_wait_, now - asked.mapped());
+    queue_ = std::min(now - asked.mapped() - least_wait_, kLongestQueue);
+  }
+  const ledger::Height passed = cursor_.height - std::min(cursor_.height, kStride);
+  asked_at_.erase(asked_at_.begin(), asked_at_.lower_bound(passed));
 }
 
 HeaderReader::Request HeaderReader::request_from(wire::Cursor from) const {
@@ -117,17 +134,21 @@ Instant HeaderReader::overdue_at(const Holder& holder, Instant now) const {
       taken_ == kLongAgo && pages_.empty() && timeouts_ < kEagerTries && timeout < kEagerWait;
   const bool is_long = expected_end_ - std::min(expected_end_, cursor_.height) >= kLongRead;
   const Instant moved = is_long ? std::clamp(heard_, taken_, taken_ + kLongestQueue) : taken_;
-  return std::max(retry_.due(timeout, eager ? kEagerWait : kRetryLimit),
-                  moved + std::min(timeout, kLongestPause));
+  // A gap shows loss. Without one, the next reply may only be queued.
+  Duration pause = std::min(timeout, kLongestPause);
+  if (pages_.empty()) pause = (is_long ? kPauseOfAShaper : pause) + queue_;
+  return std::max(retry_.due(timeout, eager ? kEagerWait : kRetryLimit), moved + pause);
 }
 
 Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask) {
   if (std::exchange(just_heard_, false)) heard_ = now;
+  time_reply(now);
   if (now >= overdue_at(holder, now)) {
     if (std::exchange(page_came_, false)) retry_ = {};
     ++timeouts_;
     window_ = std::max(window_ / 2, 1U);
     under_way_ = asked_to_ = 0;
+    asked_at_.clear();
     if (!thin_) mends_.clear();
     retry_.on_asked(now);
   }
@@ -158,6 +179,8 @@ Instant HeaderReader::advance(const Holder& holder, Instant now, const Ask& ask)
     const Request request = next_request().value();
     ask(request.from);
     asked_ = now;
+    if (request.begin >= asked_to_ || asked_at_.contains(request.begin))
+      asked_at_[request.begin] = now;
     if (request.from.height == request.begin) asked_in_full_ = now;
     ++under_way_;
     path->link->on_overhead(request.headers * kHeaderBytes, now);

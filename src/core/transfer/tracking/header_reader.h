@@ -5,6 +5,9 @@
 // under way grows by one with each reply, and halves when nothing comes in time. While any pages
 // come, the next may be queued behind them, and asking again would only lengthen that queue.
 //
+// A shaper passes whole replies, so their spacing does not show its rate. The number also shrinks
+// by one with each reply while they wait in a queue, which would delay and drop all else.
+//
 // A thin line drops part of every reply. So each gap is asked for by itself, all side by side. A
 // timeout counts from the request, if no more pages are coming, and only a holder that sends none
 // is asked ever more rarely.
@@ -43,6 +46,7 @@ class HeaderReader {
     uint32_t headers;      // at most
   };
 
+  void time_reply(Instant now);
   Request request_from(wire::Cursor from) const;
   Request request_for_gap(wire::Cursor from, wire::Cursor to) const;
   std::optional<Request> next_request() const;
@@ -53,6 +57,10 @@ class HeaderReader {
   std::map<wire::Cursor, wire::Headers> pages_;    // beyond the cursor
   ledger::Height asked_to_ = 0;                    // Replies should cover the heights below this.
   std::deque<std::pair<Request, Instant>> mends_;  // with when they were sent
+  std::map<ledger::Height, Instant> asked_at_;     // of the replies that have not begun
+  ledger::Height begun_ = 0;                       // since the last advance()
+  Duration least_wait_ = Duration::max();          // for a reply to begin
+  Duration queue_{};                               // The last took so much longer.
   uint32_t under_way_ = 0;
   uint32_t window_ = 1;
   uint32_t timeouts_ = 0;
