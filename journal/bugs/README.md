@@ -583,7 +583,8 @@ among the [known issues](../../docs/known-issues.md).
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template could fall back below the lent tip |  |
 | [deadline-3202](deadline-3202-debt-after-late-readers.md) | Beside a crowd, some admitted nodes get no block at all | yes |
-| [relay-3201](relay-3201-holder-unheard.md) | A relay that hears nothing of a block's only holder vouches for the tip below | yes |
+| [relay-3201](relay-3201-holder-unheard.md) | Relays vouched for the tip below a block whose only holder's port overflowed |  |
+| [client-3800](client-3800-gap-behind-a-failing-line.md) | A `gap` for blocks that a neighbour is still fetching over a failing line | yes |
 | [client-3200](client-3200-forwarded-tip-undated.md) | A block that a neighbour told of first made a client `stale` for a moment |  |
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |
 | [operator-3500](operator-3500-drain-makes-old-client-stale.md) | A drain made a client of 0.5.0 `stale` at its only relay |  |

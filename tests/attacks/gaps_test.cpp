@@ -1,5 +1,6 @@
 // A node returns from an absence, and the one relay in its reach has pruned what it missed.
 #include "attacks/chain_story.h"
+#include "support/known_bug.h"
 #include "wire/extent.h"
 
 namespace tessera::sim {
@@ -111,6 +112,17 @@ TEST_F(Gaps, ANeighbourThatNeedsLongForEachBlockIsWaitedFor) {
   world.network.set_line(servers.front()->host(), {.down_mbit = 0.4});
   node.start();
   expect_all_and_no_gap(200s);
+}
+
+// It needs 36 s for each block, and the node waits 60 s for the next.
+TEST_F(Gaps, SoIsOneWhoseLineHasAllButFailed) {
+  miss(node, 4, kLargeBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  world.network.set_line(servers.front()->host(), {.down_mbit = 0.2});
+  node.start();
+  known_bug(
+      "client-3800", [&] { expect_all_and_no_gap(300s); },
+      [&] { EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 1200s)); });
 }
 
 // Its queue is long, and it ignores the questions that exceed the node's ration.

@@ -1,7 +1,7 @@
 // A relay that cannot keep up with its peers must not pass for current, and no peer can make it
 // seem so by a claim.
 #include "attacks/story.h"
-#include "support/known_bug.h"
+#include "slowpath/mesh/hearsay.h"
 
 namespace tessera::sim {
 namespace {
@@ -39,8 +39,8 @@ class Lagging : public Story {
     EXPECT_TRUE(becomes(node, Status::fresh, 3s));
     EXPECT_EQ(relay.report().behind_because, "");
   }
-  // Relay 0 gets heartbeats in which these peers hold something else.
-  Interference peers_claim(Hosts liars, const ledger::Header& header) {
+  // Those who are told get heartbeats in which these peers hold something else.
+  Interference peers_claim(Hosts liars, const ledger::Header& header, Hosts told = only(0)) {
     const auto claim = [header, forger = Forger(world)](Packet& packet) mutable {
       auto beat = sealed_message<wire::Heartbeat>(packet);
       if (!beat) return true;
@@ -49,7 +49,24 @@ class Lagging : public Story {
       beat->holdings.height += 1000;
       return forger.reseal(packet, wire::Type::heartbeat, encoded(*beat));
     };
-    return apply({Tap{liars, only(relay.host()), Harm::impairs, claim}});
+    return apply({Tap{liars, told, Harm::impairs, claim}});
+  }
+  // Relay 1 tells relay 0 that it has long found relay 2 faint, and with this tip.
+  Interference tell(const ledger::Header& header, bool replayed = false) {
+    slowpath::Hearsay hearsay{.holder = 2, .age_ms = UINT32_MAX};
+    hearsay.holdings.tip.header = header;
+    hearsay.holdings.work = relay.report().work + relay.report().work;
+    // In the place of every other heartbeat, which is no break.
+    const auto lie = [=, forger = Forger(world), beats = 0](Packet& packet) mutable {
+      const auto beat = sealed_message<wire::Heartbeat>(packet);
+      if (!beat || ++beats % 2 == 0) return true;
+      if (!replayed || beats == 1) hearsay.stamp = beat->stamp;
+      return forger.reseal(packet, slowpath::Hearsay::kType, encoded(hearsay));
+    };
+    return apply({{only(1), only(0), Harm::impairs, lie}});
+  }
+  bool falls_behind(Duration limit) {
+    return world.run_until([&] { return !relay.report().behind_because.empty(); }, limit);
   }
   // No block's bytes leave these relays for their peers, and only one heartbeat in so many.
   Interference overflow(Hosts ports, int one_in) {
@@ -342,7 +359,7 @@ TEST_F(LaggingOfFive, ASilentHolderIsNotTakenForDeadWhileMostHeartbeatsAreLost) 
   EXPECT_TRUE(becomes(node, Status::fresh, 6s));
 }
 
-// Relay 1's port drops all that it sends relay 0 and the node. Relay 2 hears it, and says nothing.
+// Relay 1's port drops all that it sends relay 0 and the node. The other relays hear a little.
 TEST_F(LaggingOfFive, ARelayLearnsOfABlockThatOnlyItsPeersHaveSeen) {
   const Interference away = separate(only(node.host()), only(3) | only(4));
   const Interference faint = overflow(only(1), 5);
@@ -351,9 +368,134 @@ TEST_F(LaggingOfFive, ARelayLearnsOfABlockThatOnlyItsPeersHaveSeen) {
   world.run_for(15s);
   pool.submit(mine(), {.first = {1}, .only_first = true});
   world.run_for(6s);
-  known_bug(
-      "relay-3201", [&] { EXPECT_NE(node.status(), Status::fresh); },
-      [&] { EXPECT_NE(world.relay(2).report().behind_because, ""); });
+  EXPECT_NE(node.status(), Status::fresh);
+}
+
+// A port that counts packets passes the first of each round of heartbeats, which is relay 0's.
+TEST_F(LaggingOfFive, AHolderThatOnlyOneRelayHearsWellIsNotTakenForALiar) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const auto thin = [this](Packet& packet) {
+    return wire::type_of(packet.bytes) == wire::Type::heartbeat &&
+           (packet.to == 0 || world.now() % 900ms < 150ms);
+  };
+  const Interference port =
+      apply({{only(1), relays(), Harm::impairs, thin}, block_bodies(only(pool.host()), ~only(1))});
+  world.run_for(5s);
+  pool.submit(mine(), {.first = {1}, .only_first = true});
+  world.run_for(5900ms);
+  EXPECT_EQ(node.status(), Status::stale);
+}
+
+// Only relay 4 hears the holder, and its own port passes one datagram in each round.
+TEST_F(LaggingOfFive, ARelayWhosePortOverflowsTellsEachPeerInTurn) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const auto first_of_round = [this, last = Time{}](Packet& packet) mutable {
+    const auto type = wire::type_of(packet.bytes);
+    return (type == wire::Type::heartbeat || type == slowpath::Hearsay::kType) &&
+           std::exchange(last, world.now()) != world.now();
+  };
+  const Interference faint = overflow(only(1), 5);
+  const Interference ports = apply({cut(only(1), relays() & ~only(4)),
+                                    {only(4), relays(), Harm::impairs, first_of_round},
+                                    block_bodies(only(pool.host()), ~only(1))});
+  world.run_for(15s);
+  pool.submit(mine(), {.first = {1}, .only_first = true});
+  world.run_for(2500ms);
+  for (const size_t told : {0, 2, 3}) EXPECT_NE(world.relay(told).report().behind_because, "");
+}
+
+TEST_F(LaggingOfFive, AHoldersAnnouncementsTellWhatNoHeartbeatDoes) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const auto only_notices = [](Packet& packet) {
+    return wire::type_of(packet.bytes) == wire::Type::notice;
+  };
+  const Interference port = apply({{only(1), relays(), Harm::impairs, only_notices},
+                                   block_bodies(only(pool.host()), ~only(1))});
+  pool.submit(mine(), {.first = {1}, .only_first = true});
+  ASSERT_TRUE(falls_behind(2s));
+}
+
+// Its last heartbeat names a block. What the others repeat of that must not outlast their own
+// doubt.
+TEST_F(LaggingOfFive, HearsayOfADeadHolderMakesNoClientStale) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const Interference last_words = peers_claim(only(1), mine().header, relays());
+  world.run_for(300ms);
+  world.relay(1).kill();
+  EXPECT_FALSE(falls_behind(1s));
+  world.run_for(3200ms);
+  expect_never_behind();
+}
+
+TEST_F(Lagging, ByHearsayOnlyOfATipWithRealWorkThatItCouldTake) {
+  const Block& parent = publish(mine());
+  const Block& real = mine_on(parent);
+  ledger::Header no_work = real.header;
+  while (ledger::has_claimed_work(no_work, no_work.hash(), world.roster->chain)) ++no_work.nonce;
+  const Block& early =
+      mine({.parent = parent.hash, .bytes = 1000, .time = block_time(world.now() + 5h)});
+  for (const auto& header : {no_work, parent.header, early.header}) {
+    const Interference lies = tell(header);
+    expect_never_behind();
+  }
+  const Interference lies = tell(real.header);
+  EXPECT_TRUE(falls_behind(1s));
+  expect_recovery(publish(mine_on(parent)), 1s);
+}
+
+TEST_F(Lagging, OnlyForAMomentByHearsayThatIsReplayed) {
+  const Interference replays = tell(mine().header, true);
+  EXPECT_TRUE(falls_behind(1s));
+  world.run_for(slowpath::kHearsayLife + 200ms);
+  expect_never_behind();
+}
+
+// A faint holder can gain two blocks while nothing is heard of it.
+TEST_F(Lagging, ByHearsayOfAnUnlinkedTipForOneBlockHoweverElseItIsShown) {
+  const Block* tip = &publish(mine());
+  const auto unlinked = [&](Duration lead) {
+    return mine({.parent = mine_on(*tip).hash, .time = block_time(world.now() + lead)}).header;
+  };
+  const ledger::Header told_first = unlinked(1min);
+  Interference hearsay = tell(told_first);
+  EXPECT_TRUE(falls_behind(1s));
+  world.run_for(1500ms);  // Headers have whole seconds, and only a newer block uses a credit up.
+  tip = &publish(mine_on(*tip));
+  Interference claim = peers_claim(only(1), told_first);
+  world.run_for(200ms);
+  expect_never_behind();
+  hearsay.lift();
+  claim.lift();
+
+  const ledger::Header claimed_first = unlinked(2min);
+  const Interference next_claim = peers_claim(only(1), claimed_first);
+  EXPECT_TRUE(falls_behind(3s));
+  publish(mine_on(*tip));
+  const Interference next_hearsay = tell(claimed_first);
+  world.run_for(200ms);
+  expect_never_behind();
+}
+
+// Its clients count P8's 6 s from the age that it gives the block.
+TEST_F(Lagging, AFaintHoldersBlockIsAsOldAsItsLastWordWithoutIt) {
+  const Block& block = mine();
+  const Interference only_there = apply({block_bodies(only(pool.host()), ~only(1))});
+  Interference port = apply({cut(only(1), relays())});
+  pool.submit(block, {.first = {1}, .only_first = true});
+  world.run_for(1500ms);
+  const Recording told = record(world, only(0), only(node.host()));
+  Interference slow = overflow(only(1), 1);
+  port.lift();
+  world.run_for(500ms);
+  slow.lift();
+  ASSERT_TRUE(arrives(block, 2s));
+  std::set<Duration> ages;
+  for (const Packet& packet : *told) {
+    const auto said = announcement_in(packet);
+    if (said && said->holdings.work == block.work) ages.insert(said->tip_age());
+  }
+  EXPECT_THAT(ages,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Gt(2s))));
 }
 
 TEST_F(Lagging, WhenTheBlocksOfMostPeersNeverArriveAndItStillServesItsOwn) {

@@ -439,6 +439,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
             audit_.on_holdings(peer, now);
             intake_.on_holdings(peer);
           },
+          [&](const Hearsay& hearsay) { Mesh::on_hearsay(peer, hearsay, now); },
           [&](const wire::ChainAnchor& anchor) { audit_.on_anchor(peer, anchor); },
           [&](const wire::Tally& tally) { mesh_.meter().on_tally(peer.id, peer.channel(), tally); },
           [&](const wire::TallyAnswer& answer) { mesh_.on_tally_answer(peer, answer, now); },
@@ -460,7 +461,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) {
-            Mesh::read_clock(peer, notice, now);
+            Mesh::read_if_new(peer, notice, now);
             Mesh::on_notice(peer, notice);
           },
           [&](const wire::PeerOffer& offer) { intake_.on_peer_offer(*sender, peer, offer, now); },

@@ -63,7 +63,8 @@ void Announcer::sign(const wire::Holdings& holdings, Instant now) {
   const bool new_blocks = !current_ || current_->holdings.inventory != holdings.inventory;
   const bool new_tip = !current_ || current_->holdings.work != holdings.work;
   // It may have announced the same tip before it fell silent.
-  if (new_tip) tip_since_ = current_ ? std::min(now, lag_.first_seen(holdings.work)) : now - 1h;
+  if (new_tip)
+    tip_since_ = std::clamp(current_ ? lag_.first_seen(holdings.work) : kLongAgo, now - 1h, now);
   const auto tip_age = std::chrono::ceil<std::chrono::milliseconds>(now - tip_since_);
   next.edition = current_ ? current_->edition : 0;
   next.tip_since_ms = current_ ? current_->tip_since_ms : 0;

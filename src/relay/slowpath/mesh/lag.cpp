@@ -148,7 +148,8 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
     const bool faint = is_faint(peer, now);
     if (!peer.heard() && !faint) continue;
     const wire::Holdings& holdings = faint ? peer.trickle.holdings() : peer.holdings;
-    const auto tip = holdings.work > own ? proven_tip(id, holdings) : std::nullopt;
+    auto tip = holdings.work > own ? proven_tip(id, holdings) : std::nullopt;
+    if (tip) tip->since = peer.trickle.is_faint(now) ? peer.trickle.seen_without() : now;
     if (tip && tip->work > own && !is_linked(*tip) && has_lapsed(*tip, own)) {
       lapsed.push_back(*tip);
       lapsed_mask_ |= uint64_t{1} << id;
@@ -165,9 +166,7 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   }
   if (ahead.empty()) return std::nullopt;
   std::ranges::sort(ahead, std::greater(), &Tip::work);
-  for (const Tip& tip : ahead) {
-    if (is_linked(tip) && sightings_.size() < kMostDebts) sightings_.try_emplace(tip.work, now);
-  }
+  for (const Tip& tip : ahead) note(tip);
   std::optional<Tip> in_doubt;
   for (size_t holders = 0, sound = 0; const Tip& tip : ahead) {
     if (++holders > heard / 2) return tip;
@@ -187,13 +186,43 @@ std::optional<Lag::Tip> Lag::find_target(const ledger::Work& own, Instant now) {
   return in_doubt;
 }
 
+// Any peer may be behind a hearsay, so its tip counts as shown by each, and serves none again.
+bool Lag::has_credit_with_all(Tip tip, const ledger::Work& own) {
+  return std::ranges::all_of(mesh_.peers() | std::views::keys, [&](wire::RelayId id) {
+    tip.holder = id;
+    return !has_lapsed(tip, own) && credit_for(tip, own).work > own;
+  });
+}
+
+void Lag::heed_hearsay(std::optional<Tip>& target, const ledger::Work& own, Instant now) {
+  for (const Peer& peer : mesh_.peers() | std::views::values) {
+    const auto& [stamp, holder, age_ms, holdings] = peer.hearsay;
+    if (now >= peer.hearsay_arrived + kHearsayLife || !mesh_.peers().contains(holder)) continue;
+    std::optional<Tip> tip = proven_tip(holder, holdings);
+    if (!tip || tip->work <= (target ? target->work : own) || tip->cheap || is_rejected(*tip) ||
+        is_early(tip->header, context_.block_clock) ||
+        (!is_linked(*tip) && !has_credit_with_all(*tip, own)))
+      continue;
+    tip->since = peer.hearsay_arrived - age_ms * 1ms;
+    note(*tip);
+    // The teller may have come out of a long cut, while this relay saw the block come.
+    if (const Instant seen = first_seen(tip->work); seen != kNever) tip->since = seen;
+    target = tip;
+  }
+}
+
+void Lag::note(const Tip& tip) {
+  if (is_linked(tip) && sightings_.size() < kMostDebts) sightings_.try_emplace(tip.work, tip.since);
+}
+
 void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
   const ledger::Work before = std::exchange(own_, own);
   if (before == own && now < next_look_) return;
   if (own > before) carry_credits_over(before, own);
   sightings_.erase(sightings_.begin(), sightings_.lower_bound(own));
   next_look_ = now + kPeriod;
-  const std::optional<Tip> target = find_target(own, now);
+  std::optional<Tip> target = find_target(own, now);
+  heed_hearsay(target, own, now);
   overdue_.reset();
   if (!target) return debts_.clear();
   target_ = *target;
@@ -202,9 +231,7 @@ void Lag::update(const ledger::Work& own, bool advertising, Instant now) {
   if (debts_.size() == kMostDebts) {
     debts_.back().work = target->work;
   } else if (debts_.empty() || debts_.back().work < target->work) {
-    const Trickle& trickle = mesh_.peers().at(target->holder).trickle;
-    const Instant since = trickle.is_faint(now) ? trickle.seen_without() : now;
-    debts_.push_back({target->work, advertising ? since + kGrace : now});
+    debts_.push_back({target->work, advertising ? target->since + kGrace : now});
   }
   for (const Debt& debt : debts_) {
     if (debt.due <= now) overdue_ = debt.work;

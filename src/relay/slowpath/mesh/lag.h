@@ -10,6 +10,7 @@
 //   - one is, and it is faint (trickle.h), so that its own clients may not hear of the block. The
 //     time then counts from its last heartbeat without it. While its own port is strained, that
 //     does not end by hearing the peer better, nor by a silence while most other peers are faint;
+//   - a peer says that it finds one so (hearsay.h), however well or ill this relay hears that one;
 //   - one is, with a tip that the relay cannot judge: their clocks disagree on it, or no headers
 //     link it. The relay cannot tell who is wrong, so that peer is believed for as much work as
 //     the tips that it has shown have themselves. A liar so pays a block's work for each block.
@@ -55,7 +56,7 @@ class Lag {
   std::optional<wire::Behind> notice() const;
   // The work that would make it behind if it went on lacking it. None if there is no such work.
   ledger::Work awaited() const { return debts_.empty() ? ledger::Work{} : debts_.back().work; }
-  // When it first saw a peer with so much work, if that was more than its own. Else kNever.
+  // Since when a peer has had so much work, if that was more than the relay's own. Else kNever.
   Instant first_seen(const ledger::Work& work) const;
   // The peers that count as silent, a bit for each.
   uint64_t lapsed_mask() const { return lapsed_mask_; }
@@ -69,6 +70,7 @@ class Lag {
     ledger::Header header{};
     wire::RelayId holder = 0;
     bool cheap = false;  // Only a validator could say whether it is real work.
+    Instant since{};     // when it was seen or, if its holder is faint, may have come
   };
   struct Debt {
     ledger::Work work;
@@ -96,6 +98,9 @@ class Lag {
   bool is_faint(const Peer& peer, Instant now) const;
   bool cannot_blame(const Tip& tip, Instant now) const;
   std::optional<Tip> find_target(const ledger::Work& own, Instant now);
+  bool has_credit_with_all(Tip tip, const ledger::Work& own);
+  void heed_hearsay(std::optional<Tip>& target, const ledger::Work& own, Instant now);
+  void note(const Tip& tip);
   std::string cause() const;
 
   const Context& context_;

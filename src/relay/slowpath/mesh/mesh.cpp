@@ -118,6 +118,32 @@ void Mesh::beat(Peer& peer, Instant now) {
   if (peer.heard()) meter_.tally(peer.id, peer.channel(), peer.paths.size() > 1);
 }
 
+std::optional<Hearsay> Mesh::faint_holder(Instant now) const {
+  std::optional<Hearsay> best;
+  for (const auto& [id, peer] : peers_) {
+    const Trickle& trickle = peer.trickle;
+    if (now - kHearsayDelay < peer.ahead_since || now >= trickle.last_word() + kHearsayLife ||
+        !trickle.is_faint(now) || trickle.resyncs(now) ||
+        (best && best->holdings.work >= trickle.holdings().work))
+      continue;
+    const Duration age = std::min<Duration>(now - trickle.seen_without(), 1h);
+    best = {stamps_.make(now), id, static_cast<uint32_t>(age / 1ms), trickle.holdings()};
+  }
+  return best;
+}
+
+// This relay's port may overflow too, and then passes only the first few of each round.
+void Mesh::tell(const Hearsay& hearsay) {
+  wire::List<Peer*, wire::kMaxRelays> lacking;
+  for (Peer& peer : peers_ | std::views::values) {
+    if (!peer.paths.empty() && peer.trickle.holdings().work < hearsay.holdings.work)
+      lacking.push_back(&peer);
+  }
+  ++hearsay_rounds_;
+  for (size_t i = 0; i < lacking.size(); ++i)
+    lacking[(hearsay_rounds_ + i) % lacking.size()]->channel().send(hearsay);
+}
+
 Instant Mesh::choose_path(Peer& peer, bool beats, Instant now) {
   wire::Channel& channel = peer.channel();
   if (const std::optional<wire::Path> winner = peer.race.take_winner(now)) {
@@ -221,19 +247,28 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
   tracker_.on_holdings(peer.id, heartbeat.holdings, {}, arrived);
 }
 
+// A pass would not do against replays: a teller that is seldom heard has only an old one.
+void Mesh::on_hearsay(Peer& peer, const Hearsay& hearsay, Instant arrived) {
+  const uint64_t last = peer.hearsay.stamp;
+  if (hearsay.stamp == last || wire::Stamps::precedes(hearsay.stamp, last)) return;
+  peer.hearsay = hearsay;
+  peer.hearsay_arrived = arrived;
+}
+
 // A peer has no pass from its start until it has taken one of this relay's stamps.
 bool Mesh::is_old(const Peer& peer, wire::Pass pass, Instant now) const {
   if (pass == 0) return peer.heard() && peer.has_pass;
   return !stamps_.made_since(pass, now - kPassLife, now);
 }
 
-void Mesh::read_clock(Peer& peer, const wire::Notice& notice, Instant arrived) {
+void Mesh::read_if_new(Peer& peer, const wire::Notice& notice, Instant arrived) {
   const auto announcement = wire::peek<wire::Announcement>(notice.announcement);
   if (!announcement || announcement->relay != peer.id || announcement->seq <= peer.clock.seq)
     return;
   // Beyond any header's time.
   const int64_t time_ms = std::clamp<int64_t>(announcement->time_ms, 0, int64_t{1} << 42);
   peer.clock = {announcement->seq, WallTime(time_ms * 1ms), arrived};
+  peer.trickle.on_announcement(announcement->holdings, arrived);
 }
 
 WallTime Mesh::block_clock(Instant now) const {
@@ -276,11 +311,15 @@ Instant Mesh::advance(Instant now) {
     beat_at_ = now + kBeatPeriod;
     beats_.charge(1, now);
     meter_.on_beat(now);
+    if (const std::optional<Hearsay> hearsay = faint_holder(now)) tell(*hearsay);
   }
   Instant next = beat_at_;
   gossip_.set_rate(context_.port.rate() * kGossipPart);
   for (auto& [id, peer] : peers_) {
     peer.source->usable = now < peer.echoed + kHeardFor;
+    peer.ahead_since = peer.trickle.holdings().work > inventory_.holdings().work
+                           ? std::min(peer.ahead_since, peer.trickle.seen_without())
+                           : kNever;
     next = std::min(next, choose_path(peer, beats, now));
     if (beats) beat(peer, now);
     if (peer.heard())

@@ -6,6 +6,7 @@
 
 #include "slowpath/context.h"
 #include "slowpath/intake/inventory.h"
+#include "slowpath/mesh/hearsay.h"
 #include "slowpath/mesh/loss_meter.h"
 #include "slowpath/mesh/path_race.h"
 #include "slowpath/mesh/trickle.h"
@@ -36,6 +37,9 @@ struct Peer {
   Instant beat_sent = kLongAgo;
   wire::Holdings holdings;
   Trickle trickle;
+  Instant ahead_since = kNever;  // by that
+  Hearsay hearsay;               // its latest
+  Instant hearsay_arrived = kLongAgo;
   Bytes announcement;  // its highest, kept in case it forgets
   uint64_t edition = 0;
   struct Clock {
@@ -87,6 +91,7 @@ class Mesh {
   double overdue_share(Instant now) const;
   void on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat, const wire::Envelope& envelope,
                     const wire::Path& from, Instant arrived);
+  static void on_hearsay(Peer& peer, const Hearsay& hearsay, Instant arrived);
   static void on_path_probe(Peer& peer, const wire::PathProbe& probe, const wire::Path& from);
   void on_tally_answer(Peer& peer, const wire::TallyAnswer& answer, Instant arrived);
   void on_path_echo(Peer& peer, const wire::PathEcho& echo, Instant arrived) const {
@@ -94,7 +99,8 @@ class Mesh {
   }
   // Whether a datagram with this pass was sealed so long ago that its seal may be forgotten.
   bool is_old(const Peer& peer, wire::Pass pass, Instant now) const;
-  static void read_clock(Peer& peer, const wire::Notice& notice, Instant arrived);
+  // Only an announcement that is newer than all before it shows the peer as it is now.
+  static void read_if_new(Peer& peer, const wire::Notice& notice, Instant arrived);
   // The median of the relays' clocks, if that is ahead of this one's by less than two hours. A
   // relay whose clock is slow so takes each block that the others do, and no minority can move it.
   WallTime block_clock(Instant now) const;
@@ -106,6 +112,8 @@ class Mesh {
 
  private:
   void beat(Peer& peer, Instant now);
+  std::optional<Hearsay> faint_holder(Instant now) const;
+  void tell(const Hearsay& hearsay);
   void answer_in(Peer& peer, uint64_t session) const;
   Instant choose_path(Peer& peer, bool beats, Instant now);
   void audit(Peer& peer, Instant now);
@@ -126,6 +134,7 @@ class Mesh {
   transfer::Pacer gossip_{context_.port.rate()};
   Instant beat_at_ = kLongAgo;
   uint64_t told_inventory_ = 0;
+  size_t hearsay_rounds_ = 0;
   Bytes announcement_;
   uint64_t edition_ = 0;
 };

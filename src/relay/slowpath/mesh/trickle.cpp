@@ -20,25 +20,32 @@ void Trickle::on_heartbeat(const wire::Holdings& holdings, bool echoes, Instant 
   if (!arrivals_.empty() && arrived > arrivals_.back() + kBreak)
     breaks_recur_ = arrived < std::exchange(break_ended_, arrived) + 2 * kFaintFor;
   deaf_ = !echoes;
-  if (holdings.work > holdings_.work && !arrivals_.empty()) seen_without_ = arrivals_.back();
+  on_announcement(holdings, arrived);
   holdings_ = holdings;
   arrivals_.push_back(arrived);
+}
+
+// A relay announces a block only after its heartbeats have named it, so this lowers nothing.
+void Trickle::on_announcement(const wire::Holdings& holdings, Instant arrived) {
+  if (holdings.work > holdings_.work) {
+    holdings_ = holdings;
+    seen_without_ = last_word_;
+  }
+  last_word_ = arrived;
 }
 
 bool Trickle::resyncs(Instant now) const { return now < inquired_ + kBreak; }
 
 bool Trickle::is_faint(Instant now) const {
   if (arrivals_.empty()) return false;
-  const Duration silence = now - arrivals_.back();
-  return ((deaf_ || silence > kBreak) && silence < kFirstBreak) || came_back(now);
+  const bool broken_off = now > arrivals_.back() + kBreak;
+  return ((deaf_ || broken_off) && now < last_word_ + kFirstBreak) || came_back(now);
 }
 
-bool Trickle::is_dead(Instant now) const {
-  return arrivals_.empty() || now >= arrivals_.back() + kFaintFor;
-}
+bool Trickle::is_dead(Instant now) const { return now >= last_word_ + kFaintFor; }
 
 bool Trickle::came_back(Instant now) const {
-  return (break_ended_ > arrivals_.front() && now < arrivals_.back() + kFaintFor) ||
+  return (break_ended_ > arrivals_.front() && !is_dead(now)) ||
          (breaks_recur_ && now < break_ended_ + kFaintFor);
 }
 

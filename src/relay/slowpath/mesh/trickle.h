@@ -2,7 +2,8 @@
 //
 // They count whether or not they echo a stamp. A peer is *faint* if they show that it hears
 // nothing, or have just broken off, or have lately done so and come again: it may run, and its
-// clients hear as little of it. After 12 s without any it is taken for dead.
+// clients hear as little of it. Its new announcements tell as much of its life and its tip. After
+// 12 s without either it is taken for dead.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -17,6 +18,7 @@ inline constexpr Duration kBeatPeriod = 150ms;
 class Trickle {
  public:
   void on_heartbeat(const wire::Holdings& holdings, bool echoes, Instant arrived);
+  void on_announcement(const wire::Holdings& holdings, Instant arrived);
   void on_inquiry(Instant arrived) { inquired_ = arrived; }
 
   // It still asks what a restarted relay asks, and so announces nothing.
@@ -31,6 +33,7 @@ class Trickle {
   const wire::Holdings& holdings() const { return holdings_; }
   // When the peer was last known to have less work than those.
   Instant seen_without() const { return seen_without_; }
+  Instant last_word() const { return last_word_; }
 
  private:
   bool came_back(Instant now) const;
@@ -38,6 +41,7 @@ class Trickle {
   boost::circular_buffer<Instant> arrivals_{16};
   wire::Holdings holdings_;
   Instant seen_without_ = kLongAgo;
+  Instant last_word_ = kLongAgo;
   Instant break_ended_ = kLongAgo;
   Instant inquired_ = kLongAgo;
   bool breaks_recur_ = false;
