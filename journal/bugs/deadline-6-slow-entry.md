@@ -52,3 +52,5 @@ and `RightOfWay` is deleted. Only a majority of the peers can cause that, and th
 | If it is under three quarters full, or cut to under a third, or they lack its tip (kept) | 1 of seeds 100 to 123 fails | Unchanged |
 
 That one failure was not traced. A likely cause: missed beats look the same at any overflow, so a third cut is undone as useless. [The patch of step 3](../line-step-3.patch) undoes them only after the deepest.
+
+**The marked test** is `FullSize.ABlockThatEntersByAPortThatDropsPacketsIsInTime`. At 43ca7122, seeds 100 to 154 passed, and in seed 155 the mesh took 3.7 s of virtual time.

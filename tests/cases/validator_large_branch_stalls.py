@@ -6,12 +6,14 @@ The branch has 267 MB, and the nodes are down until it has overfilled the quaran
 it has more than the 256 MiB that a submitter keeps under way. With --control it has 40 MB.
 With --crash each node once forgets the last blocks that it was shown.
 With --bridge the branch comes from a node. With --late the second node is back only once the first
-relay holds the whole branch.
+relay holds the whole branch. With --down it never is, which runs only with TESSERA_FULL_SIZE.
 """
 # Variant: --crash
 # Variant: --huge
 # Variant: --huge --late
 # Variant: --huge --bridge
+# Variant: --huge --down
+import os
 import sys
 
 from kit.bridges import start_bridge
@@ -20,7 +22,9 @@ from kit.harness import (
     CONTROL,
     DIR,
     ROSTER,
+    SKIPPED,
     init,
+    known_bug,
     ready,
     relay,
     start,
@@ -45,6 +49,11 @@ class CrashingNode(ForkingNode):
 
 
 HUGE = "--huge" in sys.argv
+if "--down" in sys.argv:
+    known_bug("relay-1609")
+    if "TESSERA_FULL_SIZE" not in os.environ:
+        print("skipped: TESSERA_FULL_SIZE is not set")
+        sys.exit(SKIPPED)
 LENGTH = 40 if CONTROL else 285 if HUGE else 270
 init()
 nodes = [CrashingNode(i) for i in range(2)]
@@ -69,6 +78,15 @@ else:
 assert CONTROL or until(
     lambda: all(status(i)["events"]["slow"].get("pushed_out", 0) > 60 for i in (0, 1)), 120
 )
+if "--down" in sys.argv:
+    nodes[0].down = False
+    assert until(lambda: len(nodes[0].branches) > 1.95 * LENGTH, 120)
+    in_time, held = until(lambda: height(0) == LENGTH, 30), height(0)
+    verdict(
+        in_time,
+        f"30 s after its node had the branch, the relay held {held} of {LENGTH} blocks",
+        bounded=until(lambda: height(0) == LENGTH, 240),
+    )
 for node in nodes:
     node.down = False
     if "--late" in sys.argv:

@@ -53,6 +53,20 @@ TEST_F(FullSize, ABacklogThatUnevenPortsCanCarryArrivesInTime) {
   expect_late_clients("deadline-5", "load/hijack-end-uneven.toml", {});
 }
 
+// About one seed in fifty shows it, and which does changes with any change of timing.
+TEST_F(FullSize, ABlockThatEntersByAPortThatDropsPacketsIsInTime) {
+  Process sim({"tessera-sim", "--crowd", "slow-entry", "--port", "packets", "--seed", "124",
+               "--count", "48", "--max-failures", "48", "--threads", "8"});
+  while (sim.running()) std::this_thread::sleep_for(1s);
+  const std::string out = sim.out();
+  known_bug_in_real_time(
+      "deadline-6", [&] { EXPECT_THAT(out, testing::HasSubstr("\n0 of 48 seeds failed")); },
+      [&] {
+        EXPECT_THAT(out, testing::ContainsRegex("\n[0-4] of 48 seeds failed"));
+        EXPECT_THAT(out, testing::Not(testing::ContainsRegex("never=[1-9]|[1-9]0* with a wrong")));
+      });
+}
+
 TEST_F(FullSize, TheLastClientsOfTwoLargeBlocksAreInTime) {
   expect_late_clients("deadline-57", "scale/twentieth-of-whole-network.toml", {"--virtual"});
 }
