@@ -2,7 +2,7 @@
 
 **The problem.** An [instant template](instant-templates.md) was empty. DATUM kept it for 42 s, so three in four of its blocks had no fees. An invalid template costs a whole block.
 
-All figures are of real time, on three cores of a machine whose load was 55 to 90 on 32.
+All figures are of real time. Unless they name the idle machine, they are from three cores of a machine whose load was 55 to 90 on 32.
 
 ## Decisions
 
@@ -41,7 +41,7 @@ The bound on signature operations reads a public key as a script. Of 3,000 keys 
 
 What is missing comes while the node validates, so a slower node lowers the share.
 
-## Delay: within 25 ms at 1.5 MB, and at that limit at 4
+## Delay: within 25 ms at 1.5 MB, and at 4 only in the median
 
 `bench/pools/run instant_templates delay`, from the notice to the last byte of a long poll. The relays have an external validator, and the block of 4 MB has 11,800 transactions.
 
@@ -71,6 +71,43 @@ The client also rebuilds from the mempool that is read for templates. With `--sh
 - An idle machine gave 18 to 21 at 4 MB and 7 to 8 at 1.5, half-way through these changes. But its empty templates took 14 to 16 at 4 MB, most likely waiting for the stand-in's word on the password, and the filled ones 30 to 37. The benchmark now uses `--rpc-credentials`, and an empty one takes 1.
 - Neither page faults nor the mempool's reader showed in a profile. The slow blocks lost their time in the relay's sync, or waiting for one of three cores.
 
+### On the idle machine
+
+It is an EPYC with 32 cores and no AVX-512. Each figure is from a traced run of 15 blocks, and each try ran by turns with the code as it stands. **The target is missed at 4 MB, and no try was kept.**
+
+| Later than an empty one, ms | Medians | Worst of each run |
+|---|---|---|
+| 4 MB, as it stands | 20.8, 20.5, 21.3 | **27.4, 28.3, 27.5** |
+| The first try | 21.7, 22.1, 21.8 | 31.6, 30.0, 27.5 |
+| 4 MB, as it stands, later | 19.6, 24.3, 23.1 | **26.6, 37.2, 29.7**; 14 of 45 blocks were over 25 |
+| The second try | 21.6, 22.3, 27.2 | 30.6, 27.2, 67.0 |
+| 1.5 MB, the second try only | 8.9, 9.3, 12.9 | 15.2, 15.1, 30.1 |
+
+In the second try's last run the host withheld 1.4 s of processor time, and in the others under 0.3.
+
+| Step at 4 MB, as it stands | ms | Floor | What bounds it |
+|---|---|---|---|
+| From the verdict to a whole sketch | 3.2 | 2 | Two syncs, three processes |
+| Matching it with the mempool | 2.5 | 1.5 | A SipHash for each transaction, also those of the last three blocks |
+| Copying, parsing and comparing with the guesses | 3.3 | 2 | 20 MB of cold memory |
+| Two trees | 2.1 | 2 | 71,000 compressions of SHA-256 |
+| Striking out and choosing | 1.5 | 0.8 | Cold tables |
+| The text | 2.4 | 2 | 10 MB read and written |
+| The socket | 5.2 | 3.5 | Two copies of 10 MB |
+| Changes of thread, and waits for a core | About 2 | 0 | |
+
+The floors are estimates, and add up to 14 on one core. Nothing is hashed or made into hexadecimal twice. The slow blocks lose 1 to 4 ms at each of several steps, probably to the other programs on that host.
+
+| Try | Change | Its own step, ms |
+|---|---|---|
+| First | The server's thread makes the text in pieces, as it sends them | Text and socket took 8.1, beside 7.6. |
+| First | [The second tree on a helper](pool-to-pool-cores-second-tree.patch) | 1.5 to 2.0, beside 2.0 to 2.6 |
+| Second | [Helpers make the pieces](filled-templates-pieces.patch) | 7.5, beside 7.6, and choosing took 0.5 more. The sender's processor time rose from 2.8 to 5. Why was not traced. |
+| Second | [Short ids at the verdict](filled-templates-short-ids.patch) | Matching took 1.4, beside 2.5, but the announcement was read 0.4 later. With slower syncs it should keep its gain. |
+| Neither | [Prefetching in three stages](filled-templates-prefetch.patch) | The busy machine, timed alone with cold caches: 2.2 to 2.4, beside 2.3 to 2.7. Freeing took 0.1 more. |
+
+The wrong guess was that the steps would overlap if they had threads. The table's first four steps, half of the whole, go only if the pool has the body before the verdict. A relay would then send pools a block that it may yet reject, which P5 forbids as it is worded. To push at the verdict would hide only the syncs.
+
 ## Real pool software
 
 Each ran on bcoin with the file in `packaging/pools/`, in a namespace with only loopback, and had one line changed to take regtest's shares. The node was kept from each block until the miner had work. Times are from starting `submit` or sending the share, over five blocks of 200 to 300 transactions. bcoin accepted every block that was mined on an instant job.
@@ -85,6 +122,5 @@ ckpool subscribes to every topic, and logs three errors for each block.
 
 ## Next steps
 
-1. Let pools fetch a body while the relay still validates it. That would take the sync and the rebuild, two thirds of the delay, off the way. Until then a slow disk at the relay adds its sync, and above 2 MB with an external validator two. It needs a second kind of download in the client.
-2. Write the text into the socket piece by piece, for about 2 ms.
-3. Run all of it against Bitcoin Core, and the real pool software again.
+1. Let pools fetch a body while the relay still validates it. That would take the sync and the rebuild, half of the delay or more, off the way. Until then a slow disk at the relay adds its sync, and above 2 MB with an external validator two. It needs a second kind of download in the client, and an exception to P5.
+2. Run all of it against Bitcoin Core, and the real pool software again.
