@@ -18,6 +18,7 @@ constexpr size_t kBacklogBlocks = 3;   // Mempools hold so much that is never mi
 constexpr double kCalmLoad = 0.5;
 constexpr double kHijackedShare = 0.7;
 constexpr Duration kHijackTime = 30s;
+constexpr Duration kLateTime = 2s;
 constexpr double kSlowEntryRoom = 10;
 constexpr double kPortBurstPackets = 256;
 constexpr double kServeMbit = 200;
@@ -255,6 +256,20 @@ class Crowd {
     world_.scheduler.at(load_end(), [this] { hijack_.reset(); });
   }
 
+  // They read in order, and so catch up at twice the speed.
+  void start_reading_late() {
+    const Time end = world_.now() + kLateTime;
+    const Duration most = from_seconds(options_.late_s);
+    world_.network.add_tap(
+        {world_.client_hosts(), world_.relay_hosts(), Harm::none, [=, this](const Packet& packet) {
+           const Duration late = std::min(most, most - (world_.now() - end) / 2);
+           if (late <= 0s) return true;
+           const Link& way = world_.network.link(packet.from, packet.to);
+           if (!world_.random.chance(way.loss)) world_.network.inject(packet, way.delay + late);
+           return false;
+         }});
+  }
+
   void count_ports() {
     const Hosts relays = world_.relay_hosts();
     world_.network.add_tap({relays, ~Hosts{}, Harm::none, [this](const Packet& packet) {
@@ -294,6 +309,7 @@ class Crowd {
       count_ports();
       world_.scheduler.every(kSamplePeriod, end, [this] { sent_.push_back(datagrams_sent()); });
       if (hijack()) start_hijack();
+      if (options_.late_s > 0) start_reading_late();
     });
     scheduler.every(block_gap(), load_end() - scenario::kSendAheadLead, [this] { mine(); });
     // No calm block is mined once everyone has caught up, or too late to be delivered.

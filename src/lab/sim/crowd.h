@@ -48,6 +48,8 @@ struct CrowdOptions {
   // Further nodes, admitted after all others, that take each block once. The ports are not sized
   // for them, and no wait of theirs counts but in the broken promises.
   size_t newcomers = 0;
+  // For the first 2 s of the first block, relays read their clients' datagrams this late.
+  double late_s = 0;
   double patience_s = 30;  // after the load has ended
   TraceOptions trace;
 };

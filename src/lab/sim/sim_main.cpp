@@ -56,7 +56,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
           ->excludes("--neighbours", "--pools", "--rogues", "--impostors", "--lines");
-  const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
+  const auto add = [&]<class Value>(const char* name, Value CrowdOptions::*field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
       if (crowd) (*crowd).*field = value;
@@ -83,6 +83,9 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
       ->check(CLI::Range(0.0, 1.0));
   add("--newcomers", &CrowdOptions::newcomers, "Later nodes, for which the ports are not sized")
       ->check(CLI::Range(0, 1000));
+  add("--late", &CrowdOptions::late_s,
+      "Seconds by which relays read late, as the first block comes")
+      ->check(CLI::Range(0.0, 10.0));
   add("--patience", &CrowdOptions::patience_s, "Seconds to wait for recovery after the load")
       ->check(CLI::Range(1.0, 1000.0));
 }

@@ -101,12 +101,11 @@ void Scheduler::charge(const Job& job, int64_t datagrams, Instant now) const {
       {job.block, {Order::socket_name(job.path.remote), static_cast<int16_t>(datagrams)}});
 }
 
-// No honest client asks for a whole block more while it waits behind a queue, or lets a request
-// beyond its share run out.
+// Only what was sent stays a debt. But in the last place the accounts may be full, and the refund
+// of a charge that they have not taken would pay for what was sent.
 void Scheduler::drop(const Entry& entry, Instant now) const {
   const Job& job = entry.job;
-  if (now >= entry.expires && !job.in_share) return;
-  if (job.paid_at && job.place < *job.paid_at + Order::kPlacesPerBlock)
+  if (job.paid_at && setup_.order.own_place(job.asker(), now) < Order::kPlaces - 1)
     charge(job, -int64_t{entry.datagrams}, now);
 }
 

@@ -247,6 +247,15 @@ TEST_F(Downloading, ANodeWhoseOnlyRelayStallsInAHerdAsksForNoByteTwice) {
   EXPECT_EQ(bytes, body_bytes);
 }
 
+TEST_F(Downloading, ItLeavesNoRequestBehindAtRelaysThatReadLate) {
+  for (int count = 0; count < 8; ++count) add_relay(Manner::honest, 20ms).rtt = 1200ms;
+  run_for(590ms);
+  ASSERT_GT(asked.size(), 4U);
+  run_for(590ms);
+  ASSERT_EQ(download->bytes_received(), 0U);
+  EXPECT_LE(std::ranges::count(asked, false, &Asked::withdrawn), 1);
+}
+
 TEST_F(Downloading, ARequestIsWithdrawnOnceTheReplyThatItReplacedHasCome) {
   Supplier& stalling = add_relay(Manner::honest, 20ms);
   add_relay(Manner::honest, 30ms).queue = 400ms;

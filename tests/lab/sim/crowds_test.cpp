@@ -128,7 +128,7 @@ TEST_F(Crowds, NodesWithOneRelayAreNotLeftToTheEndOfAHerd) {
 }
 
 // As scenarios/flood/ambush-modest.toml.
-TEST_F(Crowds, NewcomersMakeNoAdmittedNodeLate) {
+CrowdOptions beside_newcomers() {
   CrowdOptions options = shaped(Shape::herd, 0, honest);
   options.nodes = 140;
   options.newcomers = 300;
@@ -136,7 +136,24 @@ TEST_F(Crowds, NewcomersMakeNoAdmittedNodeLate) {
   options.block_s = 2.3;
   options.load = 0.46;
   options.patience_s = 10;
-  EXPECT_EQ(run_safely(options).reach, 1);
+  return options;
+}
+
+TEST_F(Crowds, NewcomersMakeNoAdmittedNodeLate) {
+  EXPECT_EQ(run_safely(beside_newcomers()).reach, 1);
+}
+
+// Nodes ask one relay after another meanwhile, and a debt would put them behind the newcomers.
+TEST_F(Crowds, NewcomersStopNoAdmittedNodeWhenRelaysReadLate) {
+  CrowdOptions options = beside_newcomers();
+  options.late_s = 0.6;
+  const CrowdResult result = run_safely(options);
+  known_bug(
+      "deadline-1", [&] { EXPECT_EQ(result.reach, 1); },
+      [&] {
+        EXPECT_EQ(result.never, 0U);
+        EXPECT_LT(result.time_to_all, 10s);
+      });
 }
 
 TEST_F(Crowds, AHerdWithNeighboursKeepsEveryPromise) {

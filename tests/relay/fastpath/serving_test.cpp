@@ -70,7 +70,8 @@ class Serving : public testing::Test, public wire::Outbox, protected Rig {
   }
 
   // `each_ms` runs once a millisecond.
-  void run(Duration span, const std::function<void()>& each_ms = [] {}) {
+  void run(
+      Duration span, const std::function<void()>& each_ms = [] {}) {
     for (const Instant end = now + span; now < end; now += 1ms) {
       each_ms();
       path->advance(now, *this);
@@ -730,6 +731,48 @@ TEST_F(Serving, AFirstCopyKeepsItsPlaceWhenItsAskerAsksAgainUnderAnotherToken) {
   ask(callers[1]);
   run(100ms);
   EXPECT_THAT(served, ElementsAre(0, 3, 1, 2));
+}
+
+// Requests that were paid for, and have not been sent.
+class Unsent : public Serving {
+ protected:
+  int64_t told_to_mesh() {
+    int64_t datagrams = 0;
+    for (Usage told; state.untold.pop(told);) datagrams += told.taken.datagrams;
+    return datagrams;
+  }
+  void report_blocks(int16_t blocks) {
+    for (int16_t count = 0; count < blocks; ++count)
+      order.charge({tag_of(wanted, kBlockBytes), {Order::socket_name(asker.address), 100}}, now);
+  }
+
+  Caller asker = admit_many(1).front();
+  std::vector<Caller> others = admit_many(20);
+};
+
+TEST_F(Unsent, AreNoDebtOnceTheyHaveRunOut) {
+  for (int i = 0; i < 3; ++i) ask(asker);
+  now += 3s;
+  run(100ms);
+  ASSERT_THAT(served, testing::IsEmpty());
+  EXPECT_EQ(told_to_mesh(), 0);
+}
+
+TEST_F(Unsent, AreNoDebtThoughTheyHadGoneFarBack) {
+  const uint64_t token = ask(asker);
+  for (Caller& other : others) ask(other);
+  report_blocks(3);
+  run(20ms);
+  ASSERT_EQ(state.events[Event::demotions], 1);
+  told_to_mesh();
+  withdraw(token);
+  EXPECT_EQ(told_to_mesh(), -100);
+}
+
+TEST_F(Unsent, PayOffNothingOfAFullAccount) {
+  report_blocks(20);
+  withdraw(ask(asker));
+  EXPECT_EQ(told_to_mesh(), 100);
 }
 
 // One relay stalled, so an elder has had most of a block from it and from another.

@@ -324,7 +324,7 @@ void Download::on_deadline(size_t index, Instant now) {
       flight.acknowledged != kNever || source.is_busy(now) || source.holds_back(now);
   if (source.channel.to_client || (unanswered() && !may_stand && flights_.size() > 1)) {
     feed.rested = now + path.backoff();
-    return end_flight(index, now);
+    return withdraw(index, now);
   }
   send(flight, now);
 }

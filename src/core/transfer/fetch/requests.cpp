@@ -77,11 +77,14 @@ bool Download::move_if_better(size_t index, Instant now) {
 void Download::withdraw(size_t index, Instant now) {
   Flight& flight = flights_[index];
   const Feed& feed = feeds_[flight.feed];
-  const wire::Channel& channel = feed.source->channel;
-  // One that was never acknowledged is probably lost, and not worth the next request's token.
+  const Source& source = *feed.source;
+  const wire::Channel& channel = source.channel;
+  // One that was never acknowledged may be lost, and not worth the next request's token. But a
+  // relay may only be late to read, and what it then finds is a debt at all relays.
+  const bool seems_lost =
+      (source.neighbour || source.doubted) && (source.path.misses() > 1 || unanswered());
   const bool may_stand =
-      ((feed.source->path.misses() <= 1 && !unanswered()) || feed.source->is_busy(now)) &&
-      channel.outbox->takes_request_at() == kLongAgo;
+      (!seems_lost || source.is_busy(now)) && channel.outbox->takes_request_at() == kLongAgo;
   // An offerer has one taker at a time, and is told when that has the block.
   if (flight.waits() && !channel.to_client && (flight.acknowledged != kNever || may_stand))
     feed.send({hash_, flight.token});
