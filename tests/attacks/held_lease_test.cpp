@@ -1,6 +1,7 @@
 // An attacker on the path to a submitter's nearest relay tries to keep the lease there, so that the
 // other relays are refused the block.
 #include "sim/only_late.h"
+#include "sim/shaped_way.h"
 #include "story.h"
 #include "support/known_bug.h"
 
@@ -164,6 +165,56 @@ TEST_P(OverratedUplink, IsNotSharedOutAmongTheRelays) {
 }
 INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, OverratedUplink,
                          testing::Combine(testing::Bool(), testing::Values(30)));
+
+// Each policer saves credit, so its path seems fast at first.
+class PolicedPaths : public HeldLease {
+ protected:
+  PolicedPaths() {
+    for (const RelayHost& relay : world.relays)
+      world.network.link(submitter.host(), relay.id()).delay = 45ms + 10ms * relay.id();
+  }
+
+  void police(HostId relay, double path_mbit, double credit_s = 1) {
+    const auto burst = static_cast<size_t>(transfer::mbit_to_bytes_per_s(path_mbit) * credit_s);
+    policers.emplace_back(world, only(submitter.host()), only(relay),
+                          WayShape{path_mbit, 0s, burst}, true);
+  }
+  void expect_blocks_to_get_out() {
+    for (int count = 0; count < 3; ++count) {
+      world.run_for(5s);
+      EXPECT_TRUE(a_block_gets_out()) << count;
+    }
+  }
+
+  std::deque<ShapedWay> policers;
+};
+
+TEST_P(PolicedPaths, DoNotKeepAWideUplinkFromASoundRelay) {
+  police(0, 3.2);
+  police(1, 3.2);
+  expect_blocks_to_get_out();
+}
+
+TEST_P(PolicedPaths, NorFromANeighbour) {
+  ClientHost& neighbour = world.add_client({.serves_mbit = 1000});
+  submitter.name_neighbour(neighbour);
+  world.start_all();
+  for (const HostId relay : {0, 1, 2}) police(relay, 1.2);
+  world.network.link(submitter.host(), neighbour.host()).delay = 50ms;
+  expect_blocks_to_get_out();
+}
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, PolicedPaths,
+                         testing::Combine(testing::Bool(), testing::Values(1000)));
+
+class PolicedPathsOfAThinUplink : public PolicedPaths {};
+
+TEST_P(PolicedPathsOfAThinUplink, AreLeftForASoundOne) {
+  police(0, 1.3, 0.2);
+  police(1, 1.3, 0.2);
+  expect_blocks_to_get_out();
+}
+INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, PolicedPathsOfAThinUplink,
+                         testing::Combine(testing::Bool(), testing::Values(6)));
 
 class LateThrottle : public ThrottledPath {
  protected:

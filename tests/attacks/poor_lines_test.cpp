@@ -24,6 +24,18 @@ TEST(ThrottledWay, ToEveryRelayIsLeftForANeighbour) {
   expect_within(1500ms, {.way = {.mbit = 50}, .throttled = Throttled::all_relays});
 }
 
+// The sound way's first replies are reordered in one, and held in a growing queue in the other.
+TEST(ThrottledWay, IsLeftThoughTheSoundOneIsHardToMeasure) {
+  const std::array results{run_line(LineCase::draw(2'000'693)),
+                           run_line(LineCase::draw(2'000'064))};
+  const auto expect_all_within = [&](Duration limit) {
+    for (const LineResult& result : results) EXPECT_LT(result.worst(), limit) << summary(result);
+  };
+  known_bug(
+      "deadline-4001", [&] { expect_all_within(kClientDeadline); },
+      [&] { expect_all_within(kLinesPatience); });
+}
+
 TEST(ThrottledWay, ToEveryRelayDoesNotHoldAnUpload) {
   const LineCase line{.upload = true, .way = {.mbit = 50}, .throttled = Throttled::all_relays};
   expect_within(line.deadline(), line, 1.5);
@@ -70,6 +82,13 @@ TEST(GrowingQueue, OnTheWayDownLeavesTheDeadline) {
 TEST(GrowingQueue, SoDoesOneOnTheWayUp) {
   expect_within(kClientDeadline,
                 {.pause = 8s, .way = {.mbit = 6, .queue = 1s}, .way_back = {.growth = 800ms}});
+}
+TEST(GrowingQueue, LeavesAnUploadItsDeadline) {
+  const LineResult result = run_line(LineCase::draw(2'000'435));
+  known_bug(
+      "deadline-4002",
+      [&] { EXPECT_LT(result.worst(), result.line.deadline()) << summary(result); },
+      [&] { EXPECT_LT(result.worst(), 25s) << summary(result); });
 }
 
 }  // namespace

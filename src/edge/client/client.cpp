@@ -685,9 +685,8 @@ void Client::Impl::review(Instant now) {
 Instant Client::Impl::advance_uplink(Instant now) {
   neighbours_.rank_takers(now);
   Instant next = kNever;
-  if (submitter_.needs_rate() && uploads_.idle_at() <= now + transfer::Transmission::kBurst) {
+  if (submitter_.needs_rate() && uploads_.has_time_for_probe(now))
     next = std::min(next, uplink_.advance(contacts_, context_, now));
-  }
   next = std::min(next, submitter_.advance(now));
   if (!options_.pool_key) return next;
   const bool busy = now < uploads_.busy_until();

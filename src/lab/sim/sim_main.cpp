@@ -56,7 +56,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
           ->excludes("--neighbours", "--pools", "--rogues", "--impostors", "--lines");
-  const auto add = [&]<class Value>(const char* name, Value CrowdOptions::*field,
+  const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
       if (crowd) (*crowd).*field = value;

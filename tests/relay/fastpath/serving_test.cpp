@@ -70,8 +70,7 @@ class Serving : public testing::Test, public wire::Outbox, protected Rig {
   }
 
   // `each_ms` runs once a millisecond.
-  void run(
-      Duration span, const std::function<void()>& each_ms = [] {}) {
+  void run(Duration span, const std::function<void()>& each_ms = [] {}) {
     for (const Instant end = now + span; now < end; now += 1ms) {
       each_ms();
       path->advance(now, *this);

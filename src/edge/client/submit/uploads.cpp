@@ -2,6 +2,7 @@
 
 #include "client/relays/one_way.h"
 #include "transfer/fetch/line.h"
+#include "transfer/serve/request_table.h"
 
 namespace tessera::client {
 namespace {
@@ -16,8 +17,10 @@ constexpr size_t kKeptBlocks = 16;
 constexpr size_t kMostTokens = 1024;
 // Answers that wait, however small.
 constexpr size_t kMostQueued = 1024;
-// A first push and one request. Reordering, or a shaper's burst, makes a thin uplink seem wide.
+// A first push and one request. Reordering, or a shaper's burst, makes a thin uplink seem wide, and
+// those beside the holder then lose more than one part in so many.
 constexpr uint32_t kMostBesideHolder = 400'000;
+constexpr uint32_t kLittleLoss = 8;
 // Enough to show whether data gets there, and for the taker to measure the link.
 constexpr uint32_t kSampleBytes = transfer::Line::kLeastTrain * wire::kPieceBytes;
 
@@ -28,6 +31,8 @@ constexpr double kSlowShare = 0.6;
 // The least that a client needs, and what is left of that after framing and loss.
 constexpr double kLeastLine = transfer::mbit_to_bytes_per_s(3);
 constexpr double kCrawlingRate = transfer::mbit_to_bytes_per_s(2.2);
+// The largest block takes P1's 2 s at this rate.
+constexpr double kAmpleRate = transfer::mbit_to_bytes_per_s(16);
 // A few requests, even on a slow path. One sample in this time takes a tenth of 3 Mbit/s.
 constexpr Duration kRatePeriod = 250ms;
 // A shorter rest of an upload is not worth another path, and a longer one not showing neighbours
@@ -104,6 +109,7 @@ uint32_t Uploads::Account::acknowledge(const wire::UploadRequest& message, uint3
   const uint32_t before = std::exchange(reported, std::max(reported, message.received));
   const uint32_t bytes = std::min(reported - before, std::min(sent, 2 * body_bytes) - acknowledged);
   acknowledged += bytes;
+  lost = std::min(lost + transfer::lost_datagrams(message.request) * wire::kPieceBytes, sent);
   renewed |= bytes > 0;
   awaited &= bytes == 0;
   if (bytes > 0) samples = {};
@@ -266,9 +272,18 @@ bool Uploads::holder_is_slow() const {
 
 bool Uploads::crawls(const ledger::Hash& hash, Instant now) const {
   const Item& item = items_.at(hash);
+  if (!item.urgent() || item.for_another || !lease_) return false;
+  if (uplink_.wide()) return holder_is_slow() && lease_->rate < kAmpleRate;
   const double rate = relays_rate(item, now);
-  return item.urgent() && !item.for_another && lease_ && rate > 0 && rate < kCrawlingRate &&
-         lease_->rate < kCrawlingRate && time_left(lease_->route, rate) > kVeryLongRest;
+  return rate > 0 && rate < kCrawlingRate && lease_->rate < kCrawlingRate &&
+         time_left(lease_->route, rate) > kVeryLongRest;
+}
+
+// A holder that never pauses would keep the uplink unmeasured, and so seem to fill it.
+bool Uploads::has_time_for_probe(Instant now) const {
+  return idle_at() <= now + Transmission::kBurst ||
+         (!uplink_.rate() && holder(now) && lease_->rate > 0 &&
+          time_left(lease_->route, lease_->rate) > kLongRest);
 }
 
 bool Uploads::outruns_holder(const Route& route, const Item& item, double asks_at) const {
@@ -412,8 +427,10 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   const bool out_of_turn = dear && now < item->turn_ends && route.taker != item->turn_of;
   const bool barred = item->prepared->bytes(request.part).size() > wire::kPieceBytes &&
                       (out_of_turn || bars(route, *item, now));
+  const bool loses_little = account.lost <= account.acknowledged / kLittleLoss;
   const bool wide = uplink_.wide() && !dear &&
-                    (!barred || account.sent + bytes_asked(request) <= kMostBesideHolder);
+                    (!barred || account.sent + bytes_asked(request) <= kMostBesideHolder ||
+                     (account.has_measured() && loses_little));
   const bool spare = wide || (!waits && !barred);
   if (!at_once && (!spare || queue_.size() >= kMostQueued))
     return refuse(request, path, now - account.first_asked, now);

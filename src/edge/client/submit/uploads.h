@@ -16,7 +16,8 @@
 //   taking in a new block.
 // - A push stops if its taker keeps asking, and acknowledges none of it within that timeout.
 // - A wide uplink's spare time goes to anyone, but beside a live lease only for a small share of a
-//   block. Any other has none then, and otherwise carries one sample at a time for each path.
+//   block, unless the path loses little. Any other has none then, and otherwise carries one sample
+//   at a time for each path.
 // - Bytes are *dear* if a volunteer pays for them: those for a relay by way of a carrier, and those
 //   of a neighbour's block. No uplink is wide for these. The other relays wait until a push has had
 //   time to be acknowledged, and for the mesh once one has the block. So it leaves about once.
@@ -65,6 +66,7 @@ class Uploads {
     Instant first_asked = kNever;
     uint32_t sent = 0;            // bytes
     uint32_t acknowledged = 0;    // of those; twice the block at most
+    uint32_t lost = 0;            // as its requests report
     bool renewed = false;         // It has acknowledged more since it last took the lease.
     bool awaited = false;         // It has acknowledged none of what was sent last.
     bool returned = false;        // It has taken a lapsed lease back.
@@ -149,8 +151,10 @@ class Uploads {
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;
   Instant lease_ends() const;
-  // The relays take the block more slowly than any line that a client may have, and will for long.
+  // The relays will take long for the block, and take it more slowly than any line that a client
+  // may have, or far more slowly than a wide uplink could.
   bool crawls(const ledger::Hash& hash, Instant now) const;
+  bool has_time_for_probe(Instant now) const;
 
   void on_request(const Route& route, const wire::UploadRequest& message, Instant now);
   // It wants no more of the block.
