@@ -124,6 +124,11 @@ void Uploads::Account::note_sent(const Route& route, uint32_t datagrams) {
 
 bool Uploads::Account::has_measured() const { return acknowledged > kSampleBytes / 2; }
 
+bool Uploads::Account::fits_beside_holder(const wire::Request& request) const {
+  return sent + bytes_asked(request) <= kMostBesideHolder ||
+         (has_measured() && lost <= acknowledged / kLittleLoss);
+}
+
 Uploads::Uploads(const UplinkProbe& uplink, Egress& egress)
     : uplink_(uplink),
       egress_(egress),
@@ -427,10 +432,7 @@ void Uploads::on_request(const Route& route, const wire::UploadRequest& message,
   const bool out_of_turn = dear && now < item->turn_ends && route.taker != item->turn_of;
   const bool barred = item->prepared->bytes(request.part).size() > wire::kPieceBytes &&
                       (out_of_turn || bars(route, *item, now));
-  const bool loses_little = account.lost <= account.acknowledged / kLittleLoss;
-  const bool wide = uplink_.wide() && !dear &&
-                    (!barred || account.sent + bytes_asked(request) <= kMostBesideHolder ||
-                     (account.has_measured() && loses_little));
+  const bool wide = uplink_.wide() && !dear && (!barred || account.fits_beside_holder(request));
   const bool spare = wide || (!waits && !barred);
   if (!at_once && (!spare || queue_.size() >= kMostQueued))
     return refuse(request, path, now - account.first_asked, now);

@@ -82,6 +82,8 @@ class Uploads {
     void note_sent(const Route& route, uint32_t datagrams);
     // Enough has arrived for the taker to know the rate.
     bool has_measured() const;
+    // On a wide uplink.
+    bool fits_beside_holder(const wire::Request& request) const;
   };
   struct Item {
     ledger::BlockPtr block;
