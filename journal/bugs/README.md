@@ -582,7 +582,11 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-2801](deadline-2801-older-headers-delay-first-tip.md) | Older headers took seconds from a thin line's first tip |  |
 | [client-1904](client-1904-late-notice-looks-new.md) | A notice that had waited made its block look new |  |
 | [bridge-2702](bridge-2702-template-below-the-lent-tip.md) | A template could fall back below the lent tip |  |
-| [deadline-3202](deadline-3202-debt-after-late-readers.md) | Beside a crowd, some admitted nodes get no block at all | yes |
+| [deadline-3202](deadline-3202-debt-after-late-readers.md) | Beside a crowd, some admitted nodes get no block at all |  |
+| [deadline-4000](deadline-4000-wide-uplink-kept-from-sound-path.md) | A wide uplink stayed on policed paths, beside a sound one |  |
+| [deadline-4001](deadline-4001-sound-way-never-measured.md) | A first download stays slow, since the sound way is never measured | yes |
+| [deadline-4002](deadline-4002-upload-behind-growing-queue.md) | An upload behind a growing queue is late | yes |
+| [deadline-4003](deadline-4003-thin-uplink-stays-on-policed-path.md) | A thin uplink stays on a policed path, beside a sound one | yes |
 | [relay-3201](relay-3201-holder-unheard.md) | Relays vouched for the tip below a block whose only holder's port overflowed |  |
 | [client-3800](client-3800-gap-behind-a-failing-line.md) | A `gap` for blocks that a neighbour is still fetching over a failing line | yes |
 | [client-3200](client-3200-forwarded-tip-undated.md) | A block that a neighbour told of first made a client `stale` for a moment |  |

@@ -15,3 +15,4 @@ Four pages in a row made that its median.
 
 **Not checked.** A client with a mempool may now have no measure of its line at its first block, or only the first sample, which `Line::on_datagram` still takes from those slices.
 On real hosts the calm first block of `world-attack` took 2.5 to 2.8 s after this change and others, for 0.5 to 0.8. Those runs were void and their relays slower, so the cause is unknown.
+On one machine, by turns and in real time, that block took 0.6 to 0.9 s with this change and 0.5 to 0.9 s at 421e3ae0 (seeds 7401 to 7403). So the code alone does not cause it.

@@ -33,6 +33,8 @@ Clients still waited up to 12.7 s, and a crowd of juniors could then take 2.5 s 
 | 1.5, 101 to 104 | 56 to 59% | 43 to 46 s | 47.8 to 49.7 s |
 | 3, 101 to 103 | 52 to 54% | 89 to over 115 s, with two deliveries still open | 99 to 109.5 s |
 
+**`SmoothedAt300Percent` has no slack.** At 52713099 its seed recovers after 107.5 s of 110, and four of eight others do not (10, 11, and 101 to 106). So any change of timing may turn it red.
+
 ## Where a full port's packets go
 
 By traces of every packet, in virtual time. On ports that count packets, about 66% were data and 22% small: polls 8, requests and their statuses 8, heartbeats 4. The rest was unused.
