@@ -589,6 +589,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-4003](deadline-4003-thin-uplink-stays-on-policed-path.md) | A thin uplink stays on a policed path, beside a sound one | yes |
 | [relay-3201](relay-3201-holder-unheard.md) | Relays vouched for the tip below a block whose only holder's port overflowed |  |
 | [client-3800](client-3800-gap-behind-a-failing-line.md) | A `gap` for blocks that a neighbour is still fetching over a failing line | yes |
+| [client-3801](client-3801-replayed-lists-restart-pages.md) | Replayed lists of a restarted relay's old forecast drew a storm of pages |  |
 | [client-3200](client-3200-forwarded-tip-undated.md) | A block that a neighbour told of first made a client `stale` for a moment |  |
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |
 | [operator-3500](operator-3500-drain-makes-old-client-stale.md) | A drain made a client of 0.5.0 `stale` at its only relay |  |

@@ -160,6 +160,10 @@ TEST(Seed, AClientIsFreshAgainAfterARelayHasLostTheOnlyCopyOfItsTip) {
   EXPECT_THAT(run_seed(1011201632, {}, Family::rogues).violations, testing::IsEmpty());
 }
 
+TEST(Seed, ReplayedListsOfARestartedRelayDrawNoStormOfPages) {
+  EXPECT_THAT(run_seed(380002043).violations, testing::IsEmpty());
+}
+
 TEST(Seed, ReplaysDrawNoStormOfUploadsFromAPool) {
   for (const uint64_t seed : {880000800, 310017395}) expect_promises_to_pools(seed);
 }

@@ -18,6 +18,9 @@ constexpr Duration kLongQueue = 400ms;
 constexpr Duration kLeeway = 100ms;
 // A neighbour that brings no byte of a page for this long is left, though it may only be busy.
 constexpr Duration kLongestStall = 1200ms;
+// Nothing says which of two forecasts is the newer, and each change begins the downloads anew. So
+// replayed lists from before a relay's restart must not change it at every round trip.
+constexpr Duration kLeastForecastLife = 1s;
 // A recipe comes as one burst, which must fit the link's queue.
 constexpr Duration kLongestRecipe = 100ms;
 // What only its miner had of a usual block, and as much again.
@@ -72,6 +75,8 @@ bool ForecastFollower::take_list(const SignedPages& pages, Instant now) {
   const wire::PageList& list = pages.push.list;
   const wire::PageRange& current = list.current;
   if (current.forecast != held_.forecast) {
+    if (listed_ && now < changed_ + kLeastForecastLife) return false;
+    if (listed_) changed_ = now;
     stop_fetching();
     wanted_.clear();
   } else if (pages.ready_end < ready_end_) {

@@ -96,7 +96,8 @@ class ForecastFollower final : transfer::Fetcher::Owner {
   bool caught_up_ = false;
   bool refused_ = false;  // or it has lied
   Instant heard_ = kLongAgo;
-  Instant got_on_ = kLongAgo;  // when it last got part of a page, or waited for none
+  Instant changed_ = kLongAgo;  // An upstream went over to another forecast.
+  Instant got_on_ = kLongAgo;   // when it last got part of a page, or waited for none
   uint64_t bytes_by_then_ = 0;
   uint32_t unanswered_ = 0;
   uint32_t reported_end_ = 0;
