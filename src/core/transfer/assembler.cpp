@@ -4,6 +4,8 @@
 
 #include "transfer/coding/recipe.h"
 #include "transfer/coding/segments.h"
+#include "wire/extent.h"
+#include "wire/signed_pages.h"
 
 namespace tessera::transfer {
 namespace {
@@ -173,6 +175,14 @@ ledger::ParsedBlock Assembler::finish(const wire::BlockInfo& info, PartBuffer& b
 std::optional<wire::Announcement> Assembler::verify_announcement(ByteView signed_announcement,
                                                                  const wire::Roster& roster) {
   return wire::verify<wire::Announcement>(signed_announcement, roster);
+}
+
+bool Assembler::is_valid_pagination(ByteView signed_pagination, const wire::Roster& roster) {
+  return wire::verify<wire::Pagination>(signed_pagination, roster).has_value();
+}
+
+bool Assembler::is_valid_extent(ByteView signed_extent, const wire::Roster& roster) {
+  return wire::verify<wire::Extent>(signed_extent, roster).has_value();
 }
 
 std::optional<wire::Manifest> Assembler::verify_manifest(ByteView signed_manifest,

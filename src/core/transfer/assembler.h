@@ -75,6 +75,8 @@ class Assembler {
                                                       const wire::Roster& roster) {
     return wire::verify<wire::Finding>(signed_finding, roster);
   }
+  virtual bool is_valid_pagination(ByteView signed_pagination, const wire::Roster& roster);
+  virtual bool is_valid_extent(ByteView signed_extent, const wire::Roster& roster);
   virtual PreparedBlockPtr prepare(const ledger::BlockPtr& block) {
     return std::make_shared<PreparedBlock>(block);
   }

@@ -39,7 +39,8 @@ wire::PageSeal seal_page(wire::Pagination& before, const ledger::Block& page,
           Reader(ByteView(statement).last(sizeof(wire::Signature))).get<wire::Signature>()};
 }
 
-bool is_signed(const wire::PageList& list, const wire::PageSeal& seal, const wire::Roster& roster) {
+bool is_signed(const wire::PageList& list, const wire::PageSeal& seal, const wire::Roster& roster,
+               Assembler& checker) {
   wire::Pagination said{seal.relay, list.current.forecast, list.start, seal.link};
   for (const wire::PageInfo& page : list.pages) {
     said.link = wire::link_after(said.link, page);
@@ -49,7 +50,7 @@ bool is_signed(const wire::PageList& list, const wire::PageSeal& seal, const wir
   Writer out(buffer);
   wire::encode(out, said);
   out.put(seal.signature);
-  return wire::verify<wire::Pagination>(out.written(), roster).has_value();
+  return checker.is_valid_pagination(out.written(), roster);
 }
 
 void send_list(wire::Channel& channel, const wire::PageList& list, ByteView sketch,

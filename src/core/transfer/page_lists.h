@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/block.h"
+#include "transfer/assembler.h"
 #include "wire/channel.h"
 #include "wire/signed_pages.h"
 
@@ -11,7 +12,8 @@ namespace tessera::transfer {
 wire::PageSeal seal_page(wire::Pagination& before, const ledger::Block& page,
                          const ledger::ChainParams& chain, const wire::SecretKey& key);
 // Whether the relay that the seal names has signed all that is listed.
-bool is_signed(const wire::PageList& list, const wire::PageSeal& seal, const wire::Roster& roster);
+bool is_signed(const wire::PageList& list, const wire::PageSeal& seal, const wire::Roster& roster,
+               Assembler& checker);
 
 // Both send the sketch too, as one train, unless it has more than `most_slices`.
 void send_list(wire::Channel& channel, const wire::PageList& list, ByteView sketch,

@@ -37,14 +37,13 @@ std::optional<Ask> RollCall::take_question(Instant now) {
 }
 
 std::optional<RollCall::Answer> RollCall::on_answer(const wire::SignedExtent& answer,
-                                                    const wire::Roster& roster) {
+                                                    const std::function<bool(ByteView)>& is_valid) {
   const auto call =
       std::ranges::find(calls_, answer.nonce, [](const Call& each) { return each.askers.root(); });
   const auto claimed = wire::peek<wire::Extent>(answer.statement);
   if (call == calls_.end() || !claimed || !is_relay(claimed->relay) ||
       call->answered[claimed->relay] ||
-      wire::root_of(answer.nonce, answer.branch) != claimed->root ||
-      !wire::verify<wire::Extent>(answer.statement, roster)) {
+      wire::root_of(answer.nonce, answer.branch) != claimed->root || !is_valid(answer.statement)) {
     return std::nullopt;
   }
   call->answered.set(claimed->relay);

@@ -43,7 +43,8 @@ class RollCall {
   std::optional<Ask> take_question(Instant now);
 
   // Nothing unless it is valid and news.
-  std::optional<Answer> on_answer(const wire::SignedExtent& answer, const wire::Roster& roster);
+  std::optional<Answer> on_answer(const wire::SignedExtent& answer,
+                                  const std::function<bool(ByteView)>& is_valid);
   // Likewise. It is news if it has more findings than any before.
   using Verify = std::function<std::optional<wire::Finding>(ByteView)>;
   std::optional<Findings> on_answer(const wire::Survey& survey, const Verify& verify);

@@ -280,10 +280,13 @@ bool NeighbourSide::one_way() const {
 
 bool NeighbourSide::hears_at_most(double share) const {
   const auto& members = neighbours_.neighbourhood().members();
-  const auto is_heard = [](const auto& member) {
-    return member->answers() && member->source->path.misses() == 0;
-  };
-  return static_cast<double>(std::ranges::count_if(members, is_heard)) <=
+  // This is asked at every turn, and the first few members nearly always settle it.
+  double heard = 0;
+  for (const auto& member : members) {
+    heard += member->answers() && member->source->path.misses() == 0 ? 1 : 0;
+    if (heard > share * static_cast<double>(members.size())) return false;
+  }
+  return heard <=
          share * static_cast<double>(std::ranges::count(members, false, &Neighbour::ended));
 }
 

@@ -122,7 +122,10 @@ void Neighbours::on_attested(Neighbour* from, const wire::Attested& attested, In
 
 void Neighbours::on_extent(const wire::SignedExtent& extent, Instant now) {
   if (server_) server_->port.set_time(now);
-  if (const auto answer = roll_.on_answer(extent, *setup_.roster))
+  const auto is_valid = [&](ByteView bytes) {
+    return setup_.assembler.is_valid_extent(bytes, *setup_.roster);
+  };
+  if (const auto answer = roll_.on_answer(extent, is_valid))
     setup_.tracker.on_extent(answer->extent, answer->asked, setup_.roster);
 }
 

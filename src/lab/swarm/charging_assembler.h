@@ -62,6 +62,14 @@ class ChargingAssembler final : public SharedAssembler {
     venue_.charge(model::cost::kClientSignature);
     return SharedAssembler::verify_finding(signed_finding, roster);
   }
+  bool is_valid_pagination(ByteView signed_pagination, const wire::Roster& roster) override {
+    venue_.charge(model::cost::kClientSignature);
+    return SharedAssembler::is_valid_pagination(signed_pagination, roster);
+  }
+  bool is_valid_extent(ByteView signed_extent, const wire::Roster& roster) override {
+    venue_.charge(model::cost::kClientSignature);
+    return SharedAssembler::is_valid_extent(signed_extent, roster);
+  }
   std::optional<wire::Manifest> verify_manifest(ByteView signed_manifest,
                                                 const wire::Roster& roster) override {
     venue_.charge(model::cost::kClientSignature);

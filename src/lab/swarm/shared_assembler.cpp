@@ -210,6 +210,16 @@ std::optional<wire::Finding> SharedChecks::verify_finding(ByteView bytes,
                      [&] { return wire::verify<wire::Finding>(bytes, roster); });
 }
 
+bool SharedChecks::is_valid_pagination(ByteView bytes, const wire::Roster& roster) {
+  const auto verify = [&] { return wire::verify<wire::Pagination>(bytes, roster); };
+  return verify_once(paginations_, bytes, roster, verify).has_value();
+}
+
+bool SharedChecks::is_valid_extent(ByteView bytes, const wire::Roster& roster) {
+  const auto verify = [&] { return wire::verify<wire::Extent>(bytes, roster); };
+  return verify_once(extents_, bytes, roster, verify).has_value();
+}
+
 std::optional<wire::Manifest> SharedChecks::verify_manifest(ByteView bytes,
                                                             const wire::Roster& roster) {
   return verify_once(manifests_, bytes, roster,

@@ -10,6 +10,8 @@
 #include "swarm/known_blocks.h"
 #include "swarm/setup.h"
 #include "transfer/assembler.h"
+#include "wire/extent.h"
+#include "wire/signed_pages.h"
 
 namespace tessera::swarm {
 
@@ -36,6 +38,8 @@ class SharedChecks {
   std::optional<wire::Attestation> verify_attestation(ByteView bytes, const wire::Roster& roster);
   std::optional<wire::Finding> verify_finding(ByteView bytes, const wire::Roster& roster);
   std::optional<wire::Manifest> verify_manifest(ByteView bytes, const wire::Roster& roster);
+  bool is_valid_pagination(ByteView bytes, const wire::Roster& roster);
+  bool is_valid_extent(ByteView bytes, const wire::Roster& roster);
   SharedObjects& objects() { return objects_; }
   // For a block that lasts as long as this does.
   transfer::PreparedBlockPtr prepare(const ledger::BlockPtr& block);
@@ -63,6 +67,8 @@ class SharedChecks {
   Verified<wire::Attestation> attestations_;
   Verified<wire::Finding> findings_;
   Verified<wire::Manifest> manifests_;
+  Verified<wire::Pagination> paginations_;
+  Verified<wire::Extent> extents_;
   SharedObjects objects_;
   SharedRecipes recipes_;
   boost::unordered_flat_map<const ledger::Block*, transfer::PreparedBlockPtr> prepared_;
@@ -94,6 +100,12 @@ class SharedAssembler : public transfer::Assembler {
   std::optional<wire::Finding> verify_finding(ByteView signed_finding,
                                               const wire::Roster& roster) override {
     return checks_.verify_finding(signed_finding, roster);
+  }
+  bool is_valid_pagination(ByteView signed_pagination, const wire::Roster& roster) override {
+    return checks_.is_valid_pagination(signed_pagination, roster);
+  }
+  bool is_valid_extent(ByteView signed_extent, const wire::Roster& roster) override {
+    return checks_.is_valid_extent(signed_extent, roster);
   }
   ledger::ParsedBlock finish(const wire::BlockInfo& info, transfer::PartBuffer& body) override;
   std::optional<wire::Announcement> verify_announcement(ByteView signed_announcement,

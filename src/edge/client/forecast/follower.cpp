@@ -64,7 +64,7 @@ bool ForecastFollower::is_proven(const SignedPages& pages, Instant now) {
   const ledger::Hash digest = ledger::sha256(out.written());
   if (digest == proven_) return true;
   if (!upstream_.parent->may_have_checked(now) ||
-      !transfer::is_signed(list, pages.seal, *context_.options.roster))
+      !transfer::is_signed(list, pages.seal, *context_.options.roster, context_.assembler))
     return false;
   proven_ = digest;
   return true;

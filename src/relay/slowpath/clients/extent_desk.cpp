@@ -15,8 +15,11 @@ void ExtentDesk::on_ask(Peer& peer, const wire::AskExtents& ask) {
 }
 
 void ExtentDesk::on_answer(const wire::SignedExtent& answer) {
-  for_clients_.on_answer(answer, context_.roster());
-  for_peers_.on_answer(answer, context_.roster());
+  const auto is_valid = [&](ByteView bytes) {
+    return wire::verify<wire::Extent>(bytes, context_.roster()).has_value();
+  };
+  for_clients_.on_answer(answer, is_valid);
+  for_peers_.on_answer(answer, is_valid);
 }
 
 Bytes ExtentDesk::sign(const wire::Nonce& root) const {
