@@ -155,3 +155,8 @@ That run, of 421e3ae0 with seed 7410 on 16 hosts of 8 cores, was **void**: two o
 
 So the model's 121 hosts are too few. A client of this scenario costs 0.3 processor seconds, three times one of the attack, and 507 fill a host. With half of that, the full size needs 280 hosts for the clients alone,
 and none may lose its cores for a second. At most 256 can be rented, and a third of those lose over a tenth of their time.
+
+## The code of 0.6.0
+
+**The question:** the only valid runs on many hosts are of 421e3ae0, and later code took 2.5 to 2.8 s for the calm block in four void runs. Does `world-attack` hold every promise on the final code, and in what time?
+The seeds are 9321, 9322 and 9323, fixed beforehand. A void run is repeated with the same seed after the host at fault has been left out, and is listed too.
