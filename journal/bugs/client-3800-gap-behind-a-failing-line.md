@@ -7,8 +7,10 @@
 | The neighbour's downlink in Mbit/s | 0.2 | 0.25 | 0.3 | 0.35, 0.4, 0.45, 0.5, 0.6, 0.8, 1.2 |
 |---|---|---|---|---|
 | Seeds of 3 with a gap | 3 | 0 | 1 | 0 |
+| The same at 8bd32a72 | 3 | 3 | 1 | 0 at 0.4 and 0.5; the rest were not run |
 
 - **Cause:** The node [waits 60 s](../giving-up.md#neighbours) for a neighbour's next block, and one would take 24 s at 0.3 Mbit/s. But in the traced run the neighbour never learnt its line's new rate, and lost nearly half of what it asked for.
+  Repeated overflows had cut its requests to two datagrams, which are too few to time, and the ceiling falls no lower than 3 Mbit/s.
   Two futile requests put the leading download behind the others. There it starved, and after 10 s it was forgotten, with up to half of its block. So the line was full, and nothing was finished.
   `Gaps.ANeighbourThatNeedsLongForEachBlockIsWaitedFor`, at 0.4 Mbit/s, is near that edge, so a change of timing can turn it red.
 
@@ -17,6 +19,7 @@
 | An old block waits while an earlier one needs over 5 s of the link | No change in the gaps, since the link's rate is what is wrong. |
 | A download that has a quarter of its block is kept for 60 s | No change in the gaps. |
 | [An old block waits while an earlier one has got on for over 5 s](client-3800-one-at-a-time.patch) | No gap at 0.3 in two seeds, and all blocks in about 130 s for 190 to 230. At 0.2 there is still a gap, of one or two blocks. Not merged: a neighbour that drips one block would hold up all older ones. |
+| [Such a line times two datagrams](client-3800-short-trains.patch) | It learns the rate, and in the traced run finishes one block after another. But its least request, of four datagrams, still overflows the queue, and it gets half of the line. At 0.2 to 0.3, 8 runs of 9 have a gap, for 7. |
 
-- **Next step:** Let the line learn a rate from replies that are too short to time. Then see whether the first download keeps the link.
+- **Next step:** With that last patch, let a request be as small as the line's queue. A neighbour that needs over 60 s for one block will always look like one that has none.
 - **Test:** `Gaps.SoIsOneWhoseLineHasAllButFailed`, expected to fail.
