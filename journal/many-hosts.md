@@ -159,4 +159,18 @@ and none may lose its cores for a second. At most 256 can be rented, and a third
 ## The code of 0.6.0
 
 **The question:** the only valid runs on many hosts are of 421e3ae0, and later code took 2.5 to 2.8 s for the calm block in four void runs. Does `world-attack` hold every promise on the final code, and in what time?
-The seeds are 9321, 9322 and 9323, fixed beforehand. A void run is repeated with the same seed after the host at fault has been left out, and is listed too.
+The seeds are 9321, 9322 and 9323, fixed beforehand.
+
+The code is 8bd32a72, in real time on 41 of 66 rented hosts with 8 cores each (AMD EPYC), and with emulated links: one leads, 8 are relays and 32 have the clients. **The hosts were poor.** In the probe the middle one lost 11% of its time to other tenants,
+and in the runs single hosts lost up to half. Each host of clients lagged by 0.3 to 1.4 s at some moment. Which hosts lost most changed from run to run, so the void run was not repeated, as I had meant to do.
+
+| Seed | Each block's time-to-all, ms | Pool delay; light | Reach | Verdict |
+|---|---|---|---|---|
+| 9321 | 2472 2076 **3960** 1985 1862 1803 1352 1541 | 296; 47 | 99.90% | Held. The worst block is hidden. 0.07% of the mining power was cut off. |
+| 9322 | 2063 1243 **2210** 1040 1197 1029 943 871 | 284; 62 | 100% | Void: the flood had 94.8% of its rate. No promise broke. |
+| 9323 | **5687** 3955 2001 1459 2461 1354 2341 1339 | 277; 49 | 99.95% | One client had the first block 0.7 s late, which breaks P2 and P7. That is less than the lab's own lag. |
+
+**So the question is still open for the final code:** these runs show it on starved hosts, and not with cores to spare.
+
+**The slow first block is not calm.** Half of the clients had it within 0.25 to 0.45 s, and 99% within 0.8 to 1.05 s. The hijack begins at 1.0 s. A client that its host has held up until then loses its relay in the middle of the block, and has to find neighbours, as in deadline-53.
+The traces of the last clients fit that. The other suspect was the fix of deadline-2900, but on one machine, by turns, the first block took 500 to 915 ms before it and 559 to 876 after. The two commits were not run by turns on these hosts.

@@ -72,3 +72,24 @@ None was kept, since the loop costs time and the cure cost reach. A relay would 
 ## The attack on one machine, against 0.5.0
 
 **The question:** with all 32 cores full, `world-attack` took 3.4 and 7.4 s in real time where 0.5.0 took 1.7 and 1.8, though it is quicker in virtual time. What takes the cores? It needs the full size on an otherwise idle machine, with a profile.
+
+One rented machine of 32 cores could not answer it, since it lost a fifth of its time to other tenants. So the attack ran at a quarter of its size on nine cores of a busy machine, with seed 7401.
+
+| One run each | 0.5.0 | bae8a2d9 |
+|---|---|---|
+| Virtual time: the worst block, ms | 1,551 | 664 |
+| Its datagrams between neighbours, millions | 7.6 | 8.7 |
+| Its user time on the host, s | 249 | 286 |
+| Real time: the worst block, ms | 1,620 and 2,831 | 4,582, and a collapse beside a build |
+
+No single function is at fault. Pages through neighbours, surveys and spare lanes add 14% to the datagrams, and about as much to the processor time. Both versions fill the cores from the hijack's start, so a seventh more work doubles the wait.
+With less than that to spare, both collapse alike: in one turn of three runs beside other load, each took 29 s and sent 350 datagrams for each client and block, for 190.
+
+Two costs stood out of the flat profile. Neither change was timed by itself, since the machine was too noisy.
+
+| Cost | Share of the swarm | Change |
+|---|---|---|
+| Each client checked the signature of each page list and extent itself, which the swarm does once for all other statements. Virtual time charged nothing for them. | 3%; up to 6% when it lags | They go through the assembler, which shares them and charges for them. The excess left the profile. |
+| `hears_at_most` read every neighbour twice at every turn. | 1.3% | It stops once it has heard enough. |
+
+**What stands in the way:** a client that is late sends more, and nothing damps that. Real clients have a processor each, so this is mostly the lab's problem, but starved rented hosts show it too.
