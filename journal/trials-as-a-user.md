@@ -83,6 +83,6 @@ Then 169 cases and variants ran once at 780173ba, twelve at a time, and 119 at 4
 
 ## Next
 
-1. Trace the late tips at 3 Mbit/s, beginning with 9a6f48c4.
+1. Merge [the patch for late tips at 3 Mbit/s](repeats-behind-a-shaper.md), once the seeds have run with it.
 2. Give the two cases above slack, by making the product quicker.
 3. Try lanes with delay between the clients, and a liar that names false forks.
