@@ -165,6 +165,7 @@ Each is of the commit that it names. [Performance](../docs/performance.md) has t
 - [How large the policy code is](policy-size.md)
 - [One-way paths and hidden addresses, at full size and on separate machines](pools-under-attack.md)
 - [The record of 0.5.0](record-0.5.0.md)
+- [The record of 0.6.0](record-0.6.0.md)
 - [The cases and a soak under sanitizers](sanitizers.md)
 - [The promises on separate machines](separate-machines.md)
 - [Stripes under a hijack, among rogues and on thin ports](stripes-under-attack.md)
