@@ -88,6 +88,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [Pull as the repair](simpler-pull.md) | Partly replaced: [line](line.md) |
 | [Reloading, and who reads the files](reload.md) | Current |
 | [Repair data, or asking again](repair.md) | Partly replaced: [standing-requests](standing-requests.md) |
+| [Repeats behind a shaper](repeats-behind-a-shaper.md) | A patch, not merged |
 | [Requests that stand](standing-requests.md) | Partly replaced: [line](line.md) |
 | [Saying why a client is not fresh](reasons.md) | Current |
 | [Scenarios in virtual time](virtual-time.md) | Current |
