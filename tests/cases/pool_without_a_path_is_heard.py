@@ -2,11 +2,14 @@
 """A pool that has no socket toward any relay gives its signs of life through a neighbour.
 
 One pool is behind a proxy, and another has only IPv6 where the relays have only IPv4. A third never
-starts, so the exchange shows when the relays have begun to count the dark.
+starts, so the exchange shows when the relays have begun to count the dark. The first then stops
+cleanly, and its farewell must keep it from counting as dark.
 """
 import re
+import time
 
 from kit import chain
+from kit.bridges import relay_status
 from kit.harness import DIR, ROSTER, events, init, ready, relay, until, verdict
 from kit.operators import add_setting, edit, keygen, save
 from kit.tcp import socks_server
@@ -27,7 +30,7 @@ follow("server", "--serve", "127.3.0.1:8405", "--serve-tcp", "127.3.0.1:8443")
 follow("server6", "--serve", "[::1]:8406")
 follow("exchange")
 proxy = "--proxy", "socks5://127.0.0.1:1080", "--neighbour", "tcp://127.3.0.1:8443"
-follow("proxied", "--key", DIR / "proxied.key", *proxy)
+proxied = follow("proxied", "--key", DIR / "proxied.key", *proxy)
 follow("six", "--key", DIR / "six.key", "--bind", "::1", "--neighbour", "[::1]:8406")
 for i in range(3):
     add_setting(i, "pool_percent = { proxied = 35, six = 25, absent = 40 }")
@@ -35,6 +38,9 @@ for i in range(3):
 assert ready(20, 3)
 save(chain.empty_chain(5))
 assert until(dark_percent, 60), events("exchange", "risk")
-verdict(
-    not until(lambda: dark_percent() != 40, 5), f"the exchange said {events('exchange', 'risk')}"
-)
+assert not until(lambda: dark_percent() != 40, 5), events("exchange", "risk")
+proxied.terminate()
+assert proxied.wait(10) == 0
+time.sleep(25)
+dark = [relay_status(i)["network"]["dark_pools"] for i in range(3)]
+verdict(dark == [["absent"]] * 3, f"the relays took for dark: {dark}")

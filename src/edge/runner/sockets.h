@@ -28,9 +28,12 @@ class Sockets final : public wire::Outbox {
   const Traffic& traffic() const { return traffic_; }
   TcpSide& tcp() { return tcp_; }
 
-  // Single datagrams wait for flush(), and all that go by TCP for TcpSide::advance().
+  // Single datagrams and all that go by TCP wait for flush().
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
-  void flush() { outbox_.flush(); }
+  void flush() {
+    outbox_.flush();
+    tcp_.flush();
+  }
 
   // Returns at `deadline`, or earlier for a datagram or for wake().
   void wait(Instant deadline);

@@ -143,10 +143,14 @@ void TcpSide::choose_family(const client::Client& client, Instant now) {
   }
 }
 
-Instant TcpSide::advance(const client::Client& client) {
+void TcpSide::flush() {
   const Instant now = monotonic_now();
   if (port_) port_->flush(now);
   tunnels_.flush(now);
+}
+
+Instant TcpSide::advance(const client::Client& client) {
+  const Instant now = monotonic_now();
   if (shows_one_ && !has_connected_) choose_family(client, now);
   const std::optional<uint32_t> hops = client.hops(now);
   const std::optional<wire::Endpoint> guide = client.guide();

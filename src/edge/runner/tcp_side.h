@@ -34,7 +34,9 @@ class TcpSide {
   void receive(const tcp::Polled& polled, const tcp::Take& take, client::JoinedClient& client);
   // False if the path is UDP's.
   bool send_train(const wire::Path& path, ByteView train, size_t stride);
-  // Writes what waits, and dials. Call it again by the time that it returns, and within a second.
+  // Writes what waits.
+  void flush();
+  // Dials. Call it again by the time that it returns, and within a second.
   Instant advance(const client::Client& client);
 
  private:
