@@ -75,7 +75,7 @@ One cause was the loss of `would_collide`, which [is back](hedging.md). Another 
 
 ## Against the kernel's TCP
 
-`bench/lines/run`, in real time, with BBR. One line has been run, with three blocks, on a busy machine: 50 Mbit/s, 150 ms and 2% loss each way.
+[Later runs](#tcp) have all six lines. At step 1, `bench/lines/run` had one, in real time with BBR, with three blocks, on a busy machine: 50 Mbit/s, 150 ms and 2% loss each way.
 
 | | Median | Worst |
 |---|---|---|
@@ -183,12 +183,84 @@ The rules of this table, but for the two that were tried by themselves, were swi
 `UplinkProbe`, `LossMeter`, `Port` and the six detectors were not switched off. A blind push has no other measure than the probe.
 So the plan's 2,000 lines are not there to be had by deletion: each large part needs a replacement, and a count from the receiver needs a field that released servers and pools would not parse.
 
+## Against the aims, at 8bd32a72
+
+**The aims are missed, but for the sweep's median and most of the comparison with TCP.**
+
+| Aim | Result | Met |
+|---|---|---|
+| A median within 1.2 floors | 1.17, for 8be38202's 1.30. Downloads alone have 1.25. | Yes |
+| 99% near the floor | 82.4%, for 70.9% | No |
+| No deadline missed where the floor is under half of it | 127 of 6,000 blocks, for 709 | No |
+| No slower than TCP on clean lines | As fast or faster on all four | Yes |
+| Twice as fast at 2% loss and 150 ms | 1.6 to 2.9 times at 50 Mbit/s, and 1.2 to 1.3 at 20 | No |
+| 1.3 copies at most | 1.07 to 1.14 in those downloads. In the sweep the median is 1.14 down and 1.63 up. | Only down |
+| A TCP flow has its rate back within a second | At least 93% of it in 16 runs of 18, and 78% in two | Probably |
+| The three cases of a throttled relay, reordering and a growing queue pass | They do. | Yes |
+| Eight `deadline-*` bugs are closed | Three of 8be38202's sixteen: 22, 222 and 414. Seventeen are open. | No |
+| `src/` loses 2,000 lines | `transfer/fetch` alone has gained 394. | No |
+| Hidden facts have real fields | The three headers are gone. | Yes |
+| A liar slows only itself | Stories cover some lies. A neighbour that is served aside can take a third of a thin uplink. | No |
+| No worse at full size, and 20,000 seeds of each family | Not measured here. Of 300 fresh seeds (7,100,000 on) in each of three families, none failed at b4aaf2b2. | Unknown |
+
+### The sweep
+
+`tessera-sim --lines --seed 3000000 --count 2000`, in virtual time. Nothing was tuned on these seeds, and each ran once.
+8be38202 has no sweep, so 8517a891, which only adds it, was applied to that commit. The draws and floors are the same, but its simulator is the older one.
+Each cell has 8be38202 and then 8bd32a72. A block that has not come after 40 s counts as 40 s: 73 did so, and now 2.
+
+| Lines | Blocks | Median | p99 | Near | Missed | Copies, median |
+|---|---|---|---|---|---|---|
+| down, all | 3,048 | 1.51, 1.25 | 105.81, 19.08 | 67.6%, 81.2% | 397, 55 | 1.17, 1.14 |
+| down, clean | 657 | 1.01, 1.02 | 2.25, 2.25 | 100.0%, 100.0% | 0, 0 | 1.06, 1.06 |
+| down, loss | 1,071 | 1.74, 1.50 | 122.80, 22.66 | 61.8%, 74.3% | 157, 32 | 1.23, 1.21 |
+| down, reordering | 780 | 3.22, 1.57 | 138.90, 26.79 | 37.9%, 77.6% | 235, 26 | 1.30, 1.24 |
+| down, shaper | 528 | 1.32, 1.15 | 119.38, 6.76 | 76.1%, 86.9% | 55, 2 | 1.16, 1.15 |
+| down, policer | 402 | 4.03, 3.25 | 105.86, 36.93 | 30.8%, 38.6% | 85, 44 | 1.82, 1.77 |
+| down, growing queue | 384 | 1.95, 1.70 | 45.56, 19.08 | 54.2%, 65.9% | 57, 37 | 1.38, 1.34 |
+| down, rival | 396 | 1.92, 1.60 | 49.25, 11.16 | 58.6%, 68.2% | 39, 3 | 1.33, 1.33 |
+| down, one throttled | 207 | 3.70, 1.84 | 120.22, 12.61 | 36.2%, 65.7% | 74, 5 | 1.32, 1.34 |
+| down, all throttled | 183 | 3.98, 2.42 | 138.39, 42.90 | 22.4%, 53.0% | 81, 7 | 1.13, 1.28 |
+| up, all | 2,952 | 1.14, 1.10 | 84.14, 11.39 | 74.4%, 83.6% | 312, 72 | 1.73, 1.63 |
+| up, clean | 639 | 1.03, 1.03 | 1.43, 1.43 | 100.0%, 100.0% | 0, 0 | 1.10, 1.11 |
+| up, loss | 993 | 1.34, 1.27 | 82.40, 12.60 | 68.7%, 78.7% | 127, 43 | 1.75, 1.66 |
+| up, reordering | 705 | 1.88, 1.45 | 104.52, 14.28 | 55.5%, 77.9% | 142, 24 | 2.04, 1.96 |
+| up, shaper | 582 | 1.27, 1.21 | 114.77, 8.02 | 72.2%, 79.4% | 63, 17 | 2.25, 1.88 |
+| up, policer | 366 | 2.73, 1.91 | 81.71, 21.96 | 39.3%, 56.0% | 99, 36 | 2.11, 1.80 |
+| up, growing queue | 342 | 1.11, 1.06 | 23.66, 7.16 | 69.6%, 81.6% | 41, 25 | 3.20, 2.96 |
+| up, rival | 387 | 1.88, 1.67 | 84.14, 10.15 | 62.3%, 71.6% | 31, 9 | 2.03, 1.87 |
+| up, one throttled | 201 | 1.58, 1.57 | 116.05, 7.79 | 71.1%, 77.6% | 20, 4 | 3.16, 3.16 |
+| up, all throttled | 180 | 14.53, 3.24 | 201.45, 17.28 | 14.4%, 37.8% | 89, 18 | 1.15, 1.48 |
+
+301 lines take under half of the time that they took, and 3 over twice as much, counting only differences of over a second. Those are seeds 3,000,834, 3,000,894 and 3,001,571.
+
+### TCP
+
+The six lines of `bench/lines/run`, in real time, with BBR. Each ran three times, with five blocks of 1.5 MB by turns with TCP on an open connection.
+They had three cores of a machine whose load was 13 to 65, and not an idle one. Tessera's times hardly varied, and TCP's did under loss.
+
+| Mbit/s, round trip, loss each way | Tessera's medians, s | Its worst | TCP's medians | Its worst | Copies |
+|---|---|---|---|---|---|
+| 5, 20 ms, none | 2.51 | 2.52 | 2.52 | 2.53 | 1.08 |
+| 20, 20 ms, none | 0.62 to 0.63 | 0.63 | 0.65 to 0.66 | 0.68 | 1.07 |
+| 50, 60 ms, none | 0.29 to 0.30 | 0.31 | 0.34 to 0.35 | 0.59 | 1.07 |
+| 50, 150 ms, none | 0.42 | 0.43 | 0.71 to 0.72 | 1.28 | 1.07 |
+| 20, 150 ms, 2% | 0.82 | 0.98 | 1.01 to 1.03 | 2.24 | 1.11 |
+| 50, 150 ms, 2% | 0.43 to 0.44 | 0.75 | 0.69 to 1.29 | 2.65 | 1.11 to 1.14 |
+
+The rival had 15 of 19 Mbit/s a second after the block in two runs at 20 Mbit/s and 20 ms. In the third it had 15 *before* the block, so that dip may be BBR's own probe of the round trip. That was not checked.
+
+### What stands in the way
+
+- **Policers** are in 80 of the 127 misses. One passes a burst for each request, and only a sender that paces can mend that: [deadline-2800](bugs/deadline-2800-small-bursts.md).
+- **Growing queues** are in 62, some of them the same. A request is given up before its late reply can be timed: [deadline-4001](bugs/deadline-4001-sound-way-never-measured.md) and [deadline-4002](bugs/deadline-4002-upload-behind-growing-queue.md).
+- **Throttled ways** are found by trying them in turn, which costs round trips that the floor does not have: [deadline-4003](bugs/deadline-4003-thin-uplink-stays-on-policed-path.md).
+- **An uplink's probe cannot tell a wide line from saved credit or reordering.** So a sound path beside policed ones and a shaped uplink pull opposite ways: [deadline-4000](bugs/deadline-4000-wide-uplink-kept-from-sound-path.md).
+- **Twice BBR's speed is out of reach at 20 Mbit/s.** Half of its time is 0.51 s, and the bytes alone need 0.6. At 50 Mbit/s its better medians would ask for 0.35 s, where the bytes and a round trip need 0.39.
+- **A wide uplink sends copies on purpose,** so that no one relay is waited for.
+
 ## What is left
 
-- **The sweep is far from its aim** of 99% near and no miss. Most misses have a policer or a growing queue.
-  - A policer passes one burst for each request: [deadline-2800](bugs/deadline-2800-small-bursts.md). Only a sender that paces can mend that.
-  - A first download can stay on a throttled relay, as seeds 2,000,693 and 2,000,064 do for 25 to 28 s. That was not traced, and has no test. Start there.
-  - Uploads behind a growing queue, such as seeds 2,000,435 and 2,000,600, were not traced either.
 - **Marked cases,** in real time on a busy machine:
 
 | Bug | Runs that passed | What stands in the way |
