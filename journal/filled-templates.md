@@ -22,9 +22,9 @@ None of the losing options was built.
 
 ## Validity
 
-bcoin accepted a block on each of 1,000 templates: `Cases.instant_templates_are_valid` with `COUNT=250` and the seeds 1001 to 1004, and after later changes with 2001 to 2004 and 3001 to 3004. Each time 60 were empty, each after a reorganisation that the bridge could not read. A first run stopped because the test's own rival had too many signature operations. CI plays 16, and 8 more with `UPSETS=1`: replaced transactions, and restarts of the bridge and the node.
+bcoin accepted a block on each of 1,000 templates: `Cases.instant_templates_are_valid` with `COUNT=250` and the seeds 1001 to 1004, and after later changes with 2001 to 2004, 3001 to 3004 and 5001 to 5004. Each time 60 were empty, each after a reorganisation that the bridge could not read. A first run stopped because the test's own rival had too many signature operations. CI plays 16, and 8 more with `UPSETS=1`: replaced transactions, and restarts of the bridge and the node. With `COUNT=50` and the seeds 6001 to 6003, bcoin accepted all 150 of those.
 
-`tests/mutations/templates` takes out 19 safeguards in turn, and bcoin rejected a block each time. In a second run under load, the one for a trailing mempool went unnoticed, probably because the bridge had not yet read that mempool. The test now waits for that, and caught it 3 of 3 times. No real mempool here held a locked, immature or replaced transaction, so the test adds those to the node's list. The limit on bytes and the rules before segwit have unit tests only. Bitcoin Core was not run.
+`tests/mutations/templates` takes out 19 safeguards in turn, and bcoin rejected a block each time. In a second run under load, the one for a trailing mempool went unnoticed, probably because the bridge had not yet read that mempool. The test now waits for that, and caught it 3 of 3 times. At 8bd32a72 all 19 were caught again. No real mempool here held a locked, immature or replaced transaction, so the test adds those to the node's list. The limit on bytes and the rules before segwit have unit tests only. Bitcoin Core was not run.
 
 The bound on signature operations reads a public key as a script. Of 3,000 keys the mean was 1.7 where 1 is true, and 3.5% counted over 10. So a block's worth of spends by one such key would be cut to about 3,900.
 
@@ -39,7 +39,7 @@ The bound on signature operations reads a public key as a script. Of 3,000 keys 
 | 0.8 | 10 s | 75.7% (73.4% when read every 200 ms) | 97.0% |
 | 1.3 | 10 s | 85.1% | 100.6% |
 
-What is missing comes while the node validates, so a slower node lowers the share.
+At 5394c0ea and with the seed 1, the first two rows had 88.8% and 93.0%. What is missing comes while the node validates, so a slower node lowers the share.
 
 ## Delay: within 25 ms at 1.5 MB, and at 4 only in the median
 
