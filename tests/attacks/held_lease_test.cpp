@@ -224,6 +224,27 @@ TEST_P(PolicedPathsOfAThinUplink, AreLeftForASoundOne) {
 INSTANTIATE_TEST_SUITE_P(OfPoolsAndNodes, PolicedPathsOfAThinUplink,
                          testing::Combine(testing::Bool(), testing::Values(6)));
 
+// It was measured while it was wide.
+class NarrowedUplink : public PolicedPaths {
+ protected:
+  void TearDown() override { expect_only_late(world.observer.violations(), 2); }
+};
+
+TEST_P(NarrowedUplink, IsNotSharedOutAmongTheRelays) {
+  constexpr double kMbit = 6;
+  ASSERT_TRUE(a_block_gets_out());
+  world.run_for(5s);
+  const ShapedWay narrow(world, only(submitter.host()), relays(), {kMbit, 50ms, 32'000}, true);
+  const Block& block = mine({.bytes = kBytes});
+  submitter.submit(block);
+  world.run_for(kMeshDeadline + from_seconds(kBytes * 8e-6 / kMbit));
+  const auto held = [&](const RelayHost& relay) { return relay.holds(block); };
+  known_bug(
+      "deadline-4004", [&] { EXPECT_TRUE(std::ranges::any_of(world.relays, held)); },
+      [&] { EXPECT_TRUE(arrives(block, 10s)); });
+}
+INSTANTIATE_TEST_SUITE_P(OfAPool, NarrowedUplink, testing::Values(std::tuple(true, 1000.0)));
+
 class LateThrottle : public ThrottledPath {
  protected:
   void TearDown() override {

@@ -1,8 +1,10 @@
 // Lines that reorder, queue or throttle. The first of each kind has a twin in tests/cases.
 #include <gmock/gmock.h>
 
+#include "chain_story.h"
 #include "sim/lines.h"
 #include "sim/observer.h"
+#include "sim/only_late.h"
 #include "support/known_bug.h"
 
 namespace tessera::sim {
@@ -44,6 +46,40 @@ TEST(ThrottledWay, NorDoesOneThatTheUplinkWasMeasuredBy) {
   const LineCase line{
       .upload = true, .way = {.mbit = 5}, .throttled = Throttled::nearest_relay, .further = 100ms};
   expect_within(line.deadline(), line, 1.5);
+}
+
+class ThrottledRelays : public ChainStory {
+ protected:
+  static constexpr size_t kBytes = 1'500'000;
+
+  ThrottledRelays() : ChainStory(2, {.block_bytes = kBytes}) {
+    world.network.link(node.host(), servers[0]->host()).delay = 20ms;
+    world.network.link(node.host(), servers[1]->host()).delay = 50ms;
+  }
+  void TearDown() override { expect_only_late(world.observer.violations(), 2); }
+
+  Interference corrupt(const ClientHost& server) {
+    return apply({{only(server.host()), only(node.host()), Harm::impairs, [](Packet& packet) {
+                     if (wire::type_of(packet.bytes) == wire::Type::data) packet.bytes.back() ^= 1;
+                     return true;
+                   }}});
+  }
+};
+
+TEST_F(ThrottledRelays, AreLeftForANeighbourThatHasStoppedLying) {
+  std::deque<ShapedWay> policers;
+  for (const RelayHost& relay : world.relays)
+    policers.emplace_back(world, only(relay.host()), only(node.host()), WayShape{0.5, 0s, 60'000},
+                          false);
+  const Interference lasting = corrupt(*servers[0]);
+  Interference passing = corrupt(*servers[1]);
+  const Block& block = mine({.bytes = kBytes});
+  pool.submit(block);
+  world.run_for(2s);
+  passing.lift();
+  known_bug(
+      "deadline-4005", [&] { EXPECT_TRUE(arrives(block, kClientDeadline)); },
+      [&] { EXPECT_TRUE(arrives(block, 45s)); });
 }
 
 TEST(Reordering, DoesNotSlowADownload) {
