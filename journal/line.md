@@ -197,7 +197,7 @@ So the plan's 2,000 lines are not there to be had by deletion: each large part n
 | 1.3 copies at most | 1.07 to 1.14 in those downloads. In the sweep the median is 1.14 down and 1.63 up. | Only down |
 | A TCP flow has its rate back within a second | At least 93% of it in 16 runs of 18, and 78% in two | Probably |
 | The three cases of a throttled relay, reordering and a growing queue pass | They do. | Yes |
-| Eight `deadline-*` bugs are closed | Three of 8be38202's sixteen: 22, 222 and 414. Seventeen are open. | No |
+| Eight `deadline-*` bugs are closed | Three of 8be38202's sixteen: 22, 222 and 414. Seventeen were open at that commit. | No |
 | `src/` loses 2,000 lines | `transfer/fetch` alone has gained 394. | No |
 | Hidden facts have real fields | The three headers are gone. | Yes |
 | A liar slows only itself | Stories cover some lies. A neighbour that is served aside can take a third of a thin uplink. | No |

@@ -17,6 +17,6 @@
 | **All, while it loses little** | 0.9 to 1.3 s | 29 |
 
 - **Why not the third row:** It takes a round trip for each 400 KB, so a larger block or a further relay should still miss P1. That was not measured.
-- **Cost:** Where reordering makes a thin uplink seem wide, it is shared again. Seed 545 takes up to 4.9 s, for 2.8.
+- **Cost:** Where reordering makes a thin uplink seem wide, it is shared again. Seed 545 takes up to 4.9 s, for 2.8. So is one that has just narrowed: [deadline-4004](deadline-4004-narrowed-uplink-is-shared.md).
 - **Wrong guess:** That the limit was the only cause. Without it alone, the neighbour's case still took 10.7 s, and a node's first upload 3.7.
 - **Tests:** `PolicedPaths.*`. Three of the four failed before.
