@@ -63,7 +63,7 @@ Three statements of the manual are weaker, as the changelog says: the repeats in
 
 | Seed | Rule | What happened | Known |
 |---|---|---|---|
-| 6003 | `P2_TIP` | Every relay's path to a server was throttled, and its two neighbours altered data by turns. One block of 1.6 MB took 17 s, although one neighbour was sound for 6 s of those. The server said `stale`. | The known issues have a download that stays on a throttled relay, but only beside reordering or a growing queue. Not traced. |
+| 6003 | `P2_TIP` | Every relay's path to a server was throttled, and its two neighbours altered data by turns. One block of 1.6 MB took 17 s, although one neighbour was sound for 6 s of those. The server said `stale`. | The known issues have a download that stays on a throttled relay, but only beside reordering or a growing queue. Probably [deadline-4005](bugs/deadline-4005-throttled-relay-after-lies.md). |
 | 6002, 6010 | `P8_FRESH` | Three servers were `stale` for 0.2 s while a new block came, 5 and 10 s after a relay was killed. | P8 allows it, since they lacked the block. Rule 3 of `freshness.h` would explain it. A plain client did not show it in a trial. |
 | 6010 | `P8_FRESH` | The same for 0.1 s, at a client of 8be38202 with `--ordered` | As below |
 
