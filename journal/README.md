@@ -158,6 +158,7 @@ Each is of the commit that it names. [Performance](../docs/performance.md) has t
 - [The figures of 0.1.0](figures-0.1.0.md)
 - [Figures up to release 0.4.0](figures-0.4.0.md)
 - [The figures of 7a14ef36](figures-0.5.0.md)
+- [The figures of 0.6.0](figures-0.6.0.md)
 - [What lanes gained and lost at full size, in real time](figures-with-lanes.md)
 - [A first use, from the manual alone](first-use.md)
 - [Full-size runs with neighbours and forecasts](full-size-runs.md)

@@ -4,6 +4,46 @@
 clients' hosts were busy, or because everyone waited? One machine cannot say, since its 32 cores are full for the whole of each block. So the lab now tells what each host's cores did
 until 90% had a block, and the runs get twice as many hosts for the clients.
 
+## The attack, at 8bd32a72
+
+This is the code of 0.6.0: `world-attack` with `real-graph+hidden+no-renting`, and 14,350 clients. Times are in ms. A cell has the seeds in order, which were fixed beforehand. The limit is counted as in the next section.
+[One machine](figures-0.6.0.md) has 32 cores. The [41 hosts](many-hosts.md#the-code-of-060) lost much time to other tenants, and their seeds each have a hidden block. Each real column leaves out one void run, whose worst block took 19,051 on one machine and 2,210 on many.
+
+| | Virtual, 9311 to 9315 | Real, one machine, 9311 and 9313 | Real, 41 hosts, 9321 and 9323 |
+|---|---|---|---|
+| **The worst block** | 929, 695, 960, 1601, 1944 | 5387, 5043 | 3960, 5687 |
+| The limit | 536, 485, 454, 511, 607 | 536, 460 | |
+| A relay has every byte: half | 18, 12, 45, 50, 8 | 39, 46 | 19, 17 |
+| 90%, which is also the last | 104, 85, 73, 1074, 65 | 140, 123 | 1018, 1040 |
+| The client's relay has stored it: half | 51, 64, 76, 86, 37 | 136, 176 | 91, 66 |
+| 90% | 118, 159, 119, 1102, 109 | 291, 250 | 1078, 1054 |
+| The last | 220, 236, 159, 1191, 163 | 369, 307 | 1187, 1193 |
+| The client has the header: half | 110, 120, 132, 153, 109 | 548, 546 | 213, 219 |
+| 90% | 168, 209, 178, 1184, 168 | 888, 852 | 1170, 1185 |
+| The last | 299, 357, 292, 1293, 1193 | 1730, 1534 | 2437, 1767 |
+| The client has the checked block: half | 134, 149, 157, 181, 132 | 1016, 1071 | 298, 294 |
+| 90% | 220, 248, 221, 1204, 203 | 1580, 1672 | 1180, 1226 |
+| 99% | 343, 357, 350, 1308, 329 | 2764, 2912 | 1395, 1469 |
+| **Up to the 90%, a client waited** for the way up and the mesh | 48, 55, 64, 311, 38 | 93, 96 | 188, 184 |
+| For validation and the disk | 11 | 71, 70 | 19, 18 |
+| For the header | 52, 60, 53, 65, 59 | 380, 372 | 127, 137 |
+| For data and repair | 22, 23, 20, 18, 19 | 384, 433 | 63, 55 |
+| **The slowest 1% waited** for data and repair | 208, 211, 209, 216, 329 | 1818, 2198 | 613, 608 |
+| Of which their lines were busy | 83, 77, 80, 61, 59 | 264, 267 | 92, 80 |
+| **The clients' hosts,** in percent: computing | | 68, 68 | 22, 27 |
+| Kernel | | 30, 30 | 15, 16 |
+| Withheld | | 0, 0 | 19, 19 |
+| Idle | | 1, 2 | 44, 37 |
+
+No host waited for its disk. The flooded relay's host was 7% idle.
+
+**What stands in the way.** Three seeds of five are near twice the limit in virtual time, and no real run is.
+
+- **The last 1%** take over 300 ms more than the rest in each run without a hidden block. Their lines are busy for two fifths of their wait for data at most. With seed 9315 the last header alone takes 1,193, which was not traced.
+- **A hidden block still waited a second** before it went up, with seeds 9314, 9321 and 9323. Why the relays' word did not spare it that was not traced.
+- **Chatter.** A client sends 135 to 172 times for each block in virtual time, and 213 to 304 when cores are short. That fills one machine, which is now slower than with 0.5.0.
+- **Hosts with cores to spare** were not to be had, so the final code's real time on them is unknown.
+
 ## The attack, at 421e3ae0
 
 `world-attack` with `real-graph+hidden+no-renting`, at full size: 8 relays, 14,350 clients and 8 blocks of 1.5 MB. Seeds 7401 to 7403 were fixed beforehand, and none has a hidden block.
@@ -86,7 +126,7 @@ Next, time a datagram from the relay's socket to the trunk, and give the gateway
 
 **The calm first block is new, and not explained.** It took 0.5 to 0.8 s before. Many clients lacked pages when it came, pulled it, and overflowed their lines: 2.8 million drops in seed 7401, for 0.7 before.
 Either the slower relays had not finished sending the forecast, or a change of the line's first estimate ([deadline-2900](bugs/deadline-2900-pushed-pages-inflate-the-line.md)) shows only in real time. In virtual time at an eighth, that block takes 183 ms, for 178 before.
-Both commits must run by turns on the same hosts.
+By turns on one machine it [did not differ](figures-0.6.0.md#real-time-on-one-machine).
 
 **The crowd found a bug.** `ambush-modest` with seed 7404, on 44 of those hosts, was not void. Half of the deliveries took 3.8 s, 90% took 4.3 and 99% took 4.7, for a limit of 2.3. The clients' downlinks were busy for 113 ms of that, and their hosts were
 three quarters idle, while the relays' spent 54% in the kernel. But 59 admitted nodes had the first block late, and some had none in 17 s, which breaks P2 and P7: [deadline-3202](bugs/deadline-3202-debt-after-late-readers.md).
