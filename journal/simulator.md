@@ -194,6 +194,39 @@ Not mended at 9bbc4c1:
 | 110056460 | A relay began to listen for witnesses a second time, and was silent 0.36 s too long. The cause is not traced. |
 | 11 to 26 in 100,000 with neighbours | A serving port exceeds its bound on sends. Not traced. |
 
+## Sweeps for 0.6.0
+
+All are of virtual time, on seeds that were fixed before the run.
+
+| Seeds from | Commit | Family | Seeds | Wrong answers | Never delivered | Missed deadlines | Too many sends |
+|---|---|---|---|---|---|---|---|
+| 380,000,000 | 541511c3 | plain | 3,000 | 1 | 0 | 0 | 0 |
+| | | `--neighbours` | 2,000 | 0 | 0 | 1 | 0 |
+| | | `--pools` | 1,000 | 0 | 0 | 0 | 0 |
+| | | `--rogues` | 1,000 | 0 | 0 | 0 | 0 |
+| | | `--impostors` | 100 | 0 | 0 | 0 | 0 |
+| 381,000,000 | e069131a | plain | 2,000 | 0 | 0 | 0 | 0 |
+| | | `--neighbours` | 1,000 | 0 | 0 | 0 | 0 |
+| | | `--pools` | 1,000 | 0 | 0 | 0 | 0 |
+| | | `--rogues` | 1,000 | 0 | 0 | 0 | 0 |
+| | | `--impostors` | 900 | 0 | 0 | 1 | 0 |
+| 382,000,000 | 8bd32a72 | plain | 9,000 | 0 | 0 | 0 | 0 |
+| | | `--neighbours` | 4,500 | 0 | 0 | 1 | 1 |
+| | | `--pools` | 3,000 | 0 | 0 | 0 | 0 |
+| | | `--rogues` | 3,000 | 0 | 0 | 0 | 1 |
+| | | `--impostors` | 2,100 | 0 | 0 | 2 | 0 |
+
+The wrong answer was a storm of sends under replay, [client-3801](bugs/client-3801-replayed-lists-restart-pages.md), which is mended. The other seeds are listed in [deadline-9](bugs/deadline-9-rare-seeds.md).
+
+Crowds and lines were run shortly before e069131a, from seed 380,000. Crowds had 100 clients, and none had a wrong answer or a block never delivered.
+
+| Kind | Seeds | Missed deadlines |
+|---|---|---|
+| `--crowd herd` | 12 | None |
+| `--crowd hijack-end` | 12 | P2 in all: the backlog takes 8.3 to 9.9 s on ports that are about 90% full. |
+| `--crowd slow-entry` | 12 | P1 in 3, with up to 8.2 s to the last relay ([deadline-6](bugs/deadline-6-slow-entry.md)). 52713099 misses it in two of those three, with up to 10.0 s. |
+| `--lines` | 150 | None of 219 blocks down, and 9 of 231 up |
+
 ## Where the checker asked too much
 
 These failures were the checker's. Each is now a condition in `docs/promises.md`.

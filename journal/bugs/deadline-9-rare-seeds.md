@@ -114,7 +114,17 @@ Going by `Line::is_lossy()` changed nothing.
 | Blocks of a long fork are 2 s late while the relays' paths drop bodies. | Futile requests to the relays seem to take the client's whole budget, so a neighbour that has claimed a block is not asked for 3 s. |
 | A client is `fresh` for 1.1 s beside an isolated relay (`--pools` 1210002403, at 090b6d94). | It was put down to that relay's lie. It was the client's mistake: [client-1402](client-1402-unchanged-confirms-older-announcement.md). |
 
-Seeds marked with a commit pass since, which may be by timing alone.
+[The sweeps for 0.6.0](../simulator.md#sweeps-for-060) found these. None was traced, and none has a test of its own.
+
+| Seed | Run at | What shows |
+|---|---|---|
+| `--neighbours` 380000584 | 541511c3 | A block is 1.4 s late at a client. It passes at e069131a. |
+| `--neighbours` 382000155 | 8bd32a72 | A block is 0.03 s late at a client. |
+| `--impostors` 382001226 | 8bd32a72 | A block is 1.1 s late at a client. |
+| `--impostors` 381000816, 382000321 | e069131a, 8bd32a72 | A live relay is still silent 3 s or more after its start. |
+| `--neighbours` and `--rogues` 382000228 | 8bd32a72 | A serving port sends 809 and 1,016 datagrams beyond its rate, where it may send 700. The first has a fork beyond the window. |
+
+In the earlier table, seeds marked with a commit pass since, which may be by timing alone.
 
 In `LongRunsOnAThinLine.*` the gateway read one fork's headers from five relays side by side: 933 KB, on a line of 1 Mbit/s. With [a patch](deadline-9-trailing-reads.patch), a read that trails by over a page
 goes on from the branch's end. That made it 795 KB, and 174 missed deadlines for 410. It was not kept, since another mend had come first, and it has no test of its own.

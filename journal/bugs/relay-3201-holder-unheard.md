@@ -27,6 +27,7 @@ any relay vouched for the old tip later than 2.6 s after the block: a poll's ans
 | With the delay again | 1001 to 1050 | 1 of 100, for the teller's port | | |
 | And each peer in turn, and unlinked tips | 1 to 36 | 0 of 72 | 0 | |
 | As merged, on seeds that no earlier form had run | 2001 to 2060 | 0 of 120 | | |
+| 8bd32a72 | 5001 to 5200 | 0 of 400 | | |
 
 - **A liar** needs a tip with real work for hearsay, and with one it could already keep its peers behind by dropping its own heartbeats. A tip that no headers link is believed
   for one block, as at first hand, and then by neither way again. In a calm mesh nobody is faint, so nothing is sent.
