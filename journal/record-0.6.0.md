@@ -3,11 +3,11 @@
 A model tester that wrote none of the programs listed their promises, recorded what clients sent and were told while machines failed under
 load, and checked the record against that list. The tool is [the soak](../tests/soak/README.md). All times are real.
 
-The seeds were committed beforehand: `tests/soak/all` from 6001 on 8bd32a72, with 8be38202 as the older release. None was set aside or run
-again. The 14 runs take 15 minutes, three at a time on four cores, and the machine's other cores ran CI.
+The seeds were committed beforehand: `tests/soak/all` from 6001 on 8bd32a72, and from 6021 on a360bf95, after the last fix. The older
+release was 8be38202. No run was set aside or made again. Each 14 take 15 minutes, three at a time on four cores, and the machine's other cores ran CI.
 
-**The runs show no lost data, and no wrong block, tip, `saved`, safe height or template.** One client was late beside throttled relays and
-lying neighbours, and four were `stale` for a moment: see [what broke](#what-broke).
+**The 28 runs show no lost data, and no wrong block, tip, `saved`, safe height or template.** Four missed deadlines, and in five more a client
+was only `stale` for a moment: see [what broke](#what-broke).
 
 ## What is promised
 
@@ -41,31 +41,34 @@ Three statements of the manual are weaker, as the changelog says: the repeats in
 
 ## What was checked
 
-| What | On 8bd32a72 |
-|---|---|
-| Blocks; invalid ones; side blocks | 5,394; 245; 1,046 |
-| Kills, stops, pauses and full disks: of relays; fronts; clients | 273; 44; 1,060 |
-| Power cuts among those: of relays; clients | 133; 313 |
-| Full disks; second programs; upgrades | 11; 37; 23 |
-| Cuts; spells of throttling; of altered data; changes of port | 202; 24; 13; 25 |
-| Submissions; blocks said to be saved | 2,637; 4,005 |
-| Blocks due at a relay | 19,969 |
-| Blocks due at a client: by a path; a server; TCP | 32,691; 3,801; 3,424 |
-| Held blocks sought after a crash: at relays; at clients | 36,043; 24,211 |
-| Blocks read back from relays | 18,979 |
-| Announcements; tips; ordered lines | 18,068; 28,360; 26,864 |
-| Streams of the API; their ordered lines | 743; 10,998 |
-| `risk` lines; those that hold for a rival; for dark mining | 8,107; 2,186; 128 |
-| Templates; instant ones; those with transactions | 4,109; 1,841; 1,429 |
-| Seconds in which a client had to be `fresh`; `stale`; not `fresh` for isolation; holding | 19,860; 678; 86; 61 |
+| What | On 8bd32a72 | On a360bf95 |
+|---|---|---|
+| Blocks; invalid ones; side blocks | 5,394; 245; 1,046 | 5,478; 248; 1,181 |
+| Kills, stops, pauses and full disks: of relays; fronts; clients | 273; 44; 1,060 | 275; 38; 1,036 |
+| Power cuts among those: of relays; clients | 133; 313 | 138; 266 |
+| Full disks; second programs; upgrades | 11; 37; 23 | 13; 37; 23 |
+| Cuts; spells of throttling; of altered data; changes of port | 202; 24; 13; 25 | 208; 24; 14; 25 |
+| Submissions; blocks said to be saved | 2,637; 4,005 | 2,734; 4,076 |
+| Blocks due at a relay | 19,969 | 20,667 |
+| Blocks due at a client: by a path; a server; TCP | 32,691; 3,801; 3,424 | 33,192; 4,976; 3,622 |
+| Held blocks sought after a crash: at relays; at clients | 36,043; 24,211 | 34,036; 26,449 |
+| Blocks read back from relays | 18,979 | 19,338 |
+| Announcements; tips; ordered lines | 18,068; 28,360; 26,864 | 18,182; 28,477; 29,375 |
+| Streams of the API; their ordered lines | 743; 10,998 | 740; 11,040 |
+| `risk` lines; those that hold for a rival; for dark mining | 8,107; 2,186; 128 | 8,649; 2,603; 106 |
+| Templates; instant ones; those with transactions | 4,109; 1,841; 1,429 | 4,219; 1,843; 1,336 |
+| Seconds in which a client had to be `fresh`; `stale`; not `fresh` for isolation; holding | 19,860; 678; 86; 61 | 19,320; 694; 307; 69 |
 
 ## What broke
 
 | Seed | Rule | What happened | Known |
 |---|---|---|---|
-| 6003 | `P2_TIP` | Every relay's path to a server was throttled, and its two neighbours altered data by turns. One block of 1.6 MB took 17 s, although one neighbour was sound for 6 s of those. The server said `stale`. | The known issues have a download that stays on a throttled relay, but only beside reordering or a growing queue. Probably [deadline-4005](bugs/deadline-4005-throttled-relay-after-lies.md). |
-| 6002, 6010 | `P8_FRESH` | Three servers were `stale` for 0.2 s while a new block came, 5 and 10 s after a relay was killed. | P8 allows it, since they lacked the block. Rule 3 of `freshness.h` would explain it. A plain client did not show it in a trial. |
-| 6010 | `P8_FRESH` | The same for 0.1 s, at a client of 8be38202 with `--ordered` | As below |
+| 6003 | `P2_TIP` | Every relay's path to a server was throttled, and its two neighbours altered data by turns. One of three rivals of 1.6 MB took 17 s, although one neighbour was sound for 6 s of those. The server said `stale`. | Probably [deadline-4005](bugs/deadline-4005-throttled-relay-after-lies.md). |
+| 6023 | `P2_BLOCK` | In the same kind of run, a side block came 0.5 s late by a server. | Not traced |
+| 6027 | `P2_*`, and with them `P8_FRESH`, `CLIENTS_ROUTE`, `BRIDGE_NODE_LAGS`, `BRIDGE_CALL_OFF` | Nine blocks of 1.6 MB came in 8 s, for 30 clients. Tips were up to 0.8 s late and side blocks up to 6.6 s. A pool kept an instant template for 5.8 s, though its node had validated the parent after 2.6. | The deadlines are for a handful of blocks. The cores were probably full, which was not measured. |
+| 6028 | `P4_OVERDUE` | In the same seconds, a relay that had over 30 blocks to replay through its validator was 1.7 s late. | The deadlines exclude the validator's time. |
+| 6002, 6010, 6021, 6030, 6034 | `P8_FRESH` | Within 12 s of a relay's death, some clients were `stale` for about 0.1 s while a new block came. In a run of 700 blocks one was so 19 times in 3 s. | P8 allows it, since they lacked the block. Rule 3 of `freshness.h` would explain it. In a trial 8be38202 did it as often. |
+| 6010, 6027, 6030 | `P8_FRESH` | Clients with `--ordered`, two of them of 8be38202, were `stale` for up to 0.6 s. | Probably as below |
 
 A client with `--ordered` can be `stale` for up to 0.9 s in a reorganisation, which P8 allows. Its stream goes back to the fork before the new
 branch has come, and `UserStatus::judge` compares that with the tip of 3.5 s before. This is from reading the code. It may also be the unexplained
@@ -81,7 +84,7 @@ adds pruning, snapshots, damaged disks, floods and changes of key.
 | P1 | On a wide uplink with three of four relays behind policers, 1.5 MB took up to 3.8 s, where 8be38202 took 1.3 s at most. With all four and a sound neighbour, it was 6 to 11 s. | Mended, as deadline-4000: 0.9 to 1.3 s in 14 of 14. |
 | P1 | On 6 Mbit/s, with three relays policed to 1.3, it took 11 and 13 s. 8be38202 took 12. | Open, as deadline-4003 |
 | `monitoring.md` | A `fresh` pool behind `--proxy` counted as dark, so every exchange held for good. | [Mended](bugs/operator-4500-pool-without-a-path-is-dark.md), also for restarts, a dead relay and both address families |
-| `monitoring.md` | Such a pool is dark 20 s after a clean stop, and not ten minutes. Exchanges only hold sooner. | Open. Its last word seems not to be written to the connection. |
+| `monitoring.md` | Such a pool is dark 20 s after a clean stop, and not ten minutes. Exchanges only hold sooner. | Mended by c8bcca9b. The same trial then passed, with both address families. |
 
 The mend of deadline-4000 has a cost. On an uplink that has just fallen to 20 Mbit/s, ten uploads took 1.6 to 3.2 s, and three of them missed P1. Before
 it they took 1.1 to 1.8 s, and in 8be38202 2.3 to 3.4 s. One of five nodes on a steady 20 Mbit/s took 2 s instead of 1.
@@ -106,7 +109,7 @@ Each is a script outside the project, run on the commit of its time.
 
 ## Can the checker fail?
 
-- `plant.py` plants a fault for each rule in a copy of the record of 6004. Each of the 67 rules found its own.
+- `plant.py` plants a fault for each rule in a copy of the records of 6004 and 6024. Each of the 67 rules found its own in both.
 - Every power cut took back a write that the recorder had just made.
 - It found the first and the third of the bugs above by itself.
 
