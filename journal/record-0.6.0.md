@@ -11,8 +11,8 @@ was only `stale` for a moment: see [what broke](#what-broke).
 
 ## What is promised
 
-[`rules.py`](../tests/soak/checker/rules.py) has 67 rules. [The record of 0.5.0](record-0.5.0.md#what-is-promised) lists the promises of the
-brief, P1 to P8, and the older ones of the manual. These are new:
+[`rules.py`](../tests/soak/checker/rules.py) has 67 rules. [The record of 0.5.0](record-0.5.0.md#what-is-promised) lists the promises
+P1 to P8, and the older ones of the manual. These are new:
 
 | Source | Promise | Checked by |
 |---|---|---|
