@@ -21,10 +21,14 @@ No run was void, and each held every promise. The final lab also charges for the
 | `world-herd` | 8be38202 | 1231 1183 1204 1232 1156 | 279 243 233 307 246 | 83 83 83 84 83 | 1590 1585 1572 1600 1575 |
 | | 8bd32a72 | 1292 1042 1135 1268 1073 | 280 242 233 312 248 | 88 88 87 89 87 | 1669 1661 1651 1679 1652 |
 | The attack, `steady` | 8be38202 | 1049 907 1077 1982 1781 | 116 122 115 388 102 | 177 172 179 147 153 | 339 347 357 217 277 |
+| | 8bd32a72, two seeds | 751 632 | 107 110 | 212 206 | 391 406 |
+| The attack, `rogue-corrupt` | 8bd32a72, two seeds | 1850 1610 | 107 120 | 175 172 | 421 438 |
 
 | Target | On the final code |
 |---|---|
 | The attack in 900 | Met with one seed of five. The floors are 536, 485, 454, 511 and 607. |
+| With `steady`, 600 after the hijack's first block | Missed with both seeds: 693 and 632. |
+| Promises held among corrupt servers | Met with both seeds. |
 | Pool delay within 40 of light | Met with three. Light is 91, 78, 79, 65 and 61. With seed 9314 two blocks left from hidden addresses, and pools waited 1,177 and 1,164 for them. |
 | Shifting hijacks in twice the floor | Missed with all. The floors are 441, 406, 475, 484 and 587. All but the last seed have a hidden block. |
 | The herd in 900 | Missed with all. The floor is 450 to 469. |
@@ -68,7 +72,19 @@ Each pair ran by turns. The first six pairs are of earlier commits and older see
 | | 8bd32a72 | 682 5043 4953 4745 3909 4459 2709 1911 | 308 | 219 | 1477 | Held |
 
 In each void run the lab lagged by over 2 s, the flood fell short, and P2, P7 and P8 broke. The cores are full, so [a seventh more work doubles the wait](short-of-cores.md#the-attack-on-one-machine-against-050).
+That is [deadline-4400](bugs/deadline-4400-attack-fills-one-machine.md).
+
+`typical` ran by turns with the first version. No run was void, and each held every promise. The floor is 338 to 350. *Withheld* is the core-seconds that the host kept.
+
+| Seed | Commit | Each block | Pool delay | Withheld |
+|---|---|---|---|---|
+| 9311 | 72b884f | 1464 948 970 892 830 1290 1113 1073 | 117 | 11 |
+| | 8bd32a72 | 696 571 501 764 806 567 584 568 | 99 | 24 |
+| 9312 | 72b884f | 1207 1002 1088 1021 1390 911 893 871 | 103 | 9 |
+| | 8bd32a72 | 608 561 501 503 436 495 500 466 | 73 | 7 |
+| 9313 | 72b884f | 1662 1812 842 897 773 787 1372 923 | 92 | 0 |
+| | 8bd32a72 | 450 329 251 517 474 493 260 239 | 63 | 1 |
 
 ## Not run on the final code
 
-There was no time for `whole-network`, or for `world-herd`, `world-steady` and `herd-wan` in real time.
+There was no time for `whole-network`, or for `world-herd`, `world-steady` and `herd-wan` in real time. `steady` and `rogue-corrupt` had two seeds of the five.

@@ -589,6 +589,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-4003](deadline-4003-thin-uplink-stays-on-policed-path.md) | A thin uplink stays on a policed path, beside a sound one | yes |
 | [deadline-4004](deadline-4004-narrowed-uplink-is-shared.md) | An uplink that has just narrowed is shared among the relays | yes |
 | [deadline-4005](deadline-4005-throttled-relay-after-lies.md) | Once its neighbours have lied, a download stays on a throttled relay | yes |
+| [deadline-4400](deadline-4400-attack-fills-one-machine.md) | On one full machine, the attack makes clients late | yes |
 | [relay-3201](relay-3201-holder-unheard.md) | Relays vouched for the tip below a block whose only holder's port overflowed |  |
 | [client-3800](client-3800-gap-behind-a-failing-line.md) | A `gap` for blocks that a neighbour is still fetching over a failing line | yes |
 | [client-3801](client-3801-replayed-lists-restart-pages.md) | Replayed lists of a restarted relay's old forecast drew a storm of pages |  |
