@@ -12,4 +12,14 @@ The demo counts on three quarters of the result, times the share of the cores th
 | Two cores | 1.9 | 647, 20 | 1.7 s | 0.6 s |
 | Three cores, beside a load that takes half of each | 1.4 | 236, 10 | 1.2 s | 0.4 s |
 
-Every promise held in the last three. Those ran at a higher priority than the machine's other work, and the first did not. No run had more cores.
+Every promise held in the last three. Those ran at a higher priority than the machine's other work, and the first did not.
+
+A fresh clone of 0.6.0 then ran each command once on a machine of 32 cores. The load kept each core busy for 5 ms of every 10.
+
+| Real time | Measured | Nodes, pools | Outcome |
+|---|---|---|---|
+| `scripts/demo` on all cores, beside the load | 17.6 | 3,198, 83 | Passed; the worst block took 0.67 s. |
+| `scripts/demo` on two cores | 2.0 | 656, 21 | Passed; 0.91 s. |
+| `scripts/test` on all cores, beside the load | | | 3,671 passed, none failed and 10 were skipped, in 14 minutes. |
+
+`scripts/test` was not run on two cores. Its tests take about two hours of processor time.
