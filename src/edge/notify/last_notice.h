@@ -9,8 +9,9 @@ namespace tessera::notify {
 
 class LastNotice {
  public:
-  LastNotice(const std::filesystem::path& file, const ledger::Hash& genesis)
-      : floor_(file, genesis) {}
+  // A record of no real block, as release 0.6.0 could write, is dropped. Its work would keep every
+  // later notice back.
+  LastNotice(const std::filesystem::path& file, const ledger::Hash& genesis);
 
   // It is not linked to its ancestors.
   std::optional<ledger::Entry> stored() const;
@@ -19,7 +20,7 @@ class LastNotice {
  private:
   void write();
 
-  runner::WorkFloor floor_;
+  std::optional<runner::WorkFloor> floor_;
   std::mutex mutex_;
   std::optional<ledger::Entry> unwritten_;
   runner::Worker writer_{[] {}};

@@ -34,7 +34,7 @@ std::filesystem::path block_file(const std::filesystem::path& directory,
 
 void Reporter::Batch::append(Batch more) {
   std::ranges::move(more.files, std::back_inserter(files));
-  if (more.tip != nullptr) tip = more.tip;
+  if (more.news_above) news_above = more.news_above;
   std::ranges::move(more.records, std::back_inserter(records));
   std::ranges::move(more.calls, std::back_inserter(calls));
   std::ranges::move(more.keeps, std::back_inserter(keeps));
@@ -47,7 +47,7 @@ Reporter::Batch Reporter::Batch::take_news(const ledger::Work& above) {
   Batch news{.records = std::exchange(records, {}), .flushes = flushes};
   move_if(files, news.files, [&](const File& file) { return file.work > above; });
   move_if(calls, news.calls, [&](const Call& call) { return call.work > above; });
-  tip = nullptr;
+  news_above.reset();
   return news;
 }
 
@@ -110,7 +110,10 @@ void Reporter::on_tip(const ledger::Entry& entry) {
     const ledger::Entry* same = ledger::HeaderTree::ancestor(&entry, first_tip_->height);
     if (same == nullptr || same->hash != first_tip_->hash) first_tip_.reset();
   }
-  batch_.tip = &entry;
+  const ledger::Entry* below = &entry;
+  while (below->parent != nullptr && below->height + kNewsDepth > entry.height)
+    below = below->parent;
+  batch_.news_above = below->work;
   with_tip(entry, [this, &entry] { tell_tip(entry); });
   if (counts_tips_)
     batch_.calls.push_back({[this, &entry] { count_chain(entry.work); }, Call::Of::chain});
@@ -247,10 +250,14 @@ void Reporter::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   later([this, &root, &tip] { listener_.on_root(root, tip); });
 }
 
-// It lasts until both the disk and the listener are done with its entries.
+// Either of the listener's two queues may be the slower one.
 void Reporter::on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) {
   record([old](HeaderLog& /*log*/) {});
-  later([this, old] { listener_.on_forgotten(old); });
+  const auto tell = [this, old, queues = std::make_shared<int>(2)] {
+    if (--*queues == 0) listener_.on_forgotten(old);
+  };
+  soon(tell);
+  later(tell);
 }
 
 void Reporter::replace_headers(HeaderLog::Excerpt excerpt) {
@@ -381,11 +388,8 @@ void Reporter::write_records(Batch& batch) {
 
 void Reporter::let_news_overtake(Batch& batch) {
   std::unique_lock lock(mutex_);
-  if (const ledger::Entry* tip = unwritten_.tip != nullptr ? unwritten_.tip : batch.tip) {
-    const ledger::Entry* below = tip;
-    while (below->parent != nullptr && below->height + kNewsDepth > tip->height)
-      below = below->parent;
-    news_above_ = std::max(news_above_, below->work);
+  if (const auto above = unwritten_.news_above ? unwritten_.news_above : batch.news_above) {
+    news_above_ = std::max(news_above_, *above);
   } else if (news_above_ == ledger::Work{}) {
     return;
   }

@@ -10,6 +10,9 @@
 // Once files have kept the disk busy for a second, the newest tips and blocks go ahead of the rest.
 // The tips that they overtake are not told. `fresh` goes with them only past a new client's
 // history.
+//
+// What waits refers to entries of the client's header tree. So a tree that the client has forgotten
+// goes behind it in every queue.
 #pragma once
 
 #include <atomic>
@@ -111,8 +114,8 @@ class Reporter : public client::Listener {
     ledger::Work work;
   };
   struct Batch {
-    std::vector<File> files;             // to be written
-    const ledger::Entry* tip = nullptr;  // its last
+    std::vector<File> files;                 // to be written
+    std::optional<ledger::Work> news_above;  // Blocks with more may go ahead with its last tip.
     std::vector<std::function<void(HeaderLog&)>> records;
     std::vector<Worker::Task> keeps;  // calls of the keeper
     bool flushes = false;             // Its calls wait until its records are on disk.

@@ -78,6 +78,21 @@ class NotifierTest : public testing::Test {
   zmq::socket_t subscriber{context, zmq::socket_type::sub};
 };
 
+TEST_F(NotifierTest, AStoredNoticeOfNoRealBlockGivesWay) {
+  const ledger::Entry& real = add(chain[0]);
+  const auto kept_after = [&](const ledger::Entry& entry) {
+    LastNotice(scratch / "noticed", tree.root()->hash).keep(entry);
+    return LastNotice(scratch / "noticed", tree.root()->hash).stored().value_or(ledger::Entry{});
+  };
+  ledger::Entry false_work = real;
+  false_work.work.words[1] = 1;
+  const ledger::Entry false_header{.hash = real.hash, .work = real.work + real.work};
+  for (const ledger::Entry& spoilt : {false_work, false_header}) {
+    EXPECT_EQ(kept_after(spoilt).work, ledger::Work{});
+    EXPECT_EQ(kept_after(real).work, real.work);
+  }
+}
+
 TEST_F(NotifierTest, PublishesTheHashBeforeTheBodyAndEachOnce) {
   Notifier notifier({.zmq = address}, {});
   const uint32_t count = subscribe(notifier);

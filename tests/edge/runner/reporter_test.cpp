@@ -94,6 +94,25 @@ TEST_F(ReporterTest, ATipOnABranchThatTheStateHadLeftOutIsStoredWithIt) {
   EXPECT_EQ(log.content().tip->hash, side->hash);
 }
 
+TEST_F(ReporterTest, AForgottenTreeOutlastsTheNewsThatWaitsForTheFirstTip) {
+  struct : client::Listener {
+    void on_tip_announced(const ledger::Entry& /*entry*/) override { heard += "announced "; }
+    void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& /*old*/) override {
+      heard += "forgotten";
+    }
+    std::string heard;
+  } listener;
+  auto old = std::make_shared<ledger::HeaderTree>(kRegtest);
+  const ledger::Entry* announced = transfer::grow(*old, old->root(), 2);
+  Reporter reporter(&state, options, listener, Runner::Delivery::after_disk, [] {});
+  reporter.await_tip(*announced->parent, now);
+  reporter.on_tip_announced(*announced);
+  reporter.on_forgotten(std::exchange(old, nullptr));
+  report(reporter, chain[0]);
+  reporter.finish();
+  EXPECT_EQ(listener.heard, "announced forgotten");
+}
+
 TEST_F(ReporterTest, AFailedWriteEndsTheRunAndItsTipIsNeverReported) {
   at_tip = [](const ledger::Entry&) { ADD_FAILURE(); };
   bool failed = false;
