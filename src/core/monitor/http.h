@@ -3,6 +3,9 @@
 // A server has a thread of its own, so a slow caller never holds up the program. Connections,
 // request sizes and waits are all bounded. A web page can make a browser send to any address, its
 // own host's too, so a request that names an Origin is answered with status 403.
+//
+// A transfer takes as long as it needs while it moves. Bodies that are arriving share the memory of
+// eight of the largest. Beyond that they take turns, and only those that stand still are closed.
 #pragma once
 
 #include <any>
@@ -64,11 +67,12 @@ struct ServerLimits {
   // If set, it is shown what has come of a body whenever the server waits for more. `expected` is
   // the stated length, or 0.
   std::function<void(std::string_view body, size_t expected, std::any& notes)> preview;
-  // At either limit the quietest connection is closed, so idle ones cannot shut a caller out. A
-  // stream never is, so the handler must allow fewer of those. There is always room for the bytes
-  // of eight requests.
+  // At this limit the quietest connection is closed, so idle ones cannot shut a caller out. A
+  // stream never is, so the handler must allow fewer of those.
   size_t connections = 256;
-  size_t buffered_bytes = size_t{64} << 20;
+  // Of answers that callers have yet to take. Beyond it the quietest of those are closed, so it
+  // must hold one for each caller that the handler may answer at once.
+  size_t answer_bytes = size_t{64} << 20;
   // A page's GET names no Origin if its site's name has been pointed at this host. So a request for
   // any name but `localhost` is answered with status 403, as is one that a browser sends for a
   // page.

@@ -10,7 +10,13 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using Error = boost::system::error_code;
 
+// For a request's head, and for each step of a body or an answer.
 constexpr Duration kTransferTime = 30s;
+// So a caller cannot keep its place by a byte now and then.
+constexpr size_t kStepBytes = 4096;
+// TCP sends a lost packet three times within this.
+constexpr Duration kLongestPause = 2s;
+constexpr Duration kTurnPeriod = 50ms;
 constexpr size_t kReadBytes = 65'536;
 // Reads grow with the body. A block's text then takes 15 of them and not 47, which saves 0.7 ms.
 constexpr size_t kMostReadBytes = 4 * kReadBytes;
@@ -76,8 +82,16 @@ void Connection::close() {
   timer_.cancel();
 }
 
-size_t Connection::buffered_bytes() const {
-  return parser_->get().body().size() + response_.body().size();
+bool Connection::stands_still() {
+  Error ignored;
+  return monotonic_now() - moved_ >= kLongestPause &&
+         stream_.socket().available(ignored) < kStepBytes;
+}
+
+void Connection::on_headway() {
+  heard_ = moved_ = monotonic_now();
+  read_since_ = 0;
+  stream_.expires_after(kTransferTime);
 }
 
 Instant Connection::worth_keeping_until() const {
@@ -88,19 +102,32 @@ Instant Connection::worth_keeping_until() const {
 void Connection::await_request() {
   parser_.emplace().body_limit(service_.limits.body_bytes);
   std::string().swap(response_.body());
-  stream_.expires_after(kTransferTime);
+  on_headway();
   parse();
 }
 
 void Connection::read() {
-  const size_t bytes = std::clamp(parser_->get().body().size(), kReadBytes, kMostReadBytes);
+  const size_t bytes = std::clamp(body_bytes(), kReadBytes, kMostReadBytes);
   stream_.async_read_some(buffer_.prepare(bytes),
                           [self = shared_from_this()](Error error, size_t size) {
                             if (error) return;
                             self->heard_ = monotonic_now();
+                            self->read_since_ += size;
+                            if (self->read_since_ >= kStepBytes) self->on_headway();
                             self->buffer_.commit(size);
                             self->parse();
                           });
+}
+
+// An ordinary call never waits.
+void Connection::read_body() {
+  if (body_bytes() < kReadBytes || service_.has_room(*this)) return read();
+  if (!is_open()) return;
+  on_headway();
+  timer_.expires_after(kTurnPeriod);
+  timer_.async_wait([self = shared_from_this()](Error cancelled) {
+    if (!cancelled) self->read_body();
+  });
 }
 
 void Connection::parse() {
@@ -116,8 +143,7 @@ void Connection::parse() {
   if (parser_->is_done()) return handle();
   if (service_.limits.preview)
     service_.limits.preview(parser_->get().body(), parser_->content_length().value_or(0), notes_);
-  service_.on_buffered();
-  read();
+  read_body();
 }
 
 // Returns whether to go on with the body. Otherwise it has started the next operation.
@@ -151,7 +177,7 @@ bool Connection::parse_head() {
     answer(turn_, std::move(response));
     return false;
   }
-  stream_.expires_after(kTransferTime);
+  on_headway();
   if (parser_->is_done() || !waits) return true;
   asio::async_write(stream_, asio::buffer(kContinue),
                     [self = shared_from_this()](Error failure, size_t) {
@@ -211,17 +237,23 @@ void Connection::answer(uint64_t turn, Response response) {
   if (response.status == kUnauthorized) {
     response_.set(http::field::www_authenticate, R"(Basic realm="jsonrpc")");
   }
+  writer_.emplace(response_);
   if (response.on_stream) return open_stream(std::move(response));
   response_.content_length(response.body.size());
   if (request.method() != http::verb::head) response_.body() = std::move(response.body);
-  stream_.expires_after(kTransferTime);
-  http::async_write(stream_, response_, [self = shared_from_this()](Error error, size_t) {
+  write_answer();
+  service_.on_answer();
+}
+
+void Connection::write_answer() {
+  on_headway();
+  http::async_write_some(stream_, *writer_, [self = shared_from_this()](Error error, size_t) {
     if (error) return;
+    if (!self->writer_->is_done()) return self->write_answer();
     if (self->response_.keep_alive()) return self->await_request();
     std::ignore = self->stream_.socket().shutdown(asio::socket_base::shutdown_send, error);
     self->discard_the_rest();
   });
-  service_.on_buffered();
 }
 
 void Connection::open_stream(Response response) {
@@ -229,14 +261,13 @@ void Connection::open_stream(Response response) {
   stream_.expires_never();
   response_.set(http::field::cache_control, "no-store");
   response_.chunked(parser_->get().version() > kHttp10);
-  const auto head = std::make_shared<http::response_serializer<http::string_body>>(response_);
-  http::async_write_header(stream_, *head,
-                           [self = shared_from_this(), head,
-                            opened = std::move(response.on_stream)](Error error, size_t) {
-                             if (error) return;
-                             self->discard_the_rest();
-                             opened(self);
-                           });
+  http::async_write_header(
+      stream_, *writer_,
+      [self = shared_from_this(), opened = std::move(response.on_stream)](Error error, size_t) {
+        if (error) return;
+        self->discard_the_rest();
+        opened(self);
+      });
 }
 
 void Connection::write(std::string text, std::function<void()> written) {

@@ -21,7 +21,9 @@ class Connection final : public Stream, public std::enable_shared_from_this<Conn
     std::weak_ptr<boost::asio::io_context> io;
     Handler handler;
     ServerLimits limits;
-    std::function<void()> on_buffered;  // It may close connections, the calling one included.
+    // Both may close connections, the calling one included.
+    std::function<bool(const Connection&)> has_room;  // for more of its body
+    std::function<void()> on_answer;
   };
 
   Connection(Protocol::socket socket, const Service& service);
@@ -32,18 +34,25 @@ class Connection final : public Stream, public std::enable_shared_from_this<Conn
   void end() override;
 
   bool is_open() { return stream_.socket().is_open(); }
-  // Of a request's body, or of an answer that the caller has not taken.
-  size_t buffered_bytes() const;
+  // Of a request that is not whole yet.
+  size_t body_bytes() const { return parser_->get().body().size(); }
+  // Of an answer that the caller has not taken whole.
+  size_t answer_bytes() const { return response_.body().size(); }
+  // For want of bytes from the caller, and not of a turn to read them.
+  bool stands_still();
   // A crowded server closes the connection for which this is earliest.
   Instant worth_keeping_until() const;
 
  private:
+  void on_headway();
   void read();
+  void read_body();
   void parse();
   bool parse_head();
   void handle();
   Reply make_reply();
   void answer(uint64_t turn, Response response);
+  void write_answer();
   void open_stream(Response response);
   void discard_the_rest();
 
@@ -53,9 +62,12 @@ class Connection final : public Stream, public std::enable_shared_from_this<Conn
   boost::beast::flat_buffer buffer_;
   std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
   boost::beast::http::response<boost::beast::http::string_body> response_;
+  std::optional<boost::beast::http::response_serializer<boost::beast::http::string_body>> writer_;
   std::any notes_;
   uint64_t turn_ = 0;  // Counts answers, so that a late reply is not taken for the next one.
   Instant heard_ = monotonic_now();
+  Instant moved_ = heard_;  // See on_headway().
+  size_t read_since_ = 0;
   bool authorized_ = false;
   bool handling_ = false;
   bool streams_ = false;

@@ -18,13 +18,15 @@ using Protocol = Connection::Protocol;
 using Error = boost::system::error_code;
 
 constexpr Duration kAcceptPause = 100ms;
+constexpr ptrdiff_t kBodiesAtOnce = 8;
 
 }  // namespace
 
 class Server::Impl {
  public:
   Impl(const Address& address, Handler handler, ServerLimits limits)
-      : service_{io_, std::move(handler), std::move(limits), [this] { limit_memory(); }} {
+      : service_{io_, std::move(handler), std::move(limits), std::bind_front(&Impl::has_room, this),
+                 [this] { limit_answers(); }} {
     const SocketAddress resolved(address);
     try {
       acceptor_.open(resolved.endpoint.protocol());
@@ -103,12 +105,29 @@ class Server::Impl {
     return open;
   }
 
-  void limit_memory() {
-    const size_t most = std::max(service_.limits.buffered_bytes, 8 * service_.limits.body_bytes);
+  // Those that have got furthest always go on, and their ends make room for the others. So bodies
+  // take at most twice what they share.
+  bool has_room(const Connection& reader) {
+    const size_t most = kBodiesAtOnce * service_.limits.body_bytes;
+    size_t kept = 0;
+    ptrdiff_t ahead = 0;
+    for (const auto& each : open_connections()) {
+      const size_t bytes = each->body_bytes();
+      if (bytes > 0 && kept + bytes + service_.limits.body_bytes > most && each->stands_still()) {
+        each->close();
+        continue;
+      }
+      kept += bytes;
+      ahead += std::pair(bytes, &std::as_const(*each)) > std::pair(reader.body_bytes(), &reader);
+    }
+    return kept < most || ahead < kBodiesAtOnce;
+  }
+
+  void limit_answers() {
     size_t kept = 0;
     for (const auto& each : open_connections()) {
-      const size_t bytes = each->buffered_bytes();
-      if (kept >= most && bytes > 0) each->close();
+      const size_t bytes = each->answer_bytes();
+      if (kept >= service_.limits.answer_bytes && bytes > 0) each->close();
       kept += bytes;
     }
   }

@@ -52,8 +52,14 @@ monitor::ServerLimits limits_for(const ledger::ChainParams& chain, const wire::E
                      to_string(address));
   }
   constexpr size_t kEnvelopeBytes = 65'536;
-  return {2 * size_t{chain.max_block_bytes} + kEnvelopeBytes, PoolServer::kLongestCall,
-          password_in(credentials), preview};
+  // A block ends every long poll at once, and a template is up to three times as long as a block.
+  const size_t templates = PoolServer::kMostWaiting * 3 * size_t{chain.max_block_bytes};
+  return {.body_bytes = 2 * size_t{chain.max_block_bytes} + kEnvelopeBytes,
+          .reply_within = PoolServer::kLongestCall,
+          .authorization = password_in(credentials),
+          .preview = preview,
+          .connections = 4 * PoolServer::kMostWaiting,  // None that waits has to make way.
+          .answer_bytes = std::max(templates, rpc::kMostAnswerBytes)};
 }  // NOLINT(*NewDeleteLeaks): the analyser loses track inside std::function.
 
 }  // namespace
@@ -75,6 +81,11 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
 
   bool has_block() const {
     return std::ranges::any_of(request.calls, [](auto& call) { return call.block != nullptr; });
+  }
+  bool is_repeatable() const {
+    return std::ranges::all_of(request.calls, [](const PoolCall& call) {
+      return call.for_node.empty() || rpc::is_repeatable(call.method);
+    });
   }
   // With what is known now.
   void answer() {
@@ -158,8 +169,13 @@ void PoolServer::start(const ExchangePtr& exchange) {
     exchange->overdue.async_wait([exchange](auto) { exchange->answer_if_only_the_node_is_late(); });
     co_spawn(io_, answer_at_loan(exchange), asio::detached);
   }
-  std::list<ExchangePtr>& waiting = exchange->has_block() ? with_block_ : others_;
-  make_room(waiting, exchange->bytes);
+  std::list<ExchangePtr>& waiting = exchange->has_block()       ? with_block_
+                                    : exchange->is_repeatable() ? others_
+                                                                : unrepeatable_;
+  while (!has_room(waiting, exchange->bytes)) {
+    if (&waiting == &unrepeatable_) return exchange->answer();
+    end_oldest(waiting);
+  }
   waiting.push_back(exchange);
   const auto end = [&waiting, exchange](const std::exception_ptr& /*given_up*/) {
     exchange->answer();
@@ -168,17 +184,18 @@ void PoolServer::start(const ExchangePtr& exchange) {
   co_spawn(io_, serve(*exchange), asio::bind_cancellation_slot(exchange->give_up.slot(), end));
 }
 
-void PoolServer::make_room(std::list<ExchangePtr>& waiting, size_t bytes) {
+bool PoolServer::has_room(const std::list<ExchangePtr>& waiting, size_t bytes) {
   for (const ExchangePtr& each : waiting) bytes += each->bytes;
-  while (!waiting.empty() && (waiting.size() >= kMostWaiting || bytes > kMostWaitingBytes)) {
-    const ExchangePtr oldest = std::move(waiting.front());
-    waiting.pop_front();
-    bytes -= oldest->bytes;
-    for (Gift& gift : oldest->gifts) {
-      if (!gift.verdict) gift.give_up.emit(asio::cancellation_type::terminal);
-    }
-    oldest->give_up.emit(asio::cancellation_type::terminal);
+  return waiting.empty() || (waiting.size() < kMostWaiting && bytes <= kMostWaitingBytes);
+}
+
+void PoolServer::end_oldest(std::list<ExchangePtr>& waiting) {
+  const ExchangePtr oldest = std::move(waiting.front());
+  waiting.pop_front();
+  for (Gift& gift : oldest->gifts) {
+    if (!gift.verdict) gift.give_up.emit(asio::cancellation_type::terminal);
   }
+  oldest->give_up.emit(asio::cancellation_type::terminal);
 }
 
 void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
@@ -267,6 +284,8 @@ asio::awaitable<void> PoolServer::serve(Exchange& exchange) {
       co_await coordinator_.router().answer(call, caller);
       break;
     }
+    if (!rpc::is_repeatable(call.method))
+      answer = call.error(RpcError::internal, "The node did not answer, but may have had the call");
     answer = co_await coordinator_.router().answer(call, caller);
     answer_bytes += answer.body.size();
   }

@@ -7,7 +7,9 @@
 // the node would give it.
 //
 // Requests that wait are bounded by ending the oldest, whose caller has probably gone: what piles
-// up must never keep a new block or a new template out.
+// up must never keep a new block or a new template out. But the node may be carrying out a call
+// that is not safe to repeat, such as a payment. So of those it is the newest that is refused,
+// before it has left.
 #pragma once
 
 #include <list>
@@ -27,7 +29,7 @@ class PoolServer {
   static constexpr Duration kOfferTime = 60s;
   // A long poll for a template ends with the next block.
   static constexpr Duration kLongestCall = 30min;
-  // Of requests with a block, and apart from them of the others.
+  // Of each kind of request: with a block, not safe to repeat, and any other.
   static constexpr size_t kMostWaiting = 128;
   static constexpr size_t kMostWaitingBytes = size_t{64} << 20;
 
@@ -52,7 +54,8 @@ class PoolServer {
 
   void receive(monitor::Request request, monitor::Reply reply);
   void start(const ExchangePtr& exchange);
-  void make_room(std::list<ExchangePtr>& waiting, size_t bytes);
+  static bool has_room(const std::list<ExchangePtr>& waiting, size_t bytes);
+  static void end_oldest(std::list<ExchangePtr>& waiting);
   void submit(const PoolCall& call, BlockStanding& standing);
   void offer(const Offer& offer);
   // Returns whether that is the end of it.
@@ -72,6 +75,7 @@ class PoolServer {
   const bool has_password_;
   // The oldest first.
   std::list<ExchangePtr> with_block_;
+  std::list<ExchangePtr> unrepeatable_;
   std::list<ExchangePtr> others_;
   Quota submitted_{runner::kMaxLaneBytes, 4096};
   std::map<ledger::Hash, Offer> under_way_;

@@ -154,6 +154,20 @@ TEST(HttpClient, HearsARefusalThatComesBeforeItsBodyHasLeft) {
             401);
 }
 
+TEST_F(HttpConnection, UploadsThatOutgrowTheMemoryTakeTurns) {
+  // Each keeps its last bytes back for a while, so that all are under way at once.
+  const auto upload = [&] {
+    Caller each(server);
+    each.send(kPost + "Content-Length: 8388608\r\n\r\n" + std::string(kBodyBytes - 1, 'x'));
+    std::this_thread::sleep_for(200ms);
+    each.send("x");
+    return each.receive_until("\r\n");
+  };
+  std::vector<std::future<std::string>> uploads(24);
+  for (auto& each : uploads) each = std::async(std::launch::async, upload);
+  for (auto& each : uploads) EXPECT_THAT(each.get(), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpConnection, UnfinishedUploadsAreDroppedAndACallUnderWayIsNot) {
   caller.send(kPost + "Content-Length: 4\r\n\r\nhold");
   const Reply reply = held.get_future().get();

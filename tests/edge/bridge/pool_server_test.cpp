@@ -205,6 +205,27 @@ TEST_F(PoolServer, LongPollsThatPileUpMakeWayOldestFirst) {
   bridge.reset();
 }
 
+TEST_F(PoolServer, APaymentAtTheNodeNeverMakesWayAndOneThatIsRefusedHasNotLeft) {
+  start_bridge();
+  with_node([&] { holds_next = true; });
+  auto payment = std::async(std::launch::async, [&] { return call({{"method", "sendmany"}}); });
+  ASSERT_TRUE(eventually([&] { return node_heard().size() == 1; }));
+  std::vector<std::future<monitor::Response>> waiting;
+  while (waiting.size() + 1 < bridge::PoolServer::kMostWaiting) {
+    waiting.push_back(
+        std::async(std::launch::async, [&] { return post({{"method", "send"}, {"wait", 1}}); }));
+  }
+  ASSERT_TRUE(eventually([&] { return node_heard().size() == bridge::PoolServer::kMostWaiting; }));
+  EXPECT_EQ(call({{"method", "getblocktemplate"}})["result"], "getblocktemplate/");
+  EXPECT_THAT(post({{"method", "sendall"}}).body, HasSubstr("too many calls"));
+  with_node([&] { held({200, R"({"result":"paid"})"}); });
+  EXPECT_EQ(payment.get()["result"], "paid");
+  EXPECT_THAT(node_heard(), testing::Not(testing::Contains("sendall")));
+  bridge->stop();
+  thread.join();
+  bridge.reset();
+}
+
 TEST_F(PoolServer, ABlockThatNeverGetsAnAnswerHoldsUpNoLaterOne) {
   start_relays();
   start_bridge();

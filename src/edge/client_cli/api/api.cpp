@@ -13,11 +13,11 @@ constexpr Duration kTick = 100ms;
 constexpr std::string_view kBlockPages = "/block/";
 constexpr std::string_view kAfter = "after=";
 
-// Each reader may have a second connection, and fetch a block of 1.5 MB on it.
+// Each reader may have a second connection, and fetch a block on it: 128 of 4 MB fit at once.
 monitor::ServerLimits limits() {
   return {.reply_within = kPatience + 2s,
           .connections = 2 * EventFeed::kMostReaders + 32,
-          .buffered_bytes = size_t{384} << 20,
+          .answer_bytes = size_t{512} << 20,
           .refuses_names = true};
 }
 
