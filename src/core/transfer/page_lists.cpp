@@ -11,9 +11,7 @@ template <class Message>
 bool send_slices(wire::Channel& channel, const Message& message, wire::PagePush& push,
                  ByteView sketch, size_t most_slices) {
   wire::DatagramBuffer buffer;
-  Writer bare(buffer);
-  wire::encode(bare, message);
-  const size_t room = wire::kMaxPayload - bare.written().size();
+  const size_t room = wire::kMaxPayload - wire::encoded_size(message);
   if (sketch.empty() || sketch.size() > most_slices * room) return false;
   TrainJoiner train(*channel.outbox, channel.path);
   for (size_t at = 0; at < sketch.size(); at += room) {

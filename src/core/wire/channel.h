@@ -43,6 +43,8 @@ struct Sealed {
 // Hides a ticket's secret under the session that carries it, or reveals it again.
 Secret toggle_hidden(const Secret& secret, const Secret& carrier, const Credential& ticket);
 
+bool fits(const auto& message) { return encoded_size(message) <= kMaxPayload; }
+
 // The way to one other party: where to send, and how to seal.
 struct Channel {
   Outbox* outbox = nullptr;
@@ -56,8 +58,11 @@ struct Channel {
   void begin(Writer& out, Type type);
   void end(Writer& out) const;
 
+  // A message that passes on another party's bytes may not fit a datagram. It is then dropped, as a
+  // path would drop it.
   template <class Message>
   void send(const Message& message, Type type = Message::kType) {
+    if (!fits(message)) return;
     DatagramBuffer buffer;
     outbox->send(path, seal(buffer, message, type));
   }

@@ -36,8 +36,8 @@ concept Record = requires(T& record) { T::fields(record); };
     return std::tie(__VA_ARGS__);  \
   }
 
-template <class T>
-void encode(Writer& out, const T& value) {
+template <class Out, class T>
+void encode(Out& out, const T& value) {
   if constexpr (Record<T>) {
     std::apply([&](const auto&... field) { (encode(out, field), ...); }, T::fields(value));
   } else if constexpr (std::is_same_v<T, ByteView>) {
@@ -54,6 +54,22 @@ void encode(Writer& out, const T& value) {
   } else {
     out.put(value);
   }
+}
+
+// Takes a Writer's place, and keeps only the size.
+struct ByteCount {
+  size_t bytes = 0;
+
+  void write(ByteView more) { bytes += more.size(); }
+  void put(const Plain auto& value) { bytes += sizeof value; }
+  void pad(size_t count, uint8_t /*filler*/) { bytes += count; }
+};
+
+template <class T>
+size_t encoded_size(const T& value) {
+  ByteCount count;
+  encode(count, value);
+  return count.bytes;
 }
 
 template <class T>

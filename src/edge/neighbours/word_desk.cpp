@@ -13,13 +13,6 @@ constexpr uint8_t kMostHops = 8;
 // Blocks that come within this share a datagram. The longest chain loses a quarter of a second.
 constexpr Duration kTellingGap = 30ms;
 
-bool fits(const wire::Descriptions& answers) {
-  std::array<uint8_t, 3 * wire::kMaxDatagram> buffer;
-  Writer out(buffer);
-  wire::encode(out, answers);
-  return sizeof(wire::Envelope) + out.written().size() + wire::kMacBytes <= wire::kMaxDatagram;
-}
-
 }  // namespace
 
 void WordDesk::need(const ledger::Hash& block, uint8_t hops) {
@@ -94,7 +87,7 @@ void WordDesk::on_describe(wire::Channel& asker, const wire::Describe& question)
     };
     const bool full =
         answers.held.size() == answers.held.capacity() || (word && answers.word.kind != 0);
-    if (full || !fits(with_it(answers))) asker.send(std::exchange(answers, {}));
+    if (full || !wire::fits(with_it(answers))) asker.send(std::exchange(answers, {}));
     answers = with_it(answers);
   }
   if (!question.blocks.empty()) asker.send(answers);

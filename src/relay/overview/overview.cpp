@@ -3,16 +3,8 @@
 namespace tessera::overview {
 namespace {
 
-template <class Message>
-size_t size_of(const Message& message) {
-  wire::DatagramBuffer buffer;
-  Writer out(buffer);
-  wire::encode(out, message);
-  return out.written().size();
-}
-
 size_t room_in_news() {
-  static const size_t room = wire::kMaxPayload - size_of(News{});
+  static const size_t room = wire::kMaxPayload - wire::encoded_size(News{});
   return room;
 }
 
@@ -87,7 +79,7 @@ void Overview::on_report(const wire::Report& report, wire::Network network, std:
   if (pool.empty()) sighting.report.site.clear();
   const bool is_old = census_.is_old(report);
   if (!take(sighting, id_, now) || is_old) return;
-  const size_t bytes = size_of(sighting);
+  const size_t bytes = wire::encoded_size(sighting);
   if (news_bytes_ + bytes > room_in_news() || news_.sightings.size() == news_.sightings.capacity())
     send_news(now);
   news_.sightings.push_back(sighting);

@@ -42,6 +42,13 @@ TEST(SipHash, AgreesWithLibsodiumAtEveryLength) {
   }
 }
 
+TEST(Sealing, AMessageThatHasOutgrownADatagramIsDropped) {
+  const Bytes longest(kMaxPayload - sizeof(RelayId));
+  const Detour detour{3, longest};
+  EXPECT_EQ(sealed(detour).size(), kMaxDatagram);
+  EXPECT_TRUE(sealed(LongDetour{1, detour}).empty());
+}
+
 TEST(Sealing, AnyChangedBitIsNoticed) {
   const Bytes datagram = sealed(Poll{.nonce = 1, .edition = 2});
   ASSERT_TRUE(Sealed::split(datagram)->authentic(kSession.secret));

@@ -19,10 +19,7 @@ uint64_t hash_of(const wire::Endpoint& holder) { return wire::siphash({}, bytes_
 void announce(wire::Channel& channel, const Cargo& cargo, uint8_t stripe) {
   wire::StripeFollows follows{cargo.object,      stripe, cargo.whole != nullptr,
                               cargo.holds_block, {},     cargo.signed_manifest};
-  wire::DatagramBuffer buffer;
-  Writer bare(buffer);
-  wire::encode(bare, follows);
-  const size_t size = sizeof(wire::Envelope) + bare.written().size() + wire::kMacBytes;
+  const size_t size = sizeof(wire::Envelope) + wire::encoded_size(follows) + wire::kMacBytes;
   follows.padding.bytes = static_cast<uint16_t>(wire::kDataBytes - size);
   channel.send(follows);
 }
