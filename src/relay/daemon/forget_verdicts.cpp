@@ -4,7 +4,7 @@
 
 #include "base/durable.h"
 #include "base/error.h"
-#include "daemon/host_check.h"
+#include "store/disk.h"
 
 namespace tessera::daemon {
 
@@ -16,7 +16,8 @@ bool has_notes(const settings::RelayConfig& config) {
 int forget_verdicts(const std::filesystem::path& config_file, bool confirmed) {
   const settings::RelayConfig config = settings::load_relay_config(config_file);
   if (!config.validator) throw InputError("{} names no [validator]", config_file.string());
-  refuse_claimed_data(config);
+  // No relay runs on the directory, or can start on it, while this is open.
+  const auto data = exists(config.data_dir) ? store::open_directory(config.data_dir) : nullptr;
   if (!confirmed) {
     throw InputError(
         "this deletes {} and the blocks in {}, which the relay then needs from its peers; add "
@@ -24,13 +25,11 @@ int forget_verdicts(const std::filesystem::path& config_file, bool confirmed) {
         notes_of(config).string(), config.data_dir.string());
   }
   if (exists(notes_of(config))) Folder(config.floor_dir).remove(notes_of(config).filename());
-  if (exists(config.data_dir)) {
+  if (data) {
     // The directory may have other files, which are not ours.
     const std::regex of_blocks(R"(blocks-\d+\.(log|index)|headers-\d+|base|base-next|scrub)");
-    Folder data(config.data_dir);
-    for (const auto& file : std::filesystem::directory_iterator(config.data_dir)) {
-      if (const std::string name = file.path().filename(); std::regex_match(name, of_blocks))
-        data.remove(name);
+    for (const std::string& name : data->list()) {
+      if (std::regex_match(name, of_blocks)) data->remove(name);
     }
   }
   fmt::print("The relay will ask its node about every block again.\n");

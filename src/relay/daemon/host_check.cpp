@@ -1,8 +1,9 @@
 #include "daemon/host_check.h"
 
+#include <fcntl.h>
 #include <net/if.h>
+#include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -206,13 +207,9 @@ void check_feed_port(const settings::RelayConfig& config, const MayHold& may_hol
     HostCheck(config, {}, may_hold).address("feed_listen", *config.feed.listen, SOCK_STREAM);
 }
 
-// Trying the lock could end a relay that starts at that moment.
 void refuse_claimed_data(const settings::RelayConfig& config) {
-  struct stat folder{};
-  if (stat(config.data_dir.c_str(), &folder) != 0) return;
-  const std::string name =
-      fmt::format(" {:02x}:{:02x}:{} ", major(folder.st_dev), minor(folder.st_dev), folder.st_ino);
-  if (read_text("/proc/locks").find(name) != std::string::npos) {
+  const Descriptor folder(open(config.data_dir.c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(folder.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw InputError("{}: another process uses the data_dir {}", config.file.string(),
                      config.data_dir.string());
   }
