@@ -13,6 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kRelaysThatSave = 2;
+
 struct Reason {
   const char* name;
   std::string_view words;
@@ -43,7 +45,8 @@ std::string obstacles_of(const Status& front) {
 
 std::string obstacles_in(const Status& status) {
   if (!status.contains("fronts")) return obstacles_of(status);
-  std::string text;
+  std::string text = status.value("needed_because", "");
+  if (!text.empty()) text = fmt::format("  It is needed: {}.\n", text);
   for (const Status& front : status["fronts"]) {
     if (front["drained"]) continue;
     if (const std::string name = front["name"]; status["fronts"].size() > 1)
@@ -86,6 +89,24 @@ std::string second_drain_refusal(wire::RelayId peer) {
   return fmt::format("relay {} is draining; stop it or cancel that first", peer);
 }
 
+std::string needed_because(const overview::Witnesses& known, wire::RelayId own, Instant now) {
+  const size_t roster = known.relays().size();
+  size_t remaining = 0;
+  for (const auto& [id, relay] : known.relays()) {
+    if (id == own || now > relay.heard + overview::Witnesses::kBreak || !relay.vitals.advertising ||
+        relay.vitals.behind)
+      continue;
+    const size_t hears = relay.vitals.peers_heard + 1;
+    if (2 * hears < roster) continue;
+    if (2 * (hears - 1) < roster)
+      return fmt::format("without it, relay {} would hear less than half of the roster", id);
+    ++remaining;
+  }
+  if (remaining >= std::min(kRelaysThatSave, roster - 1)) return "";
+  return fmt::format("it knows of {} other relay(s) that serve, and saving a block takes {}",
+                     remaining, kRelaysThatSave);
+}
+
 int drain(const fs::path& config_file, bool cancel) {
   constexpr Duration kPatience = 1min;
   if (cancel) return cancel_drain(config_file);
@@ -105,7 +126,12 @@ int drain(const fs::path& config_file, bool cancel) {
       throw InputError("{}", second_drain_refusal(peer));
     }
     if (status.at("drained")) {
-      fmt::print("Drained. It can be stopped.\n");
+      const bool saves_without =
+          !status.contains("fronts") || status["roster"]["relays"] > kRelaysThatSave;
+      fmt::print("Drained. {}\n", saves_without
+                                      ? "It can be stopped."
+                                      : "While it is stopped no block is saved: that takes two "
+                                        "relays, and the roster has no third.");
       return EXIT_SUCCESS;
     }
     request = {.target = "/status"};

@@ -355,6 +355,12 @@ class SlowDaemon {
     status["mesh_ways"] = hops_.status(monotonic_now());
     const std::optional<wire::RelayId> peer = draining_peer();
     status["draining_peer"] = peer ? Status(*peer) : Status();
+    if (logic_ && status["draining"]) {
+      const std::string why =
+          needed_because(logic_->overview().witnesses(), config_.id, monotonic_now());
+      status["needed_because"] = why;
+      if (!why.empty()) status["drained"] = false;
+    }
     if (logic_ && (request.target == "/status" || request.target == "/metrics"))
       add_summary(status, summary_of(logic_->overview(), monotonic_now()));
     reply(page(request.target, status, host_.stage_times()));
