@@ -35,7 +35,7 @@ Those files had 1,078 lines and have 904. The aim was 550. What remains is the r
 - **Sparse names alone.** With 125 names, a fork 5,000 deep brought 481 blocks again, and one 300 deep brought 3, where none had come twice before. So the record names every
   block of a tree that is about to go, and thins them when it is stored or settles further. The fork is found by bisection.
 - **Counting only the best held block's chain.** With `--neighbours`, seed 454 left a client `stale` whose tip lacked its parent, although it had the whole
-  of a rival. Every whole branch now counts for the tip and for freshness.
+  of a rival. Every whole branch counts for the tip. It counted for freshness too, which was [client-5103](bugs/client-5103-fresh-without-tips-parent.md).
 - **The model found four faults** in the first version, which the stories of `anchoring_test.cpp` passed:
 
 | Seeds of the first 3,000, or later | Fault |

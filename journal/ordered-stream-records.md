@@ -12,4 +12,4 @@ The first two were not built.
 
 **Gain.** All that the process writes for a block, on a chain of 5,000, over 50 blocks: 567 KB before, and 1.8 KB after (one run each). That run also went on from a file of 0.5.0, with no line lost or repeated.
 
-**Limit.** Damage to the last record looks like a tear, as in the header log. Its block is then connected again, under the same `seq`.
+Damage to the last record looked like a tear: see [client-5102](bugs/client-5102-damaged-record-reuses-seq.md).

@@ -23,9 +23,20 @@ inline void read_integers_as_decimal(CLI::App& command) {
   for (CLI::App* each : command.get_subcommands({})) read_integers_as_decimal(*each);
 }
 
+// An unset variable in a script would else turn such an option off without a word.
+inline void refuse_empty_paths(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type != "FILE" && type != "DIR") continue;
+    option->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  }
+  for (CLI::App* each : command.get_subcommands({})) refuse_empty_paths(*each);
+}
+
 // Returns an exit code if the program is to end here, having printed its help or the fault.
 inline std::optional<int> parse_command_line(CLI::App& program, int argc, char** argv) {
   read_integers_as_decimal(program);
+  refuse_empty_paths(program);
   try {
     program.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

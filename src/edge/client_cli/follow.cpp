@@ -109,6 +109,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
                                .blocks = options.blocks,
                                .place = follow.place,
                                .prints_to_a_file = is_file(STDOUT_FILENO),
+                               .output = STDOUT_FILENO,
                                .print = std::bind_front(&Printer::print_text, &printer),
                                .fetch = [&](const ledger::Hash& block) { running->fetch(block); },
                                .reach_back = [&] { running->reach_back(); }});
@@ -146,8 +147,8 @@ void follow(runner::Options options, const FollowOptions& follow) {
   runner.add_transactions(std::move(transactions));
   const Signals signals(runner);
   const auto print_the_rest = [&] {
-    output.is_written(1s);
-    if (!ordered) return;
+    const bool is_written = output.is_written(1s);
+    if (!ordered || (!is_written && is_file(STDOUT_FILENO))) return;
     const bool is_taken = output.is_taken(kReaderPatience);
     if (output.has_lost_reader()) return ordered->on_reader_gone();
     if (is_taken) ordered->on_all_taken();

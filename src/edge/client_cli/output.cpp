@@ -39,6 +39,12 @@ bool is_file(int descriptor) {
   return fstat(descriptor, &facts) == 0 && S_ISREG(facts.st_mode);
 }
 
+// EINVAL is from a file system that has nothing to sync.
+void sync_if_file(int descriptor) {
+  if (is_file(descriptor) && fdatasync(descriptor) != 0 && errno != EINVAL)
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+}
+
 struct Output::Shared {
   std::function<void()> on_failure;
   std::function<void(std::string_view)> on_written;

@@ -14,6 +14,8 @@ namespace tessera::client_cli {
 
 // What is written there needs no running reader.
 bool is_file(int descriptor);
+// Makes what has been written there outlast a power cut, if it is a file. Throws std::system_error.
+void sync_if_file(int descriptor);
 
 class Output {
  public:

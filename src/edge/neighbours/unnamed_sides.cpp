@@ -53,10 +53,9 @@ void UnnamedSides::begin_round(Instant now) {
 // They are drawn by lot, since a neighbour may have listed headers that no relay knows.
 void UnnamedSides::ask_for_words(const Neighbour& neighbour, Instant now) {
   std::vector<const ledger::Entry*> unproven;
-  for (ledger::Height height = lowest_height(); height <= setup_.tree.best()->height; ++height) {
-    for (uint32_t i = 0; const ledger::Entry* entry = setup_.tree.at_height(height, i); ++i) {
-      if (is_unproven(*entry)) unproven.push_back(entry);
-    }
+  // A branch with less work may be the longer one.
+  for (const ledger::Entry* entry : setup_.tree.entries_from(lowest_height())) {
+    if (is_unproven(*entry)) unproven.push_back(entry);
   }
   asked_.clear();
   for (; !unproven.empty() && asked_.size() < kBlocksOfARound; unproven.pop_back()) {

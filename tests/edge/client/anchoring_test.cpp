@@ -405,12 +405,36 @@ TEST_F(Anchors, AForkBelowTheCheckpointIsTakenAtOnceWithTheNewCertificate) {
   join(0, truth);
   ASSERT_TRUE(reaches(truth.best(), 1s));
   run_for(11s);
-  const Height root = client->tree.root()->height;
+  ASSERT_GT(client->tree.root()->height, kLength - 199);
   client->delivered.clear();
   grow(truth, at(kLength - 200), 201, 1, kSpacing);
   join(0, truth);
   EXPECT_TRUE(reaches(truth.best(), 2600ms));  // Two seconds of that are for its ancestors.
-  expect_delivered(root, kLength + 1);
+  expect_delivered(kLength - 199, kLength + 1);
+}
+
+TEST_F(Anchors, IfNobodyHasTheReplacedBranchAllThatMayBeNewIsDelivered) {
+  start();
+  join(0, truth);
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  const Height root = client->tree.root()->height;
+  client->delivered.clear();
+  grow(truth, at(kLength - 200), 201, 1, kSpacing);
+  holders.at(0).tree = &copy(0, kLength + 1);
+  join(0, *holders.at(0).tree);
+  expect_delivered(root - Deliveries::kDeepestFork, kLength + 1);
+}
+
+TEST_F(Anchors, OthersCannotHaveTheTreeCopiedForEachOlderHeader) {
+  start();
+  join(0, truth);
+  ASSERT_TRUE(reaches(truth.best(), 1s));
+  for (int read = 0; read < 2; ++read) {
+    const Height root = client->tree.root()->height;
+    client->anchoring.reach_back_for_others(root - 1);
+    ASSERT_TRUE(run_until([&] { return client->tree.root()->height < root; }, 60s));
+  }
+  EXPECT_EQ(client->tree.root()->height, 0);
 }
 
 TEST_F(Anchors, ANeighboursOlderWordDoesNotHideAForkBelowTheCheckpoint) {

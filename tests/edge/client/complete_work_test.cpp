@@ -96,7 +96,7 @@ TEST_F(CompleteWork, FollowsAChainBackToTheBranchOnWhichANewClientStarted) {
   EXPECT_EQ(progress.complete_work(), next.work);
 }
 
-TEST_F(CompleteWork, CountsAWholeRivalOfATipThatLacksItsParent) {
+TEST_F(CompleteWork, AWholeRivalDoesNotStandInForTheTipsParent) {
   const Entry& tip = mine_on(mine_on(*base));
   const Entry& rival = mine_on(mine_on(*base));
   Progress progress(tree, {.memory = {.tip = base->hash}}, listener);
@@ -105,6 +105,8 @@ TEST_F(CompleteWork, CountsAWholeRivalOfATipThatLacksItsParent) {
   progress.advance(now + 5s);
   for (const Entry* entry : {&rival, rival.parent}) progress.on_held(*entry, now + 5s);
   EXPECT_EQ(&progress.tip(), &tip);
+  EXPECT_EQ(progress.complete_work(), base->work);
+  progress.on_held(*tip.parent, now + 5s);
   EXPECT_EQ(progress.complete_work(), tip.work);
 }
 

@@ -129,6 +129,11 @@ class DeliveriesModel final : Listener {
     const Entry& top = real(*tree_.root());
     replace(transfer::graft(window(top, top.height - root), tree_));
   }
+  void end_search_for_fork(bool finds) {
+    if (finds) join(tree_, *world_.find(progress_->record().values().settled.front().second));
+    progress_->end_search_for_fork();
+    ++tally["searches for a fork"];
+  }
   void change_root() {
     const Entry& tip = progress_->tip();
     const Height root = tree_.root()->height;
@@ -138,6 +143,8 @@ class DeliveriesModel final : Listener {
       no_headers_up_to_ = std::max(no_headers_up_to_, root);
       progress_->on_no_older_headers();
       require(!progress_->wanted_root(), "headers that nobody has are not wanted");
+    } else if (progress_->seeks_fork()) {
+      end_search_for_fork(script_.one_in(2));
     } else if (script_.one_in(2)) {
       read_older_headers(root - std::min(root, script_.below(50)));
     } else if (progress_->owes_nothing() && tip.height > root + 5) {
@@ -264,6 +271,7 @@ class DeliveriesModel final : Listener {
     for (int round = 0; round < 20; ++round) {
       deliver(INT32_MAX, 0);
       if (const auto root = progress_->wanted_root()) read_older_headers(*root);
+      if (progress_->seeks_fork()) end_search_for_fork(true);
     }
     check();
     require(tip_ == &tip && progress_->owes_nothing() && progress_->complete_work() == tip.work,

@@ -57,6 +57,13 @@ TEST_F(Flags, AFilesMistakesAreNamed) {
   expect_refusal(client("follow", {"--config", scratch_ / "absent"}), "absent");
 }
 
+TEST_F(Flags, AnEmptyPathIsRefused) {
+  create(2, "", kRegtest);
+  for (const std::string flag : {"--state", "--key", "--blocks", "--mempool", "--config"})
+    expect_refusal(client("follow", {flag, ""}), flag + ": the path is empty");
+  expect_refusal(client("bridge", {"--rpc", "0", "--rpc-credentials", ""}), "the path is empty");
+}
+
 TEST_F(Flags, NothingThatWouldPassByAProxyIsTaken) {
   create(2, "", kRegtest);
   const Command bridge = client("bridge", {"--listen", "0", "--proxy", "socks5://127.0.0.1:9"});

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -7,6 +8,7 @@
 #include "client_cli/ordered/ordered_stream.h"
 #include "runner/stored.h"
 #include "support/scratch.h"
+#include "transfer/header_chains.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -34,6 +36,7 @@ class Ordered : public testing::Test {
         .blocks = blocks,
         .place = {from, after},
         .prints_to_a_file = prints_to_a_file,
+        .output = output.get(),
         .print = [&](const std::string& line) { lines.push_back(line); },
         .fetch = [&](const ledger::Hash& block) { fetched.push_back(block); },
         .reach_back = [&] { ++reaches; }});
@@ -58,6 +61,7 @@ class Ordered : public testing::Test {
   std::string written(size_t most = SIZE_MAX) {
     std::string text;
     for (; most > 0 && !lines.empty(); --most, lines.pop_front()) {
+      write_whole(output.get(), bytes_of_text(lines.front()));
       stream.value().on_written(lines.front());
       const auto line = nlohmann::json::parse(lines.front());
       text += line["event"] == "gap"
@@ -68,6 +72,7 @@ class Ordered : public testing::Test {
   }
 
   Scratch scratch;
+  Descriptor output{open((scratch / "lines").c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600)};
   const Entry genesis;
   std::deque<Entry> entries;
   transfer::RangeSet gaps;
@@ -427,9 +432,10 @@ TEST_F(Ordered, OnlyTheLastRecordMayBeTorn) {
   start(1);
   const Entry& top = grow(genesis, 2);
   settle(*top.parent);
-  const size_t last = file_size(scratch / "ordered");
+  const size_t last = file_size(scratch / "ordered") - 1;
   settle(top);
-  const Bytes whole = read_file(scratch / "ordered");
+  Bytes whole = read_file(scratch / "ordered");
+  whole.pop_back();  // That byte is written after the sync.
   for (size_t at = 0; at < whole.size(); at += 7) {
     Bytes bytes = whole;
     bytes[at] ^= 1;
@@ -442,6 +448,51 @@ TEST_F(Ordered, OnlyTheLastRecordMayBeTorn) {
     start();
     EXPECT_EQ(needed, 2U) << at;
   }
+}
+
+TEST_F(Ordered, DamageToALastRecordThatWasPrintedIsNoTear) {
+  for (const bool is_sealed : {true, false}) {
+    // Release 0.6.0 left only the note to go by, and a kill leaves none of a pipe's lines.
+    prints_to_a_file = !is_sealed;
+    remove(scratch / "ordered");
+    start(1);
+    settle(grow(genesis, 1));
+    written();
+    Bytes bytes = read_file(scratch / "ordered");
+    bytes[bytes.size() - 30] ^= 1;
+    if (!is_sealed) bytes.pop_back();
+    write_file(scratch / "ordered", bytes);
+    EXPECT_THROW(start(), InputError) << is_sealed;
+  }
+}
+
+TEST_F(Ordered, LinesThatTheirFileHasLostAreRepeatedThoughTheyWereNoted) {
+  start(1);
+  settle(grow(genesis, 2));
+  written();
+  start();
+  EXPECT_EQ(written(), "");
+  resize_file(scratch / "lines", 1);
+  start();
+  EXPECT_EQ(written(), "+1+2");
+  stream.value().on_all_taken();
+  resize_file(scratch / "lines", 0);
+  start();
+  EXPECT_EQ(written(), "") << "they were synced, so the reader has emptied the file";
+}
+
+TEST_F(Ordered, ANamedBlockWhoseHeaderIsStoredIsDisconnectedOnceItHasLost) {
+  ledger::HeaderTree tree(ledger::ChainParams::regtest());
+  const Entry* fork = transfer::grow(tree, tree.root(), 2);
+  const Entry* loser = transfer::grow(tree, fork, 2, 1);
+  const Entry* rival = transfer::grow(tree, fork, 2);
+  stored = &tree;
+  start(std::nullopt, loser->hash);
+  stream.value().on_diagnosis({client::Status::fresh});
+  settle(*rival);
+  EXPECT_EQ(written(), "");
+  settle(*transfer::grow(tree, rival, 1));
+  EXPECT_EQ(written(), "-4-3+3+4+5");
 }
 
 // What a reader gives at each start, of the three ways in the manual.

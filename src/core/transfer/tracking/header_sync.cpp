@@ -126,13 +126,7 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
     task.orphan = {holdings.height - 1, holdings.tip.header.parent};
   if (tip == nullptr) return;
   owner_.on_tip(id, *tip, holdings.tip, now);
-
-  bool all = true;
-  for (const ledger::Hash& side : task.sides()) {
-    const Entry* entry = tree_.find(side);
-    if (entry != nullptr) owner_.on_side(id, *entry);
-    all &= entry != nullptr;
-  }
+  const bool all = tell_sides(id, task);
   // Only a relay's headers can tell of the side blocks that did not fit into the holdings.
   if (is_relay(id) && holdings.side_count > holdings.sides.size() &&
       account(id).sides_read != holdings.inventory) {
@@ -142,6 +136,16 @@ void HeaderSync::connect(HolderId id, Task& task, Instant now) {
     return;
   }
   if (all) task = {.reader = std::move(task.reader)};
+}
+
+bool HeaderSync::tell_sides(HolderId id, const Task& task) {
+  bool all = true;
+  for (const ledger::Hash& side : task.sides()) {
+    const Entry* entry = tree_.find(side);
+    if (entry != nullptr) owner_.on_side(id, *entry);
+    all &= entry != nullptr;
+  }
+  return all;
 }
 
 bool HeaderSync::seeks_a_side() const {
@@ -272,7 +276,10 @@ void HeaderSync::take_page(HolderId id, Task& task, const wire::Headers& page, I
   if (connects && !too_shallow && !task.reader->ended()) return;
   task.reader.reset();
   if (task.saw_early) account(id).sides_read = 0;
-  if (task.holdings && !task.orphan && !task.saw_early) connect(id, task, now);
+  if (task.holdings && !task.orphan && !task.saw_early) return connect(id, task, now);
+  // One orphan may never connect, and the read has brought the headers of other sides too.
+  if (task.holdings && tree_.find(task.holdings->tip.header.hash()) != nullptr)
+    tell_sides(id, task);
 }
 
 // The first holder with an unknown parent is asked at once, the next three after one timeout, and

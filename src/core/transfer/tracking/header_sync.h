@@ -121,6 +121,8 @@ class HeaderSync {
   void remember_unknown(Task& task, Instant now) const;
   const wire::Holdings& claim_of(const Task& task) const;
   void connect(HolderId id, Task& task, Instant now);
+  // Returns whether the tree has them all.
+  bool tell_sides(HolderId id, const Task& task);
   void seek_sides(HolderId id, const Task& task, Instant now);
   HeaderReader reader_from(ledger::Height from, ledger::Height expected_end) const;
   void start_reading(Task& task, ledger::Height from) const;

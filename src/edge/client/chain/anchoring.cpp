@@ -170,10 +170,11 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
       tip < root + wire::kForkWindow)
     reach_back_for_others(tip - std::min(tip, wire::kCheckpointDepth));
   const Height kept = options_.kept_heights > 0 ? options_.kept_heights : kWeekOfHeights;
-  const Height for_others =
+  Height for_others =
       others_want_ ? std::min({*others_want_, tip - std::min(tip, kept), root}) : root;
   if (for_others == root) others_want_.reset();
-  const Height wanted = wants_all_ ? 0 : progress_.wanted_root().value_or(for_others);
+  if (others_want_) for_others = std::min(for_others, root - std::min(root, tip - root));
+  const Height wanted = progress_.wanted_root().value_or(wants_all_ ? 0 : for_others);
   const bool has_gaps = !progress_.record().values().gaps.empty();
   if (!has_gaps) claims_.clear();
   if (wanted < root || surveys_ || has_gaps) older_.survey(now);
@@ -190,10 +191,33 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   return outcome.next;
 }
 
+void Anchoring::seek_fork(Instant now) {
+  if (!fork_search_ && progress_.seeks_fork()) fork_search_.emplace();
+  if (!fork_search_) return;
+  auto& [read, turn_ends] = *fork_search_;
+  if (progress_.seeks_fork() && progress_.wanted_root()) return read.clear();
+  if (!read.empty() && tracker_.scanning(read.back()) && now < turn_ends) return;
+  bool any_in_reach = false;
+  for (const auto& [id, holder] : tracker_.holders()) {
+    if (holder.path(now) == nullptr) continue;
+    any_in_reach = true;
+    if (!progress_.seeks_fork() || std::ranges::count(read, id) > 0) continue;
+    read.push_back(id);
+    turn_ends = now + transfer::kSilenceLimit;
+    return tracker_.scan(id, tree_.root()->height + 1);
+  }
+  if (!any_in_reach) return read.clear();
+  fork_search_.reset();
+  progress_.end_search_for_fork();
+}
+
 // The holders are asked in turn. One interval's grace lets the relays collect their votes first.
 void Anchoring::renew_certificate(Instant now) {
   const Entry& tip = progress_.tip();
   if (!options_.serve || tip.height <= kFar) return;
+  // A shorter branch has won, and has taken the relays' checkpoint down.
+  if (certificate_.complete(*roster_) && certificate_.anchor().height < tree_.root()->height)
+    reach_back_for_others(certificate_.anchor().height);
   // One that is ahead of the tip may be of the chain that is being fetched.
   const bool is_passed = progress_.owes_nothing() || certificate_.anchor().work <= tip.work;
   const bool is_deep = certificate_.anchor().height + wire::kForkWindow <= tip.height;
@@ -249,6 +273,7 @@ void Anchoring::replace(HeaderTree tree, Instant now) {
   claimants_.clear();
   replaced_ = true;
   progress_.on_tree_replaced(old);
+  fork_search_ = progress_.seeks_fork() ? std::optional(ForkSearch{}) : std::nullopt;
   on_replaced_(std::move(old), now);
   // What only neighbours have told of is not told again until it changes.
   const Entry* known = tree_.find(best);
@@ -278,6 +303,7 @@ Instant Anchoring::advance(Instant now, WallTime wall) {
   }
   next = std::min(next, advance_older(now, wall));
   if (replaced_) return now;
+  seek_fork(now);
   Claimant* reader = long_reader(now);
   if (reader == nullptr) return next;
   return std::min(next, advance_stretch(reader_, reader->long_read, now, wall));

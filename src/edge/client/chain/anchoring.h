@@ -12,6 +12,9 @@
 //   Such long reads take turns, and pause while a new block arrives.
 // - What has been read joins or replaces the tree once it shows more work than the tree's best.
 //
+// If the new chain has replaced the old root too, the holders are read in turn for the old branch's
+// headers, which show where the two part.
+//
 // With Options::kept_heights it also moves the root up as the chain grows. A serving client keeps
 // a recent certificate, to hand on, and reads older headers if its neighbours need them.
 #pragma once
@@ -50,7 +53,7 @@ class Anchoring {
 
   void reach_back() { wants_all_ = true; }
   // A neighbour needs headers below the root. Those above this height are read at one go, and those
-  // of the last week in any case.
+  // of the last week in any case. Each such read at least doubles the tree, which it has to copy.
   void reach_back_for_others(ledger::Height height) {
     others_want_ = std::min(others_want_.value_or(height), height);
   }
@@ -86,6 +89,7 @@ class Anchoring {
   bool start_long_read(Claimant& claimant);
   Claimant* long_reader(Instant now);
   Instant advance_older(Instant now, WallTime wall);
+  void seek_fork(Instant now);
   void renew_certificate(Instant now);
   void forget_old_headers(Instant now);
   void adopt(ledger::HeaderTree window, Instant now);
@@ -107,6 +111,11 @@ class Anchoring {
   transfer::HolderId reader_ = 0;  // It has the long reads' turn, or else the next that wants it.
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   ledger::Height tip_height_ = 0;
+  struct ForkSearch {
+    std::vector<transfer::HolderId> read;  // The last has its turn.
+    Instant turn_ends;
+  };
+  std::optional<ForkSearch> fork_search_;
   bool wants_all_ = false;
   std::optional<ledger::Height> others_want_;
   bool surveys_ = false;

@@ -77,10 +77,16 @@ const Deliveries::Place* Deliveries::highest_below(Height height) const {
   return above != values_.settled.begin() ? &*std::prev(above) : nullptr;
 }
 
+bool Deliveries::forks_below_all_names(const HeaderTree& tree) const {
+  return !values_.settled.empty() && values_.settled.front().first >= tree.root()->height &&
+         tree.best()->work >= values_.floor && last_settled(tree) == nullptr;
+}
+
 // For a tree that has no named block. Those above its root are of another branch, then.
 Height Deliveries::first_unplaced(const HeaderTree& tree) const {
   if (const Place* below = highest_below(tree.root()->height)) return below->first + 1;
-  const Height lowest = values_.settled.empty() ? UINT32_MAX : values_.settled.front().first;
+  Height lowest = values_.settled.empty() ? UINT32_MAX : values_.settled.front().first;
+  if (forks_below_all_names(tree)) lowest -= std::min(lowest, kDeepestFork);
   return std::min(values_.start.value_or(UINT32_MAX), std::max<Height>(lowest, 1));
 }
 

@@ -8,6 +8,8 @@
 //      before the start. The record names the last one and ever fewer of its ancestors, so that the
 //      fork with any other chain can be found without their headers. What replaces a settled block
 //      is owed, and if that lies below the start, the start falls.
+//   4. A chain may replace every named block. Until the headers below those show where it forks,
+//      that is taken to be kDeepestFork lower.
 //
 // Limits: delivered blocks are named until they lie a week below the settled one, in 1.6 MB, and
 // the highest kMostStored outlast a restart. After one, a fork of over kForkWindow blocks whose old
@@ -30,6 +32,9 @@ class Deliveries {
  public:
   // Of blocks, and of runs of gaps: 45 KB together.
   static constexpr size_t kMostStored = 1024;
+
+  // Beyond the 3,584 blocks of a side branch that a relay holds before it must have won.
+  static constexpr ledger::Height kDeepestFork = 4096;
 
   using Place = std::pair<ledger::Height, ledger::Hash>;
   struct Values {
@@ -61,6 +66,8 @@ class Deliveries {
   // The lowest height at which the chain of `top` is not settled. If that is not above the root,
   // older headers may show that it is lower still.
   ledger::Height first_unsettled(const ledger::HeaderTree& tree, const ledger::Entry& top) const;
+  // See rule 4.
+  bool forks_below_all_names(const ledger::HeaderTree& tree) const;
   // Where the tree should begin, if what is unsettled is not all above its root.
   std::optional<ledger::Height> wanted_root(const ledger::HeaderTree& tree) const;
 

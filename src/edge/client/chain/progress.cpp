@@ -48,6 +48,7 @@ void Progress::read_tree() {
   first_ = find(first_hash_);
   aim_ = current_ = settled_ = nullptr;
   lost_sides_.clear();
+  has_sought_fork_ = false;
 }
 
 // An old tip from a relay that lags has promised the user nothing while no block has come of it.
@@ -68,6 +69,9 @@ bool Progress::lacks(const Entry& entry) const {
       record_.owes(tree_, entry) || (entry.work > tip_->work && early_tips_.contains(entry.hash) &&
                                      !record_.was_delivered(tree_, entry));
   if (!is_due) return false;
+  if (seeks_fork() && entry.height < record_.values().settled.front().first &&
+      !early_tips_.contains(entry.hash))
+    return false;
   if (leads_to(entry, aim_)) return !verdicts_.given_up.contains(entry.height);
   // What came before a new client's start does not become its due by being replaced.
   return !lost_sides_.contains(entry.hash) &&
@@ -171,7 +175,7 @@ void Progress::follow_whole_branches(const Entry& held) {
     const Entry& entry = *whole.front();
     if (entry.height < record_.values().start || entry.work > best_->work) continue;
     if (!is_loser(entry)) move_tip(entry);
-    complete_work_ = std::max(complete_work_, entry.work);
+    if (leads_to(entry, tip_)) complete_work_ = std::max(complete_work_, entry.work);
     for (size_t i = 0; const Entry* next = tree_.at_height(entry.height + 1, i); ++i) {
       if (next->parent == &entry && record_.was_delivered(tree_, *next)) whole.push_back(next);
     }
@@ -179,7 +183,7 @@ void Progress::follow_whole_branches(const Entry& held) {
 }
 
 void Progress::start_no_later(const Entry& top, Height height) {
-  if (height >= record_.values().start) return;
+  if (height >= record_.values().start || seeks_fork()) return;
   // What another branch comes to owe takes nothing from the tip's.
   const ledger::Work whole = leads_to(*tip_, &top) ? ledger::Work{} : complete_work_;
   is_new_ = false;
@@ -224,6 +228,13 @@ void Progress::on_no_older_headers() {
   settle();
 }
 
+void Progress::end_search_for_fork() {
+  has_sought_fork_ = record_.forks_below_all_names(tree_);
+  first_ = find(first_hash_);
+  if (aim_ != nullptr) start_no_later(*aim_, record_.first_unsettled(tree_, *aim_));
+  count_anew();
+}
+
 void Progress::withdraw_verdicts(wire::Range heights) {
   const uint32_t before = verdicts_.given_up.bytes();
   verdicts_.given_up.remove(heights);
@@ -252,6 +263,10 @@ void Progress::count_anew() {
 // Brings all that follows from the record and the verdicts up to date.
 void Progress::settle() {
   if (!record_.has_begun()) return;
+  if (seeks_fork()) {
+    verdicts_.sought = {};  // The gaps are of the branch that was replaced.
+    return;
+  }
   transfer::RangeSet given_up = verdicts_.given_up;
   const Height shared = aim_ != nullptr ? HeaderTree::fork_point(aim_, best_)->height + 1 : 0;
   given_up.remove({shared, UINT32_MAX});

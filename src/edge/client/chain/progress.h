@@ -13,6 +13,8 @@
 //   3. A verdict that nobody has a block stands until it is withdrawn, or the best chain changes
 //      below it. Only a standing one makes a gap. A gap without one is sought, and counts as
 //      lacking.
+//   4. While it is sought where the best chain forks below all that the record names, no block from
+//      below those is fetched, and nothing settles.
 #pragma once
 
 #include "client/client.h"
@@ -34,6 +36,8 @@ class Progress {
   void on_held(const ledger::Entry& entry, Instant now);
   void on_unavailable(const ledger::Entry& entry);
   void on_no_older_headers();
+  // The headers of the replaced branch have come, or nobody has them.
+  void end_search_for_fork();
   void withdraw_verdicts(wire::Range heights);
   // For one who fetches nothing, and takes the verdicts of others in place of its own.
   void set_verdicts(const Verdicts& verdicts);
@@ -47,6 +51,8 @@ class Progress {
 
   // The height at which the tree should begin, if blocks are wanted that are not above its root.
   std::optional<ledger::Height> wanted_root() const;
+  // See rule 4.
+  bool seeks_fork() const { return !has_sought_fork_ && record_.forks_below_all_names(tree_); }
   // Every block up to the tip has been delivered, or is part of a gap that is not sought.
   bool owes_nothing() const;
   // It lacks and seeks no block of a chain with this much work, but for a new client's history.
@@ -91,6 +97,7 @@ class Progress {
   ledger::Height chosen_start_ = 0;  // If so, that start, though it may have fallen since.
   ledger::Height taken_up_to_ = 0;   // by take_wanted(), on the chain of `aim_`
   bool wants_more_ = false;          // below that
+  bool has_sought_fork_ = false;     // in this tree
   Instant jump_at_ = kNever;
   ledger::Work complete_work_;
 

@@ -125,6 +125,10 @@ Instant JointChain::advance(std::span<const Client* const> judges, Instant now) 
         its_tree.find(tree_.root()->hash) != nullptr) {
       take_root_of(its_tree);
     }
+    // The client's own search has ended, and has brought no header that shows the fork.
+    if (progress_.seeks_fork() && progress_.has_tip() &&
+        client->complete_work() >= progress_.tip().work)
+      progress_.end_search_for_fork();
     const Verdicts& its = client->verdicts();
     if (!common) common = its;
     transfer::RangeSet disputed = common->given_up;

@@ -52,6 +52,14 @@ std::optional<size_t> ConnectedChain::shared_with(const ledger::Entry& top,
   return shared;
 }
 
+void ConnectedChain::add_base(const std::deque<Link>& base) {
+  if (base.empty()) return;
+  links.pop_front();
+  links.insert(links.begin(), base.begin(), base.end());
+  from = 1;
+  forgotten = links.front().height - 1;
+}
+
 void ConnectedChain::connect(const Link& block, const ledger::Work& its_work) {
   links.push_back(block);
   work = its_work;

@@ -47,6 +47,9 @@ struct ConnectedChain {
   std::optional<size_t> shared_with(const ledger::Entry& top, const transfer::RangeSet& gaps) const;
   // The blocks above those are at hand, but for those in `gaps`.
   std::vector<Step> follow(size_t shared, const ledger::Entry& top, const transfer::RangeSet& gaps);
+  // Replaces the block that on_top_of() was given by these, which end in it, so that it can be
+  // disconnected. None changes nothing.
+  void add_base(const std::deque<Link>& base);
   // The block has this much work. It forgets what is then too deep.
   void connect(const Link& block, const ledger::Work& its_work);
   void apply(const Step& step);

@@ -9,6 +9,10 @@ NamedBranch::NamedBranch(const ledger::Hash& block, ledger::Height height,
     : block_(block), height_(height) {
   if (stored == nullptr) return;
   for (const ledger::Entry* entry : stored->entries_from(0)) on_header(*entry);
+  const ledger::Entry* at = stored->find(block);
+  if (at == nullptr || at->height != height) return;
+  for (; at != nullptr && at->height > 0 && base_.size() < ConnectedChain::kDepth; at = at->parent)
+    base_.push_front({at->hash, at->header.parent, at->height});
 }
 
 bool NamedBranch::leads_to(const ledger::Entry& entry) const {

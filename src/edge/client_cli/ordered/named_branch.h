@@ -10,7 +10,7 @@
 #include <boost/circular_buffer.hpp>
 #include <map>
 
-#include "ledger/header_tree.h"
+#include "client_cli/ordered/connected_chain.h"
 #include "wire/statements.h"
 
 namespace tessera::client_cli {
@@ -29,6 +29,8 @@ class NamedBranch {
   bool leads_to(const ledger::Entry& entry) const;
   // Of the block itself. None while its header is not known.
   const ledger::Work& work() const { return work_; }
+  // The block and its ancestors, the lowest first, as far as the stored headers have them.
+  const std::deque<ConnectedChain::Link>& base() const { return base_; }
   // The best of its descendants that this run has delivered, or null.
   const ledger::Entry* delivered() const { return delivered_; }
   // `top` is the tip of a client that is fresh, and the block does not lead to it.
@@ -40,6 +42,7 @@ class NamedBranch {
 
   ledger::Hash block_;
   ledger::Height height_;
+  std::deque<ConnectedChain::Link> base_;
   ledger::Work work_;
   ledger::Work best_work_;
   const ledger::Entry* delivered_ = nullptr;

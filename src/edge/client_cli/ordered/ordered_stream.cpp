@@ -1,10 +1,8 @@
 #include "client_cli/ordered/ordered_stream.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <nlohmann/json.hpp>
 
+#include "client_cli/output.h"
 #include "runner/stored.h"
 
 namespace tessera::client_cli {
@@ -21,8 +19,8 @@ constexpr uint32_t kVersion = 4;
 constexpr size_t kMostRecords = 1024;
 constexpr size_t kRecordBytes = sizeof(ConnectedChain::Link) + sizeof(ledger::Work) +
                                 2 * sizeof(uint64_t) + sizeof(runner::Checksum);
-// Even a write to the cache can wait for a stalled disk, and a status line may be next.
-constexpr Duration kNotePatience = 400ms;
+// It follows a record that is synced, until the next one takes its place.
+constexpr std::array<uint8_t, 1> kSeal{};
 
 Step step_of(const std::string& text) {
   const auto line = nlohmann::json::parse(text);
@@ -47,6 +45,9 @@ void read_list(Reader& in, std::deque<Plain>& list) {
 }
 
 }  // namespace
+
+OrderedStream::OrderedStream(Options options)
+    : options_(std::move(options)), note_(options_.state / kNoteFile, options_.output) {}
 
 std::optional<ledger::Height> OrderedStream::open(std::optional<ledger::Height> first,
                                                   const ledger::HeaderTree* stored) {
@@ -113,17 +114,18 @@ void OrderedStream::load() {
   const ByteView records = version >= 4 ? in.rest() : ByteView();
   if (!in.ok() || !runner::intact(ByteView(bytes).first(bytes.size() - records.size())))
     throw runner::damaged(path);
-  replay(records);
+  const bool is_torn = replay(records);
 
-  const Bytes note = try_read_file(options_.state / kNoteFile).value_or(Bytes{});
-  const uint64_t noted = runner::intact(note) ? Reader(note).get<uint64_t>() : 0;
-  told_ = noted <= dropped_ + lines_.size() ? std::max(noted, dropped_) : dropped_;
+  const ToldNote::Count noted = note_.read();
+  const bool is_ahead = noted.printed > dropped_ + lines_.size();
+  if (is_torn && is_ahead) throw runner::damaged(path);
+  told_ = noted.holds && !is_ahead ? std::max(noted.printed, dropped_) : dropped_;
 }
 
-void OrderedStream::replay(ByteView records) {
+bool OrderedStream::replay(ByteView records) {
   for (; records.size() >= kRecordBytes; records = records.subspan(kRecordBytes)) {
     if (!runner::intact(records.first(kRecordBytes))) {
-      if (records.size() == kRecordBytes) return;
+      if (records.size() == kRecordBytes) return true;
       throw runner::damaged(options_.state / kFile);
     }
     Reader in(records);
@@ -134,6 +136,7 @@ void OrderedStream::replay(ByteView records) {
         next_line({Step::Kind::connect, record.block}, WallTime(record.time_ms * 1ms)));
     for (; dropped_ < record.dropped && !lines_.empty(); ++dropped_) lines_.pop_front();
   }
+  return records.size() > kSeal.size();
 }
 
 void OrderedStream::append_or_save() {
@@ -145,6 +148,7 @@ void OrderedStream::append_or_save() {
   out.put(runner::checksum(out.written()));
   file_->write(file_bytes_ + records_++ * kRecordBytes, out.written());
   file_->sync();
+  file_->write(file_bytes_ + records_ * kRecordBytes, kSeal);
 }
 
 void OrderedStream::save() {
@@ -184,8 +188,7 @@ void OrderedStream::resume() {
   if (replaces) save();
   // The note may be left of a stream that was deleted, or restored from a backup.
   if (replaces ? told_ == dropped_ : !exists(options_.state / kFile)) write_file(path, {});
-  note_ = Descriptor(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644),
-                             "cannot write " + path.string()));
+  note_.open();
   const auto written = static_cast<ptrdiff_t>(told_ - dropped_);
   for (const std::string& line : std::vector(lines_.begin() + written, lines_.end()))
     options_.print(line);
@@ -275,6 +278,7 @@ void OrderedStream::follow() {
   const ledger::Entry* top = top_ != nullptr && chain_ ? top_to_follow() : nullptr;
   if (top == nullptr) return;
   ConnectedChain& chain = *chain_;
+  if (named_branch_ && !named_branch_->leads_to(*top)) chain.add_base(named_branch_->base());
   const std::optional<size_t> shared = chain.shared_with(*top, gaps_);
   if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
   if (!shared || !has_files(*top, chain.next_after(*shared))) return;
@@ -290,11 +294,23 @@ void OrderedStream::follow() {
   unavailable_.clear();
 }
 
+void OrderedStream::forget_old_lines() {
+  std::unique_lock lock(mutex_);
+  const uint64_t told = told_;
+  lock.unlock();
+  if (!options_.state.empty() && synced_ + kKeptLines < told) {
+    sync_if_file(options_.output);
+    synced_ = told;
+  }
+  lock.lock();
+  for (; dropped_ + kKeptLines < told; ++dropped_) lines_.pop_front();
+}
+
 runner::Keeper::Kept OrderedStream::commit() {
   follow();
   if (std::exchange(found_readers_top_, false) || !unsaved_.empty()) {
+    forget_old_lines();
     std::unique_lock lock(mutex_);
-    for (; dropped_ + kKeptLines < told_; ++dropped_) lines_.pop_front();
     lines_.insert(lines_.end(), unsaved_.begin(), unsaved_.end());
     lock.unlock();
     append_or_save();
@@ -310,24 +326,19 @@ void OrderedStream::on_written(std::string_view line) {
   if (told_ - dropped_ == lines_.size() || line != lines_[told_ - dropped_]) return;
   ++told_;
   lock.unlock();
-  if (options_.prints_to_a_file) note_told();
+  if (options_.prints_to_a_file) note_told(false);
 }
 
-void OrderedStream::note_told() {
+void OrderedStream::note_told(bool is_final) {
   if (options_.state.empty()) return;
   std::unique_lock lock(mutex_);
   const uint64_t told = told_;
   lock.unlock();
-  const auto write = [this, note = std::array{told, runner::checksum(bytes_of(told))}] {
-    // If it fails, the next run repeats the line.
-    [[maybe_unused]] const ssize_t written = pwrite(note_.get(), note.data(), sizeof note, 0);
-  };
-  noter_.post_and_wait(write, kNotePatience);
+  if (is_final) sync_if_file(options_.output);
+  note_.write(told, is_final);
 }
 
-void OrderedStream::on_all_taken() {
-  if (!options_.prints_to_a_file) note_told();
-}
+void OrderedStream::on_all_taken() { note_told(true); }
 
 void OrderedStream::on_reader_gone() const {
   if (!options_.state.empty()) Folder(options_.state).remove(std::string(kNoteFile));

@@ -3,8 +3,9 @@
 // 1. A line is on disk, with the chain that it leads to, before it is printed. So the next run
 //    knows every block that the reader may have connected, and can disconnect it.
 // 2. The next run first prints the lines that are not known to be safe. A file keeps each line that
-//    was written, which is noted with no sync: a kill repeats one line at most, unless the disk has
-//    stalled. The reader of a pipe may be killed too, so only an end in good order notes its lines.
+//    was written, so a kill repeats one at most: see told_note.h. No line is forgotten before that
+//    file is synced. The reader of a pipe may be killed too, so only an end in good order notes its
+//    lines.
 // 3. Only the reader knows what it has taken. So the last lines that were written are kept too, to
 //    be repeated if it has died, and to find the place that it names: see readers_place.h.
 // 4. A block is connected only if its file is there, or has just been written. Any other is fetched
@@ -16,7 +17,8 @@
 //
 // The state directory has the chain and those lines in `ordered`, and the note in `ordered-told`.
 // The former has up to 700 KB, so a lone `connect` only appends a record to it. Each record has a
-// sync of its own. So only the last can be torn, and then its line was never printed.
+// sync of its own, and is then followed by a byte. So only one that ends the file can be torn, and
+// then its line was never printed.
 #pragma once
 
 #include <functional>
@@ -26,8 +28,8 @@
 #include "client_cli/ordered/named_branch.h"
 #include "client_cli/ordered/readers_place.h"
 #include "client_cli/ordered/told_blocks.h"
+#include "client_cli/ordered/told_note.h"
 #include "runner/runner.h"
-#include "runner/worker.h"
 
 namespace tessera::client_cli {
 
@@ -42,13 +44,14 @@ class OrderedStream final : public runner::Keeper {
     // The stored stream goes on if this names nothing, or only the height that it named last.
     ReadersPlace place;
     bool prints_to_a_file = true;
+    int output = -1;  // the descriptor that `print` leads to
     std::function<void(const std::string& line)> print;
     // As runner::Runner's.
     std::function<void(const ledger::Hash& block)> fetch;
     std::function<void()> reach_back;
   };
 
-  explicit OrderedStream(Options options) : options_(std::move(options)) {}
+  explicit OrderedStream(Options options);
 
   // It only reads.
   std::optional<ledger::Height> open(std::optional<ledger::Height> first,
@@ -88,7 +91,8 @@ class OrderedStream final : public runner::Keeper {
   };
 
   void load();
-  void replay(ByteView records);
+  // Returns whether the last one is torn.
+  bool replay(ByteView records);
   void save();
   void append_or_save();
   std::string next_line(const ConnectedChain::Step& step, WallTime time);
@@ -99,7 +103,8 @@ class OrderedStream final : public runner::Keeper {
   void accept_named_top(const ledger::Work& work);
   const ledger::Entry* top_to_follow();
   void follow();
-  void note_told();
+  void forget_old_lines();
+  void note_told(bool is_final);
 
   const Options options_;
   std::optional<ConnectedChain> chain_;
@@ -123,14 +128,14 @@ class OrderedStream final : public runner::Keeper {
   std::optional<DurableFile> file_;  // as this run has last saved it
   uint64_t file_bytes_ = 0;
   size_t records_ = 0;
+  uint64_t synced_ = 0;  // `told_` at the output's last sync
 
   std::mutex mutex_;
   std::deque<std::string> lines_;
   // These count lines, through all streams of the state.
   uint64_t dropped_ = 0;  // from the front of `lines_`
   uint64_t told_ = 0;
-  Descriptor note_;
-  runner::Worker noter_{[] {}};
+  ToldNote note_;
 };
 
 }  // namespace tessera::client_cli
