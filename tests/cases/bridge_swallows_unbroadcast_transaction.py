@@ -12,10 +12,10 @@ import sys
 
 from kit import chain
 from kit.harness import bridge, until, verdict
-from kit.mempool_node import STRANGER, MempoolNode, metric
+from kit.mempool_node import STRANGERS, MempoolNode, metric
 
 RPC, ASK = "--no-rpc" not in sys.argv, "--ask" in sys.argv
-node = MempoolNode(9000, [STRANGER] * ("--listed" in sys.argv))
+node = MempoolNode(9000, STRANGERS * ("--listed" in sys.argv))
 bridge("--metrics", 8406, *node.flags * RPC, *["--ask-for-transactions"] * ASK)
 link = node.connect()
 assert until(lambda: node.links, 10)

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 from kit import chain
 from kit.harness import CONTROL, ROSTER, output, sha2, start, until, verdict
-from kit.mempool_node import STRANGER, MempoolNode
+from kit.mempool_node import STRANGERS, MempoolNode
 from kit.meters import child, mb, submit_all
 from kit.sessions import metric, pool_key, start_network
 from kit.wire import u32, u64
@@ -45,7 +45,7 @@ class Announcer(MempoolNode):
 
 
 def pool(n: int) -> Announcer:
-    node = Announcer(9000 + n, [STRANGER])
+    node = Announcer(9000 + n, STRANGERS)
     node.follows = False
     start(
         f"pool-{n}",

@@ -16,7 +16,7 @@ from kit import chain, neighbours
 from kit.bridges import call, give, node, node_rpc, save, start_bridge
 from kit.harness import DIR, init, output, ready, relay, state, until, verdict
 from kit.held_node import HeldNode
-from kit.mempool_node import STRANGER, MempoolNode, metric
+from kit.mempool_node import STRANGERS, MempoolNode, metric
 from kit.mock_node import ForkingNode
 from kit.wire import follow
 
@@ -36,7 +36,7 @@ assert ready() and save(blocks).returncode == 0
 follow("server", "--bind", "127.0.1.1", "--serve", "127.0.1.1:8405")
 assert until(lambda: state("server") == "fresh", 8)
 
-others = [MempoolNode(9200 + i, [STRANGER]) for i in range(2)]
+others = [MempoolNode(9200 + i, STRANGERS) for i in range(2)]
 for i, other in enumerate(others):
     flags = "--key", DIR / f"net/pool-{i + 1}.key", "--listen", 8500 + i, "--send-all-transactions"
     start_bridge(*flags, *other.flags, label=f"other-{i}")

@@ -2,9 +2,9 @@
 """What a pool's node has told to no stranger goes to the relays only by a flag, and then as
 private, so that it reaches no other client. The node announces all of it to the bridge.
 
-The node has no other peer. --blocks-only: it has one that takes no transactions. --public: it has
-one that does. --second-node: it is only a peer of the bridge, and the node of
---node-rpc has a stranger. Any other flag is the bridge's.
+The node has no other peer. --blocks-only: it has two that take no transactions. --public: it has
+two that do. --second-node: it is only a peer of the bridge, and the node of
+--node-rpc has strangers. Any other flag is the bridge's.
 """
 # Variant: --blocks-only
 # Variant: --blocks-only --send-all-transactions
@@ -17,12 +17,13 @@ import tomllib
 from kit import chain
 from kit.bridges import relay_status, save
 from kit.harness import DIR, bridge, settings, until, verdict
-from kit.mempool_node import STRANGER, MempoolNode, metric
+from kit.mempool_node import STRANGERS, MempoolNode, metric
 
 COUNT, PUBLIC, ALL = 40, "--public" in sys.argv, "--send-all-transactions" in sys.argv
-peers = [{**STRANGER, "relaytxes": PUBLIC}] * (PUBLIC or "--blocks-only" in sys.argv)
+BLOCKS_ONLY = "--blocks-only" in sys.argv
+peers = [{**each, "relaytxes": PUBLIC} for each in STRANGERS] * (PUBLIC or BLOCKS_ONLY)
 node = MempoolNode(9000, peers)
-by_rpc = MempoolNode(9001, [STRANGER]) if "--second-node" in sys.argv else node
+by_rpc = MempoolNode(9001, STRANGERS) if "--second-node" in sys.argv else node
 flags = "--key", DIR / "net/pool.key", "--metrics", 8406, *by_rpc.flags
 bridge(*flags, *[flag for flag in sys.argv[1:] if flag.endswith("-transactions")])
 blocks = chain.empty_chain(100 + COUNT)

@@ -1,11 +1,14 @@
 #include "bridge/ahead_sender.h"
 
+#include <fmt/format.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
 #include "bridge/node_peers.h"
+#include "bridge/publicity.h"
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
@@ -13,6 +16,8 @@ namespace tessera::bridge {
 
 // A node with 125 peers lists them in 200 KB, so it is not asked for every transaction.
 constexpr Duration kCountPause = 500ms;
+// A node that is validating a block answers late, and has not failed.
+constexpr Duration kEntriesTime = 10s;
 
 void AheadSender::offer(Transactions transactions, bool announced) {
   if (announced && !nodes_.empty()) {
@@ -30,25 +35,24 @@ void AheadSender::send(Transactions transactions, client::Audience audience) {
 }
 
 boost::asio::awaitable<void> AheadSender::sort_out(Transactions batch) {
-  int64_t fee_rate = 0;
   for (NodeRpc* node : nodes_) {
+    // A failure ends when the node next names its tip. Until then each call could take its time.
+    if (batch.empty() || !node->failure().empty()) continue;
     const NodePeers peers = co_await ask_peers(*node);
-    if (!peers.least_fee_rate) co_return offer(std::move(batch), false);
-    fee_rate = std::max(fee_rate, *peers.least_fee_rate);
+    const Strangers strangers(peers.list, nodes_.size());
+    if (!strangers.are_enough()) continue;
+    std::vector<std::string> txids;
+    for (const ledger::TxPtr& each : batch)
+      txids.push_back(fmt::format("{:?}", each->txid().hex()));
+    const std::vector<nlohmann::json> entries =
+        co_await node->look_up_each("getmempoolentry", std::move(txids), kEntriesTime);
+    Transactions known;
+    auto entry = entries.begin();
+    for (ledger::TxPtr& each : std::exchange(batch, {}))
+      (strangers.make_public(*entry++) ? known : batch).push_back(std::move(each));
+    send(std::move(known), client::Audience::everyone);
   }
-  // A pool may take a transaction whose fee is paid to it in private. No peer hears of that one.
-  Transactions known;
-  Transactions secret;
-  for (ledger::TxPtr& transaction : batch) {
-    bool is_known = fee_rate == 0;
-    for (NodeRpc* node : nodes_) {
-      if (!is_known && node->failure().empty())
-        is_known = co_await pays(*node, transaction->txid(), fee_rate);
-    }
-    (is_known ? known : secret).push_back(std::move(transaction));
-  }
-  offer(std::move(secret), false);
-  send(std::move(known), client::Audience::everyone);
+  offer(std::move(batch), false);
 }
 
 boost::asio::awaitable<void> AheadSender::send_announced() {

@@ -1,9 +1,9 @@
-// Sends a pool's transactions ahead to the relays, and decides which of them count as public.
+// Sends a pool's transactions ahead to the relays.
 //
-// A node announces all its transactions to the bridge, secrets too. One is public only if every
-// node's RPC then lists a stranger that takes it: see NodePeers. They are asked after each
-// announcement, since a peer may have left just before. Any other is private, and leaves only if
-// the operator has asked for that. Everything happens on the executor's thread.
+// A node announces all its transactions to the bridge, secrets too. One is public only if a node's
+// RPC then proves it: see publicity.h. The nodes are asked after each announcement, since a peer
+// may have left just before. Any other is private, and leaves only if the operator has asked for
+// that. Everything happens on the executor's thread.
 #pragma once
 
 #include "bridge/node_rpc.h"

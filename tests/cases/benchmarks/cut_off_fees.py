@@ -14,7 +14,7 @@ import time
 from kit import chain, neighbours
 from kit.bridges import call, give, node, node_rpc, save, start_bridge
 from kit.harness import DIR, init, output, ready, relay, state, until
-from kit.mempool_node import STRANGER, MempoolNode
+from kit.mempool_node import STRANGERS, MempoolNode
 from kit.mock_node import ForkingNode
 from kit.pools import background
 from kit.wire import follow
@@ -43,7 +43,7 @@ for rewards in blocks[:12], blocks[12:24]:
     blocks.append(chain.mine(blocks[-1], splits))
     coins += [split.coin(i) for split in splits for i in range(2400)]
 assert ready() and save(blocks).returncode == 0
-others = [MempoolNode(9200 + i, [STRANGER]) for i in range(2)]
+others = [MempoolNode(9200 + i, STRANGERS) for i in range(2)]
 for i, other in enumerate(others):
     words = "--key", DIR / f"net/pool-{i + 1}.key", "--listen", 8500 + i
     start_bridge(*words, *other.flags, label=f"other-{i}")

@@ -13,8 +13,18 @@ using nlohmann::json;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::string_view kBridge = R"({"subver":"/tessera-bridge/"})";
-constexpr std::string_view kStranger = R"({"subver":"/a/","relaytxes":true})";
+// As Bitcoin Core writes them.
+const json kStranger = json::parse(R"({"subver":"/a/","relaytxes":true,"network":"ipv4",
+    "connection_type":"outbound-full-relay","minfeefilter":0.00001,"conntime":1000,
+    "bytesrecv_per_msg":{"ping":32}})");
+const json kEntry = json::parse(
+    R"({"vsize":141,"fees":{"base":0.00000141,"modified":1},"time":1060,"unbroadcast":false})");
+
+// A member that is null is taken out.
+json changed(json object, std::string_view change) {
+  object.merge_patch(json::parse(change));
+  return object;
+}
 
 class Transactions : public testing::Test {
  protected:
@@ -23,8 +33,12 @@ class Transactions : public testing::Test {
     answers_[method] = {{"result", nullptr}};
     answers_[method][key] = json::parse(text);
   }
-  void has_peer(std::string_view peer) {
-    answer("getpeerinfo", fmt::format("[{},{}]", kBridge, peer));
+  void has(const std::vector<json>& peers, const json& entry = kEntry) {
+    answer("getpeerinfo", json(peers).dump());
+    answer("getmempoolentry", entry.dump());
+  }
+  void expect_private(std::string_view situation) {
+    EXPECT_THAT(offer(false), IsEmpty()) << situation;
   }
   void run() {
     io.restart();
@@ -67,8 +81,8 @@ class Transactions : public testing::Test {
   std::vector<Audience> given;
 };
 
-TEST_F(Transactions, WhatANodeAnnouncesToAStrangerIsPublic) {
-  has_peer(kStranger);
+TEST_F(Transactions, WhatANodeAnnouncesToStrangersIsPublic) {
+  has({kStranger, kStranger});
   EXPECT_THAT(offer(false), ElementsAre(Audience::everyone));
   EXPECT_THAT(offer(true), ElementsAre(Audience::everyone));
   EXPECT_THAT(offer(false, false), IsEmpty());
@@ -78,37 +92,54 @@ TEST_F(Transactions, WhatANodeAnnouncesToAStrangerIsPublic) {
 }
 
 TEST_F(Transactions, AnyOtherIsPrivateAndLeavesOnlyIfAllAreToBeSent) {
-  const auto expect_private = [&](std::string_view situation) {
-    EXPECT_THAT(offer(false), IsEmpty()) << situation;
-    EXPECT_THAT(offer(true), ElementsAre(Audience::relays)) << situation;
-  };
   expect_private("no answer");
   answer("getpeerinfo", "9");
   expect_private("no list");
-  for (const std::string_view peer : std::initializer_list<std::string_view>{
-           kBridge, R"({"subver":""})", R"({"subver":"/a/","relaytxes":false})",
-           R"({"subver":"/a/","network":"not_publicly_routable"})",
-           R"({"subver":"/a/","addr":"10.0.0.2:8333"})"}) {
-    has_peer(peer);
-    expect_private(peer);
+  EXPECT_THAT(offer(true), ElementsAre(Audience::relays));
+  for (const std::string_view change :
+       {R"({"subver":"/tessera-bridge/"})", R"({"relaytxes":false})",
+        R"({"network":"not_publicly_routable"})", R"({"connection_type":"manual"})",
+        R"({"connection_type":"inbound"})", R"({"minfeefilter":0.00001001})",
+        R"({"minfeefilter":null,"feefilter":1})", R"({"conntime":1001})",
+        R"({"bytesrecv_per_msg":{"filterload":40}})"}) {
+    has({kStranger, changed(kStranger, change)});
+    expect_private(change);
+  }
+  for (const std::string_view change :
+       {R"({"fees":{"base":0.00000140}})", R"({"unbroadcast":true})", R"({"vsize":0})"}) {
+    has({kStranger, kStranger}, changed(kEntry, change));
+    expect_private(change);
   }
 }
 
-TEST_F(Transactions, OneBelowEveryStrangersFeeFilterIsPrivate) {
-  has_peer(R"({"subver":"/a/","minfeefilter":0.09},{"subver":"/b/","minfeefilter":0.00001})");
-  EXPECT_THAT(offer(false), IsEmpty());
-  answer("getmempoolentry", R"({"vsize":141,"fees":{"base":0.00000140,"modified":1}})");
-  EXPECT_THAT(offer(false), IsEmpty());
-  answer("getmempoolentry", R"({"vsize":141,"fees":{"base":0.00000141}})");
-  EXPECT_THAT(offer(false), ElementsAre(Audience::everyone));
+TEST_F(Transactions, WhatANodeDoesNotReportProvesNothing) {
+  const auto without = [](json object, const std::string& key) {
+    object.erase(key);
+    return object;
+  };
+  for (const auto& field : without(kStranger, "subver").get<json::object_t>()) {
+    has({kStranger, without(kStranger, field.first)});
+    expect_private(field.first);
+  }
+  for (const auto& field : kEntry.items()) {
+    has({kStranger, kStranger}, without(kEntry, field.key()));
+    expect_private(field.key());
+  }
+}
+
+TEST_F(Transactions, ItTakesMoreStrangersThanThePoolHasNodes) {
+  has({kStranger, kStranger});
+  EXPECT_THAT(offer(false, true, 2), IsEmpty());
+  has({kStranger, kStranger, kStranger});
+  EXPECT_THAT(offer(false, true, 2), ElementsAre(Audience::everyone));
 }
 
 TEST_F(Transactions, NoAnswerFromBeforeAnAnnouncementMakesItPublic) {
-  has_peer(kStranger);
+  has({kStranger, kStranger});
   AheadSender ahead = sender(true);
   ahead.offer({transaction}, true);
   while (given.empty()) io.run_one();
-  has_peer(kBridge);
+  has({});
   ahead.offer({transaction}, true);
   io.run();
   EXPECT_THAT(given, ElementsAre(Audience::everyone, Audience::relays));

@@ -10,6 +10,7 @@ import time
 from contextlib import suppress
 
 from kit import chain
+from kit.mempool_node import ENTRY, STRANGERS
 from kit.peer_node import MAGIC, items
 from kit.pools import serve_rpc, template
 from recorder.blocks import BLOCKS, FEE, NUMBER_OF, hash_of, lineage, transactions
@@ -231,7 +232,7 @@ class RpcNode(Node):
             return {"value": tx.values[index] / chain.COIN, "confirmations": 1}, None
         if method == "getrawtransaction":
             return tx.raw.hex(), None
-        return {"vsize": len(tx.raw), "fees": {"base": fee, "modified": fee}}, None
+        return {**ENTRY, "vsize": len(tx.raw), "fees": {"base": fee, "modified": fee}}, None
 
     def answer(self, method, params):
         if method == "submitblock":
@@ -241,7 +242,7 @@ class RpcNode(Node):
         if method == "getbestblockhash":
             return self.best.hash, None
         if method == "getpeerinfo":
-            return [{"subver": "/other/"}], None
+            return STRANGERS, None
         if method == "getblockheader" and params[0] in self.whole:
             block = BLOCKS[params[0]]
             return {"height": block.height, "previousblockhash": (block.parent or block).hash}, None
