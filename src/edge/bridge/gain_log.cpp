@@ -66,6 +66,12 @@ void merge_line(std::string_view text, std::map<ledger::Hash, Gain>& gains) {
   }
 }
 
+void merge_file(const fs::path& path, std::map<ledger::Hash, Gain>& gains) {
+  std::ifstream file(path);
+  if (!file) throw_errno("cannot read " + path.string());
+  for (std::string line; std::getline(file, line);) merge_line(line, gains);
+}
+
 }  // namespace
 
 GainLog::GainLog(const fs::path& state) : folder_(state / kFolder) {
@@ -82,17 +88,28 @@ void GainLog::write(const Gain& gain) try {
   std::string line = to_line(gain);
   if (std::exchange(sound_, {}) != path) {
     create_directories(folder_);
-    for (const fs::path& old : fs::directory_iterator(folder_)) {
-      if (old.filename() < file_name(gain.time - kKept)) remove(old);
-    }
     if (exists(path)) line.insert(0, "\n");  // Its last line may be torn.
   }
   if (!(std::ofstream(path, std::ios::app) << line << std::flush))
     throw_errno("cannot write " + path.string());
   sound_ = path;
   failing_ = false;
+  if (gain.height && std::exchange(swept_, path) != path) delete_old(gain);
 } catch (const std::system_error& error) {
   if (!std::exchange(failing_, true)) spdlog::warn("the report will lack blocks: {}", error.what());
+}
+
+void GainLog::delete_old(const Gain& newest) const {
+  const auto is_old = [&](const auto& each) {
+    const int64_t depth = int64_t{newest.height.value_or(0)} - each.second.height.value_or(0);
+    return depth * newest.interval_s * 1s > kKept;
+  };
+  for (const fs::path& path : fs::directory_iterator(folder_)) {
+    if (path.filename() >= file_name(newest.time - kKept)) continue;
+    std::map<ledger::Hash, Gain> gains;
+    merge_file(path, gains);
+    if (std::ranges::all_of(gains, is_old)) remove(path);
+  }
 }
 
 std::vector<Gain> GainLog::read(const fs::path& state, WallTime since) {
@@ -102,10 +119,7 @@ std::vector<Gain> GainLog::read(const fs::path& state, WallTime since) {
   std::ranges::sort(files);
   std::map<ledger::Hash, Gain> by_block;
   for (const fs::path& path : files) {
-    if (path.filename() < file_name(since)) continue;
-    std::ifstream file(path);
-    if (!file) throw_errno("cannot read " + path.string());
-    for (std::string line; std::getline(file, line);) merge_line(line, by_block);
+    if (path.filename() >= file_name(since)) merge_file(path, by_block);
   }
   std::vector<Gain> gains;
   for (const auto& [block, gain] : by_block) {

@@ -3,6 +3,8 @@
 // There is a file for each day, gains/YYYY-MM-DD.jsonl, with a line for each thing learnt about a
 // block: under 2 MB a day. Nothing depends on it, so it is never synced, and a disk that is full or
 // stands still loses lines and holds nothing up.
+//
+// A clock may be wrong, so a file is deleted only if the chain too has grown by kKept since.
 #pragma once
 
 #include <filesystem>
@@ -49,11 +51,13 @@ class GainLog {
 
  private:
   void write(const Gain& gain);
+  void delete_old(const Gain& newest) const;
 
   const std::filesystem::path folder_;
   Quota waiting_{4096, 4096};
   // Used by the writer alone.
   std::filesystem::path sound_;  // The last write to this file has succeeded.
+  std::filesystem::path swept_;  // Old files were last deleted while this one was written.
   bool failing_ = false;
   std::optional<runner::Worker> writer_;
 };

@@ -1,6 +1,8 @@
 // What a bridge records of each block.
+#include "bridge/gain_log.h"
 #include "bridge/own_blocks.h"
 #include "runner/chains.h"
+#include "support/scratch.h"
 
 namespace tessera::bridge {
 namespace {
@@ -115,6 +117,21 @@ TEST_F(Gains, AFirstCallThatIsNeedlessShowsThatAnotherPeerWasFirst) {
   wait(2s);
   EXPECT_EQ(arrivals.totals().other_peer_first, 1);
   EXPECT_EQ(arrivals.totals().bridge_first, 1);
+}
+
+TEST(GainLogs, ADayIsDeletedOnlyIfClockAndChainBothCallItOld) {
+  const Scratch state;
+  const auto heights_after = [&](uint8_t name, int day, ledger::Height height) {
+    const WallTime time(std::chrono::days(10'000 + day));
+    GainLog(state / "").add({{{name}}, time, height, 86'400});
+    std::vector<ledger::Height> heights;
+    for (const Gain& each : GainLog::read(state / "", {})) heights.push_back(each.height.value());
+    return heights;
+  };
+  EXPECT_THAT(heights_after(1, 0, 1), ElementsAre(1));
+  EXPECT_THAT(heights_after(2, 400, 2), ElementsAre(1, 2));
+  EXPECT_THAT(heights_after(3, 90, 92), ElementsAre(1, 92, 2));
+  EXPECT_THAT(heights_after(4, 91, 93), ElementsAre(92, 93, 2));
 }
 
 TEST_F(Gains, AReorganisationTurnsAWinIntoALoss) {
