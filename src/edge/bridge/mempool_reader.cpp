@@ -25,9 +25,12 @@ constexpr Duration kReadingTime = 10s;
 constexpr size_t kMostAsked = 4000;
 // Some leave the mempool while they are read.
 constexpr size_t kFewLacking = 100;
-// An operator may change what a transaction is worth. So many a round are asked about again.
-constexpr size_t kMostRankedAgain = 50;
+// An operator may change what any transaction is worth. Each is asked about again after between
+// these two times, and at least so many in a round. The longer leaves a third of the promised 30 s
+// to the rounds themselves.
 constexpr Duration kRankLife = 5s;
+constexpr Duration kLongestRankLife = 20s;
+constexpr size_t kLeastRankedAgain = 50;
 constexpr Duration kRetryPeriod = 1s;
 
 struct Known {
@@ -81,6 +84,8 @@ class Mirror {
   void warn_once(std::string_view calls);
   void take_list(std::string_view list);
   asio::awaitable<void> rank_new();
+  asio::awaitable<void> find_changed();
+  std::vector<Hash> longest_unranked(Instant now);
   asio::awaitable<void> rank_again();
   std::vector<Hash> choose();
   asio::awaitable<std::vector<ledger::TxPtr>> fetch(const std::vector<Hash>& chosen);
@@ -96,6 +101,10 @@ class Mirror {
   std::string list_;
   Txids listed_;
   boost::unordered_flat_map<Hash, Known, std::hash<Hash>> known_;
+  Instant ranked_again_ = monotonic_now();
+  Instant asked_for_changed_ = kLongAgo;
+  // Those whose worth the node says is changed. Nothing if it does not say, so that any may be.
+  std::optional<Txids> changed_;
   bool has_learnt_ = false;  // in the last round
   bool is_whole_ = false;    // Nothing is left to learn of this list.
   bool has_warned_ = false;
@@ -139,15 +148,39 @@ asio::awaitable<void> Mirror::rank_new() {
   }
 }
 
-asio::awaitable<void> Mirror::rank_again() {
-  std::vector<std::pair<Instant, Hash>> old;
-  const Instant now = monotonic_now();
-  for (const auto& [txid, known] : known_) {
-    if (known.candidate && now - known.ranked >= kRankLife) old.emplace_back(known.ranked, txid);
+// Bitcoin Core lists them from version 26, which spares it 15,000 calls a second at a full mempool.
+asio::awaitable<void> Mirror::find_changed() {
+  if (monotonic_now() < asked_for_changed_ + kRankLife) co_return;
+  asked_for_changed_ = monotonic_now();
+  const rpc::Answer answer = co_await rpc_.look_up("getprioritisedtransactions", "", kReadingTime);
+  if (!answer.result.is_object()) co_return changed_.reset();
+  changed_.emplace();
+  for (const auto& each : answer.result.items()) {
+    if (const std::optional<Hash> txid = Hash::from_hex(each.key())) changed_->insert(*txid);
   }
-  std::vector<Hash> txids(std::min(old.size(), kMostRankedAgain));
+}
+
+std::vector<Hash> Mirror::longest_unranked(Instant now) {
+  std::vector<std::pair<Instant, Hash>> old;
+  size_t doubtful = 0;
+  for (const auto& [txid, known] : known_) {
+    // One that has left that list has been changed back.
+    if (changed_ && !changed_->contains(txid) && known.worth == known.stated_fee) continue;
+    ++doubtful;
+    if (now - known.ranked >= kRankLife) old.emplace_back(known.ranked, txid);
+  }
+  const auto passed_ms = static_cast<size_t>((now - std::exchange(ranked_again_, now)) / 1ms);
+  const size_t due = kLeastRankedAgain + doubtful * passed_ms / (kLongestRankLife / 1ms);
+  std::vector<Hash> txids(std::min(old.size(), due));
   std::ranges::nth_element(old, old.begin() + std::ssize(txids));
   for (size_t i = 0; i < txids.size(); ++i) txids[i] = old[i].second;
+  return txids;
+}
+
+asio::awaitable<void> Mirror::rank_again() {
+  co_await find_changed();
+  const Instant now = monotonic_now();
+  const std::vector<Hash> txids = longest_unranked(now);
   const std::vector<json> entries =
       co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kReadingTime);
   for (size_t i = 0; i < txids.size(); ++i) {
@@ -187,7 +220,11 @@ std::vector<Hash> Mirror::choose() {
     }
   }
   for (auto& [txid, known] : known_) {
-    if (!is_chosen.contains(txid)) known = {known.worth, known.virtual_size, known.stated_fee};
+    if (!is_chosen.contains(txid))
+      known = {.worth = known.worth,
+               .virtual_size = known.virtual_size,
+               .stated_fee = known.stated_fee,
+               .ranked = known.ranked};
   }
   return chosen;
 }

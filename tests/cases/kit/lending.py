@@ -56,7 +56,7 @@ class Pool:
 class MempoolRpc(MiningNode):
     """A stand-in with so many transactions, the best first. It states fees as Bitcoin Core does."""
 
-    takes_batches = True
+    takes_batches, lists_deltas = True, False
 
     def __init__(self, port, count, note=b"", password=None):
         coins = [Coin(sha2(b"%d" % i), 0, 10**6) for i in range(count)]
@@ -72,6 +72,8 @@ class MempoolRpc(MiningNode):
         if method == "prioritisetransaction":
             self.deltas[params[0]] = params[2]
             return True, None
+        if method == "getprioritisedtransactions" and self.lists_deltas:
+            return {txid: {"fee_delta": delta} for txid, delta in list(self.deltas.items())}, None
         if method != "getmempoolentry":
             return super().answer(method, params)
         tx = self.mempool[params[0]]
