@@ -26,7 +26,9 @@ constexpr Duration kModelLife = 60s;
 constexpr Duration kRehearsalPause = 5s;
 // As ckpool, DATUM and public-pool make them.
 constexpr std::string_view kUsualCalls =
-    R"([{"id":1,"method":"getblocktemplate","params":[{"rules":["segwit"]}]},)"
+    R"([{"id":1,"method":"getblocktemplate","params":[{"rules":["segwit"],)"
+    R"("capabilities":["coinbasetxn","workid","coinbase/append"]}]},)"
+    R"({"id":1,"method":"getblocktemplate","params":[{"rules":["segwit"]}]},)"
     R"({"id":1,"method":"getmininginfo","params":[]}])";
 
 // Bitcoin Core's codes and JSON-RPC's for a call with wrong parameters.
@@ -343,7 +345,6 @@ void CallRouter::learn(const PoolCall& call, const Caller& caller, const Attempt
 
 asio::awaitable<void> CallRouter::keep_rehearsing(ledger::ChainParams chain, bool checks_password) {
   const PoolRequest usual(kUsualCalls, chain);
-  const std::string terms = usual.calls.at(0).template_terms.value_or("");
   for (Instant due = kLongAgo; handover_.lends();) {
     co_await await_news();
     if (monotonic_now() < due || !nodes_.best_tip()) continue;
@@ -355,10 +356,14 @@ asio::awaitable<void> CallRouter::keep_rehearsing(ledger::ChainParams chain, boo
     };
     Caller caller{id_of(checks_password ? "" : password), ask};
     if (!checks_password) caller.authorization = password;
-    if (handover_.served_at(caller.id, terms) > monotonic_now() - kModelLife) continue;
+    const auto is_served = [&](const PoolCall& call) {
+      return call.template_terms &&
+             handover_.served_at(caller.id, *call.template_terms) > monotonic_now() - kModelLife;
+    };
+    if (std::ranges::any_of(usual.calls, is_served)) continue;
     for (const PoolCall& call : usual.calls) {
       const Attempt made = co_await attempt(call, caller, node, call.for_node);
-      if (made.tip) learn_model(terms, caller, made);
+      if (made.tip && call.template_terms) learn_model(*call.template_terms, caller, made);
       learn_info(call, caller, made);
     }
     due = monotonic_now() + kRehearsalPause;

@@ -170,7 +170,7 @@ std::optional<nlohmann::json> Handover::lend_info(const Caller& caller, const st
   const auto info = infos_.find({caller, method});
   if (info == infos_.end() || !lend_tip(caller, now)) return std::nullopt;
   const ledger::Entry* parent = chain_.find(lent_->tip.header.parent);
-  return parent != nullptr ? move_to_tip(info->second, lent_->tip, *parent) : std::nullopt;
+  return parent != nullptr ? move_to_tip(info->second, lent_->tip, *parent, params_) : std::nullopt;
 }
 
 std::optional<ledger::Hash> Handover::lent() const {

@@ -125,14 +125,21 @@ bool depends_on_tip(std::string_view method) {
   return std::ranges::any_of(kStarts, [&](const char* start) { return method.starts_with(start); });
 }
 
-// A node may ignore a caller's capabilities, so a template that suits one suits all.
+// Of a caller's capabilities only this changes what it can mine on (BIP 22).
+bool takes_only_whole_coinbase(const json& capabilities) {
+  return std::ranges::count(capabilities, json("coinbasetxn")) > 0 &&
+         std::ranges::count(capabilities, json("coinbasevalue")) == 0;
+}
+
 void read_template_terms(PoolCall& call, const json& params) {
   if (params.size() > 1) return;
   json terms = params.empty() ? json() : params.front();
   if (terms.is_null()) terms = json::object();
   if (!terms.is_object() || terms.value("mode", json("template")) != "template") return;
   if (const json& id = member(terms, "longpollid"); id.is_string()) call.long_poll = id;
+  const bool is_whole = takes_only_whole_coinbase(member(terms, "capabilities"));
   for (const char* key : {"capabilities", "longpollid", "mode"}) terms.erase(key);
+  if (is_whole) terms["capabilities"] = json::array({"coinbasetxn"});
   call.template_terms = text_of(terms);
 }
 

@@ -41,6 +41,8 @@ void read_transactions(std::string_view list, NodeTemplate& into) {
     const std::vector<std::string_view> members = rpc::parts_of(text);
     into.transactions.push_back(
         {unquoted(value_of(members, "hash")), unquoted(value_of(members, "data"))});
+    const std::string_view required = value_of(members, "required");
+    into.head.requires_transaction |= required.starts_with("true");
     const std::string_view digits = value_of(members, "fee");
     ledger::Amount fee = -1;
     has_fees &= std::from_chars(digits.begin(), digits.end(), fee).ptr == digits.end() &&
@@ -59,6 +61,14 @@ bool has_binding_vote(const json& fields) {
   return fields.value("vbrequired", json(0)) != 0;
 }
 
+// Such a rule may change what a block must hold, or what its transactions count for.
+bool has_unknown_rule(const json& fields) {
+  return std::ranges::any_of(fields.value("rules", json::array()), [](const json& rule) {
+    return !rule.is_string() ||
+           (rule.get<std::string_view>().starts_with('!') && rule != "!segwit");
+  });
+}
+
 std::string bits_text(uint32_t bits) { return fmt::format("{:08x}", bits); }
 
 std::string_view doubt_of(const TemplateHead& model, const NewTip& tip, const ledger::Entry& parent,
@@ -70,6 +80,8 @@ std::string_view doubt_of(const TemplateHead& model, const NewTip& tip, const le
     if (!is_understood(field.key(), field.value()))
       return "the node's templates have a field that the bridge does not understand";
   }
+  if (has_unknown_rule(fields)) return "the node's templates have a rule that the bridge lacks";
+  if (model.requires_transaction) return "the node's templates require a transaction";
   if (!fields.contains("curtime") || fields.value("version", int64_t{-1}) < chain.min_version)
     return "the node's templates lack a time or a valid version";
   // The block that has taken the model's place.
@@ -86,15 +98,20 @@ std::string_view doubt_of(const TemplateHead& model, const NewTip& tip, const le
     return "the node's reward is not the roster's first_reward, halved by its halving_interval";
   const ledger::Height height = tip.height + 1;
   if (chain.reward_at(height) != reward) return "the reward halves";
-  const auto crosses = [&](ledger::Height window) {
-    return window != 0 && height / window != model.height / window;
-  };
-  if (has_binding_vote(fields) && (crosses(chain.retarget_interval) || crosses(kRegtestWindow)))
+  // A template does not show a fork whose vote has yet to start, and that needs two periods.
+  if (height - model.height >= kRegtestWindow) return "the node's last template is too old";
+  if (has_binding_vote(fields) && crosses_period(model.height, height, chain))
     return "a soft fork may change the rules";
   return "";
 }
 
 }  // namespace
+
+bool crosses_period(ledger::Height from, ledger::Height to, const ledger::ChainParams& chain) {
+  return std::ranges::any_of(std::array{chain.retarget_interval, kRegtestWindow}, [&](auto period) {
+    return period != 0 && from / period != to / period;
+  });
+}
 
 std::string commitment_script(std::vector<ledger::Hash> wtxids) {
   const ledger::Hash nonce;

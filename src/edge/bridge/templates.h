@@ -7,11 +7,12 @@
 //   coinbasevalue                   The node's less its fees, if that is the roster's reward, and
 //                                   no halving lies between.
 //   version, rules, limits          Copied, unless a soft fork that binds miners may have changed
-//                                   its state between (BIP 9).
+//                                   its state between (BIP 9), or a whole period lies between.
 //   curtime, maxtime                By the node's clock. So is `expires`, unless it is a duration.
 //   default_witness_commitment      That of an empty block, if the node gives one.
 //
-// There is none if the node's has any field that is not understood, such as a coinbase of its own.
+// There is none if the node's has any field that is not understood, such as a coinbase of its own,
+// a binding rule other than segwit's, or a transaction that must be mined.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -21,6 +22,9 @@
 #include "ledger/transaction.h"
 
 namespace tessera::bridge {
+
+// Whether soft forks may be in other states at these two heights.
+bool crosses_period(ledger::Height from, ledger::Height to, const ledger::ChainParams& chain);
 
 // A tip that a relay has announced, with what the rules demand of its child.
 struct NewTip {
@@ -41,6 +45,7 @@ struct TemplateHead {
   ledger::Height height = 0;
   nlohmann::json fields;
   std::optional<ledger::Amount> fees;  // Nothing unless each is given.
+  bool requires_transaction = false;
 };
 
 struct NodeTemplate {

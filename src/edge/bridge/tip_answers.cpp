@@ -4,11 +4,18 @@ namespace tessera::bridge {
 
 using nlohmann::json;
 
-std::optional<json> move_to_tip(json answer, const NewTip& tip, const ledger::Entry& parent) {
-  if (!answer.contains("blocks") || !answer["blocks"].is_number_unsigned()) return std::nullopt;
-  const ledger::Entry* then = ledger::HeaderTree::ancestor(
-      &parent, std::min(answer["blocks"].get<ledger::Height>(), parent.height));
-  if (then == nullptr || then->header.bits != tip.header.bits || tip.next_bits != tip.header.bits)
+std::optional<json> move_to_tip(json answer, const NewTip& tip, const ledger::Entry& parent,
+                                const ledger::ChainParams& chain) {
+  const auto says = [&](const char* key, const json& value) {
+    return answer.value(key, value) == value;
+  };
+  if (!answer.contains("blocks") || !says("blocks", parent.height) ||
+      !says("bestblockhash", parent.hash.hex()) || !says("initialblockdownload", false))
+    return std::nullopt;
+  if (parent.header.bits != tip.header.bits || tip.next_bits != tip.header.bits)
+    return std::nullopt;
+  if ((answer.contains("softforks") || answer.contains("bip9_softforks")) &&
+      crosses_period(parent.height, tip.height + 1, chain))
     return std::nullopt;
   const json news{
       {"blocks", tip.height},        {"headers", tip.height},   {"bestblockhash", tip.hash.hex()},

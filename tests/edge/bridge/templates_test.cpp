@@ -140,14 +140,17 @@ TEST_F(Templates, ItsTimeIsNeverBelowTheLeast) {
 }
 
 TEST_F(Templates, ThereIsNoneWhereTheBridgeCannotBeSure) {
-  for (const json& doubtful : std::vector<json>{{{"coinbasetxn", {{"data", "00"}}}},
-                                                {{"workid", "1"}},
-                                                {{"coinbasevalue", 12}},
-                                                {{"transactions", {{{"data", "00"}}}}},
-                                                {{"bits", "1d00ffff"}},
-                                                {{"version", 3}},
-                                                {{"curtime", "now"}},
-                                                {{"previousblockhash", std::string(64, '1')}}}) {
+  for (const json& doubtful :
+       std::vector<json>{{{"coinbasetxn", {{"data", "00"}}}},
+                         {{"workid", "1"}},
+                         {{"rules", {"csv", "!unheard"}}},
+                         {{"transactions", {{{"fee", 12}, {"required", true}}}}},
+                         {{"coinbasevalue", 12}},
+                         {{"transactions", {{{"data", "00"}}}}},
+                         {{"bits", "1d00ffff"}},
+                         {{"version", 3}},
+                         {{"curtime", "now"}},
+                         {{"previousblockhash", std::string(64, '1')}}}) {
     EXPECT_EQ(next(doubtful), nullptr) << doubtful;
     EXPECT_NE(next(), nullptr);
   }
@@ -160,6 +163,31 @@ TEST_F(Templates, ThereIsNoneWhereTheBridgeCannotBeSure) {
   grow_to(148);
   EXPECT_EQ(next(), nullptr);
   EXPECT_EQ(next().at("coinbasevalue"), 25 * ledger::kCoin);
+}
+
+TEST_F(Templates, ThereIsNoneFromAModelThatIsAWholePeriodOld) {
+  EXPECT_NE(next({{"rules", {"csv", "!segwit"}}}), nullptr);
+  grow_to(144);
+  announce(view.tip());
+  EXPECT_EQ(lend(), nullptr);
+}
+
+TEST_F(Templates, OnlyAnAnswerAboutTheParentIsMovedToALentTip) {
+  const auto is_lent = [&](const json& changes) {
+    grow_to(tree.best()->height);
+    json answer{{"blocks", view.tip().height}, {"bestblockhash", view.tip().hash.hex()}};
+    answer.update(changes);
+    handover.on_info(kPool, "getblockchaininfo", answer);
+    next();
+    return handover.lend_info(kPool, "getblockchaininfo", now).has_value();
+  };
+  grow_to(2);
+  EXPECT_FALSE(is_lent({{"blocks", 1}}));
+  EXPECT_FALSE(is_lent({{"bestblockhash", std::string(64, '1')}}));
+  EXPECT_FALSE(is_lent({{"initialblockdownload", true}}));
+  const json forks{{"bip9_softforks", json::object()}, {"initialblockdownload", false}};
+  grow_to(141);
+  for (const bool is_sure : {true, false, false, true}) EXPECT_EQ(is_lent(forks), is_sure);
 }
 
 TEST_F(Templates, AnAnswerThatIsCutOffAnywhereIsNone) {
