@@ -16,8 +16,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   };
   const auto io = std::make_shared<boost::asio::io_context>();
   const Connection::Service service{
-      io, handle, {.body_bytes = kMostBodyBytes, .authorization = [] { return "Basic eDp5"; }}, [] {
-      }};
+      io,
+      handle,
+      {.body_bytes = kMostBodyBytes, .authorization = [] { return "Basic eDp5"; }},
+      [](const Connection&) { return true; },
+      [] {}};
 
   std::array<int, 2> ends{};
   checked(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), "cannot make a pair of sockets");
