@@ -98,7 +98,7 @@ asio::awaitable<Transactions> acceptable_to(NodeRpc& node, Transactions all) {
 
 void ForecastScreen::on_page(ledger::BlockPtr page) {
   if (nodes_.empty()) return;
-  enqueue(*page, false);
+  enqueue(*page);
   page_bytes_ += page->bytes().size();
   for (pages_.push_back(std::move(page)); page_bytes_ > wire::kMostForecastBytes;
        pages_.pop_front())
@@ -109,19 +109,17 @@ void ForecastScreen::on_node_connected() {
   seen_ = {};
   waiting_.clear();
   waiting_bytes_ = 0;
-  for (const ledger::BlockPtr& page : pages_) enqueue(*page, true);
+  for (const ledger::BlockPtr& page : pages_) enqueue(*page);
 }
 
-void ForecastScreen::enqueue(const ledger::Block& page, bool is_repeat) {
+void ForecastScreen::enqueue(const ledger::Block& page) {
   if (!handlers_.has_taker()) return;
   // The first only stands in for a coinbase.
   for (const ledger::BlockTx& each : std::span(page.transactions()).subspan(1)) {
-    if (each.size > kMostTransactionBytes || (!is_repeat && handlers_.is_at_node(each.txid)) ||
-        !seen_.add(each.wtxid))
-      continue;
+    if (each.size > kMostTransactionBytes || !seen_.add(each.wtxid)) continue;
     const ByteView bytes = page.bytes(each);
     if (ledger::TxPtr transaction = ledger::parse_transaction({bytes.begin(), bytes.end()}))
-      wait({std::move(transaction), is_repeat});
+      wait({std::move(transaction)});
   }
   if (!waiting_.empty() && !std::exchange(is_running_, true))
     co_spawn(executor_, run(), asio::detached);
@@ -147,7 +145,6 @@ std::vector<ForecastScreen::Waiting> ForecastScreen::take_due() {
   const Instant now = monotonic_now();
   waiting_bytes_ = 0;
   for (Waiting& each : std::exchange(waiting_, {})) {
-    if (!each.is_repeat && handlers_.is_at_node(each.transaction->txid())) continue;
     if (round.size() == kMostInRound || bytes >= kMostBytesInRound || now < each.due ||
         std::ranges::any_of(ledger::fields_of(each.transaction->bytes()).inputs, is_untried)) {
       wait(std::move(each));
@@ -160,6 +157,16 @@ std::vector<ForecastScreen::Waiting> ForecastScreen::take_due() {
 }
 
 asio::awaitable<void> ForecastScreen::screen(std::vector<Waiting> round) {
+  Transactions from_nodes;
+  for (Waiting& each : std::exchange(round, {})) {
+    if (handlers_.is_from_node(each.transaction->wtxid())) {
+      from_nodes.push_back(std::move(each.transaction));
+    } else {
+      round.push_back(std::move(each));
+    }
+  }
+  offered_ += from_nodes.size();
+  handlers_.offer(from_nodes);
   for (NodeRpc* node : nodes_) {
     // A failure ends when the node next names its tip. Until then each call could take its time.
     if (round.empty() || !node->failure().empty()) continue;

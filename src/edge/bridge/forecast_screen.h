@@ -1,10 +1,12 @@
-// Picks from the forecast's pages what the nodes lack and may safely be offered, so that a node
+// Picks from the forecast's pages what the nodes may safely be offered, so that a node
 // that is cut off from its other peers still has transactions to mine.
 //
 // A node bans a peer for one bad signature, and a relay may lie, or take the pools' word. So each
 // transaction is first tried on a node of --node-rpc, by `testmempoolaccept`. If the node has no
 // such call, the bridge checks it against the node's coins, which it can for P2WPKH alone. Either
-// way one that the node has, or has mined, fails too. A parent is offered a round before its child.
+// way one that the node has, or has mined, fails too. But another node may lack what one has, so
+// whatever has been read from a node, witnesses and all, is offered untried. A parent is offered a
+// round before its child.
 //
 // Everything happens on the executor's thread.
 #pragma once
@@ -28,7 +30,7 @@ class ForecastScreen {
   static constexpr int kRetries = 3;
 
   struct Handlers {
-    std::function<bool(const ledger::Hash& txid)> is_at_node;  // as far as the bridge knows
+    std::function<bool(const ledger::Hash& wtxid)> is_from_node;
     std::function<bool()> has_taker;
     std::function<void(std::span<const ledger::TxPtr>)> offer;
   };
@@ -45,12 +47,11 @@ class ForecastScreen {
  private:
   struct Waiting {
     ledger::TxPtr transaction;
-    bool is_repeat = false;  // The node may have had it before it restarted.
     int failures = 0;
     Instant due = kLongAgo;
   };
 
-  void enqueue(const ledger::Block& page, bool is_repeat);
+  void enqueue(const ledger::Block& page);
   std::vector<Waiting> take_due();
   void wait(Waiting waiting);
   boost::asio::awaitable<void> screen(std::vector<Waiting> round);

@@ -29,6 +29,7 @@ boost::asio::awaitable<void> TransactionReader::read(Wanted wanted) {
     ledger::TxPtr transaction = transaction_in(answer.result);
     if (!transaction || transaction->txid() != wanted.txid) continue;
     read_.add(wanted.txid);
+    forms_.add(transaction->wtxid());
     on_read_(wanted, std::move(transaction));
   }
 }

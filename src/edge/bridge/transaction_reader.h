@@ -28,7 +28,7 @@ class TransactionReader {
       : executor_(std::move(executor)), nodes_(std::move(nodes)), on_read_(std::move(on_read)) {}
 
   void want(const Wanted& wanted);
-  bool has_read(const ledger::Hash& txid) const { return read_.contains(txid); }
+  bool has_read(const ledger::Hash& wtxid) const { return forms_.contains(wtxid); }
 
  private:
   boost::asio::awaitable<void> read(Wanted wanted);
@@ -38,7 +38,8 @@ class TransactionReader {
   const std::vector<NodeRpc*> nodes_;
   const Handler on_read_;
   std::deque<Wanted> waiting_;  // The first is being read.
-  RecentHashes read_;
+  RecentHashes read_;           // txids
+  RecentHashes forms_;          // wtxids
 };
 
 }  // namespace tessera::bridge
