@@ -83,11 +83,13 @@ void CallRouter::on_refused(const ledger::Hash& block, bool by_all) {
 
 void CallRouter::review() {
   if (!has_pool_) return;
-  if (const auto ended = handover_.advance(nodes_.tips(), handlers_.is_fresh(), monotonic_now())) {
+  const bool is_fresh = handlers_.is_fresh();
+  if (is_fresh) first_fresh_ = std::min(first_fresh_, monotonic_now());
+  if (const auto ended = handover_.advance(nodes_.tips(), is_fresh, monotonic_now())) {
     reminder_.on_loan_ended(ended->tip.hash);
     handlers_.on_loan_ended(*ended);
   }
-  nodes_.set_hurried(handover_.is_waiting());
+  nodes_.set_hurried(handover_.is_waiting() || lacks_ranks());
   const std::optional<NodeTip> best = nodes_.best_tip();
   if (best) best_tip_ = best->hash;
   const bool is_behind = best && handover_.is_behind(*best);
@@ -118,6 +120,12 @@ const NodeRpc& CallRouter::source_for(const Caller& caller) {
   return own != nullptr ? *own : nodes_.choose_only().rpc;
 }
 
+// Until the relays have named their tip, a node on an invalid branch looks like the best.
+bool CallRouter::lacks_ranks() const {
+  return nodes_.size() > 1 && monotonic_now() < started_ + Handover::kTimeForRelays &&
+         !nodes_.are_ranked_since(first_fresh_);
+}
+
 bool CallRouter::has_patience(Errand& errand) const {
   const Instant now = monotonic_now();
   errand.held_since = std::min(errand.held_since, now);
@@ -127,7 +135,9 @@ bool CallRouter::has_patience(Errand& errand) const {
 // A later loan than the one that it came in keeps no template back: a pool needs one to be lent
 // any.
 bool CallRouter::must_wait(Errand& errand) const {
-  return errand.call.depends_on_tip && handover_.is_waiting() &&
+  if (!errand.call.depends_on_tip) return false;
+  if (lacks_ranks()) return true;
+  return handover_.is_waiting() &&
          (has_patience(errand) || (handover_.lent() && !errand.call.template_terms));
 }
 
@@ -347,7 +357,7 @@ asio::awaitable<void> CallRouter::keep_rehearsing(ledger::ChainParams chain, boo
   const PoolRequest usual(kUsualCalls, chain);
   for (Instant due = kLongAgo; handover_.lends();) {
     co_await await_news();
-    if (monotonic_now() < due || !nodes_.best_tip()) continue;
+    if (monotonic_now() < due || !nodes_.best_tip() || lacks_ranks()) continue;
     RpcNodes::Node& node = *nodes_.choose({});
     const std::string password = node.rpc.authorization();
     const Ask ask = [&password](NodeRpc& rpc, const std::string& text) {

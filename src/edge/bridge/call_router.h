@@ -111,6 +111,7 @@ class CallRouter {
   const NodeRpc& source_for(const Caller& caller);
   boost::asio::awaitable<std::optional<monitor::Response>> answer_on_loan(const PoolCall& call,
                                                                           const Caller& caller);
+  bool lacks_ranks() const;
   bool has_patience(Errand& errand) const;
   bool must_wait(Errand& errand) const;
   boost::asio::awaitable<void> await_news();
@@ -139,7 +140,9 @@ class CallRouter {
   const bool has_pool_;
   const Handlers handlers_;
   boost::asio::steady_timer news_;  // It never expires, and is cancelled to wake those who wait.
-  ledger::Hash best_tip_;           // of the nodes, when one was last up
+  const Instant started_ = monotonic_now();
+  Instant first_fresh_ = kNever;
+  ledger::Hash best_tip_;                        // of the nodes, when one was last up
   boost::circular_buffer<PollId> poll_ids_{64};  // the newest first
 };
 

@@ -128,6 +128,11 @@ std::vector<NodeTip> RpcNodes::tips() const {
   return tips;
 }
 
+bool RpcNodes::are_ranked_since(Instant time) const {
+  return std::ranges::all_of(
+      nodes_, [&](const Node& node) { return node.is_down() || node.ranked_ >= time; });
+}
+
 void RpcNodes::ask_now(Node& node) {
   node.ask_at_ = kLongAgo;
   node.pause_.cancel();
@@ -245,7 +250,7 @@ asio::awaitable<void> RpcNodes::watch(Node& node) {
       node.rejected_ = co_await find_rejected(node, *tip);
       node.forks_deep_ = co_await forks_deep(node, *tip);
     }
-    node.asked_ = kNever;
+    node.ranked_ = std::exchange(node.asked_, kNever);
     // A verdict may have overtaken the answer.
     if (node.tip_.hash == before) set_tip(node, tip);
     if (const ledger::BlockPtr block = std::exchange(node.doubted_, nullptr)) {

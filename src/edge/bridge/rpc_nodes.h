@@ -46,6 +46,7 @@ class RpcNodes {
     bool failed_ = false;     // to name it
     Instant asked_ = kNever;  // and not answered yet
     Instant ask_at_ = kNever;
+    Instant ranked_ = kLongAgo;  // when the last question that it has answered began
     Instant behind_since_ = kNever;
     ledger::Hash refused_;      // the last
     ledger::BlockPtr doubted_;  // See has_discarded().
@@ -87,6 +88,9 @@ class RpcNodes {
   // Of those that have neither failed to name one, nor been passed over for a rejected block. It is
   // zero until a node has been asked.
   std::vector<NodeTip> tips() const;
+
+  // Whether each that is up has been compared with the relays' chain as it was then, or later.
+  bool are_ranked_since(Instant time) const;
 
   // Whether miners wait for the nodes to reach a tip.
   void set_hurried(bool hurried);
