@@ -52,6 +52,7 @@ class Books:
     seq: int = 0
     top: str = ""
     height: int = 0
+    lowest: int = 0  # of all lines so far
     credited_up_to: int = 0
     waiting: list[tuple[int, str]] = field(default_factory=list)  # the lowest first
 
@@ -66,9 +67,12 @@ class Books:
         if self.seq == 0 and line["seq"] != 1 and not line.get("first"):
             sys.exit("there are no books of this stream's first lines; give the client a new state")
         connects = line["event"] == "connect"
-        if self.top not in ("", line["parent" if connects else "hash"]):
+        # Nothing below the stream's first height is told, so the parent there may change.
+        begins_anew = connects and line["height"] == self.lowest == self.height + 1
+        if self.top not in ("", line["parent" if connects else "hash"]) and not begins_anew:
             sys.exit(f"lines were lost; start the client with --after {self.top}")
         self.seq = line["seq"]
+        self.lowest = min(self.lowest, line["height"]) if self.top else line["height"]
         if connects:
             self.top, self.height = line["hash"], line["height"]
             for name, value, to in outputs(read(self.top)):
