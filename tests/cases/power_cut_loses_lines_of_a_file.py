@@ -4,9 +4,12 @@ of a file. `follow --ordered` appends to a file beside its state, catches up 1,5
 three more. The power fails 3 s later. After a restart the file must connect every height in order.
 
 --control: the client is only killed.
+--plain: the lines are those of --block-events, and the client has missed only 20 blocks.
 """
+# Variant: --plain
 import json
 import subprocess
+import sys
 import time
 
 from kit import chain
@@ -16,7 +19,8 @@ from kit.neighbours import relays
 from kit.operators import save
 from kit.power import own_disk
 
-FLAG, EVENT = "--ordered", "connect"
+PLAIN = "--plain" in sys.argv
+FLAG, EVENT = ("--block-events", "block") if PLAIN else ("--ordered", "connect")
 
 
 def follow():
@@ -41,7 +45,7 @@ def give(*some):
 
 relays()
 disk = own_disk()
-blocks = chain.empty_chain(1510)
+blocks = chain.empty_chain(26 if PLAIN else 1510)
 save(blocks[:1])
 client = follow()
 time.sleep(2)

@@ -875,6 +875,7 @@ void Client::owe_from(ledger::Height height, Instant /*now*/) {
 }
 
 void Client::reach_back() { change().anchoring_.reach_back(); }
+bool Client::has_oldest_headers() const { return impl_->anchoring_.has_oldest_headers(); }
 std::optional<ledger::Height> Client::lowest_block() { return impl_->anchoring_.lowest_block(); }
 std::optional<KeptRun> Client::kept_by(wire::RelayId relay) const {
   return impl_->anchoring_.kept().of(relay);

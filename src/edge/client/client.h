@@ -362,6 +362,8 @@ class Client {
   void owe_from(ledger::Height height, Instant now);
   // Reads all the headers below the root that the relays have. on_root follows, if they have any.
   void reach_back();
+  // Its root is the genesis block, or every relay has said that it has no older headers.
+  bool has_oldest_headers() const;
   // The lowest height from which a relay says that it has every block. The first call starts
   // asking.
   std::optional<ledger::Height> lowest_block();

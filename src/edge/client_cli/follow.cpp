@@ -115,6 +115,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
                                .reach_back = [&] { running->reach_back(); }});
   }
   options.listener_is_done = [&] { return printer.is_done(); };
+  options.sync_listener = [] { sync_if_file(STDOUT_FILENO); };
   options.on_trouble = std::bind_front(&Printer::on_trouble, &printer);
   const std::filesystem::path state = options.state;
   const Api::Options served{

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kPreambleBytes =
     sizeof(FormatTag) + sizeof(ledger::Hash) + sizeof(ledger::Anchor) + sizeof(Checksum);
 constexpr ledger::Height kSideHeights = 1000;
+constexpr size_t kMostSides = HeaderLog::kKeptHeights / 2;
 
 }  // namespace
 
@@ -26,15 +27,16 @@ HeaderLog::Excerpt::Excerpt(const ledger::HeaderTree& tree, const ledger::Entry&
   const ledger::Entry* base = HeaderTree::ancestor(&its_tip, std::max(lowest, tree.root()->height));
   root = tree.anchor_at(base);
   entries = tree.entries_from(base->height + 1);
-  // Side branches matter while relays list them, and those that a liar added must not pile up.
+  // A reader may name a block of any side branch, but those that a liar added must not pile up.
+  const bool has_room = entries.size() < its_tip.height - base->height + kMostSides;
   size_t sides = 0;
   boost::unordered_flat_set<const ledger::Entry*> kept{base};
   std::erase_if(entries, [&](const ledger::Entry* entry) {
     const bool side = HeaderTree::ancestor(&its_tip, entry->height) != entry &&
                       HeaderTree::ancestor(tree.best(), entry->height) != entry;
+    const bool is_recent = entry->height + kSideHeights > its_tip.height;
     const bool keep =
-        kept.contains(entry->parent) &&
-        (!side || (entry->height + kSideHeights > its_tip.height && ++sides < kKeptHeights / 2));
+        kept.contains(entry->parent) && (!side || has_room || (is_recent && ++sides < kMostSides));
     if (keep) kept.insert(entry);
     if (!keep && kept.contains(entry->parent)) stumps.push_back(entry);
     return !keep;
@@ -51,6 +53,7 @@ HeaderLog::HeaderLog(std::filesystem::path path, const ledger::ChainParams& chai
     flush();
   }
   const Bytes last_flush = load(chain);
+  strays_ = content_.strays;
   file_.emplace(folder_, path_.filename());
   file_->truncate(flushed_bytes());
   file_->write(flushed_bytes() - last_flush.size(), last_flush);
@@ -76,7 +79,7 @@ void HeaderLog::begin_anew(const ledger::Anchor& root) {
 
 void HeaderLog::replace(const Excerpt& excerpt) {
   begin_anew(excerpt.root);
-  awaits_tip_ = true;
+  awaits_tip_ = lacks_strays_ = true;
   for (const ledger::Entry* entry : excerpt.entries) add(entry->header);
   if (excerpt.tip != nullptr) set_tip(excerpt.tip->header);
 }
@@ -121,6 +124,7 @@ Bytes HeaderLog::load(const ledger::ChainParams& chain) {
       if (entry == nullptr && verdict != ledger::HeaderVerdict::parent_unknown) {
         throw InputError(other_chain);
       }
+      if (entry == nullptr) content_.strays.push_back(record.header);
       if (record.kind == Kind::tip && entry != nullptr) content_.tip = entry;
       if (record.kind == Kind::provisional) content_.provisional = true;
       if (record.kind == Kind::confirmed) content_.provisional = false;
@@ -152,6 +156,9 @@ void HeaderLog::flush() {
     unwritten_ = Bytes();
   }
   if (successor_.empty() || awaits_tip_) return;
+  if (std::exchange(lacks_strays_, false)) {
+    for (const ledger::Header& header : strays_) add(header);
+  }
   folder_.replace(path_.filename(), successor_);
   file_.emplace(folder_, path_.filename());
   flushed_ = records_in_successor();

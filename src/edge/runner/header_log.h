@@ -6,7 +6,8 @@
 // Opening writes the last flush's records again, since that flush may have failed.
 //
 // When the client's tree is replaced, and on opening a file that has grown long, it is written anew
-// with the newest headers only, and takes the old file's place at one stroke.
+// with the newest headers only, and takes the old file's place at one stroke. It then also has the
+// strays (stray_headers.h), as records whose parents it lacks.
 #pragma once
 
 #include "base/durable.h"
@@ -22,9 +23,10 @@ class HeaderLog {
     std::shared_ptr<const ledger::HeaderTree> headers;
     const ledger::Entry* tip = nullptr;  // Never null: the root at first.
     bool provisional = false;  // Release 0.2.0 left the root as one relay's unchecked claim.
+    std::vector<ledger::Header> strays{};
   };
-  // The newest part of a tree: the chains of its tip and of its best header, and recent side
-  // branches. It refers to the tree's entries.
+  // The newest part of a tree: the chains of its tip and of its best header, and side branches,
+  // of too many only the recent ones. It refers to the tree's entries.
   struct Excerpt {
     Excerpt(const ledger::HeaderTree& tree, const ledger::Entry& tip);
     const ledger::HeaderTree* source;
@@ -54,6 +56,8 @@ class HeaderLog {
   void set_tip(const ledger::Header& header);
   // The old file stays until the new one has a tip, so that a restart never finds less work.
   void replace(const Excerpt& excerpt);
+  // For each new file, from the one that is being made.
+  void set_strays(std::vector<ledger::Header> strays) { strays_ = std::move(strays); }
   void flush();
 
  private:
@@ -76,6 +80,8 @@ class HeaderLog {
   Bytes unwritten_;
   Bytes successor_;  // a whole file, which takes all new records
   bool awaits_tip_ = false;
+  std::vector<ledger::Header> strays_;
+  bool lacks_strays_ = false;  // the successor
 };
 
 }  // namespace tessera::runner

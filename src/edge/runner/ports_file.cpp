@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "base/files.h"
+
 namespace tessera::runner {
 
 std::vector<wire::Endpoint> read_ports(const std::filesystem::path& directory) {
@@ -13,9 +15,15 @@ std::vector<wire::Endpoint> read_ports(const std::filesystem::path& directory) {
   return ports;
 }
 
-void write_ports(const std::filesystem::path& directory, const std::vector<wire::Endpoint>& ports) {
-  std::ofstream file(directory / "ports");
-  for (const wire::Endpoint& port : ports) file << to_string(port) << '\n';
+bool write_ports(const std::filesystem::path& directory, const std::vector<wire::Endpoint>& ports) {
+  std::string text;
+  for (const wire::Endpoint& port : ports) text += to_string(port) + '\n';
+  try {
+    write_file(directory / "ports", bytes_of_text(text));
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;  // The rest of the state tells of a failing disk.
+  }
 }
 
 }  // namespace tessera::runner

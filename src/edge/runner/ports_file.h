@@ -1,6 +1,5 @@
 // The state directory's `ports`: where the sockets were last bound. When every relay's prefix is
 // taken, the relays send a move to those ports, so a client that restarts takes them again.
-// It is only a hint, so it is not synced, and a failure is not told.
 #pragma once
 
 #include <filesystem>
@@ -11,6 +10,7 @@
 namespace tessera::runner {
 
 std::vector<wire::Endpoint> read_ports(const std::filesystem::path& directory);
-void write_ports(const std::filesystem::path& directory, const std::vector<wire::Endpoint>& ports);
+// Returns whether they are on disk.
+bool write_ports(const std::filesystem::path& directory, const std::vector<wire::Endpoint>& ports);
 
 }  // namespace tessera::runner

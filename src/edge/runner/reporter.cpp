@@ -57,6 +57,7 @@ Reporter::Reporter(State* state, const Options& options, client::Listener& liste
       blocks_(options.blocks),
       on_state_error_(options.on_state_error),
       listener_is_done_(options.listener_is_done),
+      sync_listener_(options.sync_listener),
       listener_(listener),
       keeper_(options.keeper),
       delivery_(delivery),
@@ -233,7 +234,7 @@ void Reporter::on_unavailable(const ledger::Entry& entry) {
 }
 
 void Reporter::on_gap(ledger::Height first, ledger::Height last) {
-  later([this, first, last] { listener_.on_gap(first, last); });
+  later([this, first, last] { tell_both(&Listener::on_gap, first, last); });
 }
 
 void Reporter::on_settled(const ledger::Entry& top, ledger::Height start,
@@ -423,6 +424,7 @@ void Reporter::save_memory() {
   lock.unlock();
   if (latest.debts != debts_) return;
   write_state([&] {
+    if (sync_listener_) sync_listener_();
     state_->save(latest.memory);
     if (std::exchange(state_fails_, false)) on_state_error_("");
   });

@@ -163,6 +163,7 @@ class Reporter : public client::Listener {
   const std::filesystem::path blocks_;
   const std::function<void(std::string_view)> on_state_error_;
   const std::function<bool()> listener_is_done_;
+  const Worker::Task sync_listener_;
   client::Listener& listener_;
   Observer nobody_;
   Observer* observer_ = &nobody_;

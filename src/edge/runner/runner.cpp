@@ -150,6 +150,11 @@ class Runner::Impl : public Reporter {
       is_above_root(block) ? void(fetches_.emplace(block, if_unknown)) : soon(if_unknown);
     client_.fetch(block);
   }
+  Whereabouts locate(const ledger::Hash& block) {
+    Whereabouts found = strays_.locate(block, client_.headers(), client_.has_oldest_headers());
+    if (found.base == nullptr && client_.headers().root()->height > 0) client_.reach_back();
+    return found;
+  }
 
  private:
   bool is_above_root(const ledger::Hash& block) const {
@@ -290,9 +295,10 @@ class Runner::Impl : public Reporter {
       remember(std::move(memory));
       for (const auto& hidden : hidden_) hidden->keep_house();
     }
-    if (keeps_ports_ && sockets_.ports() != kept_ports_) {
+    if (keeps_ports_ && (lacks_ports_.exchange(false) || sockets_.ports() != kept_ports_)) {
       kept_ports_ = sockets_.ports();
-      write_soon([this, ports = kept_ports_] { write_ports(options_.state, ports); });
+      write_soon(
+          [this, ports = kept_ports_] { lacks_ports_ = !write_ports(options_.state, ports); });
     }
     take_snapshot();
   }
@@ -464,6 +470,12 @@ class Runner::Impl : public Reporter {
     });
   }
 
+  void on_forgotten(const std::shared_ptr<const ledger::HeaderTree>& old) override {
+    strays_.on_tree_replaced(*old, client_.headers());
+    write_soon([this, all = strays_.all()] { state_->log().set_strays(all); });
+    Reporter::on_forgotten(old);
+  }
+
   void on_unavailable(const ledger::Entry& entry) override {
     fetches_.erase(entry.hash);
     Reporter::on_unavailable(entry);
@@ -508,6 +520,8 @@ class Runner::Impl : public Reporter {
   const bool keeps_ports_ = state_ && options_.follow;
   std::vector<wire::Endpoint> kept_ports_ =
       keeps_ports_ ? read_ports(options_.state) : std::vector<wire::Endpoint>();
+  std::atomic<bool> lacks_ports_ = false;  // Their write has failed.
+  StrayHeaders strays_ = state_ ? StrayHeaders(state_->log().content().strays) : StrayHeaders();
   Sockets sockets_;
   transfer::Mempool mempool_;
   transfer::Assembler assembler_{&mempool_, options_.roster->chain.witness_time};
@@ -604,6 +618,13 @@ void Runner::reach_back() {
 
 void Runner::look_at_headers(std::function<void(const ledger::HeaderTree&)> look) {
   impl_->post([impl = impl_.get(), look = std::move(look)] { look(impl->client().headers()); });
+}
+
+void Runner::locate(const ledger::Hash& block,
+                    std::function<void(const ledger::HeaderTree&, const Whereabouts&)> look) {
+  impl_->post([impl = impl_.get(), block, look = std::move(look)] {
+    look(impl->client().headers(), impl->locate(block));
+  });
 }
 
 void Runner::set_troubles(std::vector<Trouble> troubles) {

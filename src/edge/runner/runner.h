@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "client/risk.h"
+#include "runner/stray_headers.h"
 #include "runner/troubles.h"
 #include "tcp/options.h"
 #include "transfer/mempool.h"
@@ -47,9 +48,9 @@ class Keeper : public client::Listener {
 };
 
 // A second listener, for a part of the program that only passes news on. It hears on_block,
-// on_unavailable, on_tip_announced, on_diagnosis, on_risk, on_route, on_roster, on_announcement and
-// on_neighbours just before the listener does, and on_tip once no restart can tell of less work.
-// It must not block, or keep an entry.
+// on_unavailable, on_gap, on_tip_announced, on_diagnosis, on_risk, on_route, on_roster,
+// on_announcement and on_neighbours just before the listener does, and on_tip once no restart can
+// tell of less work. It must not block, or keep an entry.
 class Observer : public client::Listener {
  public:
   virtual void on_trouble(const Trouble& /*trouble*/) {}
@@ -116,6 +117,9 @@ struct Options {
   // entry is valid only during the call, and may not be linked to its ancestors.
   std::function<void(const ledger::Entry&)> on_tip_stored;
   client::Risk::Limits risk;
+  // For a listener that writes what it hears to a file, which this is to sync. It is called on the
+  // disk's thread, after `listener_is_done` and before `state` counts the blocks as delivered.
+  std::function<void()> sync_listener;
 };
 
 // Every datagram of every socket, with its IP and UDP headers.
@@ -213,6 +217,9 @@ class Runner {
   void reach_back();
   // Calls `look` on the receiving thread, which it must not hold up.
   void look_at_headers(std::function<void(const ledger::HeaderTree&)> look);
+  // Likewise, with where the block meets them. If that is not known, it reaches back.
+  void locate(const ledger::Hash& block,
+              std::function<void(const ledger::HeaderTree&, const Whereabouts&)> look);
   // What the runner's host finds wrong now, to be told like its own troubles.
   void set_troubles(std::vector<Trouble> troubles);
 

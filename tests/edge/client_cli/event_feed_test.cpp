@@ -83,13 +83,16 @@ class Feed : public testing::Test {
 
   ledger::HeaderTree headers{ledger::ChainParams::regtest()};
   const Entry* genesis = headers.root();
+  runner::StrayHeaders strays;
   uint32_t nonce = 0;
   Instant now{1h};
   std::deque<std::function<void()>> tasks;
   std::vector<std::shared_ptr<Caller>> callers;
   EventFeed feed{{[this](uint64_t reader, ledger::Hash from, ledger::Hash to) {
-                    tasks.emplace_back(
-                        [=, this] { feed.on_path(reader, find_path(headers, from, to)); });
+                    tasks.emplace_back([=, this] {
+                      feed.on_path(reader,
+                                   find_path(headers, strays.locate(from, headers, true), to));
+                    });
                   },
                   wall_now}};
 };

@@ -85,6 +85,8 @@ TEST_F(ReporterTest, TheBlockAndTheTipAreOnDiskBeforeTheListenerHearsAndItDelays
 TEST_F(ReporterTest, ATipOnABranchThatTheStateHadLeftOutIsStoredWithIt) {
   const ledger::Entry* side = transfer::grow(tree, tree.root(), 5, 1);
   const ledger::Entry* first = transfer::grow(tree, tree.root(), 1200);
+  for (uint32_t tag = 2; tag < HeaderLog::kKeptHeights; ++tag)
+    transfer::grow(tree, tree.root(), 1, tag);
   Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
   reporter.replace_headers({tree, *first});
   for (int i = 0; i < 1200; ++i) reporter.on_header(*(side = transfer::grow(tree, side, 1, 1)));
@@ -111,6 +113,15 @@ TEST_F(ReporterTest, AForgottenTreeOutlastsTheNewsThatWaitsForTheFirstTip) {
   report(reporter, chain[0]);
   reporter.finish();
   EXPECT_EQ(listener.heard, "announced forgotten");
+}
+
+TEST_F(ReporterTest, NoBlockCountsAsDeliveredUnlessTheListenersFileIsSynced) {
+  options.sync_listener = [] { throw std::system_error(EIO, std::generic_category()); };
+  Reporter reporter(&state, options, *this, Runner::Delivery::after_disk, [] {});
+  report(reporter, chain[0]);
+  reporter.remember({.record = client::Deliveries::up_to(tree, *tree.best())});
+  EXPECT_THROW(reporter.finish(), std::system_error);
+  EXPECT_FALSE(exists(scratch / "state/memory"));
 }
 
 TEST_F(ReporterTest, AFailedWriteEndsTheRunAndItsTipIsNeverReported) {

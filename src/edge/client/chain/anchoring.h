@@ -49,7 +49,12 @@ class Anchoring {
   // Repeats questions, and passes the long reads' turn on.
   void review(uint64_t turn, Instant now);
 
-  bool needs_extents() const { return older_.has_tried_neighbours() && progress_.wanted_root(); }
+  bool needs_extents() const {
+    return older_.has_tried_neighbours() && (wants_all_ || progress_.wanted_root());
+  }
+  bool has_oldest_headers() const {
+    return tree_.root()->height == 0 || older_.all_deny() || older_.all_have_signed_denials();
+  }
 
   void reach_back() { wants_all_ = true; }
   // A neighbour needs headers below the root. Those above this height are read at one go, and those

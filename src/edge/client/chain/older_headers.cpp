@@ -160,6 +160,13 @@ bool OlderHeaders::denies(transfer::HolderId relay) const {
   return relays_.contains(relay) && relays_.at(relay).root_height >= tree_.root()->height;
 }
 
+bool OlderHeaders::all_deny() const {
+  const auto may_have_some = [&](const auto& holder) {
+    return transfer::is_relay(holder.first) && !denies(holder.first);
+  };
+  return !relays_.empty() && std::ranges::none_of(holders_, may_have_some);
+}
+
 bool OlderHeaders::has_had_its_time(transfer::HolderId relay, Instant now) const {
   const bool in_reach = holders_.at(relay).path(now) != nullptr;
   return (relays_.contains(relay) && relays_.at(relay).answered) ||
@@ -169,17 +176,15 @@ bool OlderHeaders::has_had_its_time(transfer::HolderId relay, Instant now) const
 // While no relay is left that claims older headers.
 bool OlderHeaders::is_exhausted(Instant now) const {
   size_t neighbours = 0;
-  bool all_deny = true;
   for (const auto& [id, holder] : holders_) {
     if (!transfer::is_relay(id)) {
       neighbours += holder.path(now) != nullptr ? 1 : 0;
       continue;
     }
     if (!has_had_its_time(id, now)) return false;
-    all_deny &= denies(id);
   }
   if (neighbours == 0) return any_in_reach(now);
-  return all_deny ||
+  return all_deny() ||
          (!stretch_ && search_.reviews >= kMostReviews && search_.turns >= 2 * neighbours);
 }
 

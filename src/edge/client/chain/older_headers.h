@@ -43,6 +43,9 @@ class OlderHeaders {
   bool busy() const { return stretch_.has_value(); }
   // And for longer than one needs to fetch the headers.
   bool has_tried_neighbours() const { return fruitless_turns_ > 3; }
+  // Every relay has said that it has none. Silence is no such word.
+  bool all_deny() const;
+  bool all_have_signed_denials() const { return extents_.lack_header(tree_.root()->height); }
   void on_tree_replaced() { stretch_.reset(); }
 
   // Asks the relays for lowest_block(), and again as the chain grows.
@@ -65,7 +68,6 @@ class OlderHeaders {
   std::optional<transfer::HolderId> best_relay(ledger::Height wanted, Instant now) const;
   bool denies(transfer::HolderId relay) const;
   bool has_had_its_time(transfer::HolderId relay, Instant now) const;
-  bool all_have_signed_denials() const { return extents_.lack_header(tree_.root()->height); }
   bool is_exhausted(Instant now) const;
   void ask_relays(Instant now);
   bool any_in_reach(Instant now) const;

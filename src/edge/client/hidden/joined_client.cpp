@@ -390,6 +390,13 @@ void JoinedClient::reach_back() {
   chain_ ? errands_.reach_back(chain_->headers().root()->height) : own().reach_back();
 }
 
+bool JoinedClient::has_oldest_headers() const {
+  return std::ranges::any_of(members_, [&](const auto& member) {
+    return member->client->has_oldest_headers() &&
+           member->client->headers().root()->height >= headers().root()->height;
+  });
+}
+
 std::optional<ledger::Height> JoinedClient::lowest_block() {
   return members_[errands_.runner()]->client->lowest_block();
 }

@@ -70,6 +70,7 @@ class JoinedClient {
   void withdraw(const ledger::Hash& block);
   void fetch(const ledger::Hash& block);
   void reach_back();
+  bool has_oldest_headers() const;
   std::optional<ledger::Height> lowest_block();
   const ledger::HeaderTree& headers() const { return chain_ ? chain_->headers() : own().headers(); }
   const ledger::Entry& tip() const { return chain_ ? chain_->progress().tip() : own().tip(); }

@@ -93,10 +93,9 @@ class Api::Impl final : public EventLines {
   }
 
   void find_path_for(uint64_t reader, const ledger::Hash& from, const ledger::Hash& to) {
-    runner_.look_at_headers([=, this](const ledger::HeaderTree& headers) {
-      ChainPath path = find_path(headers, from, to);
-      if (!path.is_known && !path.is_from_genesis) runner_.reach_back();
-      server_.post([this, reader, path = std::move(path)] { feed_.on_path(reader, path); });
+    runner_.locate(from, [=, this](const ledger::HeaderTree& headers, const auto& readers) {
+      server_.post(
+          [this, reader, path = find_path(headers, readers, to)] { feed_.on_path(reader, path); });
     });
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client_cli/ordered/connected_chain.h"
+#include "runner/stray_headers.h"
 
 namespace tessera::client_cli {
 
@@ -9,8 +10,9 @@ struct ChainPath {
   // They hold up the receiving thread while they are found, and are 300 KB as events.
   static constexpr size_t kMostSteps = 1024;
 
-  bool is_known = false;         // The headers have both blocks.
-  bool is_from_genesis = false;  // They reach back all the way, so waiting brings no older ones.
+  bool is_known = false;  // The headers lead to both blocks.
+  // If the reader's is not known, and waiting brings no older headers: where they begin.
+  std::optional<ledger::Height> oldest;
   // None if the reader's block has as much work as the tip: only more work undoes a block.
   std::vector<ConnectedChain::Step> steps;
   bool is_whole = true;
@@ -18,7 +20,10 @@ struct ChainPath {
   std::optional<ledger::Height> fork;
 };
 
-ChainPath find_path(const ledger::HeaderTree& headers, const ledger::Hash& readers,
+// As ChainPath::oldest.
+std::optional<ledger::Height> oldest_of(const ledger::HeaderTree& headers,
+                                        const runner::Whereabouts& block);
+ChainPath find_path(const ledger::HeaderTree& headers, const runner::Whereabouts& readers,
                     const ledger::Hash& tip);
 
 }  // namespace tessera::client_cli

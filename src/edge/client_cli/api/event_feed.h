@@ -7,9 +7,9 @@
 // 2. A reader begins with the present tip and the lines that still stand, such as the status.
 // 3. One that falls kKeptLines behind gets a `skipped` line, and begins like that again.
 // 4. An event's id is the reader's top block after it, which is all that it needs to resume.
-// 5. A block is refused as unknown only once the client has all headers and has stayed fresh since
-//    the request for as long as it may lack a block. Otherwise the answer is "not yet", after
-//    kPatience.
+// 5. A block is refused as unknown only once the client has all the relays' headers and has stayed
+//    fresh since the request for as long as it may lack a block. Otherwise the answer is "not yet",
+//    after kPatience.
 // 6. A safe height is of the client's chain. A reader on another is told no more than their fork,
 //    and that before its first `disconnect`.
 #pragma once
@@ -24,9 +24,10 @@ namespace tessera::client_cli {
 
 inline constexpr Duration kPatience = 10s;
 
-// The answer for a block whose header the client lacks, if one is due.
+// The answer for a block whose header the client lacks, if one is due. `root` is where they begin.
 std::optional<monitor::Response> refusal_of(const ledger::Hash& block, bool has_all_headers,
-                                            Duration fresh_for, Duration waited);
+                                            Duration fresh_for, Duration waited,
+                                            ledger::Height root = 0);
 
 class EventFeed {
  public:
