@@ -407,6 +407,7 @@ asio::awaitable<Response> CallRouter::answer(const PoolCall& call, const Caller&
   const Instant overdue = call.long_poll.empty() ? monotonic_now() + kLongestHold : kNever;
   Attempt made;
   if (!rpc::is_repeatable(call.method)) {
+    for (Errand errand{.call = call, .caller = caller}; must_wait(errand);) co_await await_news();
     made = co_await attempt(call, caller, nodes_.choose_only(), call.for_node);
   } else if (call.long_poll.empty()) {
     made = co_await route(call, caller);

@@ -175,7 +175,9 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
         params.empty() && (call.method == "getmininginfo" || call.method == "getblockchaininfo");
     if (call.method == "getblockhash" && params.size() == 1 && params.front().is_number_unsigned())
       call.asks_for_hash_at = params.front();
-    call.depends_on_tip = depends_on_tip(call.method);
+    // With parameters, bcoin's `getwork` gives the node a block.
+    call.depends_on_tip =
+        depends_on_tip(call.method) || (call.method == "getwork" && params.empty());
     if (call.method == "getblocktemplate") read_template_terms(call, params);
     if (!call.long_poll.empty()) {
       json plain = params;
