@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
 
 #include "base/error.h"
 #include "routing/sheet.h"
@@ -60,6 +61,27 @@ bool names_a_sum(const std::string& cell) {
                              [&](const char* word) { return boost::iequals(name, word); });
 }
 
+// A spreadsheet adds up the AS numbers too, which gives what looks like one. That shows the row in
+// any language.
+void refuse_sums(const Sheet& sheet, std::optional<size_t> weights, const routing::AsGraph& graph) {
+  constexpr std::string_view kProblem = "this looks like the sum of the other rows; delete it";
+  uint64_t all_asns = 0;
+  double all_weights = 0;
+  for (const Sheet::Row& row : sheet.rows()) {
+    if (std::ranges::any_of(row.cells, names_a_sum)) sheet.fail(row, kProblem);
+    all_asns += sheet.asn(row);
+    all_weights += weights ? sheet.amount(row, *weights) : 0;
+  }
+  if (sheet.rows().size() < 3) return;
+  constexpr double kRounding = 0.01;
+  for (const Sheet::Row& row : sheet.rows()) {
+    if (2 * uint64_t{sheet.asn(row)} != all_asns) continue;
+    if (weights ? std::abs(2 * sheet.amount(row, *weights) - all_weights) <= kRounding * all_weights
+                : !graph.find(sheet.asn(row)))
+      sheet.fail(row, kProblem);
+  }
+}
+
 }  // namespace
 
 routing::Demand Clients::demand() const {
@@ -75,12 +97,9 @@ Clients read_clients(const std::filesystem::path& path, const routing::AsGraph& 
   const auto weights = column ? sheet.column(*column) : default_weight(sheet, preference);
   const std::vector<size_t> spare = sheet.name_unused_columns();
   if (!weights) refuse_spare_numbers(sheet, spare, path);
+  refuse_sums(sheet, weights, graph);
   Clients clients{.weighted_by = weights ? sheet.headings()[*weights] : "rows"};
   for (const Sheet::Row& row : sheet.rows()) {
-    // A spreadsheet adds up the AS numbers too, which gives what looks like one.
-    if (std::ranges::any_of(row.cells, names_a_sum)) {
-      sheet.fail(row, "this looks like the sum of the other rows; delete it");
-    }
     const routing::Asn asn = sheet.asn(row);
     const double weight = weights ? sheet.amount(row, *weights) : 1;
     clients.total_weight += weight;

@@ -82,6 +82,13 @@ double number_in(std::string text) {
   return error == std::errc{} && end == text.data() + text.size() ? value : NAN;
 }
 
+// 1,146 may be a thousand or one, and so may 1.146.
+bool looks_grouped(const std::string& cell) {
+  static const std::regex grouped("[1-9][0-9]{0,2}[.,][0-9]{3}");
+  constexpr size_t kGroupedBytes = 7;
+  return cell.size() <= kGroupedBytes && std::regex_match(cell, grouped);
+}
+
 // Short names are too near to other words: "notes" is no misspelling of "nodes".
 bool looks_like(std::string_view heading, std::string_view name) {
   return name.size() > 5 && heading.size() > 3 &&
@@ -215,18 +222,36 @@ Asn Sheet::asn(const Row& row) const {
   fail(row, asn_column_, "an AS number such as 13335 or AS13335");
 }
 
+const Sheet::Notation& Sheet::notation_of(size_t column) const {
+  const auto [entry, is_new] = notations_.try_emplace(column);
+  if (!is_new) return entry->second;
+  const auto any = [&](const auto& holds) {
+    return std::ranges::any_of(rows_, [&](const Row& row) { return holds(row.cells[column]); });
+  };
+  const auto has_comma = [](const std::string& cell) { return cell.find(',') != cell.npos; };
+  const auto is_plain = [](const std::string& cell) {
+    return number_in(cell) > 0 && !looks_grouped(cell);
+  };
+  const auto shows_point = [&](const std::string& cell) {
+    return is_plain(cell) && cell.find('.') != cell.npos;
+  };
+  // Semicolons hint at a decimal comma, and nodes are whole.
+  entry->second = {.has_percent = any([](const std::string& cell) { return cell.ends_with('%'); }),
+                   .point_is_decimal = separator_ != ';' && headings()[column] != "nodes" &&
+                                       !any(has_comma) && (any(shows_point) || !any(is_plain))};
+  return entry->second;
+}
+
 double Sheet::amount(const Row& row, size_t column) const {
-  std::string text = row.cells[column].substr(0, row.cells[column].find_last_not_of(" %") + 1);
-  // 1,146 may be a thousand or one. So may 1.146, where semicolons hint at a decimal comma.
-  static const std::regex grouped("[1-9][0-9]{0,2}[.,][0-9]{3}");
-  constexpr size_t kGroupedBytes = 7;
-  if (text.size() <= kGroupedBytes && std::regex_match(text, grouped) &&
-      !row.cells[column].ends_with('%') &&
-      (separator_ == ';' || text.find(',') != std::string::npos || headings()[column] == "nodes")) {
+  const std::string& cell = row.cells[column];
+  const Notation& notation = notation_of(column);
+  if (looks_grouped(cell) && !notation.point_is_decimal) {
     fail(row, column,
          "a number that cannot be read two ways: drop a thousands separator, or add a 0");
   }
-  const double value = number_in(text);
+  const double value = number_in(cell.substr(0, cell.find_last_not_of(" %") + 1));
+  if (value > 0 && notation.has_percent && !cell.ends_with('%'))
+    fail(row, column, "a percent sign, as other rows have");
   constexpr double kLargest = 1e100;  // Any number of these can be added up.
   if (!(value >= 0 && value < kLargest)) {
     fail(row, column, "a number, zero or more, without thousands separators");

@@ -8,6 +8,7 @@
 
 #include <filesystem>
 #include <initializer_list>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -40,7 +41,7 @@ class Sheet {
   size_t asn_column() const { return asn_column_; }
 
   Asn asn(const Row& row) const;
-  // Zero or more, with or without a percent sign.
+  // Zero or more. Either all of a column have a percent sign, or none has.
   double amount(const Row& row, size_t column) const;
   // From -limit to limit, with a decimal point or comma.
   double signed_number(const Row& row, size_t column, double limit) const;
@@ -51,6 +52,13 @@ class Sheet {
   [[noreturn]] void fail(const Row& row, size_t column, std::string_view expected) const;
 
  private:
+  // How a column writes its numbers.
+  struct Notation {
+    bool has_percent = false;
+    bool point_is_decimal = false;  // or the shares are the same either way
+  };
+
+  const Notation& notation_of(size_t column) const;
   bool choose_separator(std::string_view head);
   bool find_header(std::vector<Row> rows);
   void keep_data_rows();
@@ -64,6 +72,7 @@ class Sheet {
   // What find_column() has been asked.
   mutable std::set<size_t> found_;
   mutable std::set<std::string> missed_;
+  mutable std::map<size_t, Notation> notations_;
 };
 
 }  // namespace tessera::routing

@@ -155,6 +155,32 @@ TEST_F(Plan, CountsNoGrandTotalAndOverlooksNoUnheadedWeights) {
   EXPECT_EQ(json(score_)["direct_percent"], 50);
 }
 
+TEST_F(Plan, JudgesANumberByItsWholeColumn) {
+  const auto write = [&](const char* first, const char* second) {
+    folder_.write("clients.csv", fmt::format("asn\thashrate\n20\t{}\n21\t{}\n", first, second));
+  };
+  for (const char* other : {"320,5", "320"}) {
+    write("1.146", other);
+    expect_refusal(score_, "two ways");
+  }
+  write("0.3", "12%");
+  expect_refusal(score_, "a percent sign");
+  for (const auto& [first, second] :
+       {std::pair("1.125", "0.375"), std::pair("3.375", "1.125"), std::pair("1,125%", "0,375%")}) {
+    write(first, second);
+    EXPECT_EQ(json(score_)["direct_percent"], 75) << first;
+  }
+}
+
+TEST_F(Plan, CountsNoTotalInAnyLanguage) {
+  for (const char* text : {"name,asn,nodes\nA,20,3\nB,21,1\nSumme,41,4\n", "asn\n20\n21\n41\n"}) {
+    folder_.write("clients.csv", text);
+    expect_refusal(score_, "line 4: this looks like the sum");
+  }
+  folder_.write("clients.csv", "asn,nodes\n20,3\n21,1\n41,1\n");
+  EXPECT_EQ(json(score_)["direct_percent"], 75);
+}
+
 TEST_F(Plan, WeighsByTheChosenColumn) {
   folder_.write("clients.csv", "asn,nodes,Hash power (%)\n20,1,90%\n21,1,10%\n");
   EXPECT_EQ(json(score_)["direct_percent"], 50);
