@@ -25,7 +25,8 @@ constexpr std::string_view kPreamble =
 # 1. Include this file in bird.conf, above your own filters.
 # 2. Start the import filter of every other BGP session with
 #      if tessera_more_specific() then reject;
-#    Without it, a hijacker can take a part of a pinned prefix, or the link of a session.
+#    Without it, a hijacker can take this AS's own prefix, a part of a pinned prefix, or the link
+#    of a session.
 # 3. Each session below needs an address pair that no other session uses.
 # 4. Originate your prefixes as before. These sessions only pass them on.
 # 5. What they learn has a local preference of 1000. Check that your export filters give it to
@@ -78,9 +79,11 @@ protocol bgp tessera_as{their_asn}_{family}{suffix} {{
 }}
 )";
 
+// The AS's own prefix may come by iBGP, which a customer's route would beat.
 constexpr std::string_view kTest = R"(  if net.type = NET_IP{version} then {{
     if (net ~ [ {with_parts} ] || net ~ tessera_own_ipv{version}) &&
        net !~ [ {whole} ] then return true;
+    if net ~ [ {ours} ] && source = RTS_BGP && bgp_path.len > 0 then return true;
   }}
 )";
 
@@ -129,6 +132,7 @@ struct Fragment {
                             with_parts(ours.prefixes), link_lines);
     tests += fmt::format(kTest, fmt::arg("version", ours.ipv4 ? 4 : 6),
                          fmt::arg("with_parts", with_parts(guarded)),
+                         fmt::arg("ours", fmt::to_string(fmt::join(ours.prefixes, ", "))),
                          fmt::arg("whole", fmt::to_string(fmt::join(guarded, ", "))));
   }
 
