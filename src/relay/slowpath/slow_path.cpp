@@ -478,7 +478,9 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::AskReceipt& ask) {
             receipts_.ask(peer.channel(), Party::of(*sender, {}), ask.block, ask.nonce, now);
           },
-          [&](const wire::SignedReceipt& message) { receipts_.on_peer_receipt(message.receipt); },
+          [&](const wire::SignedReceipt& message) {
+            receipts_.on_peer_receipt(peer.id, message.receipt);
+          },
           [&](const wire::TxWant& want) { peer.gossip.on_want(want, now); },
           [&](const wire::Detour& detour) {
             if (detour.to != context_.identity.id) return detours_.pass_on({0, detour}, peer, now);

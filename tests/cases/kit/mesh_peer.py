@@ -2,11 +2,13 @@
 import ctypes
 import hashlib
 import os
+import re
 import select
 import time
 
-from kit.harness import DIR
-from kit.wire import Session, call, payload_of, relay_entry, thread, u32, u64, udp
+from kit import operators
+from kit.harness import DIR, ROSTER
+from kit.wire import Session, call, forward, payload_of, relay_entry, thread, u32, u64, udp
 
 HEARTBEAT, INQUIRY, TESTIMONY = 0x40, 0x41, 0x42
 
@@ -14,6 +16,17 @@ HEARTBEAT, INQUIRY, TESTIMONY = 0x40, 0x41, 0x42
 def mesh_address(i):
     host, port = relay_entry(i)["mesh_addresses"][0].split(":")
     return host, int(port)
+
+
+def set_first_two_apart(relays):
+    """Relays 0 and 1 are then a round trip of 40 ms apart."""
+    operators.give_own_rosters(relays)
+    for i, other in (0, 1), (1, 0):
+        forward(("127.0.0.1", 7000 + other), mesh_address(other), 0.02)
+        head, *entries = ROSTER.read_text().split("[[relay]]")
+        line = f'mesh_addresses = ["127.0.0.1:{7000 + other}"]'
+        entries[other] = re.sub("mesh_addresses = .*", line, entries[other])
+        operators.own(i).write_text("[[relay]]".join([head, *entries]))
 
 
 def peer_session(own, other):

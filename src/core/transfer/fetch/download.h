@@ -120,6 +120,7 @@ class Download {
     wire::Part part = wire::Part::body;
     std::vector<Range> ranges;  // none for a push of unknown content
     bool answered = false;      // since it was last sent
+    bool archive = false;       // as its feed was at first
     uint32_t bytes = 0;
     uint32_t bytes_due = 0;
     uint32_t datagrams = 0;

@@ -196,6 +196,7 @@ void Download::on_refusal(const Flight& flight, Answer answer, Duration wait, In
     if (!source.channel.to_client) source.backoff.on_failure(flight.sent, arrived);
     return;
   }
+  if (flight.archive) answer = Answer::absent;  // It has no further store to point to.
   counters_.answers += flight.answered ? 0 : 1;
   source.link->on_denied(flight.bytes);
   // A neighbour cannot tell bytes past a block's end from those that it lacks.

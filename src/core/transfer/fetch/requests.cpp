@@ -207,6 +207,7 @@ void Download::start_flight(Feed& feed, uint32_t bytes, Instant now) {
                                    .token = feeds_.next_token(feed),
                                    .part = unasked_part_,
                                    .ranges = unasked_.take_front(bytes, wire::Request::kMaxRanges),
+                                   .archive = feed.archive,
                                    .began = now});
   flight.datagrams = count_datagrams(flight.ranges);
   for (const Range& range : flight.ranges) flight.bytes += range.size();

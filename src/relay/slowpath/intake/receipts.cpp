@@ -50,7 +50,7 @@ void Receipts::answer(Waiter& waiter, const Quarantine::Item* withheld) {
     peers[1] = peers[1 + waiter.turn % (peers.size() - 1)];
     peers.resize(kPeersAsked);
   }
-  waiter.owed = kPeersAsked;
+  waiter.owed = UINT64_MAX;  // Those that were asked for an earlier nonce may yet answer.
   for (Peer* peer : peers) peer->channel().send(wire::AskReceipt{waiter.block, waiter.nonce});
 }
 
@@ -142,14 +142,15 @@ void Receipts::ask(const wire::Channel& channel, const Party& party, const ledge
   waiters_.push_back(waiter);
 }
 
-void Receipts::on_peer_receipt(ByteView signed_receipt) {
+void Receipts::on_peer_receipt(wire::RelayId peer, ByteView signed_receipt) {
   const std::optional<wire::Receipt> receipt = wire::peek_answer(signed_receipt);
-  if (!receipt) return;
+  if (!receipt || receipt->relay != peer) return;
+  const uint64_t bit = uint64_t{1} << peer;
   for (Waiter& waiter : waiters_) {
     // A submitter's later nonces lie just above its earlier ones.
     const bool theirs = waiter.nonce - receipt->nonce < static_cast<uint64_t>(kWaitLife.count());
-    if (waiter.owed > 0 && waiter.block == receipt->block && theirs) {
-      --waiter.owed;
+    if ((waiter.owed & bit) != 0 && waiter.block == receipt->block && theirs) {
+      waiter.owed &= ~bit;
       waiter.channel.send(wire::SignedReceipt{signed_receipt});
     }
   }

@@ -32,7 +32,7 @@ class Receipts {
   void vouch(wire::Channel& channel, const Party& party, const wire::AskSizes& ask, Instant now);
   void vouch(wire::Channel& channel, const Party& party, const wire::AskCatalogue& ask,
              Instant now);
-  void on_peer_receipt(ByteView signed_receipt);
+  void on_peer_receipt(wire::RelayId peer, ByteView signed_receipt);
   void tell(const ledger::Hash& block, wire::OfferStatus::State state,
             std::string_view reason = {});
   void on_held(const ledger::Hash& block) { newly_held_.push_back(block); }
@@ -47,7 +47,7 @@ class Receipts {
     uint64_t nonce = 0;
     Instant expires;
     uint32_t turn = 0;  // picks the second peer
-    uint32_t owed = 0;  // receipts of peers
+    uint64_t owed = 0;  // Bit I: a receipt of relay I is still to be passed on.
   };
   bool may_sign_for(const Party& party, Instant now);
   void forget_one();
