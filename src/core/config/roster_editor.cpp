@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <sstream>
@@ -50,13 +51,33 @@ void refuse_too_many(const wire::RosterRelay& relay) {
   refuse_too_many(relay.mesh_addresses);
 }
 
+// Saving replaces the file, so whoever has waited may hold a former one.
+Descriptor lock_file(const fs::path& path) {
+  const std::string doing = "cannot edit " + path.string();
+  for (;;) {
+    Descriptor file(checked(open(path.c_str(), O_RDONLY | O_CLOEXEC), doing));
+    checked(flock(file.get(), LOCK_EX), doing);
+    struct stat held{};
+    struct stat named{};
+    checked(fstat(file.get(), &held), doing);
+    checked(stat(path.c_str(), &named), doing);
+    if (held.st_ino == named.st_ino) return file;
+  }
+}
+
+// Such a key lies on a server, whose thief would then have a vote on its removal.
+void refuse_member_as_signer(const wire::Roster& roster, const wire::PublicKey& signer) {
+  const auto holds = [&](const auto& member) { return member.keys.has(signer); };
+  if (std::ranges::any_of(roster.relays, holds) || std::ranges::any_of(roster.pools, holds)) {
+    throw InputError("{} is a relay's or a pool's key, and a signer needs one of its own",
+                     to_text(signer));
+  }
+}
+
 }  // namespace
 
 RosterEditor::RosterEditor(const fs::path& file) : file_(fs::weakly_canonical(absolute(file))) {
-  const std::string doing = "cannot edit " + file_.string();
-  // The folder is locked, because saving replaces the file.
-  lock_ = Descriptor(checked(open(file_.parent_path().c_str(), O_RDONLY | O_CLOEXEC), doing));
-  checked(flock(lock_.get(), LOCK_EX), doing);
+  lock_ = lock_file(file_);
   const std::string content = read_text(file_);
   roster_ = parse_roster(content, file_);
   lines_ = split_lines(content);
@@ -145,6 +166,7 @@ void RosterEditor::move(wire::RelayId relay, const std::vector<wire::Endpoint>& 
 }
 
 void RosterEditor::add_signer(const wire::PublicKey& key) {
+  refuse_member_as_signer(roster_, key);
   auto& [keys, quorum] = roster_.signers;
   const size_t former = keys.size();
   keys.push_back(key);
@@ -182,6 +204,8 @@ void RosterEditor::sign(const wire::SecretKey& key) {
         std::ranges::count(wire::Edition::last_of(roster_).relays(), relay) == 0)
       refuse_too_many(relay);
   }
+  for (const wire::PublicKey& signer : roster_.signers.keys)
+    refuse_member_as_signer(roster_, signer);
   // Only the last edition and the draft can change.
   const size_t settled = std::max(roster_.serial(), 1U) - 1;
   sign_roster(roster_, key);

@@ -40,9 +40,10 @@ int try_to_bind(const wire::Endpoint& address, int type) {
   return bind(socket.get(), &local.any, local.size()) == 0 ? 0 : errno;
 }
 
-// The relay makes a folder that is missing.
+// The relay makes a folder that is missing, but not the target of a link.
 fs::path nearest_existing(fs::path folder) {
-  while (access(folder.c_str(), F_OK) != 0 && errno == ENOENT) folder = folder.parent_path();
+  for (struct stat status{}; lstat(folder.c_str(), &status) != 0 && errno == ENOENT;)
+    folder = folder.parent_path();
   return folder;
 }
 
