@@ -161,6 +161,13 @@ void Freshness::reset(size_t relay) {
   relays_[relay] = {};
 }
 
+void Freshness::drop_claims(size_t relay) {
+  if (twin_) twin_->drop_claims(relay);
+  std::vector<Tip>& tips = relays_[relay].tips;
+  std::erase_if(tips, [&](const Tip& tip) { return tip.work > held_; });
+  if (tips.empty()) relays_[relay] = {};
+}
+
 bool Freshness::doubts_a_tip(const ledger::Work& work) const {
   return std::ranges::any_of(relays_, [&](const Relay& relay) {
     return !relay.tips.empty() && relay.tips.back().work > work &&

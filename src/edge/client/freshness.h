@@ -63,6 +63,9 @@ class Freshness {
   void set_unsurpassed(Instant as_of);
   // What was heard from that relay counts no more. It may be one behind the last.
   void reset(size_t relay);
+  // Its key or address has changed. What it has claimed is dropped, and its last proof runs out as
+  // any does, which leaves the time to meet it anew.
+  void drop_claims(size_t relay);
 
   // `held` is the work up to which the client lacks no block. Returns when it must be called again,
   // if nothing else changes.

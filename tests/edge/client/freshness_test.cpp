@@ -64,5 +64,23 @@ TEST(Freshness, AnAttestationOfAHeldTipCountsThoughItsRelayClaimedMoreWorkForIt)
   EXPECT_EQ(freshness.status(), Status::fresh);
 }
 
+TEST(Freshness, AProofOutlastsItsRelaysKeyByNoMoreThanItsLifeAndAClaimNotAtAll) {
+  const ledger::HeaderTree tree(ledger::ChainParams::tessera());
+  const ledger::Entry& held = *tree.root();
+  const Instant asked{1h};
+  Freshness freshness(tree, 1, asked);
+  freshness.on_attested(0, {.mark = 1, .tip = held.header, .work = held.work}, asked, asked);
+  freshness.update(held.work, asked);
+  freshness.on_announced(0, {}, held.work + held.work, asked);
+  ASSERT_TRUE(freshness.doubts_a_tip(held.work));
+
+  freshness.drop_claims(0);
+  EXPECT_FALSE(freshness.doubts_a_tip(held.work));
+  EXPECT_EQ(freshness.update(held.work, asked + 1s), asked + wire::kWordLife);
+  EXPECT_EQ(freshness.status(), Status::fresh);
+  freshness.update(held.work, asked + wire::kWordLife);
+  EXPECT_EQ(freshness.status(), Status::stale);
+}
+
 }  // namespace
 }  // namespace tessera::client

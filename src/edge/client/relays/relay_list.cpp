@@ -33,7 +33,7 @@ void RelayList::follow_roster(Instant now) {
 void RelayList::renew(size_t place, const wire::RosterRelay& relay, Instant now) {
   Contact& contact = parts_.contacts[place];
   parts_.submitter.remove(parts_.takers[place]);
-  parts_.freshness.reset(place);
+  relay.addresses.empty() ? parts_.freshness.reset(place) : parts_.freshness.drop_claims(place);
   for (const transfer::SourcePtr& path : contact.sources()) {
     path->usable = false;
     former_paths_.push_back(path);
