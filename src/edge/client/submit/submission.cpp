@@ -485,15 +485,31 @@ size_t Submission::askable_relays() const {
       }));
 }
 
+// Whoever makes headway has not had the block yet. A mere word that it is not judged counts only
+// against half of the relays or fewer, or one liar could keep any block from being rejected.
+bool Submission::may_yet_be_taken(Instant now) const {
+  const std::set<wire::RelayId> against = rejecters();
+  const bool few = 2 * against.size() <= context_.options.roster->relays.size();
+  const bool moves = now < uploads_.moved(prepared_->hash()) + kWaitForOthers;
+  return std::ranges::any_of(targets_, [&](const Target& each) {
+    const std::optional<wire::RelayId> relay = each.taker->relay();
+    if (relay && against.contains(*relay)) return false;
+    if (moves && each.state == State::fetching) return true;
+    return few && relay && each.taker->best_path(now) != nullptr &&
+           (each.state || now < each.pushed + kAnswerLife);
+  });
+}
+
 Instant Submission::review_rejections(Instant now) {
   if (rejected_because_.empty() || !receipts_.empty()) return kNever;
   const size_t askable = askable_relays();
   const std::set<wire::RelayId> relays = rejecters();
   if (relays.empty() || relays.size() < std::min<size_t>(askable, 2)) return rejected_at_ = kNever;
   if (rejected_at_ == kNever && !carried) context_.listener.on_contested(prepared_->hash());
-  rejected_at_ = std::min(rejected_at_, now);
+  const bool is_open = may_yet_be_taken(now);
+  rejected_at_ = is_open ? now : std::min(rejected_at_, now);
   if ((relays.size() >= askable && !second_body_) ||
-      now >= std::min(rejected_at_ + kWaitForOthers, deadline_))
+      (!is_open && now >= std::min(rejected_at_ + kWaitForOthers, deadline_)))
     end(SubmitResult::State::rejected, rejected_because_.at(*relays.begin()));
   return rejected_at_ + kWaitForOthers;
 }
@@ -528,7 +544,8 @@ std::string Submission::progress_so_far() const {
                        receipts_.begin()->first);
   }
   if (const std::set<wire::RelayId> relays = rejecters(); !relays.empty()) {
-    return fmt::format("relay {} rejected it, and no other answered: {}", *relays.begin(),
+    return fmt::format("relay {} rejected it, and {}: {}", *relays.begin(),
+                       relays.size() > 1 ? "some have not judged it" : "no other answered",
                        rejected_because_.at(*relays.begin()));
   }
   if (!deferred_because_.empty()) return deferred_because_;

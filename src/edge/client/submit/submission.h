@@ -10,8 +10,9 @@
 // once that has answered the parent's offer, unless the relays in reach defer the parent.
 //
 // A block is rejected on two relays' word, or on that of the only one that may be asked. Unless all
-// agree, the others first have 2 s to save it, so that liars gain nothing by being near. The end of
-// a branch that external validators withhold is "not judged" by the same rule.
+// agree, the others first have 2 s to save it, which begin once none is still at work on it. So
+// liars gain nothing by being near or quick. The end of a branch that external validators withhold
+// is "not judged" on two relays' word and after 2 s as well.
 //
 // A pool's block also goes blindly (see BlindPusher): at once if no relay is in reach, and
 // otherwise when their answers are overdue. That ends when one answers, or when the block is seen
@@ -75,6 +76,8 @@ class Submission {
   bool delivered() const { return delivered_at_ != kNever; }
   // A relay has taken it to be judged, or a neighbour has all of it.
   bool handed_on() const;
+  // One that has not rejected it is still getting it, or has yet to judge it.
+  bool may_yet_be_taken(Instant now) const;
   // Relays have answered, none has taken it to be judged, and word that one has would come by any
   // way.
   bool deferred() const { return delivered() && !accepted_ && !options_.only_first; }
