@@ -56,10 +56,9 @@ Options with_tcp_rules(Options options) {
 TcpSide::TcpSide(const Options& options, std::span<const wire::Endpoint> locals)
     : follows_(options.follow),
       uses_listed_(meets_strangers(options)),
-      has_named_(!options.tcp.named.empty()),
+      named_(options.tcp.named),
       sources_(sources_of(options, locals)),
-      shows_one_(shows_one_address(options) && uses_listed_ && !options.tcp.proxy &&
-                 sources_.size() == 2),
+      shows_one_(shows_one_address(options) && !options.tcp.proxy && sources_.size() == 2),
       tunnels_(options.tcp, monotonic_now()) {
   tunnels_.set_sources(sources_);
   set_listed(options.tcp.listed);
@@ -91,7 +90,7 @@ void TcpSide::describe(Snapshot& snapshot) const {
     return;
   }
   snapshot.hint =
-      has_named_ || !listed_.empty()
+      !named_.empty() || !listed_.empty()
           ? "no relay answers, so UDP may be blocked, and no TCP server leads to a relay "
             "yet; let UDP out to the roster's addresses and back, or name another "
             "server with --neighbour tcp://HOST:PORT"
@@ -111,7 +110,8 @@ void TcpSide::receive(const tcp::Polled& polled, const tcp::Take& take,
   if (port_) port_->receive(polled, now, take);
   for (const tcp::Tunnels::Change& change : tunnels_.receive(polled, now, take)) {
     has_connected_ = true;
-    if (shows_one_) client.own().keep_family(is_ipv4(sources_[dials_ipv6_ ? 1 : 0]));
+    if (shows_one_ && uses_listed_)
+      client.own().keep_family(is_ipv4(sources_[dials_ipv6_ ? 1 : 0]));
     change.ended ? client.own().end_stand_in(change.stand_in)
                  : client.own().add_neighbour(change.stand_in, now);
   }
@@ -128,16 +128,19 @@ bool TcpSide::send_train(const wire::Path& path, ByteView train, size_t stride) 
   return true;
 }
 
-// That of its UDP neighbours, if it has been chosen. Otherwise those that lead to a listed server
+// That of its UDP neighbours, if it has been chosen. Otherwise those that lead to a server
 // take turns, each until all servers have failed in it. Once one has accepted an address, nothing
 // shows the other.
 void TcpSide::choose_family(const client::Client& client, Instant now) {
   if (!client.may_show(0) || !client.may_show(1)) {
     tunnels_.set_sources({sources_[client.may_show(0) ? 0 : 1]});
-  } else if (now >= family_due_ || tunnels_.all_listed_have_failed()) {
+  } else if (now >= family_due_ || tunnels_.all_have_failed()) {
     family_due_ = now + tcp::Fallback::kGrace;
-    tries_ipv6_ ^= tunnels_.all_listed_have_failed();
-    dials_ipv6_ = has_route(listed_, false) && (tries_ipv6_ || !has_route(listed_, true));
+    tries_ipv6_ ^= tunnels_.all_have_failed();
+    const auto leads_on = [&](bool ipv4) {
+      return has_route(named_, ipv4) || has_route(listed_, ipv4);
+    };
+    dials_ipv6_ = leads_on(false) && (tries_ipv6_ || !leads_on(true));
     // Most neighbours have IPv4, so a server that comes back during a rest should be found by that.
     tunnels_.set_sources({sources_[dials_ipv6_ ? 1 : 0]}, dials_ipv6_);
   }

@@ -44,7 +44,7 @@ class TcpSide {
 
   bool follows_;
   bool uses_listed_;
-  bool has_named_;
+  std::vector<wire::HostPort> named_;
   std::vector<wire::HostPort> listed_;
   std::optional<wire::HostPort> proxy_;
   std::vector<wire::Endpoint> sources_;

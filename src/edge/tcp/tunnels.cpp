@@ -1,6 +1,7 @@
 #include "tcp/tunnels.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 
@@ -35,12 +36,13 @@ Tunnels::Tunnels(const Options& options, Instant now)
     if (std::ranges::count(tunnels_, std::optional(server), &Tunnel::server) == 0)
       tunnels_.emplace_back().server = server;
   }
+  servers_ = tunnels_.size() - Fallback::kPlaces;
   for (size_t count = 0; count < kHelpers; ++count) tunnels_.emplace_back().helps = true;
   for (uint8_t index = 0; Tunnel & tunnel : tunnels_) tunnel.stand_in = wire::stand_in(index++, 0);
 }
 
 void Tunnels::set_sources(std::vector<wire::Endpoint> from, bool ends_rests) {
-  if (all_listed_have_failed()) failed_.clear();
+  if (all_have_failed()) failed_.clear();
   if (from == from_) return;
   from_ = std::move(from);
   failed_.clear();
@@ -54,7 +56,10 @@ void Tunnels::set_listed(std::span<const wire::HostPort> listed) {
   fallback_.set_listed(listed);
   std::set<std::string> distinct;
   for (const wire::HostPort& server : listed) distinct.insert(server.url());
-  listed_ = distinct.size();
+  for (const Tunnel& named : tunnels_ | std::views::drop(Fallback::kPlaces)) {
+    if (named.server && !named.helps) distinct.insert(named.server->url());
+  }
+  servers_ = distinct.size();
   failed_.clear();
   for (size_t place = 0; place < Fallback::kPlaces; ++place)
     tunnels_[place].servers = std::max<size_t>(listed.size() / Fallback::kServers, 1);
@@ -134,12 +139,12 @@ std::vector<Tunnels::Change> Tunnels::receive(const Polled& polled, Instant now,
     } else if (outcome && tunnel.connection) {
       tunnel.dial_at = now + kSilence;
     } else if (outcome) {
-      if (tunnel.server && is_listed(tunnel.stand_in)) failed_.insert(tunnel.server->url());
+      if (tunnel.server && !tunnel.helps) failed_.insert(tunnel.server->url());
       tunnel.fail(outcome->failure, now);
     }
     if (tunnel.connection && !proxy_ &&
         std::ranges::count(from_, is_ipv4(tunnel.standing.line), wire::is_ipv4) == 0)
-      tunnel.fail("a pool shows listed servers only one of its addresses", now);
+      tunnel.fail("a pool shows servers only one of its addresses", now);
     if (std::exchange(tunnel.told, tunnel.connection.has_value()) != tunnel.connection.has_value())
       changes.push_back({tunnel.stand_in, !tunnel.told});
     if (!tunnel.connection || !tunnel.server) continue;

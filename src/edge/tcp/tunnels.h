@@ -43,7 +43,7 @@ class Tunnels {
   void set_listed(std::span<const wire::HostPort> listed);
   bool is_listed(const wire::Endpoint& stand_in) const;
   // Since its sources or the list have changed, or it was last so at set_sources().
-  bool all_listed_have_failed() const { return !failed_.empty() && failed_.size() >= listed_; }
+  bool all_have_failed() const { return !failed_.empty() && failed_.size() >= servers_; }
   std::vector<TunnelView> views() const;
   // The bytes of bulk that listed servers have carried, in both directions.
   uint64_t listed_bulk() const { return listed_bulk_; }
@@ -92,7 +92,7 @@ class Tunnels {
   std::vector<wire::Endpoint> from_;
   std::deque<Tunnel> tunnels_;  // The first Fallback::kPlaces are for listed servers.
   Fallback fallback_;
-  size_t listed_ = 0;
+  size_t servers_ = 0;  // named or listed
   std::set<std::string> failed_;
   uint64_t listed_bulk_ = 0;
   std::optional<wire::HostPort> helped_;
