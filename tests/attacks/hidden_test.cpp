@@ -430,6 +430,81 @@ TEST_F(Hidden, ASecondLineHasTheBlockInTimeIfTheFirstDropsItToo) {
   EXPECT_EQ(exposed(), 2);
 }
 
+class HiddenOnThinLines : public Hidden {
+ protected:
+  void narrow(HostId host, double mbit) { world.network.set_line(host, {.up_mbit = mbit}); }
+  // Nothing is owed in time on such a line.
+  Interference slow = apply({{only(hider.host()) | lines(), others(), Harm::impairs,
+                              [](const Packet&) { return true; }}});
+};
+
+TEST_F(HiddenOnThinLines, AnUploadThatMakesHeadwayExposesNothing) {
+  narrow(hider.host(), 0.7);
+  EXPECT_TRUE(saves(mine({.bytes = 990'000}), 25s));
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(HiddenOnThinLines, NorDoesItExposeTheSpare) {
+  const auto cut = hijack();
+  for (const HiddenLine& each : hider.hidden) narrow(each.host(), 0.7);
+  world.run_for(6s);
+  EXPECT_TRUE(saves(mine({.bytes = 990'000}), 25s));
+  EXPECT_EQ(exposed(), 1);
+}
+
+TEST_F(HiddenOnThinLines, ATrickleKeepsNoBlockIn) {
+  narrow(hider.host(), 0.25);
+  EXPECT_TRUE(saves(mine({.bytes = 990'000}), 9s));
+  EXPECT_EQ(exposed(), 1);
+}
+
+// The block is found so long after all lines have gone. The hidden ones come back first.
+class Outage : public Hidden, public testing::WithParamInterface<int> {};
+
+TEST_P(Outage, ExposesNothing) {
+  auto first = hijack();
+  world.run_for(700ms);
+  auto second = separate(lines(), others());
+  world.run_for(GetParam() * 1ms);
+  const Block& block = mine();
+  hider.submit(block);
+  world.run_for(12s);
+  second.lift();
+  world.run_for(1500ms);
+  first.lift();
+  EXPECT_TRUE(world.run_until([&] { return saved(block) || pool.holds(block); }, 3s));
+  world.run_for(10s);
+  EXPECT_EQ(exposed(), 0);
+}
+INSTANTIATE_TEST_SUITE_P(MsBeforeTheBlock, Outage, testing::Values(0, 500, 1000, 1500, 2000, 5000));
+
+TEST_F(Hidden, NorDoesAHostThatStoodStill) {
+  auto cut = hijack();
+  const Block& block = mine();
+  hider.submit(block);
+  world.run_for(100ms);
+  hider.pause();
+  world.run_for(8s);
+  hider.resume();
+  world.run_for(500ms);
+  cut.lift();
+  EXPECT_TRUE(world.run_until([&] { return pool.holds(block); }, 3s));
+  EXPECT_EQ(exposed(), 0);
+}
+
+TEST_F(Hidden, LinesThatComeAndGoKeepNoBlockIn) {
+  const auto cut = hijack();
+  const Block& block = mine();
+  for (int turn = 0; turn < 5 && !pool.holds(block); ++turn) {
+    auto down = separate(lines(), others());
+    world.run_for(5s);
+    if (turn == 0) hider.submit(block);
+    down.lift();
+    world.run_for(2s);
+  }
+  EXPECT_TRUE(pool.holds(block));
+}
+
 TEST_F(Hidden, LaterBlocksThatGetThroughDoNotPutOffOneThatIsStuck) {
   const auto choked = apply({{only(hider.host()), others(), Harm::impairs,
                               [](const Packet& packet) { return packet.bytes.size() < 800; }}});

@@ -828,6 +828,10 @@ Instant Client::word_due(const ledger::Hash& block) const {
   return impl_->submitter_.word_due(block);
 }
 
+size_t Client::bytes_taken(const ledger::Hash& block) const {
+  return impl_->uploads_.bytes_taken(block);
+}
+
 void Client::send_ahead(std::span<const ledger::TxPtr> transactions, Instant now,
                         Audience audience) {
   if (impl_->options_.pool_key) change().transactions_.add(transactions, audience, now);

@@ -400,6 +400,8 @@ class Client {
   // By then the network tells of this submitted block, if blind pushes have got it out. kNever
   // until they begin.
   Instant word_due(const ledger::Hash& block) const;
+  // What relays and neighbours have acknowledged of this submitted block, all together.
+  size_t bytes_taken(const ledger::Hash& block) const;
   // Nothing while too few relays have lately said it, or two disagree.
   std::optional<DarkMining> dark_mining(Instant now) const;
   std::vector<NeighbourView> neighbours() const;

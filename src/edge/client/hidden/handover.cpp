@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/submit/uploads.h"
+
 namespace tessera::client {
 namespace {
 
@@ -66,13 +68,46 @@ void Handover::submit(ledger::BlockPtr block, SubmitOptions options, bool came, 
   Open& open = open_.back();
   open.came = came;
   open.is_new = is_new;
-  open.options.foreign &= open.options.rejected || !has(claimed_, open.block->hash());
+  if (connected_since_ != kNever) open.resumed = connected_since_;
+  const auto claim = std::ranges::find_if(
+      claims_, [&](const auto& each) { return each.first == open.block->hash(); });
+  if (claim != claims_.end() && !open.options.rejected) open.options.foreign = !claim->second;
   branches_.add(*open.block, open.options.branch);
 }
 
-void Handover::claim(const ledger::Hash& block) {
-  claimed_.push_back(block);
-  for (Open& open : open_) open.options.foreign &= open.block->hash() != block;
+void Handover::claim(const ledger::Hash& block, bool is_pools) {
+  claims_.push_front({block, is_pools});
+  for (Open& open : open_) {
+    if (open.block->hash() == block) open.options.foreign = !is_pools;
+  }
+}
+
+void Handover::set_connected(bool connected, Instant now) {
+  if (connected == (connected_since_ != kNever)) return;
+  connected_since_ = connected ? now : kNever;
+  for (Open& open : open_) {
+    if (connected && open.outages++ < kMostOutages) open.resumed = now;
+  }
+}
+
+// Each byte buys time, for its block and for those that share the uplink behind it.
+void Handover::note_headway(std::span<const Way> ways, Instant now) {
+  std::vector<Duration> bought(ways.size());
+  for (Open& open : open_) {
+    const Duration longest = open.options.timeout / 2;
+    const double least_rate = std::max(
+        kTrickle, static_cast<double>(open.block->bytes().size()) / to_seconds(longest + 1ms));
+    for (const size_t client : open.tried) {
+      const size_t taken = ways[client].client->bytes_taken(open.block->hash());
+      const size_t more = taken - std::min(taken, std::exchange(open.taken[client], taken));
+      bought[client] += from_seconds(static_cast<double>(more) / least_rate);
+      if (bought[client] == 0s) continue;
+      open.headway_until =
+          std::min({std::max(open.headway_until, now) + bought[client], now + kPatience,
+                    std::max(open.handed, open.resumed) + longest});
+      if (open.headway_until == now + kPatience) open.outages = 0;
+    }
+  }
 }
 
 // They cannot be saved sooner than it, and the ways that they have been given are at work.
@@ -336,6 +371,7 @@ std::optional<ledger::Hash> Handover::kept_in(const ledger::HeaderTree& known, I
 
 std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant now) {
   std::erase_if(kept_in_, [&](const auto& each) { return each.second <= now; });
+  note_headway(ways, now);
   for (Open& open : open_) {
     const Duration left = open.submitted + open.options.timeout - now;
     std::optional<size_t> best;
@@ -353,6 +389,8 @@ std::optional<Handover::Step> Handover::next(std::span<const Way> ways, Instant 
         std::ranges::none_of(open.tried, [&](size_t client) { return ways[client].works; }) &&
         (ways[*best].exposed || (open.announcers.empty() && now >= stranded_at(open)));
     if (!stranded && now < stalls_at(open)) continue;
+    const bool is_spared = now < spared_until(open, stranded) || ways[*best].heard + kLately < now;
+    if (!ways[*best].exposed && is_spared) continue;
     open.was_due = true;
     if (!ways[*best].exposed && !is_worth_an_address(open, ways, *best, now)) continue;
     if (!ways[*best].exposed && !is_for_the_pool(open, *ways[*best].client)) {
@@ -400,7 +438,8 @@ Instant Handover::deadline(Instant now) const {
   Instant next = kNever;
   for (const Open& open : open_) {
     for (const Instant at :
-         {stranded_at(open), stalls_at(open), caught_up_at(open), lost_at(open), open.doubt_at}) {
+         {stranded_at(open), stalls_at(open), spared_until(open, true), spared_until(open, false),
+          caught_up_at(open), lost_at(open), open.doubt_at}) {
       if (!open.ended && at > now) next = std::min(next, at);
     }
   }

@@ -13,6 +13,13 @@
 // a block waits while its ancestors get on by the ways that it has.
 // An address that is exposed already is tried before others, and without the first wait.
 //
+// One that is not is *spared* while another way may do:
+// - Takers acknowledge the block, or an earlier one, at a rate that finishes it in half of its
+//   timeout. That is as long as a way may take, so a trickle or a liar cannot lose it.
+// - Both waits begin anew after an *outage*, in which no client had a way. Lines come back in any
+//   order, and a host that stood still has tried none.
+// - It has heard nothing for kLately. An outage may have begun, of which it knows last.
+//
 // A block can get out one way, with no answer, and asking for its receipts would show whose it is.
 // So it counts as saved once two relays are known to have held it since it was submitted:
 // - the relay holds it, and has answered a poll that was sent since, from any address; or
@@ -62,6 +69,10 @@ class Handover {
   static constexpr Duration kPatience = 3s;
   // So does a whole 1.5 MB block on an uplink of 2 Mbit/s in this.
   static constexpr Duration kLongPatience = 7s;
+  // A node hears something every second, and a way lasts 2.4 s or more after its line has gone.
+  static constexpr Duration kLately = 2s;
+  // Without headway between them. A line that comes and goes must not keep a block in.
+  static constexpr int kMostOutages = 2;
   // A bridge submits a node's block again within this time after it has timed out.
   static constexpr Duration kResubmitTime = 45s;
 
@@ -70,6 +81,7 @@ class Handover {
     const Client* client = nullptr;
     bool works = false;
     bool exposed = false;
+    Instant heard = kLongAgo;  // when its last datagram came
   };
   struct Step {
     size_t client = 0;
@@ -84,8 +96,10 @@ class Handover {
   // `is_new` unless the pool knows its header and one with more work.
   void submit(ledger::BlockPtr block, SubmitOptions options, bool came, bool is_new, Instant now,
               WallTime wall);
-  // The pool has mined this block, whoever else submits it as foreign.
-  void claim(const ledger::Hash& block);
+  // Whether this block is the pool's, whatever its submissions say.
+  void claim(const ledger::Hash& block, bool is_pools);
+  // Whether any client has a way, also while no block is open.
+  void set_connected(bool connected, Instant now);
   void on_delivered(const ledger::Hash& block, Instant now);
   void on_withheld(const ledger::Hash& block, wire::RelayId relay);
   void on_submitted(size_t client, const SubmitResult& result, Instant now);
@@ -117,11 +131,15 @@ class Handover {
     WallTime submitted_wall;
     Instant moved_up = kLongAgo;  // The public client delivered it, or an earlier one.
     std::vector<size_t> tried{0};
-    std::vector<size_t> waiting{0};      // for their results, which come even after `ended`
-    Instant way_found = kNever;          // since when a client that it has not tried has had one
-    Instant word_due = kNever;           // of the public client's blind pushes
-    Instant doubt_at = kNever;           // when the pool is told that it is out, and not confirmed
-    Instant vouched = submitted;         // when a relay last stood for it
+    std::vector<size_t> waiting{0};  // for their results, which come even after `ended`
+    Instant way_found = kNever;      // since when a client that it has not tried has had one
+    Instant word_due = kNever;       // of the public client's blind pushes
+    Instant doubt_at = kNever;       // when the pool is told that it is out, and not confirmed
+    Instant vouched = submitted;     // when a relay last stood for it
+    Instant resumed = kLongAgo;      // when the last outage that counts ended
+    Instant headway_until = kLongAgo;
+    std::map<size_t, size_t> taken;  // bytes, by client
+    int outages = 0;
     Instant lacked_since = kNever;       // by all relays in reach, although one has stood for it
     std::set<wire::RelayId> announcers;  // of it, or of a descendant
     std::vector<wire::RelayId> holders;
@@ -147,6 +165,7 @@ class Handover {
   void let_descendants_wait(const Open& open, Instant now);
   Held held_in_reach(size_t index, const Client& client, Instant now) const;
   std::set<wire::RelayId> unheard_by(const std::set<wire::RelayId>& relays) const;
+  void note_headway(std::span<const Way> ways, Instant now);
   void note_lack(Open& open, std::span<const Way> ways, Instant now) const;
   bool is_for_the_pool(const Open& open, const Client& hidden) const;
   bool may_get_further(const Open& open, std::span<const Way> ways, size_t index,
@@ -162,12 +181,17 @@ class Handover {
     return std::max(open.handed + kPatience,
                     std::max(open.submitted, open.moved_up) + kLongPatience);
   }
+  static Instant spared_until(const Open& open, bool stranded) {
+    return std::max(open.headway_until, open.resumed + (stranded ? kPatience : kLongPatience));
+  }
 
   Listener& listener_;
   RelayClocks clocks_;
   SubmittedBranches branches_;
   std::map<ledger::Hash, Instant> kept_in_;  // until when
-  boost::circular_buffer_space_optimized<ledger::Hash> claimed_{wire::kForkWindow};
+  // The newest first.
+  boost::circular_buffer_space_optimized<std::pair<ledger::Hash, bool>> claims_{wire::kForkWindow};
+  Instant connected_since_ = kNever;
   std::map<std::pair<size_t, wire::RelayId>, Heard> heard_;  // the last, by client and relay
   std::list<Open> open_;                                     // the oldest first
 };

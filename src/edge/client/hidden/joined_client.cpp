@@ -40,6 +40,7 @@ class JoinedClient::Member final : public Listener, public wire::Outbox {
   Instant due;
   wire::Endpoint address{};
   bool exposed = false;
+  Instant heard = kLongAgo;
 
  private:
   bool is_public() const { return index_ == 0; }
@@ -180,6 +181,7 @@ void JoinedClient::receive(const wire::Path& path, ByteView datagram, Instant ar
   now_ = std::max(now_, arrived);
   if (!chain_ || path.local < public_locals_) return own().receive(path, datagram, arrived);
   Member& member = *members_[path.local - public_locals_ + 1];
+  member.heard = std::max(member.heard, arrived);
   if (member.started(arrived)) member.wake().receive({path.remote, 0}, datagram, arrived);
 }
 
@@ -234,11 +236,17 @@ void JoinedClient::hand_over(Instant now) {
   while (const auto done = handover_.next_to_withdraw()) {
     for (const size_t member : done->second) members_[member]->wake().withdraw(done->first);
   }
+  const auto has_a_way = [&](const auto& member) {
+    return member->client->hops(now) || member->client->status() == Status::isolated;
+  };
+  handover_.set_connected(std::ranges::any_of(members_, has_a_way), now);
   while (!handover_.idle()) {
     std::vector<Handover::Way> ways;
     ways.reserve(members_.size());
-    for (const auto& member : members_)
-      ways.push_back({&*member->client, member->client->hops(now).has_value(), member->exposed});
+    for (const auto& member : members_) {
+      ways.push_back({&*member->client, member->client->hops(now).has_value(), member->exposed,
+                      member->heard});
+    }
     // Even a relay that is cut off from the mesh is better than none.
     if (std::ranges::none_of(ways, &Handover::Way::works)) {
       for (size_t index = 0; index < ways.size(); ++index)

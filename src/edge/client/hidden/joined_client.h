@@ -61,8 +61,8 @@ class JoinedClient {
   }
   Instant advance(Instant now, WallTime wall);
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
-  // The pool has mined this block, although it may be under way as foreign.
-  void claim(const ledger::Hash& block) { handover_.claim(block); }
+  // See Handover.
+  void claim(const ledger::Hash& block, bool is_pools = true) { handover_.claim(block, is_pools); }
   // See Handover. Nothing without hidden addresses.
   std::optional<ledger::Hash> kept_in() const {
     return chain_ ? handover_.kept_in(chain_->headers(), now_) : std::nullopt;

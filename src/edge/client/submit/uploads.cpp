@@ -24,8 +24,6 @@ constexpr uint32_t kLittleLoss = 8;
 // Enough to show whether data gets there, and for the taker to measure the link.
 constexpr uint32_t kSampleBytes = transfer::Line::kLeastTrain * wire::kPieceBytes;
 
-constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
-constexpr double kTrickle = kAssumedRate / 3;
 // Of the uplink's rate. Framing, loss and pacing alone leave more.
 constexpr double kSlowShare = 0.6;
 // The least that a client needs, and what is left of that after framing and loss.
@@ -156,6 +154,14 @@ void Uploads::hold(const transfer::PreparedBlockPtr& prepared, bool for_another)
   assert(item.info == prepared->info());
   item.for_another = for_another && (item.submissions == 0 || item.for_another);
   ++item.submissions;
+}
+
+size_t Uploads::bytes_taken(const ledger::Hash& hash) const {
+  const auto item = items_.find(hash);
+  if (item == items_.end()) return 0;
+  size_t bytes = 0;
+  for (const auto& [path, account] : item->second.accounts) bytes += account.acknowledged;
+  return bytes;
 }
 
 void Uploads::release(const ledger::Hash& hash) {

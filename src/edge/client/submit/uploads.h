@@ -39,6 +39,10 @@ namespace tessera::client {
 
 // What the uplink's own queue is taken to hold.
 inline constexpr Duration kUplinkQueue = 100ms;
+// Of an uplink that has not been measured.
+inline constexpr double kAssumedRate = transfer::mbit_to_bytes_per_s(1);
+// An upload that is slower makes no headway.
+inline constexpr double kTrickle = kAssumedRate / 3;
 
 // The plan behind its offer, which goes twice unless `once`.
 transfer::Transmission push_behind(const wire::Offer& offer, bool once, wire::Channel& way,
@@ -149,6 +153,8 @@ class Uploads {
   bool affords(const ledger::Hash& hash, uint32_t datagrams) const;
   // When a taker last acknowledged bytes of a held block.
   Instant moved(const ledger::Hash& hash) const { return items_.at(hash).moved; }
+  // What all takers together have acknowledged.
+  size_t bytes_taken(const ledger::Hash& hash) const;
 
   // Who holds a live lease for a block that no relay has yet, if anyone.
   std::optional<Route> holder(Instant now) const;
