@@ -8,6 +8,7 @@
 #include "base/warm_heap.h"
 #include "monitor/http_connection.h"
 #include "monitor/socket_address.h"
+#include "net/hidden_lines.h"
 #include "net/tcp.h"
 
 namespace tessera::monitor {
@@ -87,6 +88,7 @@ class Server::Impl {
         });
       }
       accept();
+      if (!net::keep_off_hidden_lines(socket.native_handle())) return;
       const auto open = open_connections();
       if (open.size() >= service_.limits.connections) open.back()->close();
       std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), error);  // TCP only

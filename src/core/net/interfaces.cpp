@@ -17,13 +17,7 @@
 namespace tessera::net {
 namespace {
 
-struct Route {
-  uint8_t type = RTN_UNREACHABLE;
-  uint32_t interface = 0;
-};
-
-// What the kernel would do with a datagram. Nothing is sent. `from` may be a wildcard.
-Route route_of(const wire::Endpoint& from, const wire::Endpoint& to) {
+Route look_up(const wire::Endpoint& from, const wire::Endpoint& to, unsigned flags) {
   const uint8_t size = is_ipv4(to) ? 4 : 16;
   const auto bits = static_cast<uint8_t>(8 * size);
   const uint32_t length = NLMSG_LENGTH(sizeof(rtmsg) + 2 * RTA_LENGTH(size));
@@ -33,7 +27,8 @@ Route route_of(const wire::Endpoint& from, const wire::Endpoint& to) {
       nlmsghdr{.nlmsg_len = length, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST});
   append_plain(request, rtmsg{.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6),
                               .rtm_dst_len = bits,
-                              .rtm_src_len = bits});
+                              .rtm_src_len = bits,
+                              .rtm_flags = flags});
   for (const auto& [type, end] : {std::pair(RTA_SRC, from), std::pair(RTA_DST, to)}) {
     append_plain(request,
                  rtattr{static_cast<uint16_t>(RTA_LENGTH(size)), static_cast<uint16_t>(type)});
@@ -53,6 +48,8 @@ Route route_of(const wire::Endpoint& from, const wire::Endpoint& to) {
     const auto attribute = in.get<rtattr>();
     Reader value(in.take(RTA_ALIGN(attribute.rta_len) - sizeof attribute));
     if (attribute.rta_type == RTA_OIF) route.interface = value.get<uint32_t>();
+    if (attribute.rta_type == RTA_GATEWAY || attribute.rta_type == RTA_VIA)
+      append(route.gateway, value.rest());
   }
   return route;
 }
@@ -109,10 +106,26 @@ bool can_be_bound(wire::Endpoint address) {
 
 }  // namespace
 
+bool Route::leaves() const { return type == RTN_UNICAST; }
+
+Route route_of(const wire::Endpoint& from, const wire::Endpoint& to) {
+  return look_up(from, to, 0);
+}
+
+// A datagram for it would take the loopback interface, but its entry in the table names its own.
+uint32_t interface_with(const wire::Endpoint& address) {
+  if (is_wildcard(address)) return 0;
+  const Route entry = look_up(wildcard_like(address), address, RTM_F_FIB_MATCH);
+  return entry.type == RTN_LOCAL ? entry.interface : 0;
+}
+
+wire::Endpoint wildcard_like(const wire::Endpoint& address) {
+  return *wire::parse_endpoint(is_ipv4(address) ? "0.0.0.0" : "::");
+}
+
 bool is_own_address(const wire::Endpoint& address) {
-  const wire::Endpoint any = *wire::parse_endpoint(is_ipv4(address) ? "0.0.0.0" : "::");
   return is_wildcard(address) ||
-         (route_of(any, address).type == RTN_LOCAL && can_be_bound(address));
+         (route_of(wildcard_like(address), address).type == RTN_LOCAL && can_be_bound(address));
 }
 
 bool shares_interface(const wire::Endpoint& from, const wire::Endpoint& to,

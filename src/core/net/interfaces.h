@@ -5,6 +5,23 @@
 
 namespace tessera::net {
 
+// What the kernel would do with a datagram. Nothing is sent.
+struct Route {
+  uint8_t type = 0;  // RTN_UNICAST and so on; 0 if there is none
+  uint32_t interface = 0;
+  Bytes gateway;
+
+  // It leads off this host.
+  bool leaves() const;
+  bool operator==(const Route&) const = default;
+};
+// `from` may be a wildcard.
+Route route_of(const wire::Endpoint& from, const wire::Endpoint& to);
+// The one that has this address. 0 if none has.
+uint32_t interface_with(const wire::Endpoint& address);
+// Of the same family.
+wire::Endpoint wildcard_like(const wire::Endpoint& address);
+
 // Whether this host now takes what is sent to it, and a socket can be bound to it. The port is
 // ignored. Neither shows the other: ip_nonlocal_bind allows any address, and a local route to a
 // whole IPv6 prefix allows none.

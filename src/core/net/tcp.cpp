@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "net/hidden_lines.h"
+
 namespace tessera::net {
 namespace {
 
@@ -67,6 +69,7 @@ void ConnectRace::begin(const Ends& ends) {
   epoll_event event{.events = EPOLLOUT | EPOLLONESHOT, .data = {.u64 = sockets_.size()}};
   // Small segments would cost a node on this host a millisecond for each block.
   const bool begun = fd >= 0 && (is_loopback(remote.endpoint()) || limit_segments(fd)) &&
+                     keep_off_hidden_lines(fd, ends.local, remote.endpoint()) &&
                      (is_wildcard(ends.local) || bind(fd, &local.any, local.size()) == 0) &&
                      (connect(fd, &remote.any, remote.size()) == 0 || errno == EINPROGRESS) &&
                      epoll_ctl(events_.get(), EPOLL_CTL_ADD, fd, &event) == 0;

@@ -7,6 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/error.h"
+#include "net/hidden_lines.h"
 #include "net/tcp.h"
 
 namespace tessera::bridge {
@@ -41,7 +42,7 @@ Acceptor::Acceptor(asio::io_context& io, const wire::Endpoint& address, SocketHa
 
 void Acceptor::accept() {
   acceptor_.async_accept([this](Error error, Socket socket) {
-    if (!error) on_socket_(std::move(socket));
+    if (!error && net::keep_off_hidden_lines(socket.native_handle())) on_socket_(std::move(socket));
     pause_.expires_after(error ? kPause : Duration{});
     // The kernel may have closed it, as `ss -K` asks.
     if (error) std::ignore = acceptor_.listen(asio::socket_base::max_listen_connections, error);

@@ -147,6 +147,7 @@ void share_with_owner(runner::Options& options) {
   if (!options.tcp.proxy && ((theirs && theirs->by_proxy) || discretion.by_proxy))
     throw InputError("the client in {} uses a proxy; give `submit` the same --proxy",
                      options.state.string());
+  if (!options.tcp.proxy) options.hidden_by_another = discretion.hidden;
   if (options.bind.empty() && !options.tcp.proxy) {
     if (theirs) options.bind = std::move(theirs->locals);
     // The host may have been renumbered since its client stopped. Only a pool has to be asked.

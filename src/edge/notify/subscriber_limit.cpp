@@ -10,6 +10,7 @@
 
 #include "base/files.h"
 #include "base/time.h"
+#include "net/hidden_lines.h"
 #include "net/tcp.h"
 
 namespace tessera::notify {
@@ -96,6 +97,9 @@ bool SubscriberLimit::on_event(ByteView part) {
     std::erase_if(connections_, [&](const auto& each) { return each.descriptor == descriptor; });
   } else if (event == ZMQ_EVENT_ACCEPTED) {
     connections_.push_back({descriptor});
+    with_connection(descriptor, [](int held) {
+      if (!net::keep_off_hidden_lines(held)) shutdown(held, SHUT_RDWR);
+    });
   }
   if (connections_.size() > most_) {
     const auto middle = connections_.begin() + static_cast<ptrdiff_t>(most_ / 2);
@@ -118,15 +122,19 @@ void SubscriberLimit::limit_bytes() {
   }
 }
 
-// Events come late, so the library may have closed it, and the number may be another file's by now.
 void SubscriberLimit::hang_up(int descriptor) const {
+  with_connection(descriptor, [](int held) { shutdown(held, SHUT_RDWR); });
+}
+
+// Events come late, so the library may have closed it, and the number may be another file's by now.
+void SubscriberLimit::with_connection(int descriptor, void (*act)(int)) const {
   const Descriptor copy(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
   const int held = copy.get() >= 0 ? copy.get() : descriptor;
   sockaddr_storage peer{};
   socklen_t size = sizeof peer;
   const bool is_connection = getpeername(held, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
   const std::scoped_lock lock(mutex_);
-  if (is_connection && local_name(held) == listening_on_) shutdown(held, SHUT_RDWR);
+  if (is_connection && local_name(held) == listening_on_) act(held);
 }
 
 }  // namespace tessera::notify

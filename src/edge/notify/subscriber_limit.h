@@ -51,6 +51,7 @@ class SubscriberLimit {
   void watch();
   bool on_event(ByteView part);
   void limit_bytes();
+  void with_connection(int descriptor, void (*act)(int)) const;
 
   zmq::socket_t& socket_;
   const size_t most_;

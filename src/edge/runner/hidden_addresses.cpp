@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "base/log.h"
+#include "net/interfaces.h"
 #include "net/udp.h"
 
 namespace tessera::runner {
@@ -40,21 +41,10 @@ bool has_host(std::span<const wire::Endpoint> addresses, const wire::Endpoint& a
   return std::ranges::count(addresses, host_of(address), wire::host_of) > 0;
 }
 
-std::vector<wire::Endpoint> public_sources(const Options& options) {
-  std::vector<wire::Endpoint> sources;
-  for (const wire::RosterRelay& relay : options.roster->relays) {
-    for (const wire::Endpoint& remote : relay.addresses) {
-      const std::optional<wire::Endpoint> source = source_toward(remote);
-      if (source && !has_host(sources, *source) && !has_host(options.hidden_bind, *source))
-        sources.push_back(*source);
-    }
-  }
-  if (sources.empty()) {
-    throw InputError(
-        "this host reaches no relay from any but a hidden address; name the public one with "
-        "--bind");
-  }
-  return sources;
+std::vector<wire::Endpoint> all_hidden(const Options& options) {
+  std::vector<wire::Endpoint> all = options.hidden_bind;
+  all.insert(all.end(), options.hidden_by_another.begin(), options.hidden_by_another.end());
+  return all;
 }
 
 }  // namespace
@@ -68,11 +58,38 @@ std::optional<wire::Endpoint> source_toward(const wire::Endpoint& remote) {
   return without_port(net::local_address(socket.get()));
 }
 
-std::vector<wire::Endpoint> addresses_to_bind(const Options& options) {
-  if (options.hidden_bind.empty()) return options.bind;
+std::vector<wire::Endpoint> relays_addresses(const wire::Roster& roster) {
+  std::vector<wire::Endpoint> all;
+  for (const wire::RosterRelay& relay : roster.relays)
+    all.insert(all.end(), relay.addresses.begin(), relay.addresses.end());
+  return all;
+}
+
+std::vector<wire::Endpoint> public_addresses(const Options& options) {
+  const std::vector<wire::Endpoint> hidden = all_hidden(options);
+  if (hidden.empty() || !options.bind.empty()) return options.bind;
+  const net::HiddenLines lines({}, hidden);
+  std::vector<wire::Endpoint> sources;
+  for (const wire::Endpoint& remote : relays_addresses(*options.roster)) {
+    const std::optional<wire::Endpoint> source = source_toward(remote);
+    if (source && !has_host(sources, *source) && !lines.shows(*source)) sources.push_back(*source);
+  }
+  // The line of one that is not there yet may be any.
+  if (sources.empty() || !std::ranges::all_of(hidden, net::is_own_address)) {
+    throw InputError(
+        "this host reaches no relay by a line that is known not to be hidden; name the public one "
+        "with --bind");
+  }
+  return sources;
+}
+
+std::shared_ptr<const net::HiddenLines> hidden_lines(const Options& options) {
+  const std::vector<wire::Endpoint> hidden = all_hidden(options);
+  if (hidden.empty()) return nullptr;
   if (options.serve) throw InputError("a client that serves has no use for a hidden address");
-  std::vector<wire::Endpoint> all = options.bind.empty() ? public_sources(options) : options.bind;
-  for (const wire::Endpoint& address : options.hidden_bind) {
+  const std::vector<wire::Endpoint> shown = public_addresses(options);
+  std::vector<wire::Endpoint> all = shown;
+  for (const wire::Endpoint& address : hidden) {
     if (has_host(all, address)) {
       throw InputError("{} is given twice; a hidden address must be used for nothing else",
                        to_string(address));
@@ -83,7 +100,9 @@ std::vector<wire::Endpoint> addresses_to_bind(const Options& options) {
     throw InputError("{} stands for every address, so none would be hidden; name one address",
                      to_string(*any));
   }
-  return all;
+  auto lines = std::make_shared<const net::HiddenLines>(shown, hidden);
+  lines->check(relays_addresses(*options.roster));
+  return lines;
 }
 
 HiddenState::HiddenState(const Options& options, const wire::Endpoint& local,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/hidden/joined_client.h"
+#include "net/hidden_lines.h"
 #include "runner/reporter.h"
 
 namespace tessera::runner {
@@ -9,10 +10,13 @@ namespace tessera::runner {
 // The address from which the host would send there. Nothing if it has no route.
 std::optional<wire::Endpoint> source_toward(const wire::Endpoint& remote);
 
-// Options::bind, then Options::hidden_bind. A wildcard would answer at a hidden address, and send
-// the pool's key from it once the other line is down. So without `bind`, the public addresses are
-// those from which the host reaches the relays now. Throws InputError if an address is not hidden.
-std::vector<wire::Endpoint> addresses_to_bind(const Options& options);
+std::vector<wire::Endpoint> relays_addresses(const wire::Roster& roster);
+
+// Options::bind. Beside hidden addresses no wildcard will do, so if that is empty, they are those
+// from which the host reaches the relays now by other lines.
+std::vector<wire::Endpoint> public_addresses(const Options& options);
+// Null if the host has none. Throws InputError if they would not stay hidden.
+std::shared_ptr<const net::HiddenLines> hidden_lines(const Options& options);
 
 // One hidden address's state is a client's, in hidden/ADDRESS below Options::state.
 class HiddenState {

@@ -79,7 +79,8 @@ class Runner::Impl : public Reporter {
         state_->note({.by_proxy = options_.tcp.proxy.has_value(),
                       .one_address = shows_one_address(options_),
                       .relays_only = !meets_strangers(options_),
-                      .addresses = hidden_.empty() ? options_.bind : public_locals()});
+                      .addresses = hidden_.empty() ? options_.bind : public_locals(),
+                      .hidden = options_.hidden_bind});
       }
       if (options_.from && state_ && !state_->memory().record.has_begun()) on_first_debt();
       report_remembered_tip();
@@ -287,6 +288,7 @@ class Runner::Impl : public Reporter {
 
   void keep_house() {
     housekeeping_due_ = monotonic_now() + kHousekeepingPeriod;
+    sockets_.review_lines();
     for (; recent_blocks_.size() > kRivalBlocks; recent_blocks_.pop_front())
       mempool_.remove_mined(*recent_blocks_.front());
     if (state_ && later_tips_.empty()) {
@@ -590,6 +592,13 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
     if (submission.options.claim == wire::Claim::mined)
       impl->client().own().count_as_mined(submission.block->hash());
     impl->submissions().push(lane, submission);
+  });
+}
+
+void Runner::claim(const ledger::Hash& block, bool is_pools) {
+  impl_->post([impl = impl_.get(), block, is_pools] {
+    impl->client().claim(block, is_pools);
+    if (is_pools) impl->client().own().count_as_mined(block);
   });
 }
 

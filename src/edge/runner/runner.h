@@ -107,6 +107,8 @@ struct Options {
   // Further local addresses, each on a line of its own, at which the client is a plain node that
   // nobody can link to the others: see client::JoinedClient. No address may then be a wildcard.
   std::vector<wire::Endpoint> hidden_bind;
+  // Those of another client on this host, whose lines this one keeps off: see net::HiddenLines.
+  std::vector<wire::Endpoint> hidden_by_another;
   tcp::Options tcp;
   // Every block of the best chain from this height up is delivered, whatever earlier runs have had.
   std::optional<ledger::Height> from;
@@ -203,6 +205,9 @@ class Runner {
               uint64_t lane = 0, bool takes_over = false);
   // Ends the submission of a block that is under way, as timed out.
   void withdraw(const ledger::Hash& block);
+  // Whether a block is the pool's after all, whatever SubmitOptions::foreign said. The next
+  // submit() that is not foreign claims it again.
+  void claim(const ledger::Hash& block, bool is_pools);
   // Known transactions need not be fetched with their block. When the mempool is full, the `source`
   // that gave most loses its oldest.
   void add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source = 0);

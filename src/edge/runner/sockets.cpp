@@ -17,6 +17,7 @@ constexpr net::SocketOptions kSocketOptions{.gro = true, .timestamps = true};
 // one whose address goes and comes back.
 constexpr net::SocketOptions kAheadOptions{.gro = true, .timestamps = true, .free_bind = true};
 constexpr size_t kMaxMessagesPerDrain = 16'384;
+constexpr std::string_view kCannotTie = "cannot tie a socket to its line, which needs Linux 5.7";
 
 // Of IP and UDP.
 size_t header_bytes(const wire::Path& path) { return is_ipv4(path.remote) ? 28 : 48; }
@@ -28,6 +29,12 @@ struct Bound {
 
 Bound bind_to(const wire::Endpoint& address, const net::SocketOptions& options = kSocketOptions) {
   return {address, net::bind_udp(address, options)};
+}
+
+Descriptor bind_tied(const wire::Endpoint& address, uint32_t interface) {
+  Descriptor socket = net::open_udp(is_ipv4(address));
+  if (!net::tie(socket.get(), interface)) throw_errno(kCannotTie);
+  return net::bind_udp(std::move(socket), address, kAheadOptions);
 }
 
 std::vector<Bound> bind_wildcards() {
@@ -95,7 +102,8 @@ void take_former_port(Bound& bound, std::span<const wire::Endpoint> former) {
 std::vector<Sockets::Local> Sockets::open_udp(const Options& options,
                                               std::span<const wire::Endpoint> former) {
   if (options.tcp.proxy) return {};
-  const std::vector<wire::Endpoint> addresses = addresses_to_bind(options);
+  std::vector<wire::Endpoint> addresses = public_addresses(options);
+  addresses.insert(addresses.end(), options.hidden_bind.begin(), options.hidden_bind.end());
   std::vector<Local> locals;
   for (Bound& bound :
        with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), options.serve)) {
@@ -107,13 +115,38 @@ std::vector<Sockets::Local> Sockets::open_udp(const Options& options,
 }
 
 Sockets::Sockets(const Options& options, std::span<const wire::Endpoint> former)
-    : locals_(open_udp(options, former)),
+    : lines_(hidden_lines(options)),
+      relays_(relays_addresses(*options.roster)),
+      locals_(open_udp(options, former)),
       serves_(options.serve.has_value()),
       naps_(!serves_ && !options.pool_key && options.hidden_bind.empty()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(make_outbox()),
       tcp_(options, locals()) {
   for (const Local& local : locals_) prefer_lasting_address(local.socket);
+  if (!lines_) return;
+  net::guard_connections(lines_);
+  for (Local& local : locals_) {
+    local.interface = lines_->interface_for(local.wanted, relays_);
+    if (!net::tie(local.socket.get(), local.interface)) throw_errno(kCannotTie);
+  }
+}
+
+// A tie cannot be changed, but sockets on different interfaces may have the same port.
+void Sockets::review_lines() try {
+  if (!lines_) return;
+  for (Local& local : locals_) {
+    const uint32_t interface = lines_->interface_for(local.wanted, relays_);
+    if (interface == local.interface) continue;
+    outbox_.flush();
+    local.socket = bind_tied(local.present, interface);
+    local.interface = interface;
+    local.other = Descriptor();
+    local.on_trial = false;
+    outbox_ = make_outbox();
+  }
+} catch (const std::runtime_error&) {
+  return;  // The host has no descriptor to spare until the next review.
 }
 
 net::UdpOutbox Sockets::make_outbox() const {
@@ -166,10 +199,10 @@ void Sockets::try_other_port(Local& local, const wire::Endpoint& to, ByteView da
   const PortTrial::Copy copy = local.trial.on_send(to, datagram, monotonic_now());
   if (copy == PortTrial::Copy::from_new_trial_port) {
     try {
-      local.other = net::bind_udp(local.wanted, kAheadOptions);
+      local.other = bind_tied(local.wanted, local.interface);
       local.on_trial = true;
       prefer_lasting_address(local.other);
-    } catch (const InputError&) {
+    } catch (const std::runtime_error&) {
       return;  // The host has no descriptor or port to spare until the next trial.
     }
   }

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "client/hidden/joined_client.h"
+#include "net/hidden_lines.h"
 #include "net/udp.h"
 #include "runner/nap.h"
 #include "runner/port_trial.h"
@@ -27,6 +28,8 @@ class Sockets final : public wire::Outbox {
   void show_ports(std::span<client::RelayView> relays) const;
   const Traffic& traffic() const { return traffic_; }
   TcpSide& tcp() { return tcp_; }
+  // Ties each to the interface that net::HiddenLines gives it now. Call it about once a second.
+  void review_lines();
 
   // Single datagrams and all that go by TCP wait for flush().
   void send_train(const wire::Path& path, ByteView train, size_t stride) override;
@@ -53,6 +56,7 @@ class Sockets final : public wire::Outbox {
     Descriptor other;
     bool on_trial = false;
     Nap nap{};
+    uint32_t interface = 0;  // to which both are tied
   };
 
   static std::vector<Local> open_udp(const Options& options,
@@ -62,6 +66,8 @@ class Sockets final : public wire::Outbox {
   void try_other_port(Local& local, const wire::Endpoint& to, ByteView datagram);
   void drain_other(size_t index, const tcp::Take& take);
 
+  const std::shared_ptr<const net::HiddenLines> lines_;
+  const std::vector<wire::Endpoint> relays_;
   std::vector<Local> locals_;
   bool serves_;
   bool naps_;  // Others wait for a server, and a pool's milliseconds are dear.

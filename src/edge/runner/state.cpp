@@ -20,10 +20,32 @@ constexpr std::array kDiscretionMarks{std::pair("by-proxy", &Discretion::by_prox
                                       std::pair("one-address", &Discretion::one_address),
                                       std::pair("relays-only", &Discretion::relays_only)};
 constexpr const char* kAddresses = "addresses";
+constexpr const char* kHiddenAddresses = "hidden-addresses";
 
-std::string addresses_in(const fs::path& directory) {
-  const Bytes bytes = try_read_file(directory / kAddresses).value_or(Bytes());
-  return {bytes.begin(), bytes.end()};
+std::vector<wire::Endpoint> addresses_in(const fs::path& file) {
+  const Bytes bytes = try_read_file(file).value_or(Bytes());
+  std::istringstream words(std::string(bytes.begin(), bytes.end()));
+  std::vector<wire::Endpoint> addresses;
+  for (std::string word; words >> word;) {
+    if (const auto address = wire::parse_endpoint(word)) addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+void note_addresses(const fs::path& file, std::vector<wire::Endpoint> addresses,
+                    std::string_view otherwise) {
+  std::string text;
+  for (wire::Endpoint& address : addresses) {
+    address.port = 0;
+    text += to_string(address) + "\n";
+  }
+  if (addresses == addresses_in(file)) return;
+  if (fs::exists(file)) Folder(file.parent_path()).remove(file.filename());
+  try {
+    if (!text.empty()) write_file(file, bytes_of_text(text));
+  } catch (const std::runtime_error& error) {
+    log_line("warning: {}; {}", error.what(), otherwise);
+  }
 }
 
 Descriptor lock_directory(const fs::path& directory) {
@@ -104,10 +126,8 @@ std::vector<client::Memory::Relay> tickets_in(const fs::path& directory) {
 Discretion discretion_in(const fs::path& directory) {
   Discretion discretion;
   for (const auto& [mark, rule] : kDiscretionMarks) discretion.*rule = fs::exists(directory / mark);
-  std::istringstream words(addresses_in(directory));
-  for (std::string word; words >> word;) {
-    if (const auto address = wire::parse_endpoint(word)) discretion.addresses.push_back(*address);
-  }
+  discretion.addresses = addresses_in(directory / kAddresses);
+  discretion.hidden = addresses_in(directory / kHiddenAddresses);
   return discretion;
 }
 
@@ -117,18 +137,10 @@ void State::note(const Discretion& discretion) const {
     if (discretion.*rule == fs::exists(directory / mark)) continue;
     discretion.*rule ? write_file(directory / mark, {}) : Folder(directory).remove(mark);
   }
-  std::string text;
-  for (wire::Endpoint address : discretion.addresses) {
-    address.port = 0;
-    text += to_string(address) + "\n";
-  }
-  if (text == addresses_in(directory)) return;
-  if (fs::exists(directory / kAddresses)) Folder(directory).remove(kAddresses);
-  try {
-    if (!text.empty()) write_file(directory / kAddresses, bytes_of_text(text));
-  } catch (const std::runtime_error& error) {
-    log_line("warning: {}; once this client has stopped, `submit` needs its --bind", error.what());
-  }
+  note_addresses(directory / kAddresses, discretion.addresses,
+                 "once this client has stopped, `submit` needs its --bind");
+  note_addresses(directory / kHiddenAddresses, discretion.hidden,
+                 "`submit` may take a hidden line");
 }
 
 void State::write_memory(client::Memory memory) {

@@ -20,6 +20,7 @@ struct Discretion {
   bool one_address = false;
   bool relays_only = false;
   std::vector<wire::Endpoint> addresses{};  // the public ones that it binds. Ports are not kept.
+  std::vector<wire::Endpoint> hidden{};
 };
 // That of the last client that followed the chain there.
 Discretion discretion_in(const std::filesystem::path& directory);

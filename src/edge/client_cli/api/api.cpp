@@ -1,5 +1,6 @@
 #include "client_cli/api/api.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <latch>
 
 #include "base/log.h"
@@ -87,8 +88,23 @@ class Api::Impl final : public EventLines {
     const std::string name = kind == "tip" ? "" : kind == "trouble" ? trouble_ : kind;
     server_.post([this, name, stands, ended = line.value("ended", false),
                   text = line.dump(-1, ' ', false, Line::error_handler_t::replace)] {
-      if (stands) feed_.set_standing(name, ended ? std::nullopt : std::optional(text));
-      feed_.add_line(text);
+      const std::string shown = name.starts_with("trouble") ? without_hidden(text) : text;
+      if (stands) feed_.set_standing(name, ended ? std::nullopt : std::optional(shown));
+      feed_.add_line(shown);
+    });
+  }
+
+  // Anyone may read these pages, so a hidden address goes by its place among the flags.
+  std::string without_hidden(std::string text) const {
+    for (size_t number = 1; const runner::Snapshot::Hidden& hidden : runner_.snapshot().hidden)
+      boost::replace_all(text, to_string(hidden.address), fmt::format("hidden-{}", number++));
+    return text;
+  }
+
+  void give_status(monitor::Reply reply) const {
+    answer_with_status(report_, [this, reply = std::move(reply)](monitor::Response page) {
+      page.body = without_hidden(std::move(page.body));
+      reply(std::move(page));
     });
   }
 
@@ -111,7 +127,7 @@ class Api::Impl final : public EventLines {
     is_built_.wait();
     if (request.method != "GET") return reply({405, "Only GET is served here.\n"});
     if (request.target == "/events") return add_reader(request, std::move(reply));
-    if (request.target == "/status") return answer_with_status(report_, reply);
+    if (request.target == "/status") return give_status(std::move(reply));
     if (!request.target.starts_with(kBlockPages))
       return reply({404, "There are /events?after=HASH, /block/HASH and /status.\n"});
     const std::string text = request.target.substr(kBlockPages.size());

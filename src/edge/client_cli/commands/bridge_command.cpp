@@ -140,6 +140,11 @@ class BridgeCommand : public ClientCommand {
           "with --hidden-bind the bridge must know which blocks are the pool's: give --rpc and "
           "have the pool software submit there, or give --trust-node-blocks");
     }
+    require_off_hidden_lines(client, "--listen", bridge_.listen);
+    require_off_hidden_lines(client, "--rpc", bridge_.rpc);
+    require_off_hidden_lines(client, "--metrics", bridge_.metrics);
+    require_off_hidden_lines(client, "--api", common_.api());
+    require_off_hidden_lines(client, bridge_.notify);
     bridge::Bridge bridge(std::move(client), bridge_);
     const StatusSocket::Reporter report = [&](const auto& give) {
       bridge.summarise([&bridge, give](const bridge::Summary& summary) {

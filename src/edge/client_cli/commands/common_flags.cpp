@@ -6,6 +6,7 @@
 #include "client_cli/commands/config_file.h"
 #include "config/key_file.h"
 #include "config/roster_servers.h"
+#include "runner/hidden_addresses.h"
 #include "runner/tcp_side.h"
 #include "wire/networks.h"
 #include "wire/report.h"
@@ -175,6 +176,26 @@ wire::SecretKey CommonFlags::load_pool_key(const wire::Roster& roster) const {
   if (!follows_) throw InputError("{}", problem);
   log_line("warning: {}; the client follows as a node until the relays list it", problem);
   return key;
+}
+
+void require_off_hidden_lines(const runner::Options& client, std::string_view flag,
+                              const std::optional<wire::Endpoint>& address) {
+  const auto lines = runner::hidden_lines(runner::with_tcp_rules(client));
+  if (!lines || !address || !lines->shows(*address)) return;
+  throw InputError(
+      "{0} could be called by the hidden line, which would show the pool there; give {0} a port "
+      "alone, or one address of another line",
+      flag);
+}
+
+// ZeroMQ also takes `*` and the names of interfaces.
+void require_off_hidden_lines(const runner::Options& client, const notify::Options& notify) {
+  constexpr std::string_view kTcp = "tcp://";
+  const std::string_view url = notify.zmq;
+  if (url.empty() || url.starts_with("ipc://")) return;
+  const std::string_view host =
+      url.starts_with(kTcp) ? url.substr(kTcp.size(), url.rfind(':') - kTcp.size()) : "";
+  require_off_hidden_lines(client, "--zmq", wire::parse_endpoint(host).value_or(wire::Endpoint{}));
 }
 
 void add_notify_flags(CLI::App& flags, notify::Options& options) {

@@ -45,6 +45,11 @@ class CommonFlags {
   std::optional<uint16_t> serve_outside_port_;
 };
 
+// Beside hidden addresses, these throw unless the flag's port is closed to their lines.
+void require_off_hidden_lines(const runner::Options& client, std::string_view flag,
+                              const std::optional<wire::Endpoint>& address);
+void require_off_hidden_lines(const runner::Options& client, const notify::Options& notify);
+
 void add_notify_flags(CLI::App& flags, notify::Options& options);
 
 }  // namespace tessera::client_cli

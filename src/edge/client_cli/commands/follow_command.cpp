@@ -58,6 +58,9 @@ class FollowCommand : public ClientCommand {
     if (after_ && !follow_.place.after)
       throw InputError("--after needs a block's hash, of 64 hexadecimal digits, and not \"{}\"",
                        *after_);
+    require_off_hidden_lines(options, "--metrics", follow_.metrics);
+    require_off_hidden_lines(options, "--api", follow_.api);
+    require_off_hidden_lines(options, follow_.notify);
     follow(std::move(options), follow_);
     return 0;
   }
