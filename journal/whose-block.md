@@ -29,4 +29,5 @@ A block that pool software gives to `--rpc` is. Of a block that the pool's node 
 ## Cost
 
 A pool whose software falls back on its node, as while the bridge restarts, has that block kept in during a hijack unless it gives the flag. It is told so within about 6 s.
-A kill between `submitblock` and the write of the hash has the same effect.
+
+Since [hidden-5306](bugs/hidden-5306-stranger-or-invalid-block-exposes.md) the caller needs a password. [What `null` promises](null-beside-a-hidden-address.md) covers a kill.

@@ -217,6 +217,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       sends_templates_(is_pool_ && options.send_templates),
       asks_for_transactions_(options.ask_for_transactions),
       hides_(!client.hidden_bind.empty()),
+      has_spare_(!client.site.empty()),
       trusts_node_blocks_(options.trust_node_blocks),
       instant_templates_(options.instant_templates),
       nonce_(Reader(wire::SecretKey::random_seed()).get<uint64_t>()),
@@ -592,11 +593,12 @@ void Coordinator::update_in_step() {
                           (follows && std::ranges::any_of(announced_, reached)));
 }
 
-void Coordinator::submit(ledger::BlockPtr block, Duration timeout, const Done& done) {
+void Coordinator::submit(ledger::BlockPtr block, Duration timeout, bool is_pools,
+                         const Done& done) {
   if (chain_.find(block->header().parent) != nullptr) pools_block_ = block->hash();
-  pool_blocks_.on_given(block->header());
+  if (!is_pools) held_back_.insert(block->hash());
   submit_in(++last_id_, std::move(block), Way::pool, "pool software", done,
-            {.timeout = timeout, .ends_branch = true});
+            {.timeout = timeout, .ends_branch = true, .foreign = !is_pools});
 }
 
 void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std::string source,
@@ -614,6 +616,7 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
   auto record = [this, source = std::move(source), done, way, header = block->header(),
                  since = monotonic_now()](const client::SubmitResult& result) {
     under_way_.extract(result.block);
+    held_back_.erase(result.block);
     if (!done(result)) return;
     if (pools_block_ == result.block) pools_block_ = {};
     ++results_[result.state];

@@ -44,7 +44,15 @@ class Coordinator : private client::Listener {
   // Returns whether the result is the block's last, which is then logged and counted.
   using Done = std::function<bool(const client::SubmitResult&)>;
   // A block from pool software. It goes at once, behind no other.
-  void submit(ledger::BlockPtr block, Duration timeout, const Done& done);
+  void submit(ledger::BlockPtr block, Duration timeout, bool is_pools, const Done& done);
+  // Before or after submit(): it is from the pool's software, or the nodes have called it invalid.
+  void claim(const ledger::Header& block, bool is_pools);
+  bool hides() const { return hides_; }
+  // Whether this block might never leave a hidden address if the bridge ended now. A restart would
+  // know it by the state, but a spare that takes over would not.
+  bool depends_on_this_run(const ledger::Hash& block) const;
+  // There may be a spare, and a way is open by which blocks leave before it needs them.
+  bool has_spare_and_way() const;
 
   Summary summary() const;
   void write_metrics(monitor::Metrics& metrics) const;
@@ -116,6 +124,7 @@ class Coordinator : private client::Listener {
   const bool sends_templates_;
   const bool asks_for_transactions_;
   const bool hides_;
+  const bool has_spare_;  // or may have
   const bool trusts_node_blocks_;
   const bool instant_templates_;
   const uint64_t nonce_;
@@ -146,7 +155,8 @@ class Coordinator : private client::Listener {
   Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
   RecentHashes claimed_;  // txids
   PoolBlocks pool_blocks_;
-  RecentHashes seen_;  // wtxids that need not be taken from a template
+  std::set<ledger::Hash> held_back_;  // given to --rpc, and under way as foreign
+  RecentHashes seen_;                 // wtxids that need not be taken from a template
 
   prometheus::Registry registry_;
   prometheus::Histogram& node_delay_;

@@ -114,6 +114,28 @@ bool Coordinator::is_foreign(const ledger::Hash& block) const {
   return hides_ && !trusts_node_blocks_ && !pool_blocks_.contains(block);
 }
 
+void Coordinator::claim(const ledger::Header& block, bool is_pools) {
+  const ledger::Hash hash = block.hash();
+  is_pools ? pool_blocks_.on_given(block) : pool_blocks_.on_refused(hash);
+  if (!under_way_.contains(hash) && !is_pools) return;
+  if (is_pools) {
+    held_back_.erase(hash);
+  } else {
+    held_back_.insert(hash);
+  }
+  runner_.claim(hash, is_pools);
+}
+
+bool Coordinator::depends_on_this_run(const ledger::Hash& block) const {
+  return hides_ && !trusts_node_blocks_ && chain_.find(block) == nullptr &&
+         (has_spare_ || !pool_blocks_.is_kept(block));
+}
+
+bool Coordinator::has_spare_and_way() const {
+  return has_spare_ &&
+         runner_.snapshot().route.value_or(client::Route::none) != client::Route::none;
+}
+
 // A peer tells of its chain only by the blocks that it gives.
 ledger::Height Coordinator::top_of_nodes() const {
   ledger::Height top = 0;
@@ -127,7 +149,7 @@ ledger::Height Coordinator::top_of_nodes() const {
 bool Coordinator::submit_from_rpc(ledger::BlockPtr block, bool foreign) {
   if (under_way_.contains(block->hash())) {
     // It may be held back as foreign, and a second submitter ends that.
-    if (!foreign && is_foreign(block->hash())) {
+    if (!foreign && (held_back_.erase(block->hash()) > 0 || is_foreign(block->hash()))) {
       runner_.submit(
           std::move(block), [](const auto&) {}, {.claim = wire::Claim::unknown}, ++last_id_);
     }

@@ -179,6 +179,19 @@ asio::awaitable<NodeVerdict> NodeRpc::submit(ledger::BlockPtr block, std::string
   co_return verdict;
 }
 
+asio::awaitable<std::optional<unsigned>> NodeRpc::status_for(std::string authorization,
+                                                             Duration timeout) {
+  monitor::Request request{.repeatable = true};
+  request.body = call_text("getbestblockhash", "[]");
+  request.authorization = std::move(authorization);
+  try {
+    const monitor::Response response = co_await pass_on(std::move(request), timeout);
+    co_return response.status;
+  } catch (const rpc::NoAnswer&) {
+    co_return std::nullopt;
+  }
+}
+
 asio::awaitable<std::string> NodeRpc::body_for(std::string text, Duration timeout) {
   monitor::Request request{.repeatable = true};
   request.body = std::move(text);

@@ -61,6 +61,9 @@ class NodeRpc {
   // Whether the node says that it has had the block, and not as an orphan or a bare header. Nothing
   // if it does not say.
   boost::asio::awaitable<std::optional<bool>> has_block(ledger::Hash block, Duration timeout);
+  // The HTTP status of a harmless call with this password. Nothing if no answer comes.
+  boost::asio::awaitable<std::optional<unsigned>> status_for(std::string authorization,
+                                                             Duration timeout);
   // Each of these is empty if it does not say.
   boost::asio::awaitable<Bytes> bytes_of_block(ledger::Hash block, Duration timeout);
   boost::asio::awaitable<std::optional<ledger::Hash>> hash_at(ledger::Height height,

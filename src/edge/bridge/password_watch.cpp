@@ -17,19 +17,6 @@ constexpr unsigned kWrongPassword = 401;
 constexpr unsigned kForbidden = 403;
 constexpr Duration kCheckTime = 10s;
 
-// A node that does not answer counts as denying it.
-asio::awaitable<unsigned> status_for(NodeRpc& node, std::string authorization) {
-  monitor::Request request{.repeatable = true};
-  request.body = R"({"id":1,"method":"getbestblockhash","params":[]})";
-  request.authorization = std::move(authorization);
-  try {
-    const monitor::Response response = co_await node.pass_on(std::move(request), kCheckTime);
-    co_return response.status;
-  } catch (const rpc::NoAnswer&) {
-    co_return kWrongPassword;
-  }
-}
-
 }  // namespace
 
 void PasswordWatch::on_served(const Caller& caller, const std::string& authorization,
@@ -80,7 +67,8 @@ asio::awaitable<void> PasswordWatch::watch(Caller caller, WatchedPtr watched) {
   const auto is_current = [&] { return watched_.contains(caller) && watched_[caller] == watched; };
   for (bool was_allowed = false; is_current();) {
     ask_now(*watched);
-    const unsigned status = co_await status_for(*watched->node, watched->authorization);
+    const auto answer = co_await watched->node->status_for(watched->authorization, kCheckTime);
+    const unsigned status = answer.value_or(kWrongPassword);  // Silence counts as a denial.
     if (is_current() && (status == kWrongPassword || (status == kForbidden && was_allowed)))
       withdraw(caller);
     was_allowed = status != kForbidden;

@@ -73,6 +73,12 @@ struct PoolServer::Gift {
   asio::cancellation_signal give_up;
 };
 
+// Of a request's blocks. It may be learnt after the answer.
+struct PoolServer::Ownership {
+  std::optional<bool> is_pools;
+  std::vector<ledger::Header> blocks;  // that the nodes have not refused
+};
+
 // One request, until it is answered and the node has had its calls.
 struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
   Exchange(std::string_view body, ComingBlock block, const ledger::ChainParams& chain,
@@ -123,6 +129,7 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
   std::vector<Response> answers;
   std::map<size_t, BlockStanding> blocks;  // by call
   std::deque<Gift> gifts;
+  std::shared_ptr<Ownership> ownership;  // if it has blocks
 };
 
 PoolServer::PoolServer(asio::io_context& io, Coordinator& coordinator,
@@ -156,8 +163,14 @@ void PoolServer::receive(monitor::Request request, monitor::Reply reply) {
 }
 
 void PoolServer::start(const ExchangePtr& exchange) {
+  const std::string& password = exchange->head.authorization;
+  const bool is_pools = has_password_ || !coordinator_.hides() || callers_.is_known(password);
+  if (exchange->has_block()) exchange->ownership = std::make_shared<Ownership>();
   for (const PoolCall& call : exchange->request.calls) {
-    if (call.block) submit(call, exchange->blocks[exchange->answers.size()]);
+    if (call.block) {
+      submit(call, is_pools, exchange->blocks[exchange->answers.size()]);
+      exchange->ownership->blocks.push_back(call.block->header());
+    }
     exchange->answers.push_back(call.refusal.value_or(
         !nodes_.empty() ? call.error(RpcError::internal, "The bridge has too many calls under way")
                         : call.error(RpcError::no_such_method,
@@ -165,6 +178,11 @@ void PoolServer::start(const ExchangePtr& exchange) {
                                      "submitblock")));
   }
   if (exchange->has_block()) {
+    if (is_pools) {
+      exchange->ownership->is_pools = true;
+    } else {
+      co_spawn(io_, ask_whose(exchange->ownership, password), asio::detached);
+    }
     exchange->overdue.expires_after(kPatience);
     exchange->overdue.async_wait([exchange](auto) { exchange->answer_if_only_the_node_is_late(); });
     co_spawn(io_, answer_at_loan(exchange), asio::detached);
@@ -198,8 +216,15 @@ void PoolServer::end_oldest(std::list<ExchangePtr>& waiting) {
   oldest->give_up.emit(asio::cancellation_type::terminal);
 }
 
-void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
+void PoolServer::claim(const ledger::Header& block, bool is_pools) {
+  if (const auto offer = under_way_.find(block.hash()); offer != under_way_.end())
+    offer->second.is_pools = is_pools;
+  coordinator_.claim(block, is_pools);
+}
+
+void PoolServer::submit(const PoolCall& call, bool is_pools, BlockStanding& standing) {
   const ledger::Hash& hash = call.block->hash();
+  if (is_pools) claim(call.block->header(), true);
   coordinator_.router().on_own_block(call.block);
   standing.is_duplicate =
       coordinator_.chain().find(hash) != nullptr || std::ranges::count(succeeded_, hash) > 0;
@@ -208,14 +233,15 @@ void PoolServer::submit(const PoolCall& call, BlockStanding& standing) {
     earlier->second.until = until;
   } else if (submitted_.has_room()) {
     const size_t bytes = call.block->bytes().size() * (call.other_form ? 2 : 1);
-    offer(under_way_[hash] = {call.block, call.other_form, submitted_.take(bytes), until});
+    offer(
+        under_way_[hash] = {call.block, call.other_form, submitted_.take(bytes), until, is_pools});
   } else {
     standing.relays.emplace();
   }
 }
 
 void PoolServer::offer(const Offer& offer) {
-  coordinator_.submit(offer.block, offer.until - monotonic_now(),
+  coordinator_.submit(offer.block, offer.until - monotonic_now(), offer.is_pools,
                       [this](const client::SubmitResult& result) { return on_submitted(result); });
 }
 
@@ -249,6 +275,29 @@ bool PoolServer::on_submitted(client::SubmitResult result) {
 
 // The analyser knows no coroutines.
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
+asio::awaitable<void> PoolServer::ask_whose(std::shared_ptr<Ownership> ownership,
+                                            std::string authorization) {
+  const bool is_pools = co_await callers_.is_taken(std::move(authorization), kOfferTime);
+  ownership->is_pools = is_pools;
+  for (const ledger::Header& block : ownership->blocks) {
+    if (is_pools) claim(block, true);
+  }
+}
+
+// Returns whether the block has one that does not depend on this run.
+asio::awaitable<bool> PoolServer::await_way_out(Exchange& exchange, size_t call) {
+  constexpr Duration kPeriod = 5ms;
+  const ledger::Hash& hash = exchange.request.calls[call].block->hash();
+  const std::optional<client::SubmitResult>& relays = exchange.blocks.at(call).relays;
+  while (exchange.ownership->is_pools != false && coordinator_.depends_on_this_run(hash)) {
+    if (relays) co_return relays->state != client::SubmitResult::State::timed_out;
+    const bool is_overdue = monotonic_now() >= exchange.due;
+    if (is_overdue && !coordinator_.has_spare_and_way()) co_return false;
+    co_await exchange.await_news(is_overdue ? 20 * kPeriod : kPeriod);
+  }
+  co_return true;
+}
+
 asio::awaitable<void> PoolServer::answer_at_loan(ExchangePtr exchange) {
   const ledger::Hash last = exchange->request.calls[exchange->blocks.rbegin()->first].block->hash();
   const Handover::Caller caller = exchange->caller();
@@ -353,10 +402,17 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
     return standing.node.kind == Kind::accepted ||
            std::ranges::any_of(nodes_, [&](auto& node) { return node.feed.has_accepted(hash); });
   };
+  if (standing.node.kind == Kind::refused && !accepted() && coordinator_.hides()) {
+    std::erase(exchange.ownership->blocks, asked.block->header());
+    if (exchange.ownership->is_pools == true) claim(asked.block->header(), false);
+  }
   while (!accepted() && !standing.relays && monotonic_now() < exchange.due)
     co_await exchange.await_news(exchange.due - monotonic_now());
   standing.is_validated = coordinator_.chain().find(hash) != nullptr;
   if (!accepted()) co_return;
+  standing.node = {Kind::known, "inconclusive"};
+  const bool is_safe = co_await await_way_out(exchange, call);
+  if (!is_safe) co_return;
   standing.node.kind = Kind::accepted;
   succeeded_.push_back(hash);
 }
@@ -364,7 +420,7 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
 // NOLINTEND(clang-analyzer-core.CallAndMessage)
 
 asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const PoolCall& call,
-                                              NodeRpc& node, const std::string& text) const {
+                                              NodeRpc& node, const std::string& text) {
   monitor::Request request = exchange.head;
   request.body = text;
   request.repeatable = rpc::is_repeatable(call.method);
@@ -373,7 +429,8 @@ asio::awaitable<Response> PoolServer::pass_on(const Exchange& exchange, const Po
   // A path names a wallet.
   if (request.target == "/" || (as_bridge && !has_password_)) request.target.clear();
   return as_bridge ? node.call(std::move(request), timeout)
-                   : node.pass_on(std::move(request), timeout);
+                   : callers_.overhear(exchange.head.authorization,
+                                       node.pass_on(std::move(request), timeout));
 }
 
 }  // namespace tessera::bridge

@@ -6,6 +6,10 @@
 // password of its own, they reach the node with the caller's credentials, so nobody gets more than
 // the node would give it.
 //
+// Beside hidden addresses, a block is the pool's only if its caller is (see PoolCallers), and the
+// nodes have not refused it. It has not succeeded while the bridge's end could keep it in. Its
+// answer waits for that, so that a proxy or the caller repeats the call if the bridge ends.
+//
 // Requests that wait are bounded by ending the oldest, whose caller has probably gone: what piles
 // up must never keep a new block or a new template out. But the node may be carrying out a call
 // that is not safe to repeat, such as a payment. So of those it is the newest that is refused,
@@ -16,6 +20,7 @@
 
 #include "bridge/coordinator.h"
 #include "bridge/pool_call.h"
+#include "bridge/pool_callers.h"
 #include "bridge/quota.h"
 
 namespace tessera::bridge {
@@ -42,6 +47,7 @@ class PoolServer {
  private:
   struct Exchange;
   struct Gift;
+  struct Ownership;
   using ExchangePtr = std::shared_ptr<Exchange>;
   // A block on its way to the relays.
   struct Offer {
@@ -49,6 +55,7 @@ class PoolServer {
     ledger::BlockPtr other_form;
     Quota::Share share;
     Instant until;
+    bool is_pools = false;
     std::string rejected_because;  // of the first form
   };
 
@@ -56,23 +63,28 @@ class PoolServer {
   void start(const ExchangePtr& exchange);
   static bool has_room(const std::list<ExchangePtr>& waiting, size_t bytes);
   static void end_oldest(std::list<ExchangePtr>& waiting);
-  void submit(const PoolCall& call, BlockStanding& standing);
+  void submit(const PoolCall& call, bool is_pools, BlockStanding& standing);
+  void claim(const ledger::Header& block, bool is_pools);
   void offer(const Offer& offer);
   // Returns whether that is the end of it.
   bool on_submitted(client::SubmitResult result);
+  boost::asio::awaitable<void> ask_whose(std::shared_ptr<Ownership> ownership,
+                                         std::string authorization);
+  boost::asio::awaitable<bool> await_way_out(Exchange& exchange, size_t call);
   boost::asio::awaitable<void> answer_at_loan(ExchangePtr exchange);
   boost::asio::awaitable<void> serve(Exchange& exchange);
   boost::asio::awaitable<void> settle_block(Exchange& exchange, size_t call);
   boost::asio::awaitable<void> give_block(Exchange& exchange, size_t index, Gift& gift);
   boost::asio::awaitable<NodeVerdict> give_to_nodes(Exchange& exchange, size_t call);
   boost::asio::awaitable<monitor::Response> pass_on(const Exchange& exchange, const PoolCall& call,
-                                                    NodeRpc& node, const std::string& text) const;
+                                                    NodeRpc& node, const std::string& text);
 
   boost::asio::io_context& io_;
   Coordinator& coordinator_;
   RpcNodes& nodes_;
   const ledger::ChainParams chain_;
   const bool has_password_;
+  PoolCallers callers_{nodes_};
   // The oldest first.
   std::list<ExchangePtr> with_block_;
   std::list<ExchangePtr> unrepeatable_;
