@@ -38,6 +38,6 @@ any relay vouched for the old tip later than 2.6 s after the block: a poll's ans
     18 ms later than P1 allows. That miss was not traced. It waits 1 s now, since nobody is behind before 2 s.
 - **Not chosen:** To believe every lone peer that is ahead. It deletes most of `lag.cpp`, and a liar would only be spared dropping three heartbeats. But P8 promises `fresh` beside one that withholds.
 - **What is left:** If no word of the block reaches any relay that can tell the others, [no answer is right](deadline-13-fresh-under-gross-overload.md). A relay tells of one holder only, so a faint liar
-  that claims more work can take that place. Relays of 0.5.0 neither send hearsay nor take it.
+  that claims more work could take that place, until [relay-5402](relay-5402-faint-liar-hides-faint-holder.md). Relays of 0.5.0 neither send hearsay nor take it.
 - **Tests:** These fail without the fix: in `LaggingOfFive`, `ARelayLearnsOfABlock*`, `AHolderThatOnlyOneRelayHearsWell*`, `ARelayWhosePortOverflows*` and `AHoldersAnnouncements*`; and `Lagging.AFaintHoldersBlock*`.
   `Lagging*Hearsay*` bound what a liar, a replay and a dead holder can do.

@@ -173,6 +173,14 @@ TEST_F(Lagging, ByOnePeerWithNoHeadersDownToItsTipForOneBlockOfEachThatItShows) 
   expect_never_behind();
 }
 
+TEST_F(Lagging, NotByOnePeerWithTheHeaderOfAHarderChain) {
+  ledger::Header foreign = world.blocks.mine_branch(publish(mine()), 2).back()->header;
+  foreign.bits = 0x1f7fffff;
+  while (!ledger::has_claimed_work(foreign, foreign.hash(), world.roster->chain)) ++foreign.nonce;
+  const Interference claim = peers_claim(only(1), foreign);
+  expect_never_behind();
+}
+
 // It gains work all the while, but by no block that was made after the peer's tip was shown.
 TEST_F(Lagging, WhileItCatchesUpOnBlocksOlderThanOnePeersUnlinkedTip) {
   const auto missed = world.blocks.mine_branch(world.blocks.best(), 6);
@@ -363,6 +371,19 @@ TEST_F(LaggingOfFive, ASilentHolderIsNotTakenForDeadWhileMostHeartbeatsAreLost) 
 TEST_F(LaggingOfFive, ARelayLearnsOfABlockThatOnlyItsPeersHaveSeen) {
   const Interference away = separate(only(node.host()), only(3) | only(4));
   const Interference faint = overflow(only(1), 5);
+  const Interference port =
+      apply({cut(only(1), only(0)), block_bodies(only(pool.host()), ~only(1))});
+  world.run_for(15s);
+  pool.submit(mine(), {.first = {1}, .only_first = true});
+  world.run_for(6s);
+  EXPECT_NE(node.status(), Status::fresh);
+}
+
+// The same, while relay 2 is as faint, and claims far more work than the holder has.
+TEST_F(LaggingOfFive, AFaintLiarHidesNoFaintHolder) {
+  const Interference away = separate(only(node.host()), only(3) | only(4));
+  const Interference faint = overflow(only(1) | only(2), 5);
+  const Interference lies = peers_claim(only(2), publish(mine()).header, relays());
   const Interference port =
       apply({cut(only(1), only(0)), block_bodies(only(pool.host()), ~only(1))});
   world.run_for(15s);

@@ -3,8 +3,9 @@
 // A port that overflows lets some relays hear all of its heartbeats, who would take it for one that
 // withholds its block, and others none. Only those between see both the block and the trouble.
 //
-// It goes before each round of heartbeats, and is never passed on. A liar gains nothing by it: it
-// needs a tip with real work, and with that it could as well be faint itself.
+// It goes before each round of heartbeats, and is never passed on. There is one for each such tip,
+// so no claim can hide another. A liar gains nothing by it: it needs a tip with real work, and with
+// that it could as well be faint itself.
 #pragma once
 
 #include "wire/messages.h"

@@ -48,7 +48,10 @@ std::optional<Lag::Tip> Lag::proven_tip(wire::RelayId peer, const wire::Holdings
     return Tip{parent->work + ledger::work_of(header.bits), parent->height + 1, header, peer};
   }
   // The headers between may be just what does not get through.
-  return Tip{holdings.work, holdings.height, header, peer, cheap};
+  // One that no retarget could have made so hard is of another chain, and has cost nothing.
+  const bool foreign = chain.difficulty == ledger::Difficulty::bitcoin &&
+                       !ledger::comparable_work(inventory_.tip().header, header);
+  return Tip{holdings.work, holdings.height, header, peer, cheap || foreign};
 }
 
 bool Lag::is_rejected(const Tip& tip) const {
@@ -99,7 +102,10 @@ const Lag::Credit& Lag::credit_for(const Tip& tip, const ledger::Work& own) {
   if (credit.counted.size() == kMostCounted ||
       !credit.counted.emplace(tip.header.time, tip.header.hash()).second)
     return credit;
-  const ledger::Work shown = ledger::work_of(tip.header.bits);
+  // A harder chain's header would otherwise buy any number of blocks.
+  const ledger::Header& last = inventory_.tip().header;
+  const ledger::Work shown =
+      ledger::work_of(ledger::comparable_work(last, tip.header) ? tip.header.bits : last.bits);
   credit.shared_work = credit.work = std::max(credit.work, own) + shown;
   for (int more = 0; more < kSharedCreditBlocks; ++more)
     credit.shared_work = credit.shared_work + shown;
@@ -195,15 +201,15 @@ bool Lag::has_credit_with_all(Tip tip, const ledger::Work& own) {
 }
 
 void Lag::heed_hearsay(std::optional<Tip>& target, const ledger::Work& own, Instant now) {
-  for (const Peer& peer : mesh_.peers() | std::views::values) {
-    const auto& [stamp, holder, age_ms, holdings] = peer.hearsay;
-    if (now >= peer.hearsay_arrived + kHearsayLife || !mesh_.peers().contains(holder)) continue;
-    std::optional<Tip> tip = proven_tip(holder, holdings);
+  const auto told = mesh_.peers() | std::views::values | std::views::transform(&Peer::hearsay);
+  for (const auto& [hearsay, arrived] : told | std::views::join | std::views::values) {
+    if (now >= arrived + kHearsayLife || !mesh_.peers().contains(hearsay.holder)) continue;
+    std::optional<Tip> tip = proven_tip(hearsay.holder, hearsay.holdings);
     if (!tip || tip->work <= (target ? target->work : own) || tip->cheap || is_rejected(*tip) ||
         is_early(tip->header, context_.block_clock) ||
         (!is_linked(*tip) && !has_credit_with_all(*tip, own)))
       continue;
-    tip->since = peer.hearsay_arrived - age_ms * 1ms;
+    tip->since = arrived - hearsay.age_ms * 1ms;
     note(*tip);
     // The teller may have come out of a long cut, while this relay saw the block come.
     if (const Instant seen = first_seen(tip->work); seen != kNever) tip->since = seen;

@@ -21,7 +21,8 @@
 // A peer is ahead only by a tip with real work, so a mere claim counts for nothing. Nor does a lone
 // peer that is heard well and withholds a block, or a minority with one that is early by their own
 // clocks. Where validators judge difficulty, a far easier tip may be real, and counts if most of
-// the peers are ahead.
+// the peers are ahead. So does a far harder one elsewhere, which anyone can copy from another
+// chain.
 //
 // A relay that is behind goes on announcing and serving what it has. It only proves no freshness to
 // a client that lacks the same work. So even peers that all lie can take no block from its clients.
@@ -69,7 +70,7 @@ class Lag {
     ledger::Height height = 0;
     ledger::Header header{};
     wire::RelayId holder = 0;
-    bool cheap = false;  // Only a validator could say whether it is real work.
+    bool cheap = false;  // Nothing here can say whether it is real work.
     Instant since{};     // when it was seen or, if its holder is faint, may have come
   };
   struct Debt {

@@ -118,30 +118,37 @@ void Mesh::beat(Peer& peer, Instant now) {
   if (peer.heard()) meter_.tally(peer.id, peer.channel(), peer.paths.size() > 1);
 }
 
-std::optional<Hearsay> Mesh::faint_holder(Instant now) const {
-  std::optional<Hearsay> best;
+std::vector<Hearsay> Mesh::faint_holders(Instant now) const {
+  std::vector<Hearsay> all;
   for (const auto& [id, peer] : peers_) {
     const Trickle& trickle = peer.trickle;
+    const auto says_the_same = [&](const Hearsay& other) {
+      return other.holdings.tip.header == trickle.holdings().tip.header &&
+             other.holdings.work == trickle.holdings().work;
+    };
     if (now - kHearsayDelay < peer.ahead_since || now >= trickle.last_word() + kHearsayLife ||
-        !trickle.is_faint(now) || trickle.resyncs(now) ||
-        (best && best->holdings.work >= trickle.holdings().work))
+        !trickle.is_faint(now) || trickle.resyncs(now) || std::ranges::any_of(all, says_the_same))
       continue;
     const Duration age = std::min<Duration>(now - trickle.seen_without(), 1h);
-    best = {stamps_.make(now), id, static_cast<uint32_t>(age / 1ms), trickle.holdings()};
+    all.push_back({stamps_.make(now), id, static_cast<uint32_t>(age / 1ms), trickle.holdings()});
   }
-  return best;
+  return all;
 }
 
 // This relay's port may overflow too, and then passes only the first few of each round.
-void Mesh::tell(const Hearsay& hearsay) {
-  wire::List<Peer*, wire::kMaxRelays> lacking;
+void Mesh::tell(std::span<const Hearsay> all) {
+  std::vector<std::pair<Peer*, const Hearsay*>> lacking;
   for (Peer& peer : peers_ | std::views::values) {
-    if (!peer.paths.empty() && peer.trickle.holdings().work < hearsay.holdings.work)
-      lacking.push_back(&peer);
+    for (const Hearsay& hearsay : all) {
+      if (!peer.paths.empty() && peer.trickle.holdings().work < hearsay.holdings.work)
+        lacking.emplace_back(&peer, &hearsay);
+    }
   }
-  ++hearsay_rounds_;
-  for (size_t i = 0; i < lacking.size(); ++i)
-    lacking[(hearsay_rounds_ + i) % lacking.size()]->channel().send(hearsay);
+  hearsay_rounds_ += all.empty() ? 0 : 1;
+  for (size_t i = 0; i < lacking.size(); ++i) {
+    const auto [peer, hearsay] = lacking[(hearsay_rounds_ + i) % lacking.size()];
+    peer->channel().send(*hearsay);
+  }
 }
 
 Instant Mesh::choose_path(Peer& peer, bool beats, Instant now) {
@@ -249,10 +256,11 @@ void Mesh::on_heartbeat(Peer& peer, const wire::Heartbeat& heartbeat,
 
 // A pass would not do against replays: a teller that is seldom heard has only an old one.
 void Mesh::on_hearsay(Peer& peer, const Hearsay& hearsay, Instant arrived) {
-  const uint64_t last = peer.hearsay.stamp;
-  if (hearsay.stamp == last || wire::Stamps::precedes(hearsay.stamp, last)) return;
-  peer.hearsay = hearsay;
-  peer.hearsay_arrived = arrived;
+  if (!transfer::is_relay(hearsay.holder)) return;
+  auto& [last, came] = peer.hearsay.try_emplace(hearsay.holder, Hearsay{}, kLongAgo).first->second;
+  if (hearsay.stamp == last.stamp || wire::Stamps::precedes(hearsay.stamp, last.stamp)) return;
+  last = hearsay;
+  came = arrived;
 }
 
 // A peer has no pass from its start until it has taken one of this relay's stamps.
@@ -311,7 +319,7 @@ Instant Mesh::advance(Instant now) {
     beat_at_ = now + kBeatPeriod;
     beats_.charge(1, now);
     meter_.on_beat(now);
-    if (const std::optional<Hearsay> hearsay = faint_holder(now)) tell(*hearsay);
+    tell(faint_holders(now));
   }
   Instant next = beat_at_;
   gossip_.set_rate(context_.port.rate() * kGossipPart);

@@ -38,8 +38,8 @@ struct Peer {
   wire::Holdings holdings;
   Trickle trickle;
   Instant ahead_since = kNever;  // by that
-  Hearsay hearsay;               // its latest
-  Instant hearsay_arrived = kLongAgo;
+  // Its latest of each holder, and when that arrived.
+  std::map<wire::RelayId, std::pair<Hearsay, Instant>> hearsay;
   Bytes announcement;  // its highest, kept in case it forgets
   uint64_t edition = 0;
   struct Clock {
@@ -112,8 +112,8 @@ class Mesh {
 
  private:
   void beat(Peer& peer, Instant now);
-  std::optional<Hearsay> faint_holder(Instant now) const;
-  void tell(const Hearsay& hearsay);
+  std::vector<Hearsay> faint_holders(Instant now) const;
+  void tell(std::span<const Hearsay> all);
   void answer_in(Peer& peer, uint64_t session) const;
   Instant choose_path(Peer& peer, bool beats, Instant now);
   void audit(Peer& peer, Instant now);
