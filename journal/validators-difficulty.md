@@ -26,7 +26,7 @@ The median time lets a branch grow by six headers for each second, so two hours 
 | Where | What holds |
 |---|---|
 | A client's tree | Side headers were already rationed for each holder. Those that add to the best work cost that 15th again after each real block. |
-| A relay's tree | It took any header within 100 blocks of the tip. One with under a quarter of the tip's work now waits among the loose ones, until it has more work than any other. |
+| A relay's tree | It took any header within 100 blocks of the tip. One with under a quarter of the tip's work now waits among the loose ones, until it has more work than any other, or [once for each sender](bugs/relay-5405-invalid-block-keeps-winner-out.md) than the tip. |
 | A peer's tip that does not link | It needs a quarter of the tip's work, or ten intervals without a block. |
 | Instant templates | None is lent, since the next target would be a guess. |
 | Anchors, checkpoints, snapshots and stored data | Unchanged. A step needs only the parent's header. |

@@ -102,6 +102,11 @@ TEST(DeepForks, HeadersThatHaveSteppedDownGrowTheTreeOnlyByAddingToItsBestWork) 
   const size_t known = inventory.tree().size();
   for (int sibling = 0; sibling < 100; ++sibling) EXPECT_TRUE(defers(cheap_child_of(first)));
   EXPECT_EQ(inventory.tree().size(), known);
+
+  // The best header may never get a body, so it keeps out no other sender's.
+  const Header rival = cheap_child_of(first);
+  const Party pool = Party::of({.kind = fastpath::SenderKind::pool}, {});
+  EXPECT_FALSE(forks.defers(rival, rival.hash(), pool, WallTime::max()));
 }
 
 TEST_F(DeepForksTest, ALooseHeaderObeysTheRules) {

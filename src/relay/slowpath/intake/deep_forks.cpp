@@ -58,13 +58,17 @@ bool DeepForks::defers(const Header& header, const ledger::Hash& hash, const Par
     if (!place) return false;
     const bool is_cheap = inventory_.tree().params().difficulty == ledger::Difficulty::validator &&
                           !ledger::comparable_work(header, tip.header);
-    if (is_cheap ? place->work <= inventory_.tree().best()->work
-                 : !in_window && place->work <= tip.work) {
-      // One IPv6 allocation has enough networks to leave each only three headers.
-      loose_.add(hash, *place,
-                 (party.network & wire::kIpv4Network) != 0 ? party.network : party.allocation);
+    // One IPv6 allocation has enough networks to leave each only three headers.
+    const wire::Network owner =
+        (party.network & wire::kIpv4Network) != 0 ? party.network : party.allocation;
+    if ((is_cheap || !in_window) && place->work <= tip.work) {
+      loose_.add(hash, *place, owner);
       return true;
     }
+    if (std::exchange(overtaken_, &tip) != &tip) overtakers_.clear();
+    if (is_cheap && !overtakers_.insert(owner).second &&
+        place->work <= inventory_.tree().best()->work)
+      return true;
     entry = adopt(header, now);
     if (entry == nullptr) return true;
   }

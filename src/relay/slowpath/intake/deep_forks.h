@@ -6,8 +6,12 @@
 // shuts another's branch out, and a branch of kLooseHeaders blocks can be shown.
 //
 // Where the validator judges difficulty, a branch at any depth can step down until its headers cost
-// nothing. Those wait in the same way, until they have more work than any other header.
+// nothing. Those wait in the same way, until they have more work than the tip. Each sender may show
+// one such at each tip, and further ones only with more work than any other header. That header may
+// be invalid or have no body, so it alone must keep no branch out.
 #pragma once
+
+#include <set>
 
 #include "slowpath/intake/inventory.h"
 #include "slowpath/intake/loose_headers.h"
@@ -38,6 +42,9 @@ class DeepForks {
   Inventory& inventory_;
   LooseHeaders loose_{kLooseHeaders};
   const ledger::Entry* promising_ = nullptr;  // the end of a deep fork whose headers show more work
+  // Those who have shown a cheap header with more work than this tip.
+  const ledger::Entry* overtaken_ = nullptr;
+  std::set<wire::Network> overtakers_;
 };
 
 }  // namespace tessera::slowpath
