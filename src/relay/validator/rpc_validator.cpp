@@ -172,6 +172,9 @@ RpcValidator::Place RpcValidator::try_as_tip(const ledger::Block& block, Place p
   const auto own = ledger::Work::from_hex(header.value("chainwork", ""));
   const auto best = ledger::Work::from_hex(header_of(tip).value("chainwork", ""));
   if (!own || !best) return place;
+  // bcoin counts a side block's confirmations down from its tip, so the parent has 0. Core has -1.
+  if (*own > *best && header_of(block.header().parent.hex()).value("confirmations", -1) == 0)
+    return place;
   if (*own != *best) return *own > *best ? Place::above_gap : Place::side_branch;
 
   look_up(node_, "preciousblock", json::array({block.hash().hex()}));
