@@ -468,13 +468,28 @@ void Quarantine::on_outcomes(const std::vector<store::Outcome>& outcomes, Instan
   }
 }
 
+const Entry* Quarantine::being_judged() const {
+  if (!validating()) return nullptr;
+  const Item& item = *validating_.front();
+  const bool is_shown_again =
+      last_was_retry_ && (item.inconclusive || !inventory_.validated(*item.entry->parent));
+  return is_shown_again ? nullptr : item.entry;
+}
+
 void Quarantine::on_unavailable(Item& item, const store::Outcome& outcome, Instant now) {
   const Entry& entry = *item.entry;
   const bool overtakes = !item.inconclusive && entry.work > inventory_.tip().work;
   for (const Entry* below = entry.parent; overtakes && !inventory_.validated(*below);
        below = below->parent) {
-    if (const auto found = items_.find(below->hash); found != items_.end())
-      found->second.shown_work = std::max(found->second.shown_work, entry.work);
+    const auto found = items_.find(below->hash);
+    if (found == items_.end()) continue;
+    Item& ancestor = found->second;
+    // The validator judges the branch once it has overtaken, so its first block need wait no more.
+    if (ancestor.shown_work <= inventory_.tip().work && inventory_.validated(*below->parent)) {
+      ancestor.retry_at = std::min(ancestor.retry_at, now);
+      changed_.push_back(below->hash);
+    }
+    ancestor.shown_work = std::max(ancestor.shown_work, entry.work);
   }
   item.waits_because = outcome.reason;
   item.coding = {};  // It would treble what a waiting block takes.

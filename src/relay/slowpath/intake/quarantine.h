@@ -115,6 +115,8 @@ class Quarantine {
   size_t size() const { return items_.size(); }
   size_t unjudged() const { return inconclusive_items_; }
   bool validating() const { return !validating_.empty(); }
+  // Null if none is, or it is only shown again to a validator that has left it unjudged.
+  const ledger::Entry* being_judged() const;
   const std::string& held_back_because() const {
     return held_back_because_.empty() ? floor_.trouble() : held_back_because_;
   }
