@@ -160,6 +160,23 @@ bool NeighbourSide::from_relay(wire::RelayId relay, const transfer::Source& sour
   return neighbours_.from_relay(relay, source.channel.path.remote, sealed, arrived);
 }
 
+// A server keeps half of its budget for those who ask it for attestations. A client whose relays
+// answer polls and bring no blocks needs that half too, and would never ask.
+void NeighbourSide::on_status(Neighbour& neighbour, const wire::RequestStatus& status,
+                              Instant now) {
+  const auto starves = [&](const transfer::Fetcher::Job& job) {
+    const transfer::Download& download = *job.download;
+    const ledger::Entry* entry = parts_.tree.find(download.hash());
+    return entry != nullptr && parts_.progress.lacks(*entry) &&
+           now >=
+               std::max({download.started(), download.last_headway(), download.excused_until()}) +
+                   transfer::kRetryLimit;
+  };
+  if (parts_.fetcher.on_status(status, now) && status.state == wire::RequestStatus::State::busy &&
+      std::ranges::any_of(parts_.fetcher.jobs(), starves))
+    neighbour.source->channel.send(wire::AskAttestation{});
+}
+
 bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) {
   Neighbour* neighbour = neighbours_.neighbourhood().sender_of(sealed);
   if (neighbour == nullptr) return false;
@@ -172,7 +189,7 @@ bool NeighbourSide::from_neighbour(const wire::Sealed& sealed, Instant arrived) 
          parts_.roster_watch.receive(neighbour->holder(), neighbour->source->channel, sealed) ||
          wire::dispatch(
              sealed,
-             [&](const wire::RequestStatus& status) { parts_.fetcher.on_status(status, arrived); },
+             [&](const wire::RequestStatus& status) { on_status(*neighbour, status, arrived); },
              [&](const wire::Headers& headers) {
                parts_.tracker.on_headers(neighbour->holder(), headers, arrived);
              },

@@ -95,6 +95,7 @@ class NeighbourSide final : neighbours::Host {
     ledger::Work work;
   };
 
+  void on_status(neighbours::Neighbour& neighbour, const wire::RequestStatus& status, Instant now);
   std::vector<neighbours::RelayPath> relay_paths(Instant now) const override;
   void ask_at_leisure(const neighbours::RelayPath& path, uint64_t nonce, Instant now) override;
   std::optional<neighbours::Hop> hop_toward(const wire::CarriedHead& head,
