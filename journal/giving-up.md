@@ -1,5 +1,7 @@
 # When a block is given up
 
+A default no longer makes a gap at once: see [slow or silent is not gone](slow-is-not-gone.md).
+
 ## Problem
 
 A client tells a `gap`, and a bridge says `notfound`, for a block that is not to be had. The rule was that one relay has denied it, and every other

@@ -22,7 +22,8 @@ supplies others. A description now lapses only while its relay supplies nothing.
 
 **Cost.** A client with a gap asks each relay one question every 20 blocks. A relay that is out of reach for
 over 10 s still causes a `gap` line, and its blocks then come after it. Not mended: a lying relay that
-trickles bytes of an old block that no other relay has keeps the client waiting.
+trickles bytes of an old block that no other relay has keeps the client waiting. That has since been
+mended: `Cases.liar_blocks_catch_up --trickle` shows the gap told within 45 s. [A reprieve](../slow-is-not-gone.md) ends the `gap` after 10 s.
 
 **Tests.** `Cases.one_pruned_relay_gives_false_gap` with its variants, `Cases.notfound_after_relay_returns`,
 `Cases.liar_blocks_catch_up`, `Anchors.AGapIsFilledWhenARelayHasItsBlocksAfterARestartToo`,

@@ -1,6 +1,6 @@
 // A node returns from an absence, and the one relay in its reach has pruned what it missed.
 #include "attacks/chain_story.h"
-#include "support/known_bug.h"
+#include "transfer/tracking/reprieves.h"
 #include "wire/extent.h"
 
 namespace tessera::sim {
@@ -36,6 +36,12 @@ class Gaps : public ChainStory {
   }
   bool tells_a_gap(Duration limit) {
     return comes_true([&] { return has_gap(node) && node.status() == Status::fresh; }, limit);
+  }
+  // Beside a relay that has not denied them. `hearing` is for each time that the holders are heard.
+  bool skips_them_after_the_reprieve(const ClientHost& client, Duration hearing) {
+    const auto moves_on = [&] { return has_gap(client) && client.status() == Status::fresh; };
+    return !comes_true([&] { return has_gap(client); }, transfer::Reprieves::kLength) &&
+           comes_true(moves_on, 2 * hearing);
   }
   void expect_all_and_no_gap(Duration limit) {
     comes_true([&] { return lacking(node) == 0 || has_gap(node); }, limit);
@@ -74,7 +80,7 @@ class HiddenGaps : public Gaps {
     const auto hijacked = separate(only(hider.host()), keepers());
     auto line_cut = separate(only(line), lost);
     hider.start();
-    ASSERT_TRUE(comes_true([&] { return has_gap(hider) && hider.status() == Status::fresh; }, 80s));
+    ASSERT_TRUE(skips_them_after_the_reprieve(hider, 80s));
     line_cut.lift();
     ASSERT_TRUE(world.run_until([&] { return lacking(hider) < missed.size(); }, 30s));
     EXPECT_EQ(hider.status(), Status::stale);
@@ -99,7 +105,7 @@ TEST_F(HiddenGaps, AnAddressThatGetsNoLargeDatagramDoesNotKeepAPoolStale) {
   const auto hijacked = separate(only(hider.host()), keepers());
   auto line_cut = separate(line, relays());
   hider.start();
-  ASSERT_TRUE(comes_true([&] { return has_gap(hider) && hider.status() == Status::fresh; }, 80s));
+  ASSERT_TRUE(skips_them_after_the_reprieve(hider, 80s));
   const auto narrow = narrow_path(relays(), line);
   line_cut.lift();
   world.run_for(20s);
@@ -114,15 +120,55 @@ TEST_F(Gaps, ANeighbourThatNeedsLongForEachBlockIsWaitedFor) {
   expect_all_and_no_gap(200s);
 }
 
-// It needs 36 s for each block, and the node waits 60 s for the next.
+// It needs 36 s for each block.
 TEST_F(Gaps, SoIsOneWhoseLineHasAllButFailed) {
   miss(node, 4, kLargeBytes);
   const auto hijacked = separate(only(node.host()), keepers());
   world.network.set_line(servers.front()->host(), {.down_mbit = 0.2});
   node.start();
-  known_bug(
-      "client-3800", [&] { expect_all_and_no_gap(300s); },
-      [&] { EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 1200s)); });
+  expect_all_and_no_gap(300s);
+}
+
+TEST_F(Gaps, AndOneThatNeedsOverAMinuteForEachBlock) {
+  miss(node, 4, kLargeBytes);
+  const auto hijacked = separate(only(node.host()), keepers());
+  world.network.set_line(servers.front()->host(), {.down_mbit = 0.1});
+  node.start();
+  expect_all_and_no_gap(10min);
+}
+
+TEST_F(Gaps, NoneIsToldWhileTheOnlyKeeperReboots) {
+  make_relay_1_the_only_keeper();
+  miss(node, 700, 300);
+  world.relay(1).kill();
+  node.start();
+  EXPECT_FALSE(comes_true([&] { return has_gap(node) || node.status() == Status::fresh; }, 5min));
+  const Block& news = mine();
+  pool.submit(news);
+  EXPECT_TRUE(comes_true([&] { return node.holds(news); }, 5s));
+  world.relay(1).start();
+  expect_all_and_no_gap(20s);
+}
+
+TEST_F(Gaps, NoneIsToldWhileThePathToTheKeepersIsCut) {
+  miss(node, 10, kBlockBytes);
+  auto hijacked = separate(only(node.host()) | server(), keepers());
+  node.start();
+  EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 9min));
+  hijacked.lift();
+  expect_all_and_no_gap(30s);
+}
+
+TEST_F(Gaps, ItsOwnOutageEndsNoReprieve) {
+  miss(node, 10, kBlockBytes);
+  auto hijacked = separate(only(node.host()) | server(), keepers());
+  node.start();
+  world.run_for(2min);
+  auto away = separate(only(node.host()), ~Hosts{});
+  world.run_for(transfer::Reprieves::kLength);
+  hijacked.lift();
+  away.lift();
+  expect_all_and_no_gap(30s);
 }
 
 // Its queue is long, and it ignores the questions that exceed the node's ration.
@@ -153,12 +199,12 @@ TEST_F(Gaps, TheSizesOfPrunedBlocksAreAskedThroughANeighbour) {
   expect_all_and_no_gap(300s);
 }
 
-TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyBriefly) {
+TEST_F(Gaps, ADeadRelayDelaysATrueOneOnlyByTheReprieve) {
   make_relay_1_the_only_keeper();
   miss(node, 700, 2000);
   world.relay(1).kill();
   node.start();
-  EXPECT_TRUE(tells_a_gap(30s));
+  EXPECT_TRUE(skips_them_after_the_reprieve(node, 30s));
 }
 
 class GapsBehindAServer : public Gaps {
@@ -187,8 +233,19 @@ TEST_F(GapsBehindAServer, AreToldBesideADeadRelay) {
   const auto hijacked = separate(only(node.host()), relays());
   world.relay(0).kill();
   node.start();
-  EXPECT_TRUE(tells_a_gap(40s));
+  EXPECT_TRUE(skips_them_after_the_reprieve(node, 40s));
   EXPECT_TRUE(has_all_that_relay_2_keeps());
+}
+
+TEST_F(GapsBehindAServer, AreToldOnceASilentRelayIsBackAndDeniesThemToo) {
+  miss(node, 700, 300);
+  const auto hijacked = separate(only(node.host()), relays());
+  auto dead = separate(only(0), ~Hosts{});
+  node.start();
+  EXPECT_FALSE(comes_true([&] { return has_gap(node); }, 2min));
+  EXPECT_TRUE(has_all_that_relay_2_keeps());
+  dead.lift();
+  EXPECT_TRUE(tells_a_gap(40s));
 }
 
 TEST_F(GapsBehindAServer, AreToldSoonThoughNobodyReachesTwoRelays) {
@@ -292,7 +349,7 @@ TEST_F(Gaps, TheyAreFilledBehindAServerWhenTheOnlyKeeperReturns) {
   const auto hijacked = separate(only(node.host()), relays());
   world.relay(1).kill();
   node.start();
-  ASSERT_TRUE(tells_a_gap(40s));
+  ASSERT_TRUE(skips_them_after_the_reprieve(node, 40s));
   world.run_for(60s);
   world.relay(1).start();
   EXPECT_TRUE(comes_true([&] { return !has_gap(node) && node.status() == Status::fresh; }, 90s));
@@ -303,7 +360,7 @@ TEST_F(Gaps, ALongOneDoesNotTakeAMinuteForEachWindow) {
   miss(node, 2600, 300);
   const auto hijacked = separate(only(node.host()) | server(), keepers());
   node.start();
-  EXPECT_TRUE(tells_a_gap(240s));
+  EXPECT_TRUE(skips_them_after_the_reprieve(node, 240s));
 }
 
 TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
@@ -311,7 +368,7 @@ TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
   const auto hijacked = separate(only(node.host()), keepers());
   auto server_too = separate(server(), keepers());
   node.start();
-  ASSERT_TRUE(tells_a_gap(80s));
+  ASSERT_TRUE(skips_them_after_the_reprieve(node, 80s));
   world.run_for(60s);
   server_too.lift();
   EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
@@ -322,7 +379,7 @@ TEST_F(Gaps, TheyAreFilledThroughANeighbourThoughTheKeepersAnswerQuestions) {
   const auto hijacked = narrow_path(keepers(), only(node.host()));
   auto alone = separate(only(node.host()), server());
   node.start();
-  ASSERT_TRUE(comes_true([&] { return has_gap(node); }, 120s));
+  ASSERT_TRUE(skips_them_after_the_reprieve(node, 120s));
   // The keepers' first claims have reopened it by then, in vain.
   world.run_for(300s);
   ASSERT_EQ(node.status(), Status::fresh);
@@ -335,7 +392,7 @@ TEST_F(Gaps, ThoseOfAnEarlierRunAreFilledThroughANeighbour) {
   const auto hijacked = separate(only(node.host()), keepers());
   auto alone = separate(only(node.host()), server());
   node.start();
-  ASSERT_TRUE(comes_true([&] { return has_gap(node); }, 80s));
+  ASSERT_TRUE(skips_them_after_the_reprieve(node, 80s));
   node.stop();
   alone.lift();
   node.start();

@@ -3,8 +3,8 @@
 
 A follower that was away returns in a hijack. It reaches only a relay that has pruned what it owes,
 and a serving neighbour, which has no way to the other relays for 15 s. It must get every block, and
-tell no gap. --restart: it has told the gap in a run without neighbours, and must fill it in the
-next. --control: the neighbour has its way from the start.
+tell no gap. --restart: it has told the gap in a run that knew only that relay, and must fill it in
+the next. --control: the neighbour has its way from the start.
 """
 # Variant: --restart
 import sys
@@ -13,6 +13,7 @@ import time
 from kit import stuck
 from kit.followers import Run, spans
 from kit.harness import CONTROL, DIR, until, verdict
+from kit.keepers import roster_without
 from kit.neighbours import cut, uncut
 
 SERVER = "127.0.0.2"
@@ -24,7 +25,7 @@ first.end()
 owed = stuck.grow_and_hijack(old[-1], spares_relay_2=True)
 runs, keepers = [], []
 if "--restart" in sys.argv:
-    runs.append(Run("--bind", stuck.ME, "--relays-only", *own_flags))
+    runs.append(Run("--bind", stuck.ME, "--relays-only", *own_flags, roster=roster_without(0, 1)))
     assert until(lambda: runs[0].of("gap") and runs[0].at(owed[-1]), 90)
     runs[0].end()
 elif not CONTROL:

@@ -148,8 +148,11 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
     progress_.on_tip_heard(entry);
     adopt_own_block(entry, now);
   }
-  void on_unavailable(const Entry& entry, Instant /*now*/) override {
-    if (requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
+  bool is_awaited(const Entry& entry) const override {
+    return progress_.lacks(entry) || requested_.contains(entry.hash);
+  }
+  void on_unavailable(const Entry& entry, bool gone) override {
+    if (gone && requested_.erase(entry.hash) > 0) context_.listener.on_unavailable(entry);
     progress_.on_unavailable(entry);
     contacts_due_ = kLongAgo;
   }
@@ -469,13 +472,17 @@ void Client::Impl::on_offer_status(size_t index, transfer::Source& source,
   }
 }
 
-// A relay is down if those that hear half of the roster do not hear it.
+// A relay is down if others hear half of the roster, and none of those hears it.
 transfer::RelaySet Client::Impl::running_relays() const {
   transfer::RelaySet heard;
+  transfer::RelaySet judged;
   for (const Contact& contact : contacts_) {
-    if (contact.serves()) heard |= contact.announcement()->heard;
+    if (!contact.serves()) continue;
+    const transfer::RelaySet others = ~transfer::RelaySet().set(contact.id());
+    heard |= others & transfer::RelaySet(contact.announcement()->heard);
+    judged |= others;
   }
-  return heard.any() ? heard : ~heard;
+  return heard | ~judged;
 }
 
 void Client::Impl::on_header(const Entry& entry) {

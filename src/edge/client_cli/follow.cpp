@@ -48,7 +48,7 @@ class Printer : public EventLines {
 
   void on_gap(ledger::Height first, ledger::Height last) override {
     if (!options_.ordered) print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
-    log_line("no relay has the blocks of heights {} to {}; they are skipped", first, last);
+    log_line("no relay supplies the blocks of heights {} to {}; they are skipped", first, last);
   }
 
   void on_resumed(const ledger::Work& work) override { notifier_.on_resumed(work); }

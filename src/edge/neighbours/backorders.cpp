@@ -5,7 +5,8 @@ namespace {
 
 // By then the question has been repeated.
 constexpr Duration kOrderLife = 10s;
-// A turn lasts this long after its block last got anywhere. In 3 s every holder has been asked.
+// In 3 s every holder has been asked. A turn goes on while its block has a download, since that
+// would end with it, and lose what it has.
 constexpr Duration kWaitForBlock = 3s;
 constexpr Duration kWaitForRequest = 5s;
 // By then the header of a new block has come.
@@ -67,7 +68,7 @@ Instant Backorders::end_turns(Instant now) {
   for (auto turn = turns_.begin(); turn != turns_.end();) {
     const ledger::Hash& hash = turn->first;
     Instant& ends = turn->second.ends;
-    if (now >= ends) ends = setup_.fetcher.last_progress(hash).value_or(kLongAgo) + kWaitForBlock;
+    if (now >= ends && setup_.fetcher.last_progress(hash)) ends = now + kWaitForBlock;
     if (now < ends) {
       next = std::min(next, ends);
       ++turn;

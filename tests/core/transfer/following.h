@@ -58,7 +58,7 @@ class Following : public testing::Test, protected Fetcher::Owner, protected Trac
   }
   bool is_optional(const ledger::Entry& /*entry*/) const override { return optional; }
   ledger::Height held_height() const override { return lowest_wanted - 1; }
-  void on_unavailable(const ledger::Entry& entry, Instant /*now*/) override {
+  void on_unavailable(const ledger::Entry& entry, bool /*gone*/) override {
     unavailable.push_back(entry.hash);
   }
 

@@ -67,12 +67,19 @@ class GivingUp : public Following {
     std::erase_if(unavailable, [&](const auto& block) { return tree.find(block)->height >= from; });
     for (ledger::Height height = from; height <= kOld; ++height) tracker.want(*at(height));
   }
+  bool is_awaited(const Entry& entry) const override { return awaited && wants(entry); }
+  void on_unavailable(const Entry& entry, bool is_gone) override {
+    Following::on_unavailable(entry, is_gone);
+    gone += is_gone ? 1 : 0;
+  }
   RelaySet running_relays() const override { return running; }
   uint64_t questions_dropped() const override { return drops_all ? ++dropped : 0; }
 
   const Entry* tip = grow(truth, truth.root(), kOld + wire::kForkWindow + 1);
   RelaySet running;
   bool bodies_come = true;
+  bool awaited = false;
+  size_t gone = 0;
   bool drops_all = false;
   mutable uint64_t dropped = 0;
   size_t withdrawals = 0;
@@ -242,6 +249,35 @@ TEST_F(GivingUp, ARelayThatRunsMayBeOutOfReachForAMinute) {
   EXPECT_THAT(unavailable, IsEmpty());
   seek(8s);
   EXPECT_THAT(unavailable, SizeIs(kOld));
+}
+
+TEST_F(GivingUp, ABlockIsGoneOnceEveryRelayHasDeniedIt) {
+  awaited = true;
+  add_pruned(0);
+  FakeHolder& away = add_pruned(1);
+  away.source->usable = false;
+  seek(1min);
+  EXPECT_THAT(unavailable, IsEmpty());
+  away.source->usable = true;
+  seek(1s);
+  EXPECT_EQ(gone, kOld);
+}
+
+TEST_F(GivingUp, EachBlockThatComesRenewsTheOthersReprieve) {
+  awaited = true;
+  add_pruned(0);
+  const FakeHolder& pruned = holders.at(0);
+  add_hijacked(1);
+  seek(1min);
+  const size_t asked = pruned.asked;
+  run(Reprieves::kLength - 2min);
+  held.insert(at(1)->hash);
+  run(Reprieves::kLength - 1s);
+  EXPECT_EQ(pruned.asked, asked) << "a block that rests costs nothing";
+  EXPECT_THAT(unavailable, IsEmpty());
+  run(15s);
+  EXPECT_THAT(unavailable, SizeIs(kOld - 1));
+  EXPECT_EQ(gone, 0U);
 }
 
 class GivingUpUnderLoss : public GivingUp, public testing::WithParamInterface<uint32_t> {};

@@ -275,6 +275,7 @@ class TableModel final : BlockTable::Owner {
         return std::nullopt;
       if (holder < kRelays && !block.wanted->no_more(holder))
         verdict.open_to.push_back(kIds[holder]);
+      if (holder < kRelays) verdict.undenied_by[holder] = block.wanted->said[holder] != Said::no;
     }
     if (verdict.open_to.size() == kRelays || !may_give_up(block.entry)) return std::nullopt;
     if (!block.wanted->all_deny()) verdict.open_to.push_back(Verdicts::kNeighbours);

@@ -51,7 +51,7 @@ struct Follower final : transfer::Fetcher::Owner, transfer::Tracker::Owner, List
   }
   void on_header(const Entry& /*entry*/) override {}
   void on_tip_heard(const Entry& entry, Instant /*now*/) override { progress.on_tip_heard(entry); }
-  void on_unavailable(const Entry& entry, Instant /*now*/) override {
+  void on_unavailable(const Entry& entry, bool /*gone*/) override {
     progress.on_unavailable(entry);
   }
   void on_unavailable(const Entry& /*entry*/) override {}

@@ -213,6 +213,38 @@ TEST_F(Ordered, AGapThatHasBeenFilledIsConnectedAfterTheBlockBelowIt) {
   EXPECT_EQ(written(), "+2+3+4");
 }
 
+TEST_F(Ordered, BlocksThatComeAfterTheirGapAreConnected) {
+  start(1);
+  const Entry& top = grow(genesis, 6);
+  gaps.add({2, 5});
+  settle(top);
+  EXPECT_EQ(written(), "+1(2..4)+5+6");
+  gaps.remove({4, 5});
+  settle(top);
+  EXPECT_EQ(written(), "-6-5(2..3)+4+5+6");
+  gaps = {};
+  start(1);
+  written();
+  settle(*top.parent);
+  EXPECT_EQ(written(), "");
+  settle(top);
+  EXPECT_EQ(written(), "-6-5-4+2+3+4+5+6");
+}
+
+TEST_F(Ordered, AGapForWantOfAFileStaysUntilTheFileIsThere) {
+  blocks = scratch / "";
+  start(1);
+  const Entry& top = grow(genesis, 2);
+  write_file(runner::block_file(blocks, top.hash), {});
+  stream.value().on_unavailable(*top.parent);
+  settle(top);
+  settle(top);
+  EXPECT_EQ(written(), "(1..1)+2");
+  write_file(runner::block_file(blocks, top.parent->hash), {});
+  settle(top);
+  EXPECT_EQ(written(), "-2+1+2");
+}
+
 TEST_F(Ordered, ByDefaultItBeginsWhereTheClientDoes) {
   start();
   const Entry& below = grow(genesis, 6);

@@ -146,10 +146,13 @@ bool Fetcher::waits_for_rival(size_t index) const {
   });
 }
 
-// An offerer could promise for ever.
-Instant Fetcher::forgotten_at(const Job& job) {
+// An offerer could promise for ever. On a failing line old blocks starve each other by turns, and
+// none would be finished if each lost its bytes meanwhile.
+Instant Fetcher::forgotten_at(const Job& job) const {
   const Download& download = *job.download;
-  return std::max(download.last_progress(), job.offerer ? kLongAgo : download.excused_until()) +
+  const bool may_starve = job.old && download.last_headway() != kLongAgo && !download.met_a_liar();
+  return std::max({download.last_progress(), job.offerer ? kLongAgo : download.excused_until(),
+                   may_starve ? busy_at_ : kLongAgo}) +
          kIdleLimit;
 }
 
@@ -170,6 +173,7 @@ void Fetcher::end(const Job& job, Instant now) {
 Instant Fetcher::advance(Instant now) {
   now_ = now;
   for (const Job& job : jobs_) job.download->assemble(now);
+  for (const Job& job : jobs_) busy_at_ = std::max(busy_at_, job.download->last_headway());
   const auto goes_on = [&](const Job& job) {
     return job.download->state() == Download::State::running && now < forgotten_at(job);
   };

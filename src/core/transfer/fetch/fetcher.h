@@ -35,7 +35,7 @@ class Fetcher {
 
   // A download that brings nothing for this long, with no excuse, is forgotten.
   static constexpr Duration kIdleLimit = 10s;
-  static Instant forgotten_at(const Job& job);
+  Instant forgotten_at(const Job& job) const;
 
   Fetcher(Assembler& assembler, Owner& owner, bool first_in_line)
       : assembler_(assembler), owner_(owner), suppliers_{.first_in_line = first_in_line} {}
@@ -103,8 +103,9 @@ class Fetcher {
   Suppliers suppliers_;
   const Suppliers offerer_alone_{.first_in_line = true};
   FetchCounters counters_;
-  Instant now_ = kLongAgo;  // of the last advance()
-  std::vector<Job> jobs_;   // the urgent first, the disputed last, and otherwise the oldest
+  Instant now_ = kLongAgo;      // of the last advance()
+  Instant busy_at_ = kLongAgo;  // the last headway of any download
+  std::vector<Job> jobs_;       // the urgent first, the disputed last, and otherwise the oldest
 };
 
 }  // namespace tessera::transfer

@@ -233,6 +233,9 @@ void BlockTable::give_up(const Row& row, Decisions& decisions, Instant now) {
   for (const HolderId relay : hearing_.relays()) {
     if (!row.said.says_no_more(relay) && !row.said.pruning.by[relay])
       verdict.open_to.push_back(relay);
+    const Word word = row.said.word_of(relay);
+    verdict.undenied_by[relay] =
+        word == Word::described || (word != Word::denied && !row.said.pruning.by[relay]);
   }
   if (!hearing_.all_relays_deny(row.said)) verdict.open_to.push_back(Verdicts::kNeighbours);
   for (const auto& [id, cell] : row.said.cells) {

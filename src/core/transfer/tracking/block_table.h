@@ -81,6 +81,7 @@ class BlockTable {
   struct Verdict {
     const ledger::Entry* entry = nullptr;
     boost::container::small_vector<HolderId, 8> open_to;  // as in verdicts.h
+    RelaySet undenied_by;                                 // They have only defaulted.
 
     bool operator==(const Verdict&) const = default;
   };

@@ -1,4 +1,5 @@
-// What each holder has said of a wanted block, and whether that shows that it is not to be had.
+// What each holder has said of a wanted block, and whether it is of any use to go on asking. The
+// block is gone only if every relay has denied it. Otherwise reprieves.h says what becomes of it.
 //
 // 1. Some relay must have said *no more*: it denied the block, though its signed tip had passed it
 //    when it was asked. Any other relay's denial is *not yet*, and lapses once its tip passes.
@@ -8,7 +9,7 @@
 //    itself, nothing is given up until no neighbour has supplied such a block for kSilenceLimit,
 //    and only a denial after that counts. The wait is kPatience times as long unless those relays
 //    are known to be down: a neighbour that needs longer for one block cannot follow the chain.
-// 4. Silence is no denial. But one dead relay or one liar must not keep everyone stale for good, so
+// 4. Silence is no denial. But a dead relay or a liar must not keep later blocks waiting, so
 //    a holder *defaults* if for kSilenceLimit it has
 //    - been out of reach;
 //    - described the block and sent next to nothing; or

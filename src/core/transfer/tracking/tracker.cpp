@@ -33,6 +33,7 @@ void Tracker::set_relays(const std::map<wire::RelayId, std::vector<SourcePtr>>& 
     all.insert(all.end(), sources.begin(), sources.end());
   }
   fetcher_.set_relays(std::move(all));
+  seek_again(reprieves_.wake_all());
 }
 
 void Tracker::add_neighbour(HolderId id, std::vector<SourcePtr> paths) {
@@ -77,7 +78,8 @@ void Tracker::scan(HolderId id, ledger::Height from) {
 }
 
 // Relays prune from below and lag from above, so whoever has some of a gap has one of its ends.
-void Tracker::ask_after(const RangeSet& given_up, Instant now) {
+void Tracker::ask_after(RangeSet given_up, Instant now) {
+  for (const Range& run : reprieves_.resting().ranges()) given_up.add(run);
   if (given_up.empty()) return;
   std::vector<HolderId> askable;
   bool has_a_relay = false;
@@ -317,7 +319,7 @@ void Tracker::on_extent(const wire::Extent& extent, Instant asked, const wire::R
 }
 
 bool Tracker::needs_extents() const {
-  return verdicts_.awaits_relays() ||
+  return verdicts_.awaits_relays() || !reprieves_.resting().empty() ||
          std::ranges::any_of(table_.refused(), [&](const Entry* entry) {
            return may_give_up(*entry) ||
                   (entry->height < owner_.held_height() && on_best_chain(*entry));
@@ -490,7 +492,7 @@ Instant Tracker::survey_downloads(Instant now) {
     if (job.offerer) continue;
     const Download& download = *job.download;
     Survey& survey = downloads_[download.hash()];
-    next = std::min(next, Fetcher::forgotten_at(job));
+    next = std::min(next, fetcher_.forgotten_at(job));
     if (job.old && job.describers.any() && (job.describers & ~trickling).none()) {
       survey.state = State::doubted;
       survey.suspect = true;
@@ -523,9 +525,13 @@ Instant Tracker::advance(Instant now, WallTime wall) {
   sync_.set_clock(wall);
   extents_.advance(now);
   const Verdicts::Outcome verdicts = verdicts_.advance(extents_.have_spoken(), now);
-  if (verdicts.withdrawn) owner_.on_verdicts_withdrawn(*verdicts.withdrawn, now);
+  if (verdicts.withdrawn) {
+    owner_.on_verdicts_withdrawn(*verdicts.withdrawn, now);
+    seek_again(reprieves_.wake_all());
+  }
+  seek_again(reprieves_.advance([this](const ledger::Hash& block) { return fate_of(block); }, now));
   const Instant next = now < due_ ? due_ : decide(now);
-  return std::min({next, verdicts.next, questions_.advance(now)});
+  return std::min({next, verdicts.next, reprieves_.due(), questions_.advance(now)});
 }
 
 Instant Tracker::decide(Instant now) {
@@ -544,16 +550,42 @@ Instant Tracker::decide(Instant now) {
   due_ = std::min({sync_due, idle_at, decisions.next, news_only ? old_from : kNever});
   for (const auto& [id, blocks] : decisions.questions) ask(id, blocks, now);
   for (const HolderId id : decisions.defaulters) holders_.at(id).discredited = now;
-  for (const auto& [entry, open_to] : decisions.unavailable) {
-    if (on_best_chain(*entry))
-      verdicts_.on_given_up({entry->height, entry->height + 1}, {open_to.data(), open_to.size()},
-                            now);
-    fetcher_.cancel_if([&](const Fetcher::Job& job) {
-      return !job.offerer && job.download->hash() == entry->hash;
-    });
-    owner_.on_unavailable(*entry, now);
-  }
+  for (const BlockTable::Verdict& verdict : decisions.unavailable) give_up(verdict, now);
   return due_;
+}
+
+void Tracker::give_up(const BlockTable::Verdict& verdict, Instant now) {
+  const Entry& entry = *verdict.entry;
+  const bool gone = verdict.undenied_by.none();
+  if (on_best_chain(entry) || (!gone && owner_.is_awaited(entry))) {
+    verdicts_.on_given_up({entry.height, entry.height + 1},
+                          {verdict.open_to.data(), verdict.open_to.size()}, now);
+  }
+  fetcher_.cancel_if(
+      [&](const Fetcher::Job& job) { return !job.offerer && job.download->hash() == entry.hash; });
+  // No outage explains a relay that answers here and sends nothing, while its peers do not hear it.
+  const bool may_come = std::ranges::any_of(holders_ | std::views::keys, [&](HolderId id) {
+    return is_relay(id) && verdict.undenied_by[id] &&
+           (standing_of(id, now) == Standing::out_of_reach || running_relays()[id]);
+  });
+  if (!may_come || !owner_.is_awaited(entry) || reprieves_.has_run_out(entry, now)) {
+    reprieves_.end(entry);
+    owner_.on_unavailable(entry, gone);
+  }
+  if (!gone && owner_.is_awaited(entry)) reprieves_.grant(entry, now);
+}
+
+void Tracker::seek_again(std::span<const ledger::Hash> blocks) {
+  for (const ledger::Hash& block : blocks) {
+    if (const Entry* entry = tree_.find(block)) want(*entry);
+  }
+}
+
+Reprieves::Fate Tracker::fate_of(const ledger::Hash& block) const {
+  using enum Reprieves::Fate;
+  const Entry* entry = tree_.find(block);
+  if (entry == nullptr || !owner_.is_awaited(*entry)) return come;
+  return pruning_of(*entry).is_by_all() ? denied : open;
 }
 
 }  // namespace tessera::transfer

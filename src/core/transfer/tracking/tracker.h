@@ -24,6 +24,7 @@
 #include "transfer/tracking/catch_up_window.h"
 #include "transfer/tracking/extents.h"
 #include "transfer/tracking/header_sync.h"
+#include "transfer/tracking/reprieves.h"
 
 namespace tessera::transfer {
 
@@ -49,8 +50,11 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
     // else of them is checked.
     virtual void on_small_block(HolderId /*id*/, const ledger::Entry& /*entry*/, Bytes&& /*bytes*/,
                                 Instant /*now*/) {}
-    // It is old or optional, a relay has it no more, and no holder in reach has it (hearing.h).
-    virtual void on_unavailable(const ledger::Entry& /*entry*/, Instant /*now*/) {}
+    // Somebody waits for it, so it is kept open for a relay that has not denied it (reprieves.h).
+    virtual bool is_awaited(const ledger::Entry& /*entry*/) const { return false; }
+    // It is old or optional, a relay has it no more, and no holder in reach has it (hearing.h). It
+    // is `gone` if every relay has denied it. One that is still awaited after this stays open.
+    virtual void on_unavailable(const ledger::Entry& /*entry*/, bool /*gone*/) {}
     // Blocks that were unavailable may be had now, from this height up (verdicts.h).
     virtual void on_verdicts_withdrawn(ledger::Height /*from*/, Instant /*now*/) {}
     // All but those that are known to be down. Neighbours may have a way to these.
@@ -112,9 +116,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   // Reads the holder's headers from this height, unless it is reading them already.
   void scan(HolderId id, ledger::Height from);
   // While some relay is out of reach, mute or discredited, asks the next neighbour or mute relay
-  // about the ends of the owner's gaps, whichever run gave them up. A description withdraws the
-  // verdicts.
-  void ask_after(const RangeSet& given_up, Instant now);
+  // about the ends of the owner's gaps, whichever run gave them up, and of the blocks that rest. A
+  // description withdraws the verdicts.
+  void ask_after(RangeSet given_up, Instant now);
   bool scanning(HolderId id) const { return sync_.reading(id); }
   bool seeks(const ledger::Entry& entry) const { return table_.contains(entry); }
   // The block is sought, and that relay has denied it since it announced it.
@@ -199,6 +203,9 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   void order_downloads();
   Instant survey_downloads(Instant now);
   Instant decide(Instant now);
+  void give_up(const BlockTable::Verdict& verdict, Instant now);
+  void seek_again(std::span<const ledger::Hash> blocks);
+  Reprieves::Fate fate_of(const ledger::Hash& block) const;
 
   ledger::HeaderTree& tree_;
   Fetcher& fetcher_;
@@ -210,6 +217,7 @@ class Tracker final : HeaderSync::Owner, BlockTable::Owner, Questions::Owner {
   BlockTable table_;
   Extents extents_;
   Verdicts verdicts_{holders_};
+  Reprieves reprieves_;
   size_t gap_questions_ = 0;
   const ledger::Entry* best_tip_ = tree_.root();  // of the signed ones; among equals the first
   // As of the start of the table's pass.

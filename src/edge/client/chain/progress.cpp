@@ -292,6 +292,15 @@ void Progress::settle() {
   }
   if (tip_->work >= best_->work) jump_at_ = kNever;
 
+  const uint32_t sought = std::exchange(verdicts_.sought, record_.values().gaps).bytes();
+  verdicts_.sought.remove(verdicts_.given_up);
+  verdicts_.sought.remove(
+      {aim_ != nullptr ? record_.first_unsettled(tree_, *aim_) : 0, UINT32_MAX});
+  wants_more_ |= verdicts_.sought.bytes() > sought;
+  // Late blocks are told together, once no more of them are sought.
+  has_late_blocks_ |= !former_gaps.empty();
+  if (verdicts_.sought.empty() && std::exchange(has_late_blocks_, false)) settled_ = nullptr;
+
   if (const Entry* complete = HeaderTree::ancestor(best_, unsettled - 1)) {
     complete_work_ = std::max(complete_work_, complete->work);
     if (std::exchange(settled_, complete) != complete)
@@ -306,12 +315,6 @@ void Progress::settle() {
     }
     complete_work_ = std::max(complete_work_, current_->work);
   }
-
-  const uint32_t sought = std::exchange(verdicts_.sought, record_.values().gaps).bytes();
-  verdicts_.sought.remove(verdicts_.given_up);
-  verdicts_.sought.remove(
-      {aim_ != nullptr ? record_.first_unsettled(tree_, *aim_) : 0, UINT32_MAX});
-  wants_more_ |= verdicts_.sought.bytes() > sought;
 }
 
 void Progress::move_tip(const Entry& entry) {

@@ -98,6 +98,7 @@ class Progress {
   ledger::Height taken_up_to_ = 0;   // by take_wanted(), on the chain of `aim_`
   bool wants_more_ = false;          // below that
   bool has_sought_fork_ = false;     // in this tree
+  bool has_late_blocks_ = false;     // of gaps, since the listener last heard what is settled
   Instant jump_at_ = kNever;
   ledger::Work complete_work_;
 

@@ -3,7 +3,8 @@
 //
 // 1. A block is connected on top of its parent, or of a gap, or first of all.
 // 2. Only the top block is ever disconnected, and only once a block is there that cannot be its
-//    ancestor. So word of an ancestor, as after a restart, undoes nothing.
+//    ancestor, or that fills a gap below it. So word of an ancestor, as after a restart, undoes
+//    nothing.
 // 3. Nothing below `from` is told, whatever becomes of it.
 //
 // It remembers kDepth blocks. A reorganisation that undoes them all is an error. So is a gap

@@ -235,6 +235,29 @@ bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
   return fetched_.empty();
 }
 
+// How many links lie below the lowest gap of which a block is at hand. All, if there is none.
+size_t OrderedStream::below_late_blocks(const ledger::Entry& top) const {
+  const auto is_at_hand = [&](ledger::Height height) {
+    const ledger::Entry* entry = ledger::HeaderTree::ancestor(&top, height);
+    return entry != nullptr && entry->parent != nullptr &&
+           (options_.blocks.empty() || exists(runner::block_file(options_.blocks, entry->hash)));
+  };
+  // Relays prune from below and lag from above, so what comes late is at an end.
+  const auto has_come = [&](const wire::Range& run) {
+    return is_at_hand(run.begin) || is_at_hand(run.end - 1);
+  };
+  const ConnectedChain& chain = *chain_;
+  if (top.work < chain.work) return chain.links.size();
+  for (size_t count = 0; count < chain.links.size(); ++count) {
+    const wire::Range gap{chain.next_after(count), chain.links[count].height};
+    if (gap.begin >= gap.end) continue;
+    transfer::RangeSet filled(gap);
+    filled.remove(gaps_);
+    if (std::ranges::any_of(filled.ranges(), has_come)) return count;
+  }
+  return chain.links.size();
+}
+
 // Null if the stream has told all blocks that it remembers.
 const ConnectedChain::Link* OrderedStream::named_top() const {
   const bool has_one = chain_ && !chain_->links.empty() && chain_->links[0].height < chain_->from;
@@ -279,9 +302,11 @@ void OrderedStream::follow() {
   if (top == nullptr) return;
   ConnectedChain& chain = *chain_;
   if (named_branch_ && !named_branch_->leads_to(*top)) chain.add_base(named_branch_->base());
-  const std::optional<size_t> shared = chain.shared_with(*top, gaps_);
+  std::optional<size_t> shared = chain.shared_with(*top, gaps_);
   if (!shared && !std::exchange(reaches_back_, true)) options_.reach_back();
-  if (!shared || !has_files(*top, chain.next_after(*shared))) return;
+  if (!shared) return;
+  shared = std::min(*shared, below_late_blocks(*top));
+  if (!has_files(*top, chain.next_after(*shared))) return;
   const WallTime time = wall_now();
   for (const Step& step : chain.follow(*shared, *top, gaps_)) {
     lone_.reset();

@@ -14,6 +14,7 @@
 //    chain. Only a client that is fresh can show that it is not there: see named_branch.h.
 // 6. A reader that names a block, or a height above the stream, may have had lines of a state that
 //    has since been lost or restored. So the numbers then go on from the time in microseconds.
+// 7. If blocks of a gap come after all, those above it are disconnected, and connected again.
 //
 // The state directory has the chain and those lines in `ordered`, and the note in `ordered-told`.
 // The former has up to 700 KB, so a lone `connect` only appends a record to it. Each record has a
@@ -99,6 +100,7 @@ class OrderedStream final : public runner::Keeper {
   Resumption resumption_at(const ReadersPlace& place, const ledger::HeaderTree* stored) const;
   void begin_at(Resumption resumption);
   bool has_files(const ledger::Entry& top, ledger::Height from);
+  size_t below_late_blocks(const ledger::Entry& top) const;
   const ConnectedChain::Link* named_top() const;
   void accept_named_top(const ledger::Work& work);
   const ledger::Entry* top_to_follow();
