@@ -125,7 +125,7 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
                            now);
   }
   void on_header(const Entry& entry) override {
-    headers_came_ = true;
+    resync_.on_progress(entry, last_advance_);
     audit_.on_header(entry);
   }
   void on_chain_page(transfer::HolderId id, const wire::Headers& page) override {
@@ -207,7 +207,6 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   Instant last_advance_;
   Instant tip_moved_;
   Instant damage_check_at_ = kLongAgo;
-  bool headers_came_ = false;
   std::map<std::string_view, uint64_t> drops_;
 };
 
@@ -238,7 +237,7 @@ void SlowPath::Impl::refetch_damaged() {
 void SlowPath::Impl::on_held(const Entry& entry, Instant now) {
   receipts_.on_held(entry.hash);
   pools_.on_accepted(entry.hash);
-  resync_.on_progress(now);
+  resync_.on_progress(entry, now);
   fetcher_.cancel_if(
       [&](const transfer::Fetcher::Job& job) { return job.download->hash() == entry.hash; });
   tracker_.poke();
@@ -513,10 +512,10 @@ Instant SlowPath::Impl::advance(Instant now, WallTime wall) {
   next = std::min(next, quarantine_.advance(now));
   if (!resync_.done() || context_.fronts.relay_drains()) pools_.on_silent(now);
   if (!resync_.done()) {
-    if (std::exchange(headers_came_, false) || quarantine_.validating()) resync_.on_progress(now);
+    if (const Entry* entry = quarantine_.being_judged()) resync_.on_progress(*entry, now);
     for (const transfer::Fetcher::Job& job : fetcher_.jobs()) {
-      if (!job.offerer && job.download->bytes_received() > 0)
-        resync_.on_progress(job.download->last_progress());
+      const Entry* entry = job.offerer ? nullptr : inventory_.tree().find(job.download->hash());
+      if (entry != nullptr) resync_.on_progress(*entry, job.download->last_headway());
     }
   }
   next = std::min(next, context_.port.review(now, mesh_.overdue_share(now)));

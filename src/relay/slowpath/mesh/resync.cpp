@@ -15,7 +15,7 @@ constexpr Duration kInquiryPeriod = 150ms;
 // asking all would add twice the heartbeats' load.
 constexpr size_t kMostAskedAgain = 8;
 constexpr Duration kDetourAfter = 400ms;
-// A peer's tip counts as unfetchable when nothing at all has come in for this long.
+// A peer's tip counts as unfetchable when nothing that leads to more work has come for this long.
 constexpr Duration kNoProgress = 2s;
 
 }  // namespace
@@ -78,7 +78,21 @@ void Resync::on_testimony(const Peer& peer, const wire::Testimony& testimony, In
   if (testimony.nonce != nonce_) return;
   const auto [answer, first] = answers_.try_emplace(peer.id, Answer{false, testimony.work, now});
   answer->second.advertising |= testimony.advertising;
-  if (first && testimony.work > inventory_.tip().work) on_progress(now);
+  if (first && testimony.work > inventory_.tip().work)
+    last_progress_ = std::max(last_progress_, now);
+}
+
+void Resync::on_progress(const ledger::Entry& entry, Instant when) {
+  const ledger::Entry& tip = inventory_.tip();
+  const auto has_more_work_above = [&](const Peer& peer) {
+    const ledger::Entry* theirs = inventory_.tree().find(peer.holdings.tip.header.hash());
+    return theirs != nullptr && theirs->work > tip.work &&
+           ledger::HeaderTree::ancestor(theirs, entry.height) == &entry;
+  };
+  if (done() || when <= last_progress_) return;
+  if (&entry == &tip || entry.work > tip.work ||
+      std::ranges::any_of(mesh_.peers() | std::views::values, has_more_work_above))
+    last_progress_ = when;
 }
 
 void Resync::inquire(Instant now) {

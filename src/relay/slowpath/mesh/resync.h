@@ -31,8 +31,9 @@ class Resync {
   void on_witness(ByteView signed_announcement, Instant now);
   void on_inquiry(Peer& peer, const wire::Inquiry& inquiry, bool by_detour, Instant now);
   void on_testimony(const Peer& peer, const wire::Testimony& testimony, Instant now);
-  // Headers or blocks are coming in or being validated.
-  void on_progress(Instant when) { last_progress_ = std::max(last_progress_, when); }
+  // Its header or bytes have come, or it is being judged or has become held. That counts only if it
+  // leads to more work than the relay had, since anyone can make up side blocks without end.
+  void on_progress(const ledger::Entry& entry, Instant when);
   Instant advance(bool validating, Instant now);
 
  private:
