@@ -39,20 +39,20 @@ ledger::BlockPtr BlockDesk::read(const ledger::Hash& block) const {
   return parsed && parsed->hash() == block ? parsed : nullptr;
 }
 
-void BlockDesk::fetch(const ledger::Hash& block) {
-  runner_.look_at_headers([this, block](const ledger::HeaderTree& headers) {
+void BlockDesk::fetch(const ledger::Hash& block, const std::optional<ledger::Hash>& header) {
+  const auto look = [=, this](const ledger::HeaderTree& headers, const auto& found) {
     const ledger::Entry* entry = headers.find(block);
     if (entry != nullptr && entry->parent != nullptr) return runner_.fetch(block);
-    if (entry != nullptr && entry->height == 0)
-      return post_([this, block] { on_unavailable(block); });
-    const bool has_all = headers.root()->height == 0;
-    if (!has_all) runner_.reach_back();
-    post_([this, block, has_all] {
+    if (entry != nullptr && !header) return fetch(block, entry->header.parent);
+    const std::optional<ledger::Height> oldest = oldest_of(headers, found);
+    if (entry != nullptr && oldest) return post_([this, block] { on_unavailable(block); });
+    post_([this, block, oldest] {
       if (!wanted_.contains(block)) return;
       wanted_.at(block).has_no_header = true;
-      wanted_.at(block).has_all_headers = has_all;
+      wanted_.at(block).oldest = oldest;
     });
-  });
+  };
+  runner_.locate(header.value_or(block), look);
 }
 
 void BlockDesk::on_block(const ledger::BlockPtr& block) {
@@ -61,7 +61,7 @@ void BlockDesk::on_block(const ledger::BlockPtr& block) {
 }
 
 void BlockDesk::on_unavailable(const ledger::Hash& block) {
-  answer(block, {410, fmt::format("No relay in reach has block {}.\n", block.hex())});
+  answer(block, {410, fmt::format("No relay has block {}.\n", block.hex())});
 }
 
 void BlockDesk::answer(const ledger::Hash& block, const monitor::Response& response) {
@@ -76,7 +76,7 @@ void BlockDesk::advance(Duration fresh_for, Instant now) {
     Wanted& wanted = (next++)->second;
     const Duration waited = now - wanted.since;
     if (std::exchange(wanted.has_no_header, false)) {
-      const auto refusal = refusal_of(block, wanted.has_all_headers, fresh_for, waited);
+      const auto refusal = refusal_of(block, wanted.oldest, fresh_for, waited);
       refusal ? answer(block, *refusal) : fetch(block);
     } else if (waited >= kPatience) {
       answer(block, {503, fmt::format("Block {} has not come yet. Try again.\n", block.hex())});

@@ -40,11 +40,12 @@ class BlockDesk {
     std::vector<monitor::Reply> replies;
     Instant since;
     bool has_no_header = false;
-    bool has_all_headers = false;
+    std::optional<ledger::Height> oldest;  // as in ChainPath
   };
 
   ledger::BlockPtr read(const ledger::Hash& block) const;
-  void fetch(const ledger::Hash& block);
+  // `header` is the one that it takes, if not the block's own.
+  void fetch(const ledger::Hash& block, const std::optional<ledger::Hash>& header = {});
   void answer(const ledger::Hash& block, const monitor::Response& response);
 
   runner::Runner& runner_;

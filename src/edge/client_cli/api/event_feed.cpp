@@ -23,12 +23,13 @@ std::string event(const std::optional<ledger::Hash>& top, std::string_view line)
 
 }  // namespace
 
-std::optional<monitor::Response> refusal_of(const ledger::Hash& block, bool has_all_headers,
-                                            Duration fresh_for, Duration waited,
-                                            ledger::Height root) {
-  if (has_all_headers && std::min(fresh_for, waited) >= wire::kWordLife) {
+std::optional<monitor::Response> refusal_of(const ledger::Hash& block,
+                                            std::optional<ledger::Height> oldest,
+                                            Duration fresh_for, Duration waited) {
+  if (oldest && std::min(fresh_for, waited) >= wire::kWordLife) {
     const std::string if_higher =
-        root == 0 ? "" : fmt::format(", and above height {}, where their headers begin", root);
+        oldest == 0U ? ""
+                     : fmt::format(", and above height {}, where their headers begin", *oldest);
     return {{404, fmt::format("Block {} is on no chain that the relays tell of. If it is your top "
                               "block{}, undo it and name its parent.\n",
                               block.hex(), if_higher)}};
@@ -151,8 +152,8 @@ void EventFeed::on_path(uint64_t id, const ChainPath& path) {
   if (!path.is_known) {
     reader.state = Reader::State::lost;
     reader.waits_since = std::min(reader.waits_since, now_);
-    const auto refusal = refusal_of(*reader.top, path.oldest.has_value(), fresh_for_,
-                                    now_ - reader.waits_since, path.oldest.value_or(0));
+    const auto refusal =
+        refusal_of(*reader.top, path.oldest, fresh_for_, now_ - reader.waits_since);
     if (refusal) refuse(id, *refusal);
     return;
   }

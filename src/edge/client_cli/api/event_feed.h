@@ -24,10 +24,10 @@ namespace tessera::client_cli {
 
 inline constexpr Duration kPatience = 10s;
 
-// The answer for a block whose header the client lacks, if one is due. `root` is where they begin.
-std::optional<monitor::Response> refusal_of(const ledger::Hash& block, bool has_all_headers,
-                                            Duration fresh_for, Duration waited,
-                                            ledger::Height root = 0);
+// The answer for a block whose header the client lacks, if one is due. `oldest` is as in ChainPath.
+std::optional<monitor::Response> refusal_of(const ledger::Hash& block,
+                                            std::optional<ledger::Height> oldest,
+                                            Duration fresh_for, Duration waited);
 
 class EventFeed {
  public:

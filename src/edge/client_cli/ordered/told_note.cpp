@@ -10,7 +10,7 @@ namespace tessera::client_cli {
 namespace {
 
 // Even a write to the cache can wait for a stalled disk, and a status line may be next.
-constexpr Duration kPatience = 400ms;
+constexpr Duration kNotePatience = 400ms;
 
 // The end of the output at some moment. All zero for a final count, which is all that release 0.6.0
 // wrote.
@@ -58,7 +58,7 @@ void ToldNote::write(uint64_t printed, bool is_final) {
     // If it fails, the next run repeats the line.
     [[maybe_unused]] const ssize_t written = pwrite(file_.get(), note.data(), note.size(), 0);
   };
-  writer_.post_and_wait(write, kPatience);
+  writer_.post_and_wait(write, kNotePatience);
 }
 
 }  // namespace tessera::client_cli
