@@ -10,6 +10,7 @@ other two. With LOSS=third the roster has only two. With --control nothing is la
 import os
 
 from kit import chain
+from kit.followers import Run
 from kit.harness import CONTROL, init, ready, relay, sh, verdict
 from kit.operators import command, cut_link, said, send, soon, status, stop
 
@@ -24,6 +25,8 @@ def unheard_by_last():
 init(COUNT)
 relays = [relay(i) for i in range(COUNT)]
 assert ready(30, COUNT)
+node = Run()
+assert soon(lambda: node.state() == "fresh", 20)
 if LOSS == "relay":
     stop(relays[0])
 if LOSS == "link":
@@ -42,5 +45,9 @@ if LOSS != "none":
         sh("nft delete table inet cut")
     last = said(command(1, "drain"))
 stop(relays[1])
+stale = soon(lambda: node.state() != "fresh", 15)
 sent = send(chain.empty_chain(1), timeout=20)
-verdict("can be stopped" in last and sent.returncode == 0, f"{first} {last} {said(sent)}")
+verdict(
+    "can be stopped" in last and not stale and sent.returncode == 0,
+    f"{first} {last} {said(sent)} The node said {node.of('status')}",
+)
