@@ -4,8 +4,10 @@ skipped (clients.md). A client starts on a chain of 1,000 blocks, and then a bra
 below the tip wins. The client must tell of each of its blocks. In the control it forks 110 below.
 
 --neighbour: it reaches the relays only through a serving client.
+--hidden: it is a pool, and only its hidden address hears of that branch.
 """
 # Variant: --neighbour
+# Variant: --hidden
 import sys
 import time
 
@@ -27,8 +29,13 @@ if "--neighbour" in sys.argv:
     assert until(lambda: server.at(old[-1]), 10)
     cut(CLIENT, RELAYS)
     flags += "--neighbour", f"{SERVER}:8405"
+if "--hidden" in sys.argv:
+    flags += "--key", DIR / "net/pool.key", "--hidden-bind", "127.61.0.1"
 client = Run(*flags)
 assert until(lambda: client.at(old[-1]), 10)
+if "--hidden" in sys.argv:
+    time.sleep(3)  # A hidden address starts up to 2 s later.
+    cut(CLIENT, RELAYS)
 new = chain.empty_chain(DEPTH + 2, old[-1 - DEPTH], tag=1)
 assert save(new).returncode == 0
 assert until(lambda: client.of("tip")[-1]["hash"] == new[-1].hash, 40)
