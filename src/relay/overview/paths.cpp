@@ -7,6 +7,15 @@ using Mark = wire::Reach::Mark;
 
 // Two repeats may be lost.
 constexpr Duration kWordLife = 4 * Paths::kRepeat;
+constexpr size_t kMostListings = 16;
+// A client calls an address reached for 15 s, and a peer passes that on within one.
+constexpr Duration kAnswerLife = 17s;
+
+// A loss is reported for as long as it lasts and an answer for 15 s, so the first alone would make
+// much of a few lasting losses of an address that is seldom tried.
+size_t enough_of(size_t trying, size_t voters) {
+  return std::max({trying / 20, voters / 100, std::clamp<size_t>(voters, 1, 2)});
+}
 
 }  // namespace
 
@@ -18,23 +27,47 @@ struct Paths::Votes {
 
 void Paths::set_roster(wire::RosterPtr roster) {
   roster_ = std::move(roster);
-  const uint16_t digest = wire::Reach::digest_of(*roster_);
-  if (std::exchange(digest_, digest) != digest) words_.clear();
-  count_ = 0;
-  for (const wire::RosterRelay& relay : roster_->relays) count_ += relay.addresses.size();
+  Listing present{wire::Reach::digest_of(*roster_)};
+  if (!listings_.empty() && listing().digest == present.digest) return;
+  words_.clear();
+  for (const wire::RosterRelay& relay : roster_->relays) {
+    for (const wire::Endpoint& address : relay.addresses)
+      present.addresses.emplace_back(relay.id, address);
+  }
+  spared_.assign(present.addresses.size(), kNever);
+  std::erase_if(listings_, [&](const Listing& each) { return each.digest == present.digest; });
+  if (listings_.size() == kMostListings) listings_.pop_front();
+  listings_.push_back(present);
+  for (Listing& each : listings_) {
+    each.places.clear();
+    for (const auto& address : present.addresses) {
+      const auto found = std::ranges::find(each.addresses, address);
+      each.places.push_back(found != each.addresses.end() ? found - each.addresses.begin()
+                                                          : SIZE_MAX);
+    }
+  }
 }
 
-bool Paths::on_reach(uint64_t tag, const wire::Reach& reach, Instant at) {
+std::optional<wire::Reach> Paths::under_present_roster(const wire::Reach& reach) const {
+  const auto its = std::ranges::find(listings_, reach.roster, &Listing::digest);
+  if (its == listings_.end()) return std::nullopt;
+  wire::Reach present{listing().digest, reach.lost_ds};
+  for (size_t i = 0; i < its->places.size(); ++i) present.set_mark(i, reach.mark(its->places[i]));
+  return present;
+}
+
+bool Paths::on_reach(uint64_t tag, const wire::Reach& told, Instant at) {
+  const std::optional<wire::Reach> present = under_present_roster(told);
   // A peer's word may overtake its news of the client.
-  if (reach.roster != digest_ || (words_.size() >= Census::kMostClients && !census_.has(tag)))
-    return false;
+  if (!present || (words_.size() >= Census::kMostClients && !census_.has(tag))) return false;
+  const wire::Reach& reach = *present;
   if (const Client* client = census_.find(tag); client != nullptr && client->route != Route::relay)
     return false;
   Word& word = words_[tag];
   if (word.reach.marks == reach.marks && at < word.told + kRepeat) return false;
   std::erase_if(word.losses,
                 [&](const auto& loss) { return reach.mark(loss.first) != Mark::lost; });
-  for (size_t i = 0; i < count_; ++i) {
+  for (size_t i = 0; i < listing().addresses.size(); ++i) {
     if (reach.mark(i) == Mark::lost && word.reach.mark(i) != Mark::lost)
       word.losses.emplace_back(i,
                                at - std::min<Duration>(int64_t{reach.lost_ds} * 100ms, kHistory));
@@ -44,7 +77,25 @@ bool Paths::on_reach(uint64_t tag, const wire::Reach& reach, Instant at) {
   return true;
 }
 
+// It must be well for all, since losses linger when the front is back.
+void Paths::find_spared(Instant now) {
+  for (size_t i = 0; i < listing().addresses.size(); ++i) {
+    const Witnesses::Relay& relay = witnesses_.relays().at(listing().addresses[i].first);
+    if (now >= relay.lacked_front + Witnesses::kBreak || spared_[i] == relay.lost_front) continue;
+    size_t reaching = 0;
+    size_t failing = 0;
+    for (const auto& [tag, word] : words_) {
+      const Mark mark = word.reach.mark(i);
+      reaching += mark == Mark::reached && word.told >= relay.lost_front + kAnswerLife ? 1 : 0;
+      failing += mark == Mark::lost ? 1 : 0;
+    }
+    const size_t enough = enough_of(reaching + failing, words_.size());
+    if (reaching >= enough && failing < enough) spared_[i] = relay.lost_front;
+  }
+}
+
 void Paths::advance(Instant now) {
+  find_spared(now);
   if (now < swept_ + kRepeat) return;
   swept_ = now;
   erase_if(words_, [&](const auto& each) {
@@ -54,21 +105,15 @@ void Paths::advance(Instant now) {
   });
 }
 
-bool Paths::is_judged(wire::RelayId relay, Instant now) const {
-  if (witnesses_.watching_since(relay) > now - kSilence) return false;
-  const Witnesses::Relay& its = witnesses_.relays().at(relay);
-  return now >= its.site_heard + Witnesses::kBreak ||
-         std::ranges::all_of(its.site.fronts, [](const FrontsNews::Front& front) {
-           return front.state == FrontsNews::Front::State::serving;
-         });
+bool Paths::is_judged(size_t address, Instant now) const {
+  const Witnesses::Relay& relay = witnesses_.relays().at(listing().addresses[address].first);
+  return relay.watching_since <= now - kSilence && relay.drained <= now - kLinger &&
+         (relay.lacked_front <= now - kLinger || spared_[address] == relay.lost_front);
 }
 
 // It is lost since enough clients have lost it, so no one of them can date that back.
 void Paths::judge(Address& address, std::vector<Instant> losses, size_t voters) {
-  // A loss is reported for as long as it lasts and an answer for 15 s, so the first alone would
-  // make much of a few lasting losses of an address that is seldom tried.
-  const size_t enough = std::max<size_t>({(address.reached_by + address.lost_by) / 20, voters / 100,
-                                          std::clamp<size_t>(voters, 1, 2)});
+  const size_t enough = enough_of(address.reached_by + address.lost_by, voters);
   if (losses.size() < enough) {
     if (address.reached_by > address.lost_by) address.is_lost = false;
     return address.networks.clear();
@@ -120,7 +165,7 @@ std::vector<Paths::Address> Paths::tally(bool with_cut_off, Instant now) const {
     }
   }
   for (size_t i = 0; i < all.size(); ++i) {
-    if (!is_judged(all[i].relay, now)) continue;
+    if (!is_judged(i, now)) continue;
     std::vector<Instant> losses;
     for (const auto& [prefix, votes] : prefixes) {
       if (votes[i].losses.size() <= votes[i].reached) continue;

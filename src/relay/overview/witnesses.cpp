@@ -40,8 +40,18 @@ bool Witnesses::on_news(wire::RelayId from, const News& news, Instant now) {
 void Witnesses::on_fronts(wire::RelayId from, const FrontsNews& news, Instant now) {
   const auto found = relays_.find(from);
   if (found == relays_.end()) return;
-  found->second.site = news;
-  found->second.site_heard = now;
+  using State = FrontsNews::Front::State;
+  Relay& relay = found->second;
+  for (size_t i = 0; i < news.fronts.size(); ++i) {
+    if (news.fronts[i].state == State::draining) relay.drained = now;
+    if (news.fronts[i].state != State::lost) continue;
+    if (now > relay.lacked_front + kBreak || i >= relay.site.fronts.size() ||
+        relay.site.fronts[i].state != State::lost)
+      relay.lost_front = now;
+    relay.lacked_front = now;
+  }
+  relay.site = news;
+  relay.site_heard = now;
 }
 
 void Witnesses::review(Instant now) {

@@ -24,6 +24,10 @@ class Witnesses {
     Vitals vitals;
     FrontsNews site;
     Instant site_heard = kLongAgo;
+    // When its site last told of a drain, of a lost front, and of one that was not lost before.
+    Instant drained = kLongAgo;
+    Instant lacked_front = kLongAgo;
+    Instant lost_front = kLongAgo;
     Instant heard = kLongAgo;
     Instant watching_since = kNever;
     uint32_t run = 0;

@@ -26,6 +26,14 @@ class RelayPaths : public testing::Test {
     for (size_t i = 0; i < count; ++i)
       paths().on_reach(net.members.at(first + i * step).tag, reach, net.now);
   }
+  // Relay 2 has a further front. Clients say `mark` of that relay's address.
+  void run_with_front(FrontsNews::Front::State state, Mark mark, Duration time) {
+    const FrontsNews news{{{.state = FrontsNews::Front::State::serving}, {.state = state}}};
+    for (const Instant end = net.now + time; net.now < end; net.run(1s)) {
+      net.relays[0]->on_fronts(2, news, net.now);
+      say(0, 200, mark);
+    }
+  }
   Paths& paths() { return net.relays[0]->paths(); }
   Paths::Address second() { return paths().addresses(net.now).at(2); }
   Json lost() { return lost_prefixes_of(*net.relays[0], net.now); }
@@ -73,6 +81,41 @@ TEST_F(RelayPaths, NothingIsKnownOfARelayThatIsDownOrJustBack) {
   EXPECT_EQ(second().is_lost, std::nullopt);
   net.run(3s);
   EXPECT_EQ(second().is_lost, true);
+}
+
+TEST_F(RelayPaths, NorOfAFrontThatIsAwayOrJustBack) {
+  using State = FrontsNews::Front::State;
+  for (const State away : {State::lost, State::draining}) {
+    run_with_front(away, Mark::reached, 15s);
+    run_with_front(away, Mark::lost, 1min);
+    EXPECT_EQ(second().is_lost, std::nullopt);
+    run_with_front(State::serving, Mark::lost, Paths::kLinger - 2s);
+    EXPECT_EQ(second().is_lost, std::nullopt);
+    run_with_front(State::serving, Mark::lost, 2s);
+    EXPECT_EQ(second().is_lost, true);
+  }
+}
+
+TEST_F(RelayPaths, NorWhileOnlySomeHaveFoundItAgain) {
+  run_with_front(FrontsNews::Front::State::lost, Mark::lost, 30s);
+  say(0, 50, Mark::reached);
+  net.run(2s);
+  EXPECT_EQ(second().is_lost, std::nullopt);
+}
+
+TEST_F(RelayPaths, AnAddressThatWasReachedWithoutALostFrontIsJudged) {
+  run_with_front(FrontsNews::Front::State::lost, Mark::reached, 30s);
+  run_with_front(FrontsNews::Front::State::lost, Mark::lost, 1s);
+  EXPECT_EQ(second().is_lost, true);
+}
+
+TEST_F(RelayPaths, ClientsWithAnEarlierRosterHaveASayOnWhatIsStillListed) {
+  auto next = std::make_shared<wire::Roster>(net.roster());
+  next->relays[0].addresses.push_back(wire::parse_endpoint("198.19.0.1:8400").value());
+  net.relays[0]->set_roster(next);
+  say(0, 200, Mark::lost);
+  EXPECT_EQ(lost(), Json::parse(R"([{"relay": 2, "prefix": "198.18.2.0/24"}])"));
+  EXPECT_EQ(paths().addresses(net.now).at(1).is_lost, std::nullopt);
 }
 
 TEST_F(RelayPaths, OnlyClientsThatReachARelayUnderTheSameRosterHaveASay) {

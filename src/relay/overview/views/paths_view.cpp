@@ -93,9 +93,9 @@ Document describe_paths(const Json& paths) {
   }
   if (std::ranges::any_of(paths, [](const Json& path) { return path["lost"].is_null(); })) {
     section.text =
-        "Unknown: too few clients have lately tried the address and reported, or its relay has "
-        "not\n"
-        "served for 20 s. If clients are missing, see `tessera-relay incidents`.";
+        "Unknown: too few clients with a known roster have lately tried the address and reported,\n"
+        "or its relay or front is down or just back. If clients are missing, see\n"
+        "`tessera-relay incidents`.";
   }
   return {section};
 }
