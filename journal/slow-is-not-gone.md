@@ -17,6 +17,8 @@ gave a `gap`, status 410 and `notfound`, and each is final to those who get it (
 
 One default earns no reprieve: that of a relay which answers the client and sends nothing, while its peers do not hear it. `Cases.liar_blocks_catch_up` so keeps its 45 s.
 
+Relays that began at a snapshot lack the headers too. `OlderHeaders` gives a relay that is out of reach the same ten minutes. A bridge still says `notfound` meanwhile for a block whose header it cannot get.
+
 ## What it costs
 
 A client that has missed more than the relays in its reach keep, while another relay is dead, cut off or lying, tells its gap after ten minutes and two hearings, where it took one hearing (11 to 60 s).
@@ -32,4 +34,5 @@ They demanded a gap beside a relay that had not denied the blocks.
 |---|---|---|
 | `Cases.dead_relay_holds_back_gap` | A gap within 40 s beside a dead relay | None for 25 s, and one within 40 s of the relay's return or removal |
 | `Cases.gap_despite_late_neighbour --restart` | Its set-up got a gap from a hijack | From a roster without the keepers. The verdict is the same. |
+| `Anchors.ADeadRelayAndANeighbourWithoutTheHistoryOnlyDelayItsGap` | A gap within 15 s | None for ten minutes, and one within 15 s more |
 | Ten stories of `gaps_test.cpp` | A gap within a limit, in seven of them only as the set-up | None for ten minutes, and one within twice that limit, once for each hearing |

@@ -628,6 +628,8 @@ TEST_F(Anchors, ADeadRelayAndANeighbourWithoutTheHistoryOnlyDelayItsGap) {
   join(0, copy(kLength - 200, kLength));
   join(1, truth).source->usable = false;
   join(100, copy(kLength - 200, kLength));
+  run_for(transfer::Reprieves::kLength);
+  EXPECT_TRUE(client->gaps.empty());
   run_for(15s);
   EXPECT_THAT(client->gaps, ElementsAre(std::pair(kLength - 2000, kLength - 200)));
 }

@@ -3,6 +3,7 @@
 #include "client/timers.h"
 #include "transfer/tracking/header_pages.h"
 #include "transfer/tracking/hearing.h"
+#include "transfer/tracking/reprieves.h"
 
 namespace tessera::client {
 namespace {
@@ -188,6 +189,19 @@ bool OlderHeaders::is_exhausted(Instant now) const {
          (!stretch_ && search_.reviews >= kMostReviews && search_.turns >= 2 * neighbours);
 }
 
+bool OlderHeaders::awaits_a_relay(Instant now) {
+  const Height root = tree_.root()->height;
+  const auto may_return_with_them = [&](const auto& each) {
+    const auto& [id, holder] = each;
+    if (!transfer::is_relay(id) || holder.path(now) != nullptr || denies(id)) return false;
+    const transfer::Extents::Word* word = extents_.last_of(id);
+    return word == nullptr || word->extent.root_height < root;
+  };
+  if (std::ranges::none_of(holders_, may_return_with_them)) return false;
+  if (!awaited_ || awaited_->first != root) awaited_ = {root, now};
+  return now < awaited_->second + transfer::Reprieves::kLength;
+}
+
 bool OlderHeaders::start_with_neighbour(Height wanted, Instant now) {
   std::optional<std::tuple<uint32_t, Duration, transfer::HolderId>> best;
   for (const auto& [id, holder] : holders_) {
@@ -224,7 +238,7 @@ OlderHeaders::Outcome OlderHeaders::advance(Height wanted, Instant now, WallTime
         std::ranges::none_of(relays_, [&](const auto& each) { return denies(each.first); })) {
       for (auto& [id, each] : relays_) each.failures = 0;
       if (!stretch_) return {};
-    } else if (is_exhausted(now)) {
+    } else if (is_exhausted(now) && !awaits_a_relay(now)) {
       stretch_.reset();
       search_ = {};
       return {.exhausted = true};

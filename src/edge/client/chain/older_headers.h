@@ -8,7 +8,8 @@
 // Nobody has older ones if every relay says so. If only some do, the others must have been out of
 // reach for kSilenceLimit, or have defaulted, and the neighbours, which fetch what they are asked
 // for, must have had that long and two turns each. Time in which no relay is in reach counts
-// against nobody, unless all have signed that they have none (extents.h).
+// against nobody, unless all have signed that they have none (extents.h). And a relay that is
+// out of reach and has not denied them gets a reprieve, as for a block (reprieves.h).
 //
 // With no relay in reach, neighbours pass on where the relays' blocks begin. The lowest claim of a
 // survey counts, unless another is much newer: two servers would else echo an old one for ever.
@@ -69,6 +70,7 @@ class OlderHeaders {
   bool denies(transfer::HolderId relay) const;
   bool has_had_its_time(transfer::HolderId relay, Instant now) const;
   bool is_exhausted(Instant now) const;
+  bool awaits_a_relay(Instant now);
   void ask_relays(Instant now);
   bool any_in_reach(Instant now) const;
   bool start_with_neighbour(ledger::Height wanted, Instant now);
@@ -83,6 +85,7 @@ class OlderHeaders {
   std::map<transfer::HolderId, Relay> relays_;  // those that have answered
   std::optional<ledger::Height> surveyed_at_;   // the best height then
   Instant survey_began_ = kLongAgo;
+  std::optional<std::pair<ledger::Height, Instant>> awaited_;  // below this root, since then
   uint64_t reviews_waited_ = 0;  // since then, or since no relay was in reach
   struct Hearsay {
     std::optional<ledger::Height> lowest_block;
