@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """No call that moves is closed. A stratum server sends a `submitblock` of 0.9 MB at an even pace.
 Meanwhile a rival's block ends the long polls of 48 others, each with a template of 1 MB of
-transactions. The node must be given that block, and each template must come whole.
+transactions. That call must be answered, the node given its block, and each template come whole.
 
 With FULL=1 there are 127 others, and 3.8 MB of transactions. With --control there are 16.
 """
@@ -66,10 +66,16 @@ except OSError as error:
     print("the submitblock has ended:", error)
 node.may_validate.set()
 whole = sum(map(is_whole, polls))
+try:
+    reply = http.client.HTTPResponse(link)
+    reply.begin()
+    answer = json.load(reply)
+except (OSError, http.client.HTTPException) as error:
+    answer = {"error": repr(error)}
 is_given = until(lambda: own in node.given, 20)
 assert max(sizes, default=0) > COUNT * 2 * len(NOTE)
 verdict(
-    is_given and whole == CALLERS,
-    f"the node {'has' if is_given else 'lacks'} the block, and {whole} of {CALLERS} templates of up"
-    f" to {max(sizes)} bytes came whole",
+    answer["error"] is None and is_given and whole == CALLERS,
+    f"the call got {answer}, the node {'has' if is_given else 'lacks'} the block, and {whole} of"
+    f" {CALLERS} templates of up to {max(sizes)} bytes came whole",
 )

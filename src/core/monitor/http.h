@@ -5,7 +5,8 @@
 // own host's too, so a request that names an Origin is answered with status 403.
 //
 // A transfer takes as long as it needs while it moves. Bodies that are arriving share the memory of
-// eight of the largest. Beyond that they take turns, and only those that stand still are closed.
+// eight of the largest. Beyond that they take turns, and those that stand still are closed. Slow
+// ones hold no turn, and share the memory of 128.
 #pragma once
 
 #include <any>

@@ -1,7 +1,9 @@
 #include "monitor/http_connection.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <sodium.h>
+#include <sys/ioctl.h>
 
 namespace tessera::monitor {
 namespace {
@@ -17,6 +19,7 @@ constexpr size_t kStepBytes = 4096;
 // TCP sends a lost packet three times within this.
 constexpr Duration kLongestPause = 2s;
 constexpr Duration kTurnPeriod = 50ms;
+constexpr Duration kWatchPeriod = 1s;
 constexpr size_t kReadBytes = 65'536;
 // Reads grow with the body. A block's text then takes 15 of them and not 47, which saves 0.7 ms.
 constexpr size_t kMostReadBytes = 4 * kReadBytes;
@@ -88,6 +91,8 @@ bool Connection::stands_still() {
          stream_.socket().available(ignored) < kStepBytes;
 }
 
+bool Connection::is_slow() const { return moved_ - turn_began_ >= kLongestPause; }
+
 void Connection::on_headway() {
   heard_ = moved_ = monotonic_now();
   read_since_ = 0;
@@ -124,6 +129,7 @@ void Connection::read_body() {
   if (body_bytes() < kReadBytes || service_.has_room(*this)) return read();
   if (!is_open()) return;
   on_headway();
+  turn_began_ = moved_;
   timer_.expires_after(kTurnPeriod);
   timer_.async_wait([self = shared_from_this()](Error cancelled) {
     if (!cancelled) self->read_body();
@@ -178,6 +184,7 @@ bool Connection::parse_head() {
     return false;
   }
   on_headway();
+  turn_began_ = moved_;
   if (parser_->is_done() || !waits) return true;
   asio::async_write(stream_, asio::buffer(kContinue),
                     [self = shared_from_this()](Error failure, size_t) {
@@ -241,18 +248,37 @@ void Connection::answer(uint64_t turn, Response response) {
   if (response.on_stream) return open_stream(std::move(response));
   response_.content_length(response.body.size());
   if (request.method() != http::verb::head) response_.body() = std::move(response.body);
+  writing_ = true;
+  on_headway();
   write_answer();
+  watch_answer(0);
   service_.on_answer();
 }
 
 void Connection::write_answer() {
-  on_headway();
+  stream_.expires_never();
   http::async_write_some(stream_, *writer_, [self = shared_from_this()](Error error, size_t) {
-    if (error) return;
+    if (error) return self->close();
+    self->on_headway();
     if (!self->writer_->is_done()) return self->write_answer();
+    self->writing_ = false;
+    self->timer_.cancel();
     if (self->response_.keep_alive()) return self->await_request();
     std::ignore = self->stream_.socket().shutdown(asio::socket_base::shutdown_send, error);
     self->discard_the_rest();
+  });
+}
+
+// The kernel holds megabytes, and takes more only when a third of those has left. So a slow
+// caller's headway shows only in that queue.
+void Connection::watch_answer(int queued) {
+  timer_.expires_after(kWatchPeriod);
+  timer_.async_wait([self = shared_from_this(), before = queued](Error cancelled) {
+    if (cancelled || !self->writing_ || !self->is_open()) return;
+    int after = 0;
+    ioctl(self->stream_.socket().native_handle(), SIOCOUTQ, &after);
+    if (after != before) self->heard_ = self->moved_ = monotonic_now();
+    monotonic_now() - self->moved_ < kTransferTime ? self->watch_answer(after) : self->close();
   });
 }
 

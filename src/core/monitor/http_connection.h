@@ -40,6 +40,8 @@ class Connection final : public Stream, public std::enable_shared_from_this<Conn
   size_t answer_bytes() const { return response_.body().size(); }
   // For want of bytes from the caller, and not of a turn to read them.
   bool stands_still();
+  // Its body still moves, long after its turn has begun.
+  bool is_slow() const;
   // A crowded server closes the connection for which this is earliest.
   Instant worth_keeping_until() const;
 
@@ -53,6 +55,7 @@ class Connection final : public Stream, public std::enable_shared_from_this<Conn
   Reply make_reply();
   void answer(uint64_t turn, Response response);
   void write_answer();
+  void watch_answer(int queued);
   void open_stream(Response response);
   void discard_the_rest();
 
@@ -67,9 +70,11 @@ class Connection final : public Stream, public std::enable_shared_from_this<Conn
   uint64_t turn_ = 0;  // Counts answers, so that a late reply is not taken for the next one.
   Instant heard_ = monotonic_now();
   Instant moved_ = heard_;  // See on_headway().
+  Instant turn_began_ = heard_;
   size_t read_since_ = 0;
   bool authorized_ = false;
   bool handling_ = false;
+  bool writing_ = false;  // an answer
   bool streams_ = false;
 };
 

@@ -20,6 +20,8 @@ using Error = boost::system::error_code;
 
 constexpr Duration kAcceptPause = 100ms;
 constexpr ptrdiff_t kBodiesAtOnce = 8;
+// As many as a bridge lets wait with a block.
+constexpr size_t kSlowBodies = 128;
 
 }  // namespace
 
@@ -108,21 +110,28 @@ class Server::Impl {
   }
 
   // Those that have got furthest always go on, and their ends make room for the others. So bodies
-  // take at most twice what they share.
+  // take at most twice what they share. But a slow one would keep its turn for as long as its
+  // caller liked, so those go on beside the turns, and only their memory is bounded.
   bool has_room(const Connection& reader) {
     const size_t most = kBodiesAtOnce * service_.limits.body_bytes;
     size_t kept = 0;
+    size_t slow = 0;
     ptrdiff_t ahead = 0;
     for (const auto& each : open_connections()) {
       const size_t bytes = each->body_bytes();
-      if (bytes > 0 && kept + bytes + service_.limits.body_bytes > most && each->stands_still()) {
+      if (bytes == 0) continue;
+      const bool is_crowded = kept + slow + bytes + service_.limits.body_bytes > most;
+      if ((is_crowded && each->stands_still()) ||
+          (each->is_slow() && slow + bytes > kSlowBodies * service_.limits.body_bytes)) {
         each->close();
-        continue;
+      } else if (each->is_slow()) {
+        slow += bytes;
+      } else {
+        kept += bytes;
+        ahead += std::pair(bytes, &std::as_const(*each)) > std::pair(reader.body_bytes(), &reader);
       }
-      kept += bytes;
-      ahead += std::pair(bytes, &std::as_const(*each)) > std::pair(reader.body_bytes(), &reader);
     }
-    return kept < most || ahead < kBodiesAtOnce;
+    return reader.is_slow() || kept < most || ahead < kBodiesAtOnce;
   }
 
   void limit_answers() {

@@ -4,6 +4,7 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
@@ -28,6 +29,12 @@ class Caller {
     socket_.connect({asio::ip::address_v4::loopback(), server.port()});
   }
   void send(const std::string& text) { asio::write(socket_, asio::buffer(text)); }
+  // Returns how many bytes have come. Fewer only if the server hangs up.
+  size_t receive(size_t bytes) {
+    boost::system::error_code error;
+    std::string text(bytes, 0);
+    return asio::read(socket_, asio::buffer(text), error);
+  }
   // Empty if the server hangs up first.
   std::string receive_until(std::string_view end) {
     boost::system::error_code error;
@@ -166,6 +173,50 @@ TEST_F(HttpConnection, UploadsThatOutgrowTheMemoryTakeTurns) {
   std::vector<std::future<std::string>> uploads(24);
   for (auto& each : uploads) each = std::async(std::launch::async, upload);
   for (auto& each : uploads) EXPECT_THAT(each.get(), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpConnection, SlowUploadsHoldUpNoOtherAndAreNotClosed) {
+  constexpr size_t kDrop = 4096;
+  constexpr size_t kMostDrops = 120;
+  const std::string head = kPost + "Content-Length: 8388608\r\n\r\n";
+  std::atomic<int> begun = 0;
+  std::atomic<bool> is_answered = false;
+  const auto drip = [&] {
+    Caller each(server);
+    each.send(head + std::string(kBodyBytes - kMostDrops * kDrop, 'x'));
+    ++begun;
+    size_t left = kMostDrops;
+    for (; left > 1 && !is_answered; --left) {
+      each.send(std::string(kDrop, 'x'));
+      std::this_thread::sleep_for(250ms);
+    }
+    EXPECT_TRUE(is_answered);
+    each.send(std::string(left * kDrop, 'x'));
+    return each.receive_until("\r\n");
+  };
+  std::vector<std::future<std::string>> slow(9);
+  for (auto& each : slow) each = std::async(std::launch::async, drip);
+  for (const Instant until = monotonic_now() + 2s; begun < 9 && monotonic_now() < until;)
+    std::this_thread::sleep_for(10ms);
+  std::this_thread::sleep_for(500ms);
+  caller.send(head + std::string(kBodyBytes, 'x'));
+  EXPECT_THAT(caller.receive_until("\r\n"), StartsWith("HTTP/1.1 200"));
+  is_answered = true;
+  for (auto& each : slow) EXPECT_THAT(each.get(), StartsWith("HTTP/1.1 200"));
+}
+
+// The kernel takes megabytes of an answer, and no more until a third of those has left.
+TEST_F(HttpConnection, AnAnswerThatIsReadSlowlyComesWholeAndAnUnreadOneEnds) {
+  Caller idle(server);
+  for (Caller* each : {&caller, &idle})
+    each->send(kPost + "Content-Length: 8388608\r\n\r\n" + std::string(kBodyBytes, 'x'));
+  size_t bytes = 0;
+  for (int i = 0; i < 400; ++i) {
+    bytes += caller.receive(2000);
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(bytes + caller.receive(kBodyBytes - bytes), kBodyBytes);
+  EXPECT_LT(idle.receive(kBodyBytes), kBodyBytes);
 }
 
 TEST_F(HttpConnection, UnfinishedUploadsAreDroppedAndACallUnderWayIsNot) {
