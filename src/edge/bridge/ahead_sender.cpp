@@ -49,7 +49,7 @@ boost::asio::awaitable<void> AheadSender::sort_out(Transactions batch) {
     Transactions known;
     auto entry = entries.begin();
     for (ledger::TxPtr& each : std::exchange(batch, {}))
-      (strangers.make_public(*entry++) ? known : batch).push_back(std::move(each));
+      (strangers.make_public(*each, *entry++) ? known : batch).push_back(std::move(each));
     send(std::move(known), client::Audience::everyone);
   }
   offer(std::move(batch), false);

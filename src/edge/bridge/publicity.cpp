@@ -1,6 +1,6 @@
 #include "bridge/publicity.h"
 
-#include "bridge/node_rpc.h"
+#include "bridge/mempool_entry.h"
 #include "bridge/protocol.h"
 
 namespace tessera::bridge {
@@ -47,11 +47,12 @@ Strangers::Strangers(const json& peers, size_t pools_nodes) : needed_(pools_node
   }
 }
 
-bool Strangers::make_public(const json& entry) const {
+bool Strangers::make_public(const ledger::Transaction& transaction, const json& entry) const {
+  if (member(entry, "wtxid") != transaction.wtxid().hex()) return false;
   const std::optional<int64_t> fee = fee_in(member(member(entry, "fees"), "base"));
-  const std::optional<uint64_t> size = number_in(member(entry, "vsize"));
+  const std::optional<uint32_t> size = virtual_size_in(entry);
   const std::optional<uint64_t> came_s = number_in(member(entry, "time"));
-  if (!fee || !size || size == 0 || !came_s || member(entry, "unbroadcast") != false) return false;
+  if (!fee || !size || !came_s || member(entry, "unbroadcast") != false) return false;
   const int64_t fee_rate = 1000 * *fee / static_cast<int64_t>(*size);
   const auto is_told = [&](const Stranger& each) {
     return each.since_s <= *came_s && each.fee_rate <= fee_rate;

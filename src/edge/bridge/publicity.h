@@ -9,11 +9,14 @@
 //   there for a while when that came, and has a fee filter that the transaction's own fee reaches.
 // - What the node's own user has given it needs more: a peer must have fetched it. In a hijack a
 //   node lists its peers for 20 minutes after they have gone.
+// - The proof is of one witness. Another node may have the same payment with one that is private.
 //
 // It does no I/O. The node's answers may have any form.
 #pragma once
 
 #include <nlohmann/json.hpp>
+
+#include "ledger/transaction.h"
 
 namespace tessera::bridge {
 
@@ -24,7 +27,7 @@ class Strangers {
 
   bool are_enough() const { return all_.size() >= needed_; }
   // `entry` is the same node's answer to `getmempoolentry`.
-  bool make_public(const nlohmann::json& entry) const;
+  bool make_public(const ledger::Transaction& transaction, const nlohmann::json& entry) const;
 
  private:
   struct Stranger {

@@ -33,7 +33,8 @@ class Transactions : public testing::Test {
     answers_[method] = {{"result", nullptr}};
     answers_[method][key] = json::parse(text);
   }
-  void has(const std::vector<json>& peers, const json& entry = kEntry) {
+  void has(const std::vector<json>& peers, json entry = kEntry) {
+    entry.emplace("wtxid", transaction->wtxid().hex());
     answer("getpeerinfo", json(peers).dump());
     answer("getmempoolentry", entry.dump());
   }
@@ -106,7 +107,8 @@ TEST_F(Transactions, AnyOtherIsPrivateAndLeavesOnlyIfAllAreToBeSent) {
     expect_private(change);
   }
   for (const std::string_view change :
-       {R"({"fees":{"base":0.00000140}})", R"({"unbroadcast":true})", R"({"vsize":0})"}) {
+       {R"({"fees":{"base":0.00000140}})", R"({"unbroadcast":true})", R"({"vsize":0})",
+        R"({"vsize_adjusted":142})"}) {
     has({kStranger, kStranger}, changed(kEntry, change));
     expect_private(change);
   }
@@ -125,6 +127,20 @@ TEST_F(Transactions, WhatANodeDoesNotReportProvesNothing) {
     has({kStranger, kStranger}, without(kEntry, field.key()));
     expect_private(field.key());
   }
+}
+
+TEST_F(Transactions, AProofIsOfOneWitnessAlone) {
+  for (const json& wtxid : {json(ledger::Hash().hex()), json()}) {
+    json entry = kEntry;
+    entry["wtxid"] = wtxid;
+    has({kStranger, kStranger}, entry);
+    expect_private(wtxid.dump());
+  }
+}
+
+TEST_F(Transactions, TheSizeMayHaveTheNameThatBitcoinCore32GivesIt) {
+  has({kStranger, kStranger}, changed(kEntry, R"({"vsize":null,"vsize_adjusted":141})"));
+  EXPECT_THAT(offer(false), ElementsAre(Audience::everyone));
 }
 
 TEST_F(Transactions, ItTakesMoreStrangersThanThePoolHasNodes) {

@@ -10,7 +10,7 @@ import time
 from contextlib import suppress
 
 from kit import chain
-from kit.mempool_node import ENTRY, STRANGERS
+from kit.mempool_node import STRANGERS, entry_of
 from kit.peer_node import MAGIC, items
 from kit.pools import serve_rpc, template
 from recorder.blocks import BLOCKS, FEE, NUMBER_OF, hash_of, lineage, transactions
@@ -232,7 +232,7 @@ class RpcNode(Node):
             return {"value": tx.values[index] / chain.COIN, "confirmations": 1}, None
         if method == "getrawtransaction":
             return tx.raw.hex(), None
-        return {**ENTRY, "vsize": len(tx.raw), "fees": {"base": fee, "modified": fee}}, None
+        return entry_of(tx.raw, fee), None
 
     def answer(self, method, params):
         if method == "submitblock":
