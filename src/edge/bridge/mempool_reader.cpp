@@ -6,7 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
-#include "bridge/node_rpc.h"
+#include "bridge/mempool_entry.h"
 #include "rpc/json.h"
 
 // The analyser knows no coroutines.
@@ -26,8 +26,8 @@ constexpr size_t kMostAsked = 4000;
 // Some leave the mempool while they are read.
 constexpr size_t kFewLacking = 100;
 // An operator may change what any transaction is worth. Each is asked about again after between
-// these two times, and at least so many in a round. The longer leaves a third of the promised 30 s
-// to the rounds themselves.
+// these two times, and at least so many at once. The longer leaves a third of the promised 30 s
+// to the rounds.
 constexpr Duration kRankLife = 5s;
 constexpr Duration kLongestRankLife = 20s;
 constexpr size_t kLeastRankedAgain = 50;
@@ -47,13 +47,12 @@ struct Known {
 
 std::optional<Known> read_entry(const json& entry) {
   const json& fees = member(entry, "fees");
-  const json& size = member(entry, entry.contains("vsize") ? "vsize" : "size");
+  const std::optional<uint32_t> size = virtual_size_in(entry);
   const std::optional<Amount> fee = amount_in(member(fees, "base"));
   const std::optional<Amount> worth =
       amount_in(fees.contains("modified") ? fees["modified"] : member(entry, "fee"));
-  if (!size.is_number_unsigned() || size == 0 || (!worth && !fee) || fee.value_or(0) < 0)
-    return std::nullopt;
-  return Known{worth ? *worth : *fee, size.get<uint32_t>(), fee};
+  if (!size || (!worth && !fee) || fee.value_or(0) < 0) return std::nullopt;
+  return Known{worth ? *worth : *fee, *size, fee};
 }
 
 std::vector<std::string> quoted(const std::vector<Hash>& txids) {
@@ -76,8 +75,10 @@ class Mirror {
         maturity_(chain.maturity),
         on_read_(std::move(on_read)) {}
 
-  // Returns the pause before the next.
+  // These two run side by side, so that however long the second takes, what is new does not wait.
+  // Each returns the pause before its next call.
   asio::awaitable<Duration> read_round();
+  asio::awaitable<Duration> rank_again();
 
  private:
   asio::awaitable<void> move_to(Hash tip);
@@ -86,7 +87,7 @@ class Mirror {
   asio::awaitable<void> rank_new();
   asio::awaitable<void> find_changed();
   std::vector<Hash> longest_unranked(Instant now);
-  asio::awaitable<void> rank_again();
+  void take_new_worths();
   std::vector<Hash> choose();
   asio::awaitable<std::vector<ledger::TxPtr>> fetch(const std::vector<Hash>& chosen);
   asio::awaitable<void> work_out_fees(const std::vector<Hash>& chosen);
@@ -101,6 +102,7 @@ class Mirror {
   std::string list_;
   Txids listed_;
   boost::unordered_flat_map<Hash, Known, std::hash<Hash>> known_;
+  std::vector<std::pair<Hash, Amount>> new_worths_;  // for the next round
   Instant ranked_again_ = monotonic_now();
   Instant asked_for_changed_ = kLongAgo;
   // Those whose worth the node says is changed. Nothing if it does not say, so that any may be.
@@ -171,25 +173,34 @@ std::vector<Hash> Mirror::longest_unranked(Instant now) {
   }
   const auto passed_ms = static_cast<size_t>((now - std::exchange(ranked_again_, now)) / 1ms);
   const size_t due = kLeastRankedAgain + doubtful * passed_ms / (kLongestRankLife / 1ms);
-  std::vector<Hash> txids(std::min(old.size(), due));
+  std::vector<Hash> txids(std::min({old.size(), due, kMostAsked}));
   std::ranges::nth_element(old, old.begin() + std::ssize(txids));
   for (size_t i = 0; i < txids.size(); ++i) txids[i] = old[i].second;
   return txids;
 }
 
-asio::awaitable<void> Mirror::rank_again() {
+asio::awaitable<Duration> Mirror::rank_again() {
   co_await find_changed();
   const Instant now = monotonic_now();
   const std::vector<Hash> txids = longest_unranked(now);
   const std::vector<json> entries =
       co_await rpc_.look_up_each("getmempoolentry", quoted(txids), kReadingTime);
   for (size_t i = 0; i < txids.size(); ++i) {
-    Known& known = known_.at(txids[i]);
-    known.ranked = now;
-    const std::optional<Known> anew = read_entry(entries[i]);
-    if (!anew || anew->worth == known.worth) continue;
-    known.worth = anew->worth;
-    known.candidate = nullptr;
+    const auto known = known_.find(txids[i]);
+    if (known == known_.end()) continue;
+    known->second.ranked = now;
+    if (const std::optional<Known> anew = read_entry(entries[i]))
+      new_worths_.emplace_back(txids[i], anew->worth);
+  }
+  co_return txids.empty() ? kRetryPeriod : MempoolReader::kPeriod;
+}
+
+void Mirror::take_new_worths() {
+  for (const auto& [txid, worth] : std::exchange(new_worths_, {})) {
+    const auto known = known_.find(txid);
+    if (known == known_.end() || known->second.worth == worth) continue;
+    known->second.worth = worth;
+    known->second.candidate = nullptr;
     is_whole_ = false;
   }
 }
@@ -292,7 +303,7 @@ asio::awaitable<void> Mirror::work_out_fees(const std::vector<Hash>& chosen) {
 }
 
 asio::awaitable<Duration> Mirror::read_round() {
-  co_await rank_again();
+  take_new_worths();
   const std::optional<Hash> tip = co_await rpc_.best_block(kReadingTime);
   if (!tip) co_return kRetryPeriod;
   const std::string answer = co_await rpc_.answer_to("getrawmempool", "", kReadingTime);
@@ -330,10 +341,11 @@ asio::awaitable<Duration> Mirror::read_round() {
   co_return std::max(rest(), kRetryPeriod);
 }
 
-asio::awaitable<void> keep_reading(std::unique_ptr<Mirror> mirror) {
+asio::awaitable<void> repeat(std::shared_ptr<Mirror> mirror,
+                             asio::awaitable<Duration> (Mirror::*step)()) {
   asio::steady_timer timer(co_await asio::this_coro::executor);
   for (;;) {
-    const Duration pause = co_await mirror->read_round();
+    const Duration pause = co_await std::invoke(step, *mirror);
     timer.expires_after(pause);
     co_await timer.async_wait(asio::use_awaitable);
   }
@@ -344,9 +356,11 @@ asio::awaitable<void> keep_reading(std::unique_ptr<Mirror> mirror) {
 MempoolReader::MempoolReader(const std::vector<rpc::NodeAccess>& nodes,
                              const ledger::ChainParams& chain, const Handler& on_read) {
   for (size_t i = 0; i < nodes.size(); ++i) {
-    co_spawn(io_,
-             keep_reading(std::make_unique<Mirror>(nodes[i], chain, std::bind_front(on_read, i))),
-             [](const std::exception_ptr& bug) { std::rethrow_exception(bug); });
+    const auto mirror = std::make_shared<Mirror>(nodes[i], chain, std::bind_front(on_read, i));
+    for (const auto step : {&Mirror::read_round, &Mirror::rank_again}) {
+      co_spawn(io_, repeat(mirror, step),
+               [](const std::exception_ptr& bug) { std::rethrow_exception(bug); });
+    }
   }
   thread_ = std::thread([this] { io_.run(); });
 }
