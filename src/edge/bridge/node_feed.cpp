@@ -20,6 +20,8 @@ constexpr Duration kRetryAfter = 1s;
 constexpr Duration kLongestBackoff = 30s;
 // Three tries, if each fails at once.
 constexpr Duration kSuspectAfter = 2s;
+// No race lasts longer.
+constexpr uint32_t kMostPassedBy = 6;
 
 }  // namespace
 
@@ -237,11 +239,22 @@ std::optional<NodeFeed::Place> NodeFeed::smallest_after(const Place& place) cons
   std::optional<Place> smallest;
   size_t least = SIZE_MAX;
   for (auto each = waiting_.upper_bound(place); each != waiting_.end(); ++each) {
+    if (each->first.second == place.second) continue;  // The relays' copy of a pool's block.
     if (due_at(*each) > monotonic_now() || each->second.block->bytes().size() >= least) continue;
     smallest = each->first;
     least = each->second.block->bytes().size();
   }
   return smallest;
+}
+
+// The node has answered for `later`, and not for this one. What the relays have is fetched again.
+bool NodeFeed::is_given_up(const Place& place, const Place& later,
+                           const ledger::Hash& laters_parent) {
+  const auto is_from_relays = [](const Place& each) { return each.first != ledger::Work{}; };
+  const auto found = waiting_.find(place);
+  if (found == waiting_.end() || is_from_relays(place)) return true;
+  if (is_from_relays(later) && laters_parent == place.second) return true;
+  return is_taken(later.second) && ++found->second.passed_by == kMostPassedBy;
 }
 
 asio::awaitable<bool> NodeFeed::give(Place place) {
@@ -309,11 +322,13 @@ asio::awaitable<void> NodeFeed::feed() {
     bool answers = co_await give(place);
     const auto later = answers ? std::nullopt : smallest_after(place);
     if (later && monotonic_now() - failing_since >= kSuspectAfter) {
-      answers = co_await give(*later);
+      const ledger::Hash laters_parent = waiting_.at(*later).block->header().parent;
+      const bool answers_for_later = co_await give(*later);
       // The node may have come back just then.
-      if (answers) {
-        const bool after_all = co_await give(place);
-        if (!after_all) drop(place);
+      if (answers_for_later) answers = co_await give(place);
+      if (answers_for_later && !answers && is_given_up(place, *later, laters_parent)) {
+        drop(place);
+        answers = true;
       }
     }
     if (answers) {

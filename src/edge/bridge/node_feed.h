@@ -6,7 +6,8 @@
 // - Blocks go parents first, when the relays' tip has as much work.
 // - While the node is down, none is lost: the oldest is tried every second.
 // - No block holds up the others for long. One that keeps getting no answer is given up once the
-//   node has answered for a later one, and still not for it.
+//   node has answered for a later one, and still not for it. But a pool's own may be nowhere else,
+//   so it stays until the node has had six later ones, or the relays have its child.
 // - A block whose parent the node lacks waits for that parent. If the parent does not wait too, the
 //   node is asked where its chain ends, and the blocks after that are fetched a few at a time. So a
 //   node may be any way behind. The block is also tried again with backoff, since the node may get
@@ -84,6 +85,7 @@ class NodeFeed {
     Duration backoff{};
     ledger::Hash last_fetched;  // for it; it goes again when the node has that
     bool was_sent = false;
+    uint32_t passed_by = 0;  // later blocks that the node has had
   };
   struct Taken {
     ledger::Hash block;
@@ -103,6 +105,7 @@ class NodeFeed {
   bool is_taken(const ledger::Hash& block) const;
   Instant due_at(const std::pair<const Place, Waiting>& entry) const;
   std::optional<Place> smallest_after(const Place& place) const;
+  bool is_given_up(const Place& place, const Place& later, const ledger::Hash& laters_parent);
   void start();
   boost::asio::awaitable<void> feed();
   boost::asio::awaitable<void> pause_until(Instant end);

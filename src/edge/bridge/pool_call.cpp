@@ -176,8 +176,10 @@ PoolCall read_call(const json& fields, std::string_view text, ComingBlock* lifte
     if (call.method == "getblockhash" && params.size() == 1 && params.front().is_number_unsigned())
       call.asks_for_hash_at = params.front();
     // With parameters, bcoin's `getwork` gives the node a block.
-    call.depends_on_tip =
-        depends_on_tip(call.method) || (call.method == "getwork" && params.empty());
+    const bool gets_work = call.method == "getwork" && params.empty();
+    call.gives_solution = call.method == "getwork" && !gets_work;
+    call.only_waits = gets_work || call.method == "getworklp" || call.method.starts_with("waitfor");
+    call.depends_on_tip = depends_on_tip(call.method) || gets_work;
     if (call.method == "getblocktemplate") read_template_terms(call, params);
     if (!call.long_poll.empty()) {
       json plain = params;

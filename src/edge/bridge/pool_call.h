@@ -55,6 +55,8 @@ struct PoolCall {
   bool asks_for_info = false;    // See tip_answers.h.
   std::optional<ledger::Height> asks_for_hash_at;
   bool depends_on_tip = false;
+  bool gives_solution = false;  // to the node alone, which has the rest of the block
+  bool only_waits = false;      // for a block or for work, so that it may be ended at any time
   // Set if it asks for a template: all that the template depends on.
   std::optional<std::string> template_terms;
   std::string long_poll;     // its id

@@ -88,9 +88,12 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
   bool has_block() const {
     return std::ranges::any_of(request.calls, [](auto& call) { return call.block != nullptr; });
   }
-  bool is_repeatable() const {
+  bool has_solution() const {
+    return has_block() || std::ranges::any_of(request.calls, &PoolCall::gives_solution);
+  }
+  bool may_be_ended() const {
     return std::ranges::all_of(request.calls, [](const PoolCall& call) {
-      return call.for_node.empty() || rpc::is_repeatable(call.method);
+      return call.for_node.empty() || call.only_waits || rpc::is_repeatable(call.method);
     });
   }
   // With what is known now.
@@ -187,9 +190,9 @@ void PoolServer::start(const ExchangePtr& exchange) {
     exchange->overdue.async_wait([exchange](auto) { exchange->answer_if_only_the_node_is_late(); });
     co_spawn(io_, answer_at_loan(exchange), asio::detached);
   }
-  std::list<ExchangePtr>& waiting = exchange->has_block()       ? with_block_
-                                    : exchange->is_repeatable() ? others_
-                                                                : unrepeatable_;
+  std::list<ExchangePtr>& waiting = exchange->has_solution()   ? with_block_
+                                    : exchange->may_be_ended() ? others_
+                                                               : unrepeatable_;
   while (!has_room(waiting, exchange->bytes)) {
     if (&waiting == &unrepeatable_) return exchange->answer();
     end_oldest(waiting);

@@ -13,7 +13,7 @@
 // Requests that wait are bounded by ending the oldest, whose caller has probably gone: what piles
 // up must never keep a new block or a new template out. But the node may be carrying out a call
 // that is not safe to repeat, such as a payment. So of those it is the newest that is refused,
-// before it has left.
+// before it has left. A long poll is never among those, and a solved `getwork` counts as a block.
 #pragma once
 
 #include <list>

@@ -226,6 +226,54 @@ TEST_F(PoolServer, APaymentAtTheNodeNeverMakesWayAndOneThatIsRefusedHasNotLeft) 
   bridge.reset();
 }
 
+class CrowdedPoolServer : public PoolServer {
+ protected:
+  ~CrowdedPoolServer() override {
+    bridge->stop();
+    thread.join();
+    bridge.reset();
+  }
+  bool pile_up(const Json& body) {
+    start_bridge();
+    while (waiting_.size() < bridge::PoolServer::kMostWaiting)
+      waiting_.push_back(std::async(std::launch::async, [this, body] { return post(body); }));
+    return eventually([&] { return node_heard().size() == waiting_.size(); });
+  }
+
+ private:
+  std::vector<std::future<monitor::Response>> waiting_;
+};
+
+TEST_F(CrowdedPoolServer, PollsKeepNoPaymentOut) {
+  ASSERT_TRUE(pile_up(Json::parse(
+      R"([{"method":"getworklp","wait":1},{"method":"getwork"},{"method":"waitfornewblock"}])")));
+  EXPECT_EQ(call({{"method", "sendmany"}})["result"], "sendmany/");
+}
+
+TEST_F(CrowdedPoolServer, PaymentsKeepNoSolvedWorkOut) {
+  ASSERT_TRUE(pile_up({{"method", "send"}, {"wait", 1}}));
+  EXPECT_EQ(call({{"method", "getwork"}, {"params", {"00"}}})["result"], "getwork/");
+}
+
+TEST_F(PoolServer, APoolsBlockThatTheNodeFailedOnGoesAgainAlthoughItHasAnsweredForAnother) {
+  start_relays();
+  start_bridge();
+  // No relay knows its parent, so it comes by no other way.
+  const std::string own = to_hex(chain[2]->bytes());
+  with_node([&] {
+    judge = [own](const std::string& hex) -> monitor::Response {
+      if (hex != own) return {200, R"({"result":"duplicate"})"};
+      return {500, R"({"error":{"code":-25,"message":"No space left on device"}})"};
+    };
+  });
+  EXPECT_EQ(call(submission(chain[2]))["result"], "inconclusive");
+  ASSERT_THAT(submit_all({chain[0]}), Succeeds());
+  EXPECT_TRUE(eventually([&] {
+    const std::vector<std::string> all = node_heard();
+    return std::count(std::ranges::find(all, to_hex(chain[0]->bytes())), all.end(), own) >= 2;
+  }));
+}
+
 TEST_F(PoolServer, ABlockThatNeverGetsAnAnswerHoldsUpNoLaterOne) {
   start_relays();
   start_bridge();
