@@ -61,13 +61,16 @@ void MinedFile::add(const ledger::Hash& block) {
     const ledger::Hash zero{};
     std::ignore = pwrite(file_.get(), &block, sizeof block, offset_of(place));
     std::ignore = pwrite(file_.get(), &zero, sizeof zero, offset_of(place + 1));
-    syncer_.post([this, block, place, change] { sync(change, offset_of(place), block.bytes); });
+    syncer_.post([this, block, place, change] { sync(change, place, block.bytes); });
   });
 }
 
-void MinedFile::sync(uint64_t change, uint64_t offset, ByteView bytes) try {
-  durable_.write(offset, bytes);
+void MinedFile::sync(uint64_t change, size_t place, ByteView bytes) try {
+  durable_.write(offset_of(place), bytes);
+  is_lapped_ |= changes_ >= change + kKept;
   if (change < changes_) return;  // The next sync does for both.
+  if (is_lapped_) durable_.write(offset_of(place + 1), ledger::Hash().bytes);
+  is_lapped_ = false;
   durable_.sync();
   synced_ = change;
 } catch (const std::runtime_error& error) {

@@ -30,7 +30,7 @@ class MinedFile {
   bool is_durable() const { return synced_ == changes_; }
 
  private:
-  void sync(uint64_t change, uint64_t offset, ByteView bytes);
+  void sync(uint64_t change, size_t place, ByteView bytes);
 
   Folder folder_;
   DurableFile durable_;
@@ -39,6 +39,7 @@ class MinedFile {
   size_t next_ = 0;
   std::atomic<uint64_t> changes_ = 1;
   std::atomic<uint64_t> synced_ = 0;
+  bool is_lapped_ = false;  // The syncer may have written an old hash over the zero.
   runner::Worker syncer_{[] {}};
   runner::Worker writer_{[] {}};
 };
