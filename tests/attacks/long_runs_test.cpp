@@ -50,6 +50,33 @@ TEST_F(LongRuns, ComeFromANeighbourWhileRelaysDescribeThemAndSendNone) {
   EXPECT_TRUE(std::ranges::all_of(branch, [&](const Block* each) { return node.holds(*each); }));
 }
 
+// A promise that is dropped in silence costs its taker a timeout, which on a stream is 1.5 s.
+TEST_F(LongRuns, GoUpToANeighbourWithEachPromiseKept) {
+  set_delay(only(node.host()), ~Hosts{}, 1ms);
+  const auto attack = hijack();
+  world.run_for(3s);
+  std::set<uint64_t> promised;
+  size_t promises = 0;
+  const auto watch = [&](Packet& packet) {
+    const auto status = sealed_message<wire::RequestStatus>(packet);
+    if (status && status->state == wire::RequestStatus::State::queued)
+      promises += promised.insert(status->token).second ? 1 : 0;
+    if (wire::type_of(packet.bytes) != wire::Type::upload) return true;
+    Reader in(wire::Sealed::split(packet.bytes)->payload);
+    wire::DataHeader header;
+    wire::decode(in, header);
+    promised.erase(header.token);
+    return true;
+  };
+  const auto tap = apply({{only(node.host()), only(gateway().host()), Harm::none, watch}});
+  const Block* last = &world.blocks.best();
+  for (int count = 0; count < 4; ++count)
+    node.submit(*(last = &mine({.parent = last->hash, .bytes = 100'000})));
+  EXPECT_TRUE(arrives(*last, 5s));
+  EXPECT_GT(promises, 0U);
+  EXPECT_THAT(promised, testing::IsEmpty());
+}
+
 // As pools' seed 910001003.
 TEST_F(LongRuns, OfBytesComeFromANeighbourBesideLossyRelays) {
   set_delay(only(node.host()), ~Hosts{}, 15ms);

@@ -370,9 +370,10 @@ void Uploads::update_lease(const Route& route, Item& item, double asks_at, uint3
   own.renewed = false;
   grant(route, item.urgent(), now);
   if (uplink_.wide()) return;
+  // The holder would wait in vain for what it has been promised of its other blocks.
   queue_.cancel_if([&](Lane lane, const Transmission& job) {
-    return job.path() != route.path->channel.path || lane == lane_of(Priority::spare) ||
-           lane == lane_of(Priority::doubtful);
+    return job.path() != route.path->channel.path ||
+           (lane >= lane_of(Priority::spare) && job.block() == item.block->hash());
   });
 }
 
