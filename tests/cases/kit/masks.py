@@ -25,6 +25,11 @@ from kit.wire import (
 )
 
 
+def is_here(client):
+    """It is not on `other_host()`, whose address cannot be bound."""
+    return not client[0].startswith("10.9.")
+
+
 class Mask:
     """Passes everything, unless `from_client` or `to_client` return False."""
 
@@ -62,7 +67,7 @@ class Mask:
                         self.door.sendto(datagram, clients[each])
                     continue
                 if sender not in sockets:
-                    sockets[sender] = udp((sender[0], 0))
+                    sockets[sender] = udp((sender[0] if is_here(sender) else "127.0.0.1", 0))
                     sockets[sender].setsockopt(socket.SOL_SOCKET, 33, 8 << 20)  # SO_RCVBUFFORCE
                     clients[sockets[sender]] = sender
                 if datagram[1] > DATA:
