@@ -10,7 +10,8 @@ class FalseRejections : public Story {
   static constexpr size_t kBytes = 1'500'000;  // 4 s of the thin uplink
   static constexpr Line kThin{.up_mbit = 3};
 
-  FalseRejections() : Story({.relays = 5, .block_bytes = kBytes}) {}
+  // The checker's deadline for a chain allows nothing for a volunteer's thin uplink.
+  FalseRejections() : Story({.relays = 5, .block_bytes = kBytes, .has_deadlines = false}) {}
 
   // The first so many relays take nothing from that client, and reject each of its offers.
   Interference lie_to(const ClientHost& client, wire::RelayId count) {
@@ -80,6 +81,19 @@ TEST_F(FalseRejections, NorWhileTheOthersWaitForTheParent) {
   pool.submit(parent);
   ASSERT_TRUE(world.run_until([&] { return thin.result(child) != nullptr; }, 5s));
   EXPECT_EQ(thin.result(child)->state, Submitted::saved);
+}
+
+TEST_F(FalseRejections, DoNotEndAVolunteersSlowUpload) {
+  ClientHost& volunteer = world.add_client({.line = kThin, .serves_mbit = 1000});
+  ClientHost& victim = world.add_client();
+  for (const RelayHost& relay : world.relays)
+    world.network.link(volunteer.host(), relay.id()).delay = relay.id() < 2 ? 5ms : 40ms;
+  victim.name_neighbour(volunteer);
+  const auto hijack = separate(only(victim.host()), relays());
+  world.start_all();
+  world.run_for(3s);
+  const auto lies = lie_to(volunteer, 2);
+  EXPECT_EQ(result_of(victim, mine({.bytes = kBytes})), Submitted::saved);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """`examples/deposits.py` goes on after a reorganisation that replaces its first block and that
-block's parent (X6, S1), as the stream does.
+block's parent, as the stream does.
 
 An exchange begins at the tip, by `--from 10`. A branch from height 9 on then overtakes. The books
 must reach its tip, at the latest after a restart with the `--after` that the example asks for.

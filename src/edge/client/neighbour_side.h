@@ -116,6 +116,9 @@ class NeighbourSide final : neighbours::Host {
   bool has_handed_on(const ledger::Hash& block) const override {
     return parts_.submitter.has_handed_on(block);
   }
+  bool may_yet_be_taken(const ledger::Hash& block, Instant now) const override {
+    return parts_.submitter.may_yet_be_taken(block, now);
+  }
   std::optional<transfer::LowestBlock> lowest_block() override {
     return parts_.anchoring.dated_lowest_block();
   }

@@ -105,6 +105,13 @@ bool OfferedBranches::has_turn(const Offered& offered, Instant now) {
   return parent != nullptr ? parent->placed : setup_.tree.find(hash) != nullptr;
 }
 
+bool OfferedBranches::one_waits(const wire::Path& offerer, Instant now) {
+  const auto first = std::ranges::find_if(offered_, [&](const Offered& each) {
+    return !each.came && now < each.waits_until && each.channel.path == offerer;
+  });
+  return first != offered_.end() && has_turn(*first, now);
+}
+
 OfferedBranches::Offered* OfferedBranches::on_offer(const wire::Channel& channel,
                                                     const wire::Offer& offer, Instant now,
                                                     WallTime wall) {

@@ -37,6 +37,7 @@ class OfferedBranches {
     bool deep = false;               // Its branch leaves the chain below the fork window.
     bool worth_fetching = false;     // by rule 2
     bool placed = false;             // It has had a place or is saved, so its children may follow.
+    bool came = false;               // It has been whole here.
     Instant waits_until = kLongAgo;  // for a place
     Instant handed_on = kLongAgo;    // when the next hop or a relay was last known to have it
     uint32_t unasked_fetches = 0;    // of its body, since a submitter last asked for receipts
@@ -63,6 +64,8 @@ class OfferedBranches {
   // It is worth fetching, and its parent is known or on its way. It must not take the place of
   // an ancestor that the relays have lost.
   bool has_turn(const Offered& offered, Instant now);
+  // A block from that offerer has never come, has its turn, and waits for a place.
+  bool one_waits(const wire::Path& offerer, Instant now);
   Instant advance(const PassUp& pass_up, Instant now);
 
   // The oldest first.

@@ -121,8 +121,14 @@ bool Offers::yields(const Place& place, wire::Network network, const ledger::Hea
                     Instant now) const {
   if (has_come_down(place.hash)) return true;
   if (is_signed(place.hash) != is_signed(header.hash())) return is_signed(place.hash);
+  // On a slow line an upload may only wait for the offerer's others. Its children need it first.
+  const auto keeps_it = [&](const Place& each) {
+    const bool counts =
+        &each == &place || (!place.info && each.source->channel.path == place.source->channel.path);
+    return counts && now < each.active + kHandingOn;
+  };
   if (place.network == network && !is_signed(header.parent))
-    return is_handed_on(place) || now >= place.active + kHandingOn;
+    return is_handed_on(place) || std::ranges::none_of(places_, keeps_it);
   // Relays may withhold a race's losers for long, and these are offered all that time.
   if ((place.network == network || is_handed_on(place)) &&
       is_ahead(header) != is_ahead(place.offered.header))
@@ -190,6 +196,15 @@ bool Offers::take(OfferedBranches::Offered& offered, const wire::Channel& channe
   return true;
 }
 
+bool Offers::awaits_a_new_one(const wire::Path& offerer, Instant now) {
+  const auto is_coming = [&](const Place& place) {
+    if (place.info || place.source->channel.path != offerer) return false;
+    const OfferedBranches::Offered* offered = branches_.find(place.hash);
+    return offered != nullptr && !offered->came;
+  };
+  return std::ranges::any_of(places_, is_coming) || branches_.one_waits(offerer, now);
+}
+
 // Each place that is spare goes to a child of a block in hand, which need not be offered again.
 void Offers::take_waiting(Instant now) {
   if (std::ranges::none_of(places_, [&](const Place& each) { return is_handed_on(each); })) return;
@@ -223,7 +238,8 @@ void Offers::on_offer(wire::Channel& channel, const wire::Offer& offer, Instant 
     if (offered == nullptr || offered->unasked_fetches >= kMostUnaskedFetches)
       return answer(State::deferred);
     if (!offered->worth_fetching) return ask_for_pages();
-    went_ahead = now < offered->handed_on + kHandingOn && offered->offer.info == offer.info;
+    went_ahead = offered->offer.info == offer.info && offered->handed_on != kLongAgo &&
+                 (now < offered->handed_on + kHandingOn || awaits_a_new_one(channel.path, now));
     if (!went_ahead && !take(*offered, channel, offer, now) && !branches_.may_be_held(hash))
       return answer(State::deferred);
   }
@@ -297,7 +313,10 @@ void Offers::on_download_ended(const transfer::Fetcher::Job& job, Instant now) {
   place.block = block;
   place.active = now;
   ++carried_;
-  if (OfferedBranches::Offered* offered = branches_.find(place.hash)) ++offered->unasked_fetches;
+  if (OfferedBranches::Offered* offered = branches_.find(place.hash)) {
+    offered->came = true;
+    ++offered->unasked_fetches;
+  }
   place.source->channel.send(wire::OfferStatus{place.hash, State::received});
   carry_by_turns(now);
   pass_up(place.hash, now);
@@ -314,6 +333,7 @@ void Offers::on_receipt(ByteView signed_receipt, Instant now) {
   const auto claimed = wire::peek_answer(signed_receipt);
   if (!claimed) return;
   const auto rejection = wire::peek<wire::Rejection>(signed_receipt);
+  if (rejection && setup_.host.may_yet_be_taken(claimed->block, now)) return;
   const bool withheld = wire::peek<wire::Withholding>(signed_receipt).has_value();
   const std::pair verdict(claimed->relay, rejection  ? Word::rejection
                                           : withheld ? Word::withholding

@@ -16,10 +16,13 @@
 // 6. Those who wait for receipts have Places. A receipt is checked before it is passed down.
 // 7. Two relays' rejections of a block in hand end its carrying, whoever's nonce they bear. They
 //    are shown to each carrier that offers it, which would otherwise try all its neighbours.
+//    None counts or is passed down while another may yet take the block: offerers cannot see that.
 // 8. A hash may have two bodies (see Bodies), and only the relays can tell which is valid. Each
 //    gets a place, and they are carried by turns that double, until one is rejected.
 // 9. A branch's blocks get their places in its order (see OfferedBranches). One whose parent no
 //    relay has announced yet does not take the place of a block that is still being handed on.
+//    Relays withhold a branch until it overtakes, so its first blocks are offered on. None is
+//    fetched again while its offerer has another that has never come.
 // 10. A block that would be the tip takes the place of one that would not, if that is its
 //    own network's or has been handed on.
 #pragma once
@@ -89,6 +92,7 @@ class Offers final : transfer::Fetcher::Owner {
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now) override;
   bool take(OfferedBranches::Offered& offered, const wire::Channel& channel,
             const wire::Offer& offer, Instant now);
+  bool awaits_a_new_one(const wire::Path& offerer, Instant now);
   void take_waiting(Instant now);
   bool is_whole(const wire::BlockInfo& offered) const;
   std::optional<wire::BlockInfo> in_hand(const ledger::Hash& hash) const;

@@ -81,6 +81,8 @@ class Host {
   virtual void stop_carrying(const ledger::Hash& block) = 0;
   // A relay or the next neighbour has said that it has it, or its carrying has ended.
   virtual bool has_handed_on(const ledger::Hash& block) const = 0;
+  // It is being carried to one that has not rejected it, and may still accept it.
+  virtual bool may_yet_be_taken(const ledger::Hash& block, Instant now) const = 0;
   // A neighbour needs headers below the tree's root: those above this height, if that is known.
   virtual void reach_back(std::optional<ledger::Height> height) = 0;
   // Where the relays' blocks begin. The first call starts asking.

@@ -29,6 +29,7 @@ struct NoClient : Host, transfer::Fetcher::Owner, transfer::Tracker::Owner {
   MOCK_METHOD(void, carry, (const transfer::PreparedBlockPtr&, BranchPtr, Instant), (override));
   MOCK_METHOD(void, stop_carrying, (const ledger::Hash&), (override));
   MOCK_METHOD(bool, has_handed_on, (const ledger::Hash&), (const, override));
+  MOCK_METHOD(bool, may_yet_be_taken, (const ledger::Hash&, Instant), (const, override));
   MOCK_METHOD(void, reach_back, (std::optional<ledger::Height>), (override));
   MOCK_METHOD(void, on_download_ended, (const transfer::Fetcher::Job&, Instant), (override));
   MOCK_METHOD(bool, wants, (const ledger::Entry&), (const, override));

@@ -153,6 +153,11 @@ bool Submitter::has_handed_on(const ledger::Hash& block) const {
   return std::all_of(first, last, [](const auto& entry) { return entry.second->handed_on(); });
 }
 
+bool Submitter::may_yet_be_taken(const ledger::Hash& block, Instant now) const {
+  const auto found = by_hash_.find(block);
+  return found != by_hash_.end() && found->second->may_yet_be_taken(now);
+}
+
 bool Submitter::needs_rate() const {
   return (!uploads_.uplink().rate() || submissions_.size() > 1) &&
          std::ranges::any_of(submissions_, &Submission::needs_rate);

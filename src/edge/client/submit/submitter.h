@@ -46,6 +46,7 @@ class Submitter {
 
   // Some taker has all of it, or it is not under way.
   bool has_handed_on(const ledger::Hash& block) const;
+  bool may_yet_be_taken(const ledger::Hash& block, Instant now) const;
   std::set<wire::RelayId> sated_relays(const ledger::Hash& block, Instant now) const;
   bool is_answered_by(const ledger::Hash& block, wire::RelayId relay, Instant now) const;
   Instant word_due(const ledger::Hash& block) const;
