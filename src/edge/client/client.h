@@ -91,7 +91,7 @@ class Listener {
   // One relay has held the submitted block for longer than a second one should need. Once.
   virtual void on_held_alone(const ledger::Hash& /*block*/) {}
   // Enough relays have rejected the submitted block. Unless another saves it, that is its result
-  // within kWaitForOthers.
+  // kWaitForOthers after the last has ceased to work on it.
   virtual void on_contested(const ledger::Hash& /*block*/) {}
   // A header joined the tree. Parents come first. A host that keeps Memory stores these.
   virtual void on_header(const ledger::Entry& /*entry*/) {}
