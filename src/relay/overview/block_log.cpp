@@ -14,9 +14,13 @@ constexpr Duration kNewsTime = 2200ms;
 constexpr Duration kReportsTime = 2 * wire::kReportPeriod;
 constexpr uint32_t kBlocksRemembered = 8 * sizeof(Client::blocks);
 
-// False if that relay's is known.
+// False if as much is known of that relay.
 bool add_passage(Block& block, const Passage& passage) {
-  if (std::ranges::count(block.passages, passage.relay, &Passage::relay) > 0) return false;
+  const auto known = std::ranges::find(block.passages, passage.relay, &Passage::relay);
+  if (known != block.passages.end()) {
+    if (!known->is_lack() || (passage.is_lack() && passage.held <= known->held)) return false;
+    block.passages.erase(known);
+  }
   block.passages.insert(
       std::ranges::upper_bound(block.passages, passage.given, {}, &Passage::given), passage);
   block.began = std::min(block.began, passage.offered);
@@ -52,14 +56,51 @@ void add_late(std::vector<Block::Late>& late, const Prefix& prefix, Duration del
   entry->longest = std::max(entry->longest, delay);
 }
 
-// A client that never gets a block reports only its lower tip. The first few tell which networks
-// suffer.
-constexpr size_t kBlocksAwaited = 32;
-constexpr size_t kMostNamedOverdue = 1024;
+// A client that never gets a block reports only its lower tip.
+struct Waiter {
+  Waiter(const Client& of, Instant waited_until)
+      : height(of.height),
+        since(of.uptime_ds != 0 ? std::max(of.known_since(), of.local.settled) : kNever),
+        until(waited_until),
+        client(&of) {}
 
-bool awaits(const Client& client, const Block& block, Instant until) {
-  return client.uptime_ds != 0 && client.height < block.height &&
-         client.known_since() <= block.given() && until - kClientDeadline > block.given();
+  bool awaits(const Block& block) const {
+    return height < block.height && since <= block.given() &&
+           until - kClientDeadline > block.given() && !has_reported(block);
+  }
+  // It may hold a block above its tip.
+  bool has_reported(const Block& block) const {
+    const uint32_t behind = last_block - block.number;
+    return behind < kBlocksRemembered && (blocks >> behind & 1) != 0;
+  }
+
+  uint32_t height;
+  Instant since;
+  Instant until;
+  const Client* client;
+  uint32_t last_block = client->last_block;
+  uint32_t blocks = client->blocks;
+};
+
+std::vector<Waiter> waiters_of(BlockLog::Clients clients) {
+  std::vector<Waiter> waiters;
+  waiters.reserve(clients.size());
+  for (const Client* client : clients) waiters.emplace_back(*client, client->heard);
+  return waiters;
+}
+
+// The first few tell which networks suffer, and how long. The rest count as the last of those.
+void add_waiters(Block& block, std::span<const Waiter> waiters, size_t most_named) {
+  size_t count = 0;
+  Duration delay{};
+  for (const Waiter& waiter : waiters) {
+    if (!waiter.awaits(block) || ++count > most_named) continue;
+    delay = waiter.until - block.base;
+    block.delays.add(delay);
+    add_late(block.late, waiter.client->prefix, delay);
+  }
+  if (count > most_named) block.delays.add(delay, count - most_named);
+  block.late_clients += count;
 }
 
 uint64_t blocks_summed(const History& history) {
@@ -110,6 +151,13 @@ void BlockLog::on_passage(const Block& block) {
   waits_.push_back({wire::short_name(block.hash), passage.held});
 }
 
+void BlockLog::on_relay_tip(wire::RelayId relay, uint32_t height, Instant started, Instant at) {
+  for (Block& block : history_.blocks) {
+    if (height < block.height && started <= block.given() && at - block.given() > kRelayDeadline)
+      add_passage(block, Passage::lack(relay, at));
+  }
+}
+
 void BlockLog::on_report(Client& client, std::string_view pool, const wire::Report& report,
                          Instant at) {
   if (report.blocks.size() == report.blocks.capacity()) count_unlisted(client, report, at);
@@ -125,7 +173,8 @@ void BlockLog::on_report(Client& client, std::string_view pool, const wire::Repo
       known->submitted = std::max(known->submitted, held);
       known->began = std::min(known->submitted,
                               std::ranges::min(known->passages, {}, &Passage::offered).offered);
-    } else if (note(client, *known, report.height) && held > known->counted_to) {
+    } else if (note(client, *known, report.height) && held > known->counted_to &&
+               known->given() >= client.local.settled) {
       waits_.push_back({block, held, client.prefix});
     }
   }
@@ -140,7 +189,8 @@ void BlockLog::count_unlisted(Client& client, const wire::Report& report, Instan
   if (first == nullptr || !is_late(*first) || report.height <= client.height) return;
   for (Block& block : history_.blocks) {
     if (block.height <= client.height || block.height > report.height ||
-        block.given() < client.known_since() || !is_late(block) || held <= block.counted_to)
+        block.given() < std::max(client.known_since(), client.local.settled) || !is_late(block) ||
+        held <= block.counted_to)
       continue;
     const uint32_t name = wire::short_name(block.hash);
     if (std::ranges::count(report.blocks, name, &wire::Report::Held::block) == 0 &&
@@ -150,14 +200,24 @@ void BlockLog::count_unlisted(Client& client, const wire::Report& report, Instan
 }
 
 void BlockLog::on_restart(const Client& gone, const Client& heir) {
+  on_gone(gone);
   if (gone.incident == 0 && !gone.is_released() &&
       heir.local.started > heir.first - wire::kReportPeriod)
     return;
   for (Block& block : history_.blocks | std::views::reverse) {
     if (block.given() < gone.heard) break;
-    if (block.given() < heir.local.started && awaits(gone, block, heir.first) &&
+    if (block.given() < heir.local.started && Waiter(gone, heir.first).awaits(block) &&
         heir.first > block.counted_to)
       count(block, {wire::short_name(block.hash), heir.first, gone.prefix});
+  }
+}
+
+void BlockLog::on_gone(const Client& client) {
+  if (!is_overdue(client)) return;
+  const Waiter waiter(client, client.heard);
+  for (Block& block : history_.blocks) {
+    if (waiter.awaits(block) && client.heard > block.counted_to)
+      count(block, {wire::short_name(block.hash), client.heard, client.prefix});
   }
 }
 
@@ -177,20 +237,18 @@ bool BlockLog::is_overdue(const Client& client) const {
   const auto due = std::ranges::find_if(
       history_.blocks.rbegin(), history_.blocks.rend(),
       [&](const Block& block) { return client.heard - kClientDeadline > block.given(); });
-  return due != history_.blocks.rend() && awaits(client, *due, client.heard);
+  return due != history_.blocks.rend() && client.uptime_ds != 0 && client.height < due->height &&
+         client.known_since() <= due->given();
 }
 
-History BlockLog::history_with(std::span<const Client* const> overdue) const {
+History BlockLog::history_with(Clients overdue) const {
+  constexpr ptrdiff_t kNewest = 32;
+  constexpr size_t kMostNamedOfNewest = 1024;
   History history = history_;
-  for (size_t age = 1; age <= std::min(kBlocksAwaited, history.blocks.size()); ++age) {
-    Block& block = history.blocks[history.blocks.size() - age];
-    for (const Client* client : overdue) {
-      if (!awaits(*client, block, client->heard)) continue;
-      block.delays.add(client->heard - block.base);
-      if (++block.late_clients <= kMostNamedOverdue)
-        add_late(block.late, client->prefix, client->heard - block.base);
-    }
-  }
+  const std::vector<Waiter> waiters = waiters_of(overdue);
+  for (auto block = history.blocks.begin(); block != history.blocks.end(); ++block)
+    add_waiters(*block, waiters,
+                history.blocks.end() - block <= kNewest ? kMostNamedOfNewest : kMostLate);
   return history;
 }
 
@@ -204,14 +262,16 @@ void BlockLog::sum_oldest() {
   history_.blocks.pop_front();
 }
 
-void BlockLog::advance(Instant now) {
+void BlockLog::advance(Instant now, Clients overdue) {
   std::erase_if(waits_, [&](const Wait& wait) {
     if (now < wait.until + kNewsTime) return false;
     if (Block* block = find(wait.block)) count(*block, wait);
     return true;
   });
+  const std::vector<Waiter> waiters = waiters_of(overdue);
   while (history_.blocks.size() > kRecent ||
          (!history_.blocks.empty() && history_.blocks.front().began < now - kHistory)) {
+    add_waiters(history_.blocks.front(), waiters, kMostLate);
     sum_oldest();
   }
   while (!history_.hours.empty() && (history_.hours.front().from + 1h < now - kHistory ||

@@ -2,7 +2,11 @@
 //
 // Only a block that some relay has validated is entered. Each client counts once for each block,
 // and only for one that came while it was running. After a long cut it gets more blocks than a
-// report can list, so the others that its tip has passed count with the first in the list.
+// report can list, so the others that its tip has passed count with the first in the list. A block
+// that it still lacks is stored as late once no report of it can count: when the client has gone,
+// or the block is summed. Until then it is late only in the findings.
+//
+// A relay that has run since before a block, and tells of a lower tip after the deadline, is late.
 //
 // The last kRecent blocks are kept whole. Older ones are summed by the hour for 30 days, and only
 // each hour's slowest stay whole. With eight relays that is 3 MB, or 12 MB if every block is late
@@ -43,13 +47,20 @@ class BlockLog {
     Waits clients;
   };
 
+  using Clients = std::span<const Client* const>;
+
   // `block` has one passage, and nothing of clients.
   void on_passage(const Block& block);
+  // That relay's tip was no higher than `height`, and it had run since `started`.
+  void on_relay_tip(wire::RelayId relay, uint32_t height, Instant started, Instant at);
   // Takes the report's blocks and its height. `pool` is empty for a node.
   void on_report(Client& client, std::string_view pool, const wire::Report& report, Instant at);
   // If it was cut off, the blocks that neither run can report were late.
   void on_restart(const Client& gone, const Client& heir);
-  void advance(Instant now);
+  // The census has forgotten it.
+  void on_gone(const Client& client);
+  // `overdue` has the clients for which is_overdue() holds.
+  void advance(Instant now, Clients overdue = {});
   void merge(const History& history, Instant made);
 
   // Of all blocks up to `until`, whoever mined them. `stated` makes up for those that the log does
@@ -58,8 +69,8 @@ class BlockLog {
                                       Instant joined, Instant until) const;
   // Whether its last report lacked a block that was overdue by then.
   bool is_overdue(const Client& client) const;
-  // With such clients counted as late for the newest blocks, by as much as they had waited.
-  History history_with(std::span<const Client* const> overdue) const;
+  // With such clients counted as late for each block that they lack, by as much as they had waited.
+  History history_with(Clients overdue) const;
   const History& history() const { return history_; }
   const Totals& totals() const { return totals_; }
   void check() const;

@@ -85,7 +85,10 @@ Client* Census::add(const Client& client, const Site* site) {
     added.height = std::max(added.height, found->second.height);
     absent.erase(found);
   }
-  vanished_.erase(client.tag);
+  if (const auto found = vanished_.find(client.tag); found != vanished_.end()) {
+    added.local.settled = found->second - kClientDeadline;
+    vanished_.erase(found);
+  }
   if (site != nullptr) sites_.emplace(client.tag, *site);
   count(added, 1);
   return &added;

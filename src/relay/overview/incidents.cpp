@@ -81,7 +81,7 @@ void Incidents::release(const Incident& incident, Clients& members, Instant now)
   });
 }
 
-std::vector<Incident> Incidents::review(Instant now) {
+Incidents::Review Incidents::review(Instant now) {
   Clients lost;
   Clients overdue;
   std::vector<Client> gone;
@@ -89,6 +89,8 @@ std::vector<Incident> Incidents::review(Instant now) {
     if (client.has_left && now >= client.heard + kRestart) client.incident = 0;
     if (witnesses_.watch(client)) client.local.vouched = now;
     if (now < client.direct + kOverdue) continue;
+    // A peer that has restarted meanwhile learns from the record that it has left.
+    if (client.has_left && now < client.heard + kSilence) continue;
     // It may be only the last to come back.
     if (client.is_released()) {
       if (now >= client.local.released + kWave) gone.push_back(client);
@@ -139,7 +141,7 @@ std::vector<Incident> Incidents::review(Instant now) {
       changed.push_back(incident);
   }
   trim(now);
-  return changed;
+  return {std::move(changed), std::move(gone)};
 }
 
 void Incidents::trim(Instant now) {

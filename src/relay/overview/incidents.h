@@ -35,9 +35,12 @@ class Incidents {
         blame_(blame),
         shares_(std::move(shares)) {}
 
-  // Call it once a second, after Census::find_heirs(). It also forgets the clients that have gone.
-  // Returns the incidents that have begun or ended.
-  std::vector<Incident> review(Instant now);
+  struct Review {
+    std::vector<Incident> changed;  // They have begun or ended.
+    std::vector<Client> gone;       // The census has forgotten them.
+  };
+  // Call it once a second, after Census::find_heirs().
+  Review review(Instant now);
   // Takes a record's incidents and clients.
   void merge(const Record& record);
 

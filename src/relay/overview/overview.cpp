@@ -140,15 +140,23 @@ void Overview::tick(const Vitals& vitals, Instant now) {
   witnesses_.review(now);
   blame_.advance(now);
   paths_.advance(now);
-  blocks_.advance(now);
+  for (const auto& [id, relay] : witnesses_.relays()) {
+    // News repeat the vitals until the relay's next tick, which may be late.
+    blocks_.on_relay_tip(id, relay.vitals.height, relay.heard - relay.vitals.uptime_s * 1s,
+                         relay.heard - kTick * 3 / 2);
+  }
+  blocks_.advance(now, overdue_clients());
   for (const auto& [gone, heir] : census_.find_heirs(now)) blocks_.on_restart(gone, heir);
-  for (Incident& changed : incidents_.review(now)) {
+  Incidents::Review review = incidents_.review(now);
+  for (const Client& gone : review.gone) blocks_.on_gone(gone);
+  for (Incident& changed : review.changed) {
     ++change_count_;
     if (changes_.size() < 2 * Incidents::kMostLasting) changes_.push_back(std::move(changed));
   }
 }
 
 void Overview::merge(const Record& record) {
+  if (record.relay == id_) witnesses_.resume(record.now);
   incidents_.merge(record);
   blocks_.merge(record.history, record.now);
   set_roster(roster_);
@@ -156,6 +164,14 @@ void Overview::merge(const Record& record) {
 
 bool Overview::answers_for(const Client& client) const {
   return client.incident != 0 || (witnesses_.watch(client) && !client.is_released());
+}
+
+std::vector<const Client*> Overview::overdue_clients() const {
+  std::vector<const Client*> overdue;
+  for (const Client& client : census_.clients()) {
+    if (blocks_.is_overdue(client)) overdue.push_back(&client);
+  }
+  return overdue;
 }
 
 Record Overview::record(Part part, Instant now, WallTime wall) const {
@@ -178,14 +194,17 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
   record.incidents = incidents_.all();
   record.vanished.value = census_.vanished();
   if (part == Part::findings) {
-    std::vector<const Client*> overdue;
+    for (const wire::RosterRelay& relay : roster_->relays) record.listed.relays.push_back(relay.id);
     for (const Client& client : census_.clients()) {
-      if (blocks_.is_overdue(client)) overdue.push_back(&client);
-      if (route_of(client, now) == Route::none && !client.has_left && client.uptime_ds != 0 &&
-          answers_for(client))
+      if (route_of(client, now) != Route::none || client.has_left || client.uptime_ds == 0)
+        continue;
+      if (answers_for(client)) {
         record.clients.push_back(client);
+      } else {
+        record.vanished.value.push_back({client.tag, client.heard});
+      }
     }
-    record.history = blocks_.history_with(overdue);
+    record.history = blocks_.history_with(overdue_clients());
     for (Incident& incident : record.incidents) {
       if (incident.lasts()) incident.present = incidents_.extent_of(incident, now);
     }

@@ -82,6 +82,7 @@ class Overview {
   bool take(const Sighting& sighting, wire::RelayId witness, Instant at);
   // It knows that this one has not left unheard. No other is in its record.
   bool answers_for(const Client& client) const;
+  std::vector<const Client*> overdue_clients() const;
   void send_news(Instant now);
 
   wire::RelayId id_;

@@ -27,6 +27,10 @@ constexpr bool kIsAdded<Added<T>> = true;
 
 void put(Bytes& /*out*/, const Client::Local& /*value*/) {}
 void get(Input& /*in*/, Client::Local& /*value*/) {}
+void put(Bytes& out, const Listed& listed) { append(out, listed.relays); }
+void get(Input& in, Listed& listed) {
+  while (in.ok() && !in.finished()) listed.relays.push_back(in.get<uint8_t>());
+}
 
 template <class T>
 void put(Bytes& out, const T& value) {

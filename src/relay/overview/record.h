@@ -91,6 +91,7 @@ struct Client {
     Instant started = kNever;     // by its first report
     Instant released = kLongAgo;  // from an incident, while it was silent
     Instant known = kNever;       // `first`, before a silence in which it was forgotten
+    Instant settled = kLongAgo;   // The blocks until then were counted when it was forgotten.
   } local;
 
   Instant known_since() const { return std::min(first, local.known); }
@@ -196,6 +197,10 @@ struct Passage {
   Instant held;
   Instant announced;
 
+  // All that is known is that the relay was still without the block then.
+  static Passage lack(uint8_t relay, Instant at) { return {relay, at, at, at, kNever}; }
+  bool is_lack() const { return announced == kNever; }
+
   TESSERA_FIELDS(relay, offered, given, held, announced)
 };
 
@@ -291,6 +296,11 @@ struct Miner {
   TESSERA_FIELDS(pool, state, heard, mined, seen, life_ms, life_at, doubt)
 };
 
+// The roster's relays. It ends a record, and takes no byte if it is empty.
+struct Listed {
+  std::vector<uint8_t> relays;
+};
+
 struct Record {
   Instant now;
   int64_t wall_ms = 0;  // the same moment
@@ -302,10 +312,12 @@ struct Record {
   History history;
   Added<std::vector<Vanished>> vanished;
   Added<std::vector<Miner>> miners;
+  Listed listed;  // only among findings
 
   int64_t wall_ms_at(Instant time) const { return wall_ms + (time - now) / 1ms; }
 
-  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished, miners)
+  TESSERA_FIELDS(now, wall_ms, relay, clients, sites, groups, incidents, history, vanished, miners,
+                 listed)
 };
 
 // Above what the fullest tables take.

@@ -10,6 +10,20 @@ constexpr double kMostLost = 4;
 
 }  // namespace
 
+void Witnesses::Span::extend(Instant now) {
+  if (now > until + kPause) since = now;
+  until = std::max(until, now);
+}
+
+void Witnesses::resume(Instant until) {
+  const auto lead_in = [&](Span& span) {
+    if (span.since == kNever || span.since <= until + kPause)
+      span = {kLongAgo, std::max(span.until, until)};
+  };
+  lead_in(hearing_);
+  for (auto& [id, relay] : relays_) lead_in(relay.watch);
+}
+
 void Witnesses::set_roster(const wire::Roster& roster) {
   std::erase_if(relays_, [&](const auto& entry) { return roster.find(entry.first) == nullptr; });
   for (const wire::RosterRelay& relay : roster.relays) relays_.try_emplace(relay.id);
@@ -23,12 +37,14 @@ bool Witnesses::on_news(wire::RelayId from, const News& news, Instant now) {
   if (same_run && news.serial <= relay.serial) return false;
   review(now);
   relay.lost = relay.lost * kFading + (news.serial - relay.serial - 1);
+  if (same_run && relay.lost > kMostLost) relay.watch = {};
   if (!same_run || relay.lost > kMostLost) {
     relay.watching_since = kNever;
     relay.lost = 0;
   }
   const bool serves = news.vitals.advertising && !news.vitals.behind;
   relay.watching_since = serves ? std::min(relay.watching_since, now) : kNever;
+  if (serves) relay.watch.extend(now);
   relay.vitals = news.vitals;
   relay.heard = now;
   relay.run = news.run;
@@ -59,11 +75,15 @@ void Witnesses::review(Instant now) {
   for (auto& [id, relay] : relays_) {
     if (now > relay.heard + kBreak) {
       relay.watching_since = kNever;
+      if (relay.heard != kLongAgo) relay.watch = {};
     } else {
       ++heard;
     }
   }
+  if (hearing_since_ != kNever && 2 * heard <= relays_.size()) hearing_ = {};
   hearing_since_ = 2 * heard > relays_.size() ? std::min(hearing_since_, now) : kNever;
+  if (hearing_since_ != kNever) hearing_.extend(now);
+  reviewed_ = now;
 }
 
 Instant Witnesses::watching_since(wire::RelayId relay) const {
@@ -82,8 +102,10 @@ std::optional<wire::RelayId> Witnesses::draining_peer(wire::RelayId own, Instant
 
 bool Witnesses::watch(const Client& client) const {
   const Instant known = std::max(client.heard, client.local.vouched);
-  return hearing_since_ <= known && std::ranges::any_of(client.witnesses, [&](wire::RelayId relay) {
-           return watching_since(relay) <= known;
+  return hearing_.covers(known, reviewed_) &&
+         std::ranges::any_of(client.witnesses, [&](wire::RelayId id) {
+           const auto found = relays_.find(id);
+           return found != relays_.end() && found->second.watch.covers(known, reviewed_);
          });
 }
 

@@ -5,6 +5,9 @@
 // nobody seem lost.
 //
 // A relay's *watch* is the time for which it has advertised and its news have come without a break.
+// A restart is none if it serves again within kPause, since all restart at once when an edition
+// moves them. A client that stops just then, and reaches no relay with that, is like one that has
+// crashed.
 #pragma once
 
 #include <map>
@@ -20,6 +23,18 @@ class Witnesses {
   // Three of its news in a row.
   static constexpr Duration kBreak = 3500ms;
 
+  // A restart takes 2 s, and the news on either side of it up to 3 s more.
+  static constexpr Duration kPause = 8s;
+
+  // A time without a break.
+  struct Span {
+    Instant since = kNever;
+    Instant until = kLongAgo;
+
+    void extend(Instant now);
+    bool covers(Instant from, Instant now) const { return since <= from && now <= until + kPause; }
+  };
+
   struct Relay {
     Vitals vitals;
     FrontsNews site;
@@ -29,7 +44,8 @@ class Witnesses {
     Instant lacked_front = kLongAgo;
     Instant lost_front = kLongAgo;
     Instant heard = kLongAgo;
-    Instant watching_since = kNever;
+    Instant watching_since = kNever;  // without even a pause
+    Span watch;
     uint32_t run = 0;
     uint32_t serial = 0;
     double lost = 0;  // of its last news
@@ -39,6 +55,8 @@ class Witnesses {
   // Also for this relay's own. False for a repeat, and for a relay that is not on the roster.
   bool on_news(wire::RelayId from, const News& news, Instant now);
   void on_fronts(wire::RelayId from, const FrontsNews& news, Instant now);
+  // This relay's last run watched its clients until then.
+  void resume(Instant until);
   // Call it before the next two.
   void review(Instant now);
 
@@ -54,6 +72,8 @@ class Witnesses {
  private:
   std::map<wire::RelayId, Relay> relays_;
   Instant hearing_since_ = kNever;
+  Span hearing_;
+  Instant reviewed_;
 };
 
 }  // namespace tessera::overview

@@ -25,6 +25,18 @@ class Blocks : public testing::Test, public Network {
       members[i].blocks.emplace_back(block, now + (i < 198 ? 100ms + i * 1ms : 18s));
     return block;
   }
+  // The first three relays have it at once, and so has every node but the first.
+  ledger::Hash pass(uint32_t height) {
+    const ledger::Hash hash = ledger::sha256(bytes_of(height));
+    for (wire::RelayId id = 0; id < 3; ++id) {
+      relays.at(id)->on_passage(
+          {.hash = hash, .height = height, .passages = {{id, now, now, now, now}}});
+      vitals.at(id).height = height;
+    }
+    for (Member& other : members | std::views::drop(1)) other.height = height;
+    return hash;
+  }
+  Json late_clients() const { return report_of(record(2), kHistory)["clients"]["late"]; }
 };
 
 TEST_F(Blocks, EveryRelayKnowsABlocksWayAndWhoWasLate) {
@@ -131,6 +143,74 @@ TEST_F(Blocks, ALateRelayCountsAgainstP1) {
   slow->on_passage({.hash = hash, .passages = {{3, now, now, now, now}}});
   slow->tick({}, now);
   EXPECT_EQ(report_of(record(), 1h)["p1_percent"], 75);
+}
+
+TEST_F(Blocks, ARunningRelayThatLacksABlockCountsAgainstP1UntilItTellsOtherwise) {
+  vitals[3] = {.advertising = true, .behind = true, .uptime_s = 100};
+  const Instant given = now;
+  const ledger::Hash hash = pass(1);
+  run(10s);
+  EXPECT_EQ(block_of(record(), hash).value()["lacking_relays"][0]["id"], 3);
+  start(3);
+  vitals[3].height = 1;
+  relays[3]->merge(record(0, Overview::Part::all));
+  run(10s);
+  for (wire::RelayId id = 0; id < kRelays; ++id) {
+    EXPECT_EQ(report_of(record(id), 1h)["p1_percent"], 75);
+    EXPECT_EQ(report_of(record(id), 1h)["relays_left_out"], 0);
+  }
+  relays[3]->on_passage({.hash = hash, .height = 1, .passages = {{3, given, given, given, given}}});
+  run(2s);
+  EXPECT_EQ(report_of(record(), 1h)["p1_percent"], 100);
+}
+
+TEST_F(Blocks, ARelayThatWasDownIsLeftOutOfP1AndTheReportSaysSo) {
+  relays[3].reset();
+  pass(1);
+  run(10s);
+  start(3);
+  run(10s);
+  const Json report = report_of(record(), 1h);
+  EXPECT_EQ(report["p1_percent"], 100);
+  EXPECT_EQ(report["relays_left_out"], 1);
+  EXPECT_THAT(for_terminal(describe_report(report)), HasSubstr("P1 leaves out 1 relay"));
+}
+
+TEST_F(Blocks, AStuckClientsMissesCountOnceHoweverItEnds) {
+  enum class End : uint8_t { stops, crashes, restarts, returns };
+  uint32_t height = 0;
+  for (const End end : {End::stops, End::crashes, End::restarts, End::returns}) {
+    ledger::Hash last;
+    for (int i = 0; i < 100; ++i) last = pass(++height);
+    run(15s);
+    EXPECT_EQ(late_clients(), height);
+    Member& stuck = members.front();
+    if (end == End::stops) {
+      stuck.route = Said::leaving;
+      report(stuck);
+    }
+    stuck.route.reset();
+    if (end == End::restarts) add(stuck.network).height = height;
+    run(2min);
+    EXPECT_EQ(late_clients(), height);
+    if (end == End::returns) {
+      stuck.route = Said::relay;
+      stuck.height = height;
+      stuck.blocks.emplace_back(last, now);
+    }
+    run(15s);
+    EXPECT_EQ(late_clients(), height);
+    members.pop_front();
+  }
+}
+
+TEST_F(Blocks, AStuckClientsMissesOutlastTheBlocksThatAreKeptWhole) {
+  for (uint32_t height = 1; height <= BlockLog::kRecent + 20; ++height) {
+    pass(height);
+    if (height == 20) run(15s);
+  }
+  run(15s);
+  EXPECT_EQ(late_clients(), BlockLog::kRecent + 20);
 }
 
 TEST_F(Blocks, AClientThatCatchesUpAtItsStartIsNotLate) {

@@ -177,6 +177,52 @@ TEST_F(Incidence, ARollingRestartHidesNoHijack) {
   for (wire::RelayId id = 0; id < kRelays; ++id) EXPECT_EQ(incidents(id).at(0)["nodes"], 400);
 }
 
+TEST_F(Incidence, AShortRestartOfAllRelaysHidesNoHijackAndALongOneSaysWhomItLeavesOut) {
+  for (const Duration down : {20s, 1s}) {
+    set_route(0, 400, Said::relay);
+    run(1min);
+    set_route(0, 400, std::nullopt);
+    run(3s);
+    mine("");
+    std::vector<Record> kept;
+    for (wire::RelayId id = 0; id < kRelays; ++id) {
+      kept.push_back(record(id, Overview::Part::all));
+      relays.at(id).reset();
+    }
+    run(down);
+    for (wire::RelayId id = 0; id < kRelays; ++id) {
+      start(id);
+      relays.at(id)->merge(kept[id]);
+    }
+    run(20s);
+    for (wire::RelayId id = 0; id < kRelays; ++id) {
+      const Json report = report_of(record(id), 1h);
+      EXPECT_EQ(report["clients_left_out"], down == 1s ? 0 : 400);
+      EXPECT_THAT(report["incidents"], SizeIs(down == 1s ? 1 : 0));
+    }
+  }
+  EXPECT_EQ(incidents().at(0)["nodes"], 400);
+}
+
+TEST_F(Incidence, WhoeverStopsInOneRelaysShortRestartIsNoVictim) {
+  for (wire::RelayId id = 0; id < kRelays; ++id) {
+    Member& pool = add(network(52), "south");
+    run(10s);
+    report(pool);
+    run(5s);
+    const Record kept = record(id, Overview::Part::all);
+    relays.at(id).reset();
+    stop(pool);
+    run(6s);
+    start(id);
+    relays.at(id)->merge(kept);
+    run(5s);
+    relays.at(id)->merge(record((id + 1) % kRelays, Overview::Part::all));
+    run(1min);
+    EXPECT_THAT(incidents(id), IsEmpty());
+  }
+}
+
 TEST_F(Incidence, APoolWhoseStandbyGoesOnIsNoVictim) {
   Member& old = add(network(52), "south");
   add(network(52), "south");

@@ -37,6 +37,7 @@ class Network {
   }
 
   void start(wire::RelayId id) {
+    vitals.at(id) = {.advertising = true};
     relays.at(id) =
         std::make_unique<Overview>(id, roster_, ++serial_, [this, id](const News& news) {
           wire::DatagramBuffer buffer;
@@ -84,8 +85,8 @@ class Network {
       for (const Member& member : members) {
         if ((now.time_since_epoch() / 1s + member.tag) % 6 == 0) report(member);
       }
-      for (const auto& relay : relays) {
-        if (relay) relay->tick({.advertising = true}, now);
+      for (wire::RelayId id = 0; id < kRelays; ++id) {
+        if (relays.at(id)) relays.at(id)->tick(vitals.at(id), now);
       }
     }
     for (const auto& relay : relays) {
@@ -122,6 +123,7 @@ class Network {
 
   Instant now{1000h};
   std::array<std::unique_ptr<Overview>, kRelays> relays;
+  std::array<Vitals, kRelays> vitals;
   std::array<int, kRelays> sides{};
   const Overview* unreachable = nullptr;  // for clients
   std::deque<Member> members;

@@ -201,6 +201,9 @@ Document describe_block(const Json& block) {
     document.back().table.push_back({relay["id"].dump(), time_of(relay["given_ms"]),
                                      time_of(relay["held_ms"]), time_of(relay["announced_ms"])});
   }
+  for (const Json& relay : block["lacking_relays"])
+    document.back().table.push_back(
+        {relay["id"].dump(), "-", "over " + time_of(relay["until_ms"]), "-"});
   std::vector<Section::Row> late{{"Late network", "AS", "Nodes", "Longest wait"}};
   for (const Json& network : block["late_networks"]) {
     late.push_back(
@@ -224,6 +227,11 @@ Document describe_report(const Json& report) {
        {{"Promise", "In time", "Deliveries", "Late"},
         promise("P1: every relay within 2 s", "p1_percent", "relays"),
         promise("P2: every client within 5 s", "p2_percent", "clients")}}};
+  if (const size_t left_out = report["relays_left_out"]; left_out > 0) {
+    document.push_back({.text = fmt::format("P1 leaves out {} for the blocks that came while it "
+                                            "was down or not heard.",
+                                            counted(left_out, "relay", "relays"))});
+  }
   if (const size_t left_out = report["clients_left_out"]; left_out > 0) {
     document.push_back({.text = fmt::format("P2 leaves out {} that fell silent outside an "
                                             "incident. It is not known if they crashed\n"

@@ -44,7 +44,12 @@ Json json_of(const Record& record, const Block& block) {
   std::vector<Passage> passages = block.passages;
   std::ranges::sort(passages, {}, &Passage::relay);
   Json relays = Json::array();
+  Json lacking = Json::array();
   for (const Passage& passage : passages) {
+    if (passage.is_lack()) {
+      lacking.push_back({{"id", passage.relay}, {"until_ms", ms_of(passage.held - block.began)}});
+      continue;
+    }
     relays.push_back({{"id", passage.relay},
                       {"given_ms", ms_of(passage.given - block.began)},
                       {"held_ms", ms_of(passage.held - block.began)},
@@ -69,9 +74,26 @@ Json json_of(const Record& record, const Block& block) {
           {"entry_relay", block.passages.front().relay},
           {"time_to_all_ms", ms_of(block.time_to_all())},
           {"relays", relays},
+          {"lacking_relays", lacking},
           {"late_relays", block.late_relays()},
           {"clients", clients},
           {"late_networks", networks}};
+}
+
+// Of summed hours, only the least number is known.
+size_t relays_left_out(const Record& record, auto& hours, auto& blocks) {
+  const std::vector<uint8_t>& relays = record.listed.relays;
+  size_t left_out = std::ranges::count_if(relays, [&](uint8_t relay) {
+    return std::ranges::any_of(blocks, [&](const Block& block) {
+      return record.now - block.given() > kClientDeadline &&
+             std::ranges::count(block.passages, relay, &Passage::relay) == 0;
+    });
+  });
+  for (const Period& hour : hours) {
+    const size_t told = hour.passages / std::max(hour.blocks, 1U);
+    left_out = std::max(left_out, relays.size() - std::min(told, relays.size()));
+  }
+  return left_out;
 }
 
 Json figures_of(const Sum& sum) {
@@ -188,6 +210,7 @@ Json report_of(const Record& record, Duration span) {
   }
   Json report{{"since_ms", record.wall_ms_at(since)}, {"until_ms", record.wall_ms}};
   report.update(figures_of(all));
+  report["relays_left_out"] = relays_left_out(record, hours, blocks);
   const std::deque<Block>& latest = record.history.blocks;
   report["clients_left_out"] =
       std::ranges::count_if(record.vanished.value, [&](const Vanished& client) {
