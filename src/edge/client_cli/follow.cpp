@@ -94,6 +94,7 @@ monitor::Response page(std::string_view target, const runner::Snapshot& client) 
 }  // namespace
 
 void follow(runner::Options options, const FollowOptions& follow) {
+  mend_end_of_file(STDOUT_FILENO);
   std::vector<ledger::TxPtr> transactions;
   if (!follow.mempool.empty()) {
     transactions = read_transactions(follow.mempool);
@@ -115,7 +116,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
                                .reach_back = [&] { running->reach_back(); }});
   }
   options.listener_is_done = [&] { return printer.is_done(); };
-  options.sync_listener = [] { sync_if_file(STDOUT_FILENO); };
+  options.sync_listener = [&] { ordered ? ordered->sync_output() : sync_if_file(STDOUT_FILENO); };
   options.on_trouble = std::bind_front(&Printer::on_trouble, &printer);
   const std::filesystem::path state = options.state;
   const Api::Options served{

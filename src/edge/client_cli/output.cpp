@@ -1,11 +1,13 @@
 #include "client_cli/output.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <condition_variable>
 #include <csignal>
+#include <fstream>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -43,6 +45,28 @@ bool is_file(int descriptor) {
 void sync_if_file(int descriptor) {
   if (is_file(descriptor) && fdatasync(descriptor) != 0 && errno != EINVAL)
     throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+}
+
+void mend_end_of_file(int descriptor) {
+  constexpr std::string_view kOwnLine = R"({"event")";
+  constexpr std::streamoff kStep = 65'536;
+  if (!is_file(descriptor) || (fcntl(descriptor, F_GETFL) & O_APPEND) == 0) return;
+  std::ifstream file("/proc/self/fd/" + std::to_string(descriptor), std::ios::ate);
+  std::streamoff begin = file.tellg();
+  std::string rest;  // what follows the last line feed, as far as one step holds it
+  for (size_t feed = std::string::npos; begin > 0 && feed == std::string::npos;) {
+    std::string step(std::min(begin, kStep), '\0');
+    begin -= std::ssize(step);
+    if (!file.seekg(begin).read(step.data(), std::ssize(step))) return;
+    feed = step.rfind('\n');
+    const size_t kept = feed == std::string::npos ? 0 : feed + 1;
+    begin += static_cast<std::streamoff>(kept);
+    if (kept < step.size()) rest = step.substr(kept);
+  }
+  if (rest.empty()) return;
+  const bool is_own =
+      kOwnLine.starts_with(rest.substr(0, std::min(rest.find('\0'), kOwnLine.size())));
+  std::ignore = is_own ? ftruncate(descriptor, begin) : write_line(descriptor, "\n");
 }
 
 struct Output::Shared {

@@ -16,6 +16,9 @@ namespace tessera::client_cli {
 bool is_file(int descriptor);
 // Makes what has been written there outlast a power cut, if it is a file. Throws std::system_error.
 void sync_if_file(int descriptor);
+// A power cut may leave half a line, or zeros, at the end of a file that is appended to. This takes
+// them off, or ends the line if it is another program's. A file that it cannot read stays as it is.
+void mend_end_of_file(int descriptor);
 
 class Output {
  public:

@@ -1,5 +1,7 @@
 #include "client_cli/output.h"
 
+#include <fcntl.h>
+
 #include <future>
 
 #include "support/scratch.h"
@@ -33,6 +35,23 @@ TEST_F(OutputTest, AReaderThatStallsHoldsNothingUpAndMissesNoLine) {
   }
   EXPECT_TRUE(text == expected);
   EXPECT_TRUE(output.is_written(1h));
+}
+
+TEST(EndOfFile, WhatAPowerCutHasLeftGoesAndAnotherProgramsTextStays) {
+  const Scratch scratch;
+  const std::string line = R"({"event":"tip"})" + std::string("\n");
+  const std::string zeros(100'000, '\0');
+  const std::string torn = line + line.substr(0, 4);
+  for (const auto& [before, after] : {std::pair(line, line),
+                                      {line + zeros, line},
+                                      {torn + zeros, line},
+                                      {line.substr(0, 12), ""},
+                                      {line + "notes", line + "notes\n"}}) {
+    write_file(scratch / "lines", bytes_of_text(before));
+    const Descriptor file(open((scratch / "lines").c_str(), O_WRONLY | O_APPEND));
+    mend_end_of_file(file.get());
+    EXPECT_EQ(read_text(scratch / "lines"), after);
+  }
 }
 
 TEST_F(OutputTest, AStopDoesNotWaitForRoomAndItsLinesCountAsUnwritten) {

@@ -26,6 +26,11 @@ constexpr uint64_t kReviewsPerRenewal = 12;
 constexpr uint64_t kClaimsPerReopening = 64;
 // Longer than the 3 s in which a neighbour asks all of its own holders.
 constexpr uint64_t kReviewsPerGapQuestion = 6;
+// Of a holder that is read for a replaced branch. Seven silent relays then leave time for the
+// eighth.
+constexpr Duration kHeadStart = 500ms;
+// For such a read to end, once it has shown the fork.
+constexpr Duration kLongestRead = 2s;
 
 }  // namespace
 
@@ -191,24 +196,36 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
   return outcome.next;
 }
 
-void Anchoring::seek_fork(Instant now) {
+// Earlier reads go on beside a later one, so a silent holder costs only its head start.
+Instant Anchoring::seek_fork(Instant now) {
   if (!fork_search_ && progress_.seeks_fork()) fork_search_.emplace();
-  if (!fork_search_) return;
-  auto& [read, turn_ends] = *fork_search_;
-  if (progress_.seeks_fork() && progress_.wanted_root()) return read.clear();
-  if (!read.empty() && tracker_.scanning(read.back()) && now < turn_ends) return;
-  bool any_in_reach = false;
-  for (const auto& [id, holder] : tracker_.holders()) {
-    if (holder.path(now) == nullptr) continue;
-    any_in_reach = true;
-    if (!progress_.seeks_fork() || std::ranges::count(read, id) > 0) continue;
-    read.push_back(id);
-    turn_ends = now + transfer::kSilenceLimit;
-    return tracker_.scan(id, tree_.root()->height + 1);
+  if (!fork_search_ || (progress_.seeks_fork() && older_.busy())) return kNever;
+  auto& [read, last_began] = *fork_search_;
+  const auto is_read = [&](HolderId id) { return tracker_.scanning(id); };
+  const bool reads = std::ranges::any_of(read, is_read);
+  if (!progress_.seeks_fork()) {
+    // The rest of the old branch would else pass for new side blocks.
+    if (reads && std::ranges::all_of(read, is_read) && now < last_began + kLongestRead)
+      return last_began + kLongestRead;
+  } else {
+    if (reads && now < last_began + kHeadStart) return last_began + kHeadStart;
+    bool any_in_reach = false;
+    for (const auto& [id, holder] : tracker_.holders()) {
+      if (holder.path(now) == nullptr) continue;
+      any_in_reach = true;
+      if (std::ranges::count(read, id) > 0) continue;
+      read.push_back(id);
+      tracker_.scan(id, tree_.root()->height + 1);
+      return last_began = now;
+    }
+    if (!any_in_reach) read.clear();
+    if (!any_in_reach || progress_.wanted_root() ||
+        (reads && now < last_began + transfer::kSilenceLimit))
+      return kNever;
   }
-  if (!any_in_reach) return read.clear();
   fork_search_.reset();
   progress_.end_search_for_fork();
+  return now;
 }
 
 // The holders are asked in turn. One interval's grace lets the relays collect their votes first.
@@ -303,7 +320,7 @@ Instant Anchoring::advance(Instant now, WallTime wall) {
   }
   next = std::min(next, advance_older(now, wall));
   if (replaced_) return now;
-  seek_fork(now);
+  next = std::min(next, seek_fork(now));
   Claimant* reader = long_reader(now);
   if (reader == nullptr) return next;
   return std::min(next, advance_stretch(reader_, reader->long_read, now, wall));

@@ -12,8 +12,8 @@
 //   Such long reads take turns, and pause while a new block arrives.
 // - What has been read joins or replaces the tree once it shows more work than the tree's best.
 //
-// If the new chain has replaced the old root too, the holders are read in turn for the old branch's
-// headers, which show where the two part.
+// If the new chain has replaced the old root too, one holder after another is read for the old
+// branch's headers, which show where the two part.
 //
 // With Options::kept_heights it also moves the root up as the chain grows. A serving client keeps
 // a recent certificate, to hand on, and reads older headers if its neighbours need them.
@@ -94,7 +94,7 @@ class Anchoring {
   bool start_long_read(Claimant& claimant);
   Claimant* long_reader(Instant now);
   Instant advance_older(Instant now, WallTime wall);
-  void seek_fork(Instant now);
+  Instant seek_fork(Instant now);
   void renew_certificate(Instant now);
   void forget_old_headers(Instant now);
   void adopt(ledger::HeaderTree window, Instant now);
@@ -117,8 +117,8 @@ class Anchoring {
   ledger::Height began_at_ = tree_.best()->height;  // the best height when the tree was new
   ledger::Height tip_height_ = 0;
   struct ForkSearch {
-    std::vector<transfer::HolderId> read;  // The last has its turn.
-    Instant turn_ends;
+    std::vector<transfer::HolderId> read;
+    Instant last_began = kLongAgo;
   };
   std::optional<ForkSearch> fork_search_;
   bool wants_all_ = false;

@@ -10,8 +10,12 @@ NamedBranch::NamedBranch(const ledger::Hash& block, ledger::Height height,
   if (stored == nullptr) return;
   for (const ledger::Entry* entry : stored->entries_from(0)) on_header(*entry);
   const ledger::Entry* at = stored->find(block);
-  if (at == nullptr || at->height != height) return;
-  for (; at != nullptr && at->height > 0 && base_.size() < ConnectedChain::kDepth; at = at->parent)
+  if (at != nullptr && at->height == height) deepen_base(at);
+}
+
+void NamedBranch::deepen_base(const ledger::Entry* top) {
+  for (const ledger::Entry* at = top;
+       at != nullptr && at->height > 0 && base_.size() < ConnectedChain::kDepth; at = at->parent)
     base_.push_front({at->hash, at->header.parent, at->height});
 }
 
@@ -22,6 +26,8 @@ bool NamedBranch::leads_to(const ledger::Entry& entry) const {
 
 void NamedBranch::on_header(const ledger::Entry& entry) {
   seen_.push_back(entry.hash);
+  // The stored root may have been replaced too, and comes again as a side block.
+  if (!base_.empty() && base_.front().hash == entry.hash) deepen_base(entry.parent);
   if (!leads_to(entry)) return;
   if (entry.height == height_) work_ = entry.work;
   best_work_ = std::max(best_work_, entry.work);

@@ -29,7 +29,7 @@ class NamedBranch {
   bool leads_to(const ledger::Entry& entry) const;
   // Of the block itself. None while its header is not known.
   const ledger::Work& work() const { return work_; }
-  // The block and its ancestors, the lowest first, as far as the stored headers have them.
+  // The block and its ancestors, the lowest first, if the stored headers have it.
   const std::deque<ConnectedChain::Link>& base() const { return base_; }
   // The best of its descendants that this run has delivered, or null.
   const ledger::Entry* delivered() const { return delivered_; }
@@ -37,6 +37,8 @@ class NamedBranch {
   bool has_lost_to(const ledger::Entry& top);
 
  private:
+  void deepen_base(const ledger::Entry* top);
+
   // Headers come by height, and relays name only the side blocks of the fork window.
   static constexpr size_t kRememberedHeaders = 40 * wire::kForkWindow;
 

@@ -287,8 +287,12 @@ const ledger::Entry* OrderedStream::top_to_follow() {
     reached_ = top_->work;
     return nullptr;
   }
-  const bool is_high_enough = !chain_->is_unchecked() || top_->height >= named->height;
-  return is_high_enough && named_branch_->has_lost_to(*top_) ? top_ : nullptr;
+  // Of a block whose header is not known, only the height can be compared.
+  const bool has_header = named_branch_->work() != ledger::Work{};
+  if (chain_->is_unchecked() && !has_header && top_->height < named->height) return nullptr;
+  if (!named_branch_->has_lost_to(*top_)) return nullptr;
+  if (chain_->is_unchecked() && has_header) chain_->work = named_branch_->work();
+  return top_;
 }
 
 std::string OrderedStream::next_line(const Step& step, WallTime time) {
@@ -324,7 +328,7 @@ void OrderedStream::forget_old_lines() {
   const uint64_t told = told_;
   lock.unlock();
   if (!options_.state.empty() && synced_ + kKeptLines < told) {
-    sync_if_file(options_.output);
+    sync_output();
     synced_ = told;
   }
   lock.lock();
@@ -359,8 +363,20 @@ void OrderedStream::note_told(bool is_final) {
   std::unique_lock lock(mutex_);
   const uint64_t told = told_;
   lock.unlock();
-  if (is_final) sync_if_file(options_.output);
+  if (is_final) sync_output();
   note_.write(told, is_final);
+}
+
+void OrderedStream::sync_output() {
+  const std::scoped_lock lock(syncing_);
+  if (failed_sync_) std::rethrow_exception(failed_sync_);
+  try {
+    sync_if_file(options_.output);
+  } catch (const std::system_error&) {
+    failed_sync_ = std::current_exception();
+    on_reader_gone();
+    throw;
+  }
 }
 
 void OrderedStream::on_all_taken() { note_told(true); }

@@ -78,6 +78,9 @@ class OrderedStream final : public runner::Keeper {
 
   // For any line, from any one thread.
   void on_written(std::string_view line);
+  // The only way in which the output may be synced, since a failure is reported once. After one it
+  // always throws, and the next run repeats all lines that are kept. Any thread may call it.
+  void sync_output();
   // At the end: the reader has taken all that was written, or will never.
   void on_all_taken();
   void on_reader_gone() const;
@@ -138,6 +141,9 @@ class OrderedStream final : public runner::Keeper {
   uint64_t dropped_ = 0;  // from the front of `lines_`
   uint64_t told_ = 0;
   ToldNote note_;
+
+  std::mutex syncing_;
+  std::exception_ptr failed_sync_;
 };
 
 }  // namespace tessera::client_cli
