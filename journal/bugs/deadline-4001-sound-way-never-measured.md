@@ -11,5 +11,7 @@
 | A train that is shorter than the line's reordering does not rate its supplier | No change | Not run |
 | Late replies are timed too, while the line's peak is under 3 Mbit/s: one condition in `Line::on_late_datagram` | 2.8 and 11.4 s | 13 downloads missed, for 14. But four lines got much slower, and one upload never ended. So it was left out. |
 
+- **The first seed is mended.** Its sound relays were rated at 1.0 and 1.3 Mbit/s for ten minutes, by one reordered train of four or five datagrams each. Such a train now gives no upper bound, and the block takes 3.2 s.
+  Of 200 drawn lines, 3 downloads missed before and after, and 23 uploads for 22. A guess that failed: widening each train's reordering to the line's.
 - **Next step:** Try an unknown supplier with a train that outlasts any reordering, and wait for it.
 - **Test:** `ThrottledWay.IsLeftThoughTheSoundOneIsHardToMeasure`, expected to fail.

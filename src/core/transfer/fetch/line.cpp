@@ -252,7 +252,9 @@ void Line::Train::note_order(uint32_t left, Instant arrived) {
 double Line::Train::rate(double guess) const {
   if (timed < kLeastTrain / 2 || last <= first) return 0;
   const double bytes = (timed - 1) * wire::kPieceBytes;
-  const Duration least = std::max<Duration>(last - first - overtaken, 1ns);
+  // A short train shows too little of that, and all of its length may be the path's reordering.
+  const bool is_blurred = overtaken > 0s && timed < kLeastTrain;
+  const Duration least = is_blurred ? 1ns : std::max<Duration>(last - first - overtaken, 1ns);
   return std::clamp(guess, bytes / to_seconds(last - first), bytes / to_seconds(least));
 }
 
