@@ -1,5 +1,7 @@
 # How a client learns what is dark
 
+This is the rule of 0.6.0. [Signed blocks](signed-blocks.md) have replaced it.
+
 Relays knew that 58% of the mining power was silent while an exchange stayed `fresh` and was robbed. The client needs that share in a form that no one relay can raise or hide,
 also when it reaches one relay or only neighbours.
 

@@ -1,5 +1,7 @@
 # The safe height
 
+This is the rule of 0.6.0. [Signed blocks](signed-blocks.md) have replaced it.
+
 With 58% of the mining power cut off, an exchange stayed `fresh`, credited a deposit after six blocks,
 and was robbed (`deposit_credited_in_partition`). `fresh` says only that it has what the relays have.
 

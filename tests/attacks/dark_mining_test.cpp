@@ -1,9 +1,10 @@
-// A client learns how much mining power the relays do not hear, and no one party can move that.
+// A client learns which blocks the mining power has built on, and how much of it is dark. No one
+// party can move either.
 #include <ranges>
 
 #include "attacks/story.h"
-#include "overview/messages.h"
-#include "wire/survey.h"
+#include "client/risk.h"
+#include "overview/miners_exchange.h"
 
 namespace tessera::sim {
 namespace {
@@ -29,7 +30,22 @@ class DarkMining : public Story {
 
   std::optional<int> dark() const {
     const auto found = node.joined().dark_mining(node.clock.now());
-    return found ? std::optional<int>(found->percent()) : std::nullopt;
+    return found ? found->dark_percent : std::nullopt;
+  }
+  ledger::Height safe_height() {
+    const client::JoinedClient& its = node.joined();
+    const Instant now = node.clock.now();
+    return watch.update({its.headers(), its.tip(), its.status(), true, its.dark_mining(now)}, now)
+        .value_or(client::Risk{})
+        .safe_height;
+  }
+  bool becomes_safe(const Block& block, Duration limit) {
+    return world.run_until([&] { return safe_height() >= block.height; }, limit);
+  }
+  const Block& submitted_by(ClientHost& miner) {
+    const Block& block = mine();
+    miner.submit(block);
+    return block;
   }
   bool becomes_dark(int percent, Duration limit) {
     return world.run_until([&] { return dark() == percent; }, limit);
@@ -55,22 +71,32 @@ class DarkMining : public Story {
                      return true;
                    }}});
   }
-  void sign_as_relay_0(wire::SignedFinding& signed_finding, uint8_t percent) const {
-    wire::Finding finding = wire::peek<wire::Finding>(signed_finding).value();
+  void sign_as_relay_0(const wire::Survey& survey, wire::SignedFinding& signed_finding,
+                       uint8_t percent) const {
+    wire::Finding finding = signed_finding.over(wire::root_of(survey.nonce, survey.branch));
     finding.relay = 0;
-    finding.unheard.fill(percent);
-    copy_bytes(wire::sign(finding, world.roster->chain, world.relay_keys[0]), signed_finding);
+    finding.count.steps = {wire::Count::Step{0, percent}};
+    finding.count.dark = percent;
+    signed_finding = signed_by_relay_0(finding);
+  }
+  wire::SignedFinding signed_by_relay_0(const wire::Finding& finding) const {
+    return wire::SignedFinding::of(wire::sign(finding, world.roster->chain, world.relay_keys[0]));
+  }
+  void give_all_to_pool(overview::Miners& page) const {
+    for (overview::Claim& claim : page.claims)
+      claim.pool = wire::mark_of(world.roster->pools[0].name);
   }
   Interference relay_0_says(uint8_t percent, size_t most_findings = 3) {
     return relay_0_alters([=, this](wire::Survey& survey) {
       survey.findings.resize(std::min(survey.findings.size(), most_findings));
-      if (!survey.findings.empty()) sign_as_relay_0(survey.findings[0], percent);
+      if (!survey.findings.empty()) sign_as_relay_0(survey, survey.findings[0], percent);
     });
   }
 
   ClientHost& large = world.add_client({.pool_key = 1});
   ClientHost& server = world.add_client({.serves_mbit = 200});
   Forger forger{world};
+  client::RiskWatch watch{{}, {}};
 };
 
 TEST_F(DarkMining, ItRisesWithin30SecondsDoesNotFadeAndEndsByItself) {
@@ -80,15 +106,50 @@ TEST_F(DarkMining, ItRisesWithin30SecondsDoesNotFadeAndEndsByItself) {
     pool.submit(mine());
     EXPECT_TRUE(stays(75, 1s));
   }
+  EXPECT_EQ(safe_height(), world.blocks.find(large.tip()->hash)->height);
   cut.lift();
   EXPECT_TRUE(becomes_dark(0, 6s));
+  EXPECT_TRUE(becomes_safe(*pool.tip(), overview::Mining::kReturn + 2s));
 }
 
-TEST_F(DarkMining, ACutShowsInTheFirstStepWithinSeconds) {
-  const auto unheard = [&] { return node.joined().dark_mining(node.clock.now()).value().unheard; };
-  EXPECT_FALSE(world.run_until([&] { return unheard().front() > 0; }, 20s));
+TEST_F(DarkMining, ABlockIsSafeWithinSecondsUnlessItComesAfterACut) {
+  EXPECT_TRUE(becomes_safe(submitted_by(pool), 4s));
   const auto cut = cut_off(large);
-  EXPECT_TRUE(world.run_until([&] { return unheard().front() == 75; }, 5500ms));
+  EXPECT_FALSE(becomes_safe(submitted_by(pool), 60s));
+}
+
+TEST_F(DarkMining, NoReplayOfAPoolsDatagramsMakesALaterBlockSafe) {
+  const Recording sent = record(world, only(large.host()), relays());
+  world.run_for(3s);
+  const std::vector<Packet> kept(sent->begin(), sent->end());
+  const auto deaf = apply({cut(relays() | only(server.host()), only(large.host()))});
+  const Block& block = submitted_by(pool);
+  for (int i = 0; i < 10; ++i) {
+    for (const Packet& packet : kept) world.network.inject(packet, 1ms);
+    EXPECT_FALSE(becomes_safe(block, 3s));
+  }
+}
+
+TEST_F(DarkMining, APoolWithASmallShareGainsNoneByClaimingOthersBlocks) {
+  for (int i = 0; i < 16; ++i) {
+    const Block& block = submitted_by(i % 8 == 0 ? server : large);
+    ASSERT_TRUE(world.run_until([&] { return pool.holds(block); }, 1s));
+    pool.submit(block);
+    world.run_for(1s);
+  }
+  const auto cut = cut_off(pool);
+  EXPECT_TRUE(becomes_dark(5, 24s)) << "it has one block of twenty";
+  EXPECT_TRUE(becomes_safe(submitted_by(large), 4s));
+}
+
+TEST_F(DarkMining, BlocksThatComeByANeighbourOrByOneRelayCountAtEveryRelay) {
+  auto stranded = strand(large);
+  auto narrowed = separate(only(pool.host()), (relays() & ~only(4)) | only(server.host()));
+  world.run_for(10s);
+  for (ClientHost* miner : {&large, &large, &large, &large, &large, &pool})
+    ASSERT_TRUE(becomes_safe(submitted_by(*miner), 6s));
+  const auto cut = cut_off(large);
+  EXPECT_TRUE(becomes_dark(80, 24s));
 }
 
 TEST_F(DarkMining, ItIsRenewedEveryTwoSecondsAndCostsANodeNoDatagram) {
@@ -117,7 +178,6 @@ TEST_F(DarkMining, APoolThatReachesOnlyANeighbourOrOneRelayIsNotDark) {
   const auto stranded = strand(large);
   const auto narrowed = separate(only(pool.host()), (relays() & ~only(4)) | only(server.host()));
   EXPECT_TRUE(stays(0, 60s));
-  EXPECT_EQ(node.joined().dark_mining(node.clock.now()).value().unheard, wire::Unheard{});
 }
 
 TEST_F(DarkMining, NorIsOneThatCrashesAndStartsAgain) {
@@ -131,7 +191,8 @@ TEST_F(DarkMining, NorIsOneThatCrashesAndStartsAgain) {
 TEST_F(DarkMining, APoolWhosePollsPassIsDarkIfItGetsNoBlocks) {
   const auto filter = apply({block_bodies(relays() | only(server.host()), only(large.host()))});
   pool.submit(mine());
-  EXPECT_TRUE(becomes_dark(60, 30s)) << "it has three of five blocks";
+  EXPECT_TRUE(becomes_dark(75, 30s));
+  EXPECT_EQ(safe_height() + 1, pool.tip()->height);
 }
 
 TEST_F(DarkMining, OrIfItsOwnDoNotGetOut) {
@@ -172,14 +233,14 @@ TEST_F(DarkMining, ARelayWithAnOldOrEmptyDiskCatchesUpBeforeItSignsWhateverOnePe
               [&](Packet& packet) {
                 auto page = sealed_message<overview::Miners>(packet);
                 if (!page) return true;
-                for (auto& miner : page->miners) miner = {.pool = miner.pool, .seen = miner.seen};
+                give_all_to_pool(*page);
                 return forger.reseal(packet, wire::Type::miners, encoded(*page));
               }},
              {only(1), relays() | world.client_hosts(), Harm::none, [&](Packet& packet) {
                 const auto survey = sealed_message<wire::Survey>(packet).value_or(wire::Survey());
-                for (const auto& each : survey.findings) {
-                  const wire::Finding finding = wire::peek<wire::Finding>(each).value();
-                  if (finding.relay == 1) signed_by_1.insert(finding.unheard.back());
+                for (const wire::SignedFinding& finding : survey.findings) {
+                  if (finding.relay == 1 && finding.count.dark != wire::Count::kUnknown)
+                    signed_by_1.insert(finding.count.dark);
                 }
                 return true;
               }}});
@@ -197,12 +258,12 @@ TEST_F(DarkMining, ARelayWithAnOldOrEmptyDiskCatchesUpBeforeItSignsWhateverOnePe
 TEST_F(DarkMining, TheOnlyRelayInReachNeitherMakesUpNorHidesARival) {
   const auto captive = separate(only(node.host()), (relays() & ~only(0)) | only(server.host()));
   const auto forks = [&] { return node.joined().dark_mining(node.clock.now()).value().forks; };
-  wire::Forks said{{{0, UINT32_MAX}}};
+  wire::Forks said{wire::Fork{0, UINT32_MAX}};
   const auto lie = relay_0_alters([&](wire::Survey& survey) {
     if (survey.findings.empty()) return;
-    wire::Finding finding = wire::peek<wire::Finding>(survey.findings[0]).value();
+    wire::Finding finding = survey.findings[0].over(wire::root_of(survey.nonce, survey.branch));
     finding.forks = said;
-    copy_bytes(wire::sign(finding, world.roster->chain, world.relay_keys[0]), survey.findings[0]);
+    survey.findings[0] = signed_by_relay_0(finding);
   });
   const Block& fork = publish(mine());
   publish(mine_on(publish(mine_on(publish(mine_on(fork))))));
@@ -220,11 +281,13 @@ TEST_F(DarkMining, ALyingRelayNeitherRaisesNorHidesItEvenAsTheOnlyOneInReach) {
   const auto captive = separate(only(node.host()), (relays() & ~only(0)) | only(server.host()));
   auto raises = relay_0_says(100);
   EXPECT_TRUE(stays(0, 30s));
+  EXPECT_TRUE(becomes_safe(submitted_by(large), 4s));
   raises.lift();
   const auto hides = relay_0_says(0);
   const auto cut = cut_off(large);
-  EXPECT_TRUE(becomes_dark(75, 24s));
-  EXPECT_TRUE(stays(75, 30s));
+  EXPECT_TRUE(becomes_dark(80, 24s));
+  EXPECT_FALSE(becomes_safe(submitted_by(pool), 30s));
+  EXPECT_EQ(dark(), 80);
 }
 
 TEST_F(DarkMining, NorByLeavingOutItsPeersFindings) {
@@ -235,7 +298,7 @@ TEST_F(DarkMining, NorByLeavingOutItsPeersFindings) {
     EXPECT_EQ(dark(), std::nullopt);
   }
   const auto thrice = relay_0_alters([&](wire::Survey& survey) {
-    for (wire::SignedFinding& each : survey.findings) sign_as_relay_0(each, 100);
+    for (wire::SignedFinding& each : survey.findings) sign_as_relay_0(survey, each, 100);
   });
   EXPECT_FALSE(world.run_until([&] { return dark().has_value(); }, 20s));
 }
@@ -265,6 +328,23 @@ TEST_F(DarkMining, ARelayThatWithholdsSurveysIsGoneRound) {
   EXPECT_TRUE(stays(0, 90s));
 }
 
+TEST_F(DarkMining, SoIsOneThatDisputesThem) {
+  for (wire::RelayId relay = 1; relay < 5; ++relay)
+    world.network.link(node.host(), relay).delay = 50ms;
+  const auto lie = relay_0_says(100, 2);
+  world.run_for(10s);
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(becomes_safe(submitted_by(large), 10s));
+}
+
+TEST_F(DarkMining, AFindingThatCannotBeVerifiedIsLeftOut) {
+  const auto captive = separate(only(node.host()), (relays() & ~only(0)) | only(server.host()));
+  const auto spoils = relay_0_alters([](wire::Survey& survey) {
+    if (!survey.findings.empty()) survey.findings[0].signature.back() ^= 1;
+  });
+  world.run_for(15s);
+  EXPECT_TRUE(becomes_safe(submitted_by(large), 4s));
+}
+
 TEST_F(DarkMining, ARelayCannotPretendToHearAPool) {
   wire::Lives lives;
   const auto pretends = apply({{only(0), relays(), Harm::none, [&](Packet& packet) {
@@ -272,11 +352,12 @@ TEST_F(DarkMining, ARelayCannotPretendToHearAPool) {
                                   return forger.reseal(packet, wire::Type::lives, encoded(lives));
                                 }}});
   const auto cut = cut_off(large);
+  const Block& block = submitted_by(pool);
   for (int second = 0; second < 25; ++second) {
-    lives.lives = {{overview::mark_of(world.roster->pools[1].name)}};
-    const wire::Life life{large.clock.wall().time_since_epoch().count()};
+    lives.lives = {{wire::mark_of(world.roster->pools[1].name)}};
+    const wire::Life life{block.hash, wire::site_mark_of("")};
     copy_bytes(wire::sign(life, world.roster->chain, world.relay_keys[0]), lives.lives[0].life);
-    world.run_for(1s);
+    EXPECT_FALSE(becomes_safe(block, 1s));
   }
   EXPECT_EQ(dark(), 75);
 }
@@ -290,41 +371,13 @@ class EmptiedRelays : public DarkMining, public testing::WithParamInterface<size
     for (RelayHost& relay : world.relays | std::views::drop(1)) relay.harm_disk(DiskFault::empty);
     for (RelayHost& relay : world.relays | std::views::drop(1)) relay.start();
   }
-  // It tells its peers that the pools mine nothing, or else that it knows none.
-  Interference relay_0_belittles(bool names_pools) {
-    return apply({{only(0), relays(), Harm::none, [=, this](Packet& packet) {
-                     auto page = sealed_message<overview::Miners>(packet);
-                     if (!page) return true;
-                     if (!names_pools) page->miners.clear();
-                     for (auto& miner : page->miners) miner = {.pool = miner.pool, .seen = 5000};
-                     return forger.reseal(packet, wire::Type::miners, encoded(*page));
-                   }}});
-  }
 };
 
-TEST_P(EmptiedRelays, TheOnlyRecordLeftHidesNoPoolThatIsDark) {
-  auto cut = cut_off(large);
-  ASSERT_TRUE(becomes_dark(75, 24s));
-  for (const bool names_pools : {true, false}) {
-    const auto lie = relay_0_belittles(names_pools);
-    empty_all_but_0();
-    world.run_for(10s);
-    const auto hides = relay_0_says(0);
-    EXPECT_FALSE(world.run_until([&] { return dark().value_or(75) != 75; }, 60s)) << names_pools;
-  }
-  cut.lift();
-  EXPECT_TRUE(becomes_dark(0, 10s));
-}
-
-TEST_P(EmptiedRelays, NorOneThatIsCutOffLater) {
-  const auto lie = relay_0_belittles(true);
-  empty_all_but_0();
-  world.run_for(15s);
-  ASSERT_TRUE(stays(0, 30s));
-  const auto hides = relay_0_says(0);
+TEST_P(EmptiedRelays, TheOnlyRecordLeftIsEnough) {
   const auto cut = cut_off(large);
-  world.run_for(15s);
-  EXPECT_FALSE(world.run_until([&] { return dark().has_value(); }, 60s));
+  empty_all_but_0();
+  EXPECT_FALSE(becomes_safe(submitted_by(pool), 60s));
+  EXPECT_EQ(dark(), 75);
 }
 
 TEST_P(EmptiedRelays, OneAfterAnotherHoldNobody) {
@@ -335,7 +388,7 @@ TEST_P(EmptiedRelays, OneAfterAnotherHoldNobody) {
   }
   const auto cut = cut_off(large);
   world.run_for(25s);
-  EXPECT_EQ(dark(), GetParam() > 2 ? std::optional(75) : std::nullopt);
+  EXPECT_EQ(dark(), 75);
 }
 
 INSTANTIATE_TEST_SUITE_P(Of, EmptiedRelays, testing::Values(2, 3, 5));
@@ -356,16 +409,29 @@ TEST_F(DarkMiningOfThreeRelays, TwoWitnessesVouchForIdleKeysEvenIfOneComesLate) 
   }
 }
 
+TEST_F(DarkMiningOfThreeRelays, ALiarBesideAnEmptiedOneHoldsNobody) {
+  const auto lies = apply({{only(0), only(1), Harm::none, [&](Packet& packet) {
+                              auto page = sealed_message<overview::Miners>(packet);
+                              if (!page) return true;
+                              give_all_to_pool(*page);
+                              return forger.reseal(packet, wire::Type::miners, encoded(*page));
+                            }}});
+  const auto holds = relay_0_says(100);
+  world.relay(1).harm_disk(DiskFault::empty);
+  world.relay(1).start();
+  world.run_for(10s);
+  EXPECT_TRUE(becomes_safe(submitted_by(large), 4s));
+}
+
 class DarkMiningOfTwoRelays : public DarkMining {
  protected:
   DarkMiningOfTwoRelays() : DarkMining(2) {}
 };
 
-TEST_F(DarkMiningOfTwoRelays, OneIsEnoughWhileTheOtherIsDown) {
+TEST_F(DarkMiningOfTwoRelays, OneAloneVouchesForNothing) {
   world.relay(1).kill();
-  world.run_for(10s);
-  const auto cut = cut_off(large);
-  EXPECT_TRUE(becomes_dark(75, 24s));
+  EXPECT_FALSE(becomes_safe(submitted_by(large), 30s));
+  EXPECT_EQ(dark(), std::nullopt);
 }
 
 TEST_F(DarkMiningOfTwoRelays, ItIsUnknownWhileTheyDisagree) {

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""A pool that has no socket toward any relay gives its signs of life through a neighbour.
+"""A pool that has no socket toward any relay gives its signs through a neighbour.
 
 One pool is behind a proxy, and another has only IPv6 where the relays have only IPv4. A third never
 starts, so the exchange shows when the relays have begun to count the dark. The first then stops
-cleanly, and its farewell must keep it from counting as dark.
+cleanly, and must count as dark too, since its miners may go on.
 """
 import re
 import time
@@ -43,4 +43,4 @@ proxied.terminate()
 assert proxied.wait(10) == 0
 time.sleep(25)
 dark = [relay_status(i)["network"]["dark_pools"] for i in range(3)]
-verdict(dark == [["absent"]] * 3, f"the relays took for dark: {dark}")
+verdict(dark == [["absent", "proxied"]] * 3, f"the relays took for dark: {dark}")

@@ -179,7 +179,7 @@ PLANTS = {
     Rule.API_ORDER: lambda f: f.drop(f.all(k="api", event="connect")[-9:-8]),
     Rule.API_BLOCK: lambda f: f.one(k="api", event="connect").update(sha=""),
     Rule.API_REFUSED: lambda f: f.add("api_refusal", ORDERED, f.time, status=404, text=""),
-    Rule.RISK_EARLY: lambda f: f.risk(f.time + 1, safe_height=f.last["height"], hash=f.hash),
+    Rule.RISK_EARLY: lambda f: f.risk(f.time - 1, safe_height=f.last["height"], hash=f.hash),
     Rule.RISK_DARK: lambda f: f.darken(f.time - 1),
     Rule.RISK_HOLD: Forgery.untold_hold,
     Rule.RISK_STALE: lambda f: f.say(f.time - 60, event="status", state="stale"),

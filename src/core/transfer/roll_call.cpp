@@ -59,26 +59,27 @@ std::optional<RollCall::Findings> RollCall::on_answer(const wire::Survey& survey
   const auto call =
       std::ranges::find(calls_, survey.nonce, [](const Call& each) { return each.askers.root(); });
   if (call == calls_.end()) return std::nullopt;
+  const auto is_full = [&] { return call->findings.size() == call->findings.capacity(); };
+  const auto is_news = [&](const wire::SignedFinding& each) {
+    return is_relay(each.relay) && !call->answered[each.relay];
+  };
+  if (is_full() || std::ranges::none_of(survey.findings, is_news)) return std::nullopt;
   const wire::Nonce root = wire::root_of(survey.nonce, survey.branch);
-  Findings findings{.asked = call->sent};
-  RelaySet signers;
+  const size_t before = call->findings.size();
+  decltype(wire::Survey::findings) valid;
   for (const wire::SignedFinding& each : survey.findings) {
-    const wire::Finding& claimed =
-        findings.all.emplace_back(wire::peek<wire::Finding>(each).value());
-    if (claimed.root != root || !is_relay(claimed.relay) || signers[claimed.relay])
-      return std::nullopt;
-    signers.set(claimed.relay);
+    if (!verify(each.bytes(root))) continue;
+    valid.push_back(each);
+    if (is_full() || !is_news(each)) continue;
+    call->answered.set(each.relay);
+    call->findings.push_back(each.over(root));
   }
-  if (signers.count() <= call->answered.count() ||
-      !std::ranges::all_of(survey.findings, [&](ByteView each) { return !!verify(each); }))
-    return std::nullopt;
-  call->answered = signers;
+  if (call->findings.size() == before) return std::nullopt;
   call->askers.answer(survey.branch, [&](wire::Channel& asker, const wire::Nonce& nonce,
                                          const wire::Branch& branch) {
-    if (branch.size() <= wire::Survey::kLongestBranch)
-      asker.send(wire::Survey{nonce, branch, survey.findings});
+    asker.send(wire::Survey{nonce, branch, valid});
   });
-  return findings;
+  return Findings{call->findings, call->sent};
 }
 
 template void RollCall::on_ask(const wire::Channel&, const wire::AskExtents&, size_t, size_t,

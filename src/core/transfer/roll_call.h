@@ -25,7 +25,7 @@ class RollCall {
   };
 
   struct Findings {
-    std::vector<wire::Finding> all;  // of different relays
+    wire::List<wire::Finding, 3> all;  // of different relays
     Instant asked = kLongAgo;
   };
 
@@ -45,7 +45,8 @@ class RollCall {
   // Nothing unless it is valid and news.
   std::optional<Answer> on_answer(const wire::SignedExtent& answer,
                                   const std::function<bool(ByteView)>& is_valid);
-  // Likewise. It is news if it has more findings than any before.
+  // Nothing unless it adds to the findings that this call has had, which may have come by several
+  // ways. One that cannot be verified is left out.
   using Verify = std::function<std::optional<wire::Finding>(ByteView)>;
   std::optional<Findings> on_answer(const wire::Survey& survey, const Verify& verify);
 
@@ -54,6 +55,7 @@ class RollCall {
     AttestationBatch askers;
     Instant sent;
     RelaySet answered;
+    decltype(Findings::all) findings{};
   };
 
   AttestationBatch& waiting(size_t places);

@@ -19,12 +19,18 @@ std::optional<ledger::Work> BlockCollector::work_at(const ledger::Hash& block) c
   return std::nullopt;
 }
 
+void BlockCollector::note_shown(const ledger::Hash& block, const ledger::Work& work) {
+  if (work <= node_work_) return;
+  node_work_ = work;
+  node_tip_ = block;
+}
+
 void BlockCollector::want(const ledger::Hash& block, const ledger::Work& work) {
   if (is_new(block)) queue_.list(block, work);
 }
 
 void BlockCollector::on_announced(const ledger::Hash& block) {
-  node_work_ = std::max(node_work_, work_at(block).value_or(ledger::Work{}));
+  note_shown(block, work_at(block).value_or(ledger::Work{}));
   if (!relays_.in_step()) {
     want(block, {});
   } else if (is_new(block)) {
@@ -42,7 +48,7 @@ void BlockCollector::on_headers(const std::vector<ledger::Header>& headers) {
     if (!parent_work && relays_.in_step()) return on_unconnected(headers, header);
     if (rejected_.contains(hash)) return;
     last_listed_ = {hash, parent_work.value_or(ledger::Work{}) + ledger::work_of(header.bits)};
-    node_work_ = std::max(node_work_, last_listed_->work);
+    note_shown(hash, last_listed_->work);
     if (hash != unjudged_ || &header != &headers.back()) want(hash, last_listed_->work);
   }
   more_to_list_ |= headers.size() == kMaxHeaders;

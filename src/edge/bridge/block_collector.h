@@ -48,6 +48,7 @@ class BlockCollector {
 
   // Of the best block that the node has listed or announced.
   const ledger::Work& node_work() const { return node_work_; }
+  const ledger::Hash& node_tip() const { return node_tip_; }
   // The chains are compared anew from another root.
   void on_root();
   void compare_soon() { compare_now_ = true; }
@@ -66,6 +67,7 @@ class BlockCollector {
   bool is_new(const ledger::Hash& block) const;
   // Nothing if the block is unknown.
   std::optional<ledger::Work> work_at(const ledger::Hash& block) const;
+  void note_shown(const ledger::Hash& block, const ledger::Work& work);
   void want(const ledger::Hash& block, const ledger::Work& work);
   void retry_for(const ledger::Hash& pools_block, const std::vector<ledger::Header>& headers);
   void on_unconnected(const std::vector<ledger::Header>& headers, const ledger::Header& first);
@@ -78,6 +80,7 @@ class BlockCollector {
   BranchScout scout_{node_};
   ledger::Hash base_of_news_;
   ledger::Work node_work_;
+  ledger::Hash node_tip_;
 
   // The last header that the node listed. A comparison goes on from it while there is more.
   std::optional<Listed> last_listed_;

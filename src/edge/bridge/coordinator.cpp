@@ -229,6 +229,7 @@ Coordinator::Coordinator(asio::io_context& io, const runner::Options& client,
       chain_(runner_.root(), runner_.stored_tip()),
       rejected_(chain_, client.state),
       pool_blocks_(client.state),
+      miners_tip_(client.state, !options.node_rpc.empty() || !options.connect.empty()),
       node_delay_(add_histogram(registry_, "tessera_bridge_node_delay_seconds",
                                 "From the bridge holding a new tip to a node having processed it")),
       save_time_(add_histogram(registry_, "tessera_bridge_save_seconds",
@@ -370,6 +371,7 @@ void Coordinator::tick() {
   }
   update_in_step();
   drive_all({});
+  if (is_pool_) update_miners_tip();
   if (monotonic_now() >= find_rpcs_at_ && count_nodes(&Peer::is_node) > 0)
     co_spawn(io_, find_rpcs_of_peers(), asio::detached);
   arrivals_.advance(nodes_that_are_up(), monotonic_now());
@@ -381,6 +383,15 @@ void Coordinator::tick() {
   keep_heap_warm(4);  // A block as text, and as a message.
   ticker_.expires_after(kTick);
   ticker_.async_wait([this](boost::system::error_code) { tick(); });
+}
+
+// Templates come from the node that calls go to.
+void Coordinator::update_miners_tip() {
+  std::pair<ledger::Work, ledger::Hash> best;
+  for (const auto& [id, node] : nodes_) best = std::max(best, node->peer->tip());
+  const std::optional<NodeTip> called = rpc_nodes_.best_tip();
+  if (const auto tip = miners_tip_.update(called ? called->hash : best.second, had_node_))
+    runner_.mine_on(*tip);
 }
 
 Arrivals::Nodes Coordinator::nodes_that_are_up() const {

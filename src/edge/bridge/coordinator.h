@@ -13,6 +13,7 @@
 #include "bridge/forecast_screen.h"
 #include "bridge/gain_log.h"
 #include "bridge/mempool_reader.h"
+#include "bridge/miners_tip.h"
 #include "bridge/peer.h"
 #include "bridge/pool_blocks.h"
 #include "bridge/quota.h"
@@ -109,6 +110,7 @@ class Coordinator : private client::Listener {
   bool make_room_for_node();
   size_t count_nodes(bool (Peer::*is)() const) const;
   void update_in_step();
+  void update_miners_tip();
   void tick();
   // Applies `action` to the node's Peer and advances it. A Hangup drops the node.
   void drive(uint64_t node, const std::function<void(Peer&)>& action);
@@ -155,6 +157,7 @@ class Coordinator : private client::Listener {
   Quota refilled_{runner::kMaxLaneBytes, 8 * runner::kMaxLaneBlocks};
   RecentHashes claimed_;  // txids
   PoolBlocks pool_blocks_;
+  MinersTip miners_tip_;
   std::set<ledger::Hash> held_back_;  // given to --rpc, and under way as foreign
   RecentHashes seen_;                 // wtxids that need not be taken from a template
 

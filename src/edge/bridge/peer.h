@@ -74,6 +74,10 @@ class Peer {
   bool lags() const { return is_node() && lag_.lags(); }
   // The most that the node has shown of the relays' chain, or has stated. Zero before its version.
   ledger::Height height() const;
+  // The best block that the node has listed or announced, after its work. Both may be zero.
+  std::pair<ledger::Work, ledger::Hash> tip() const {
+    return {collector_.node_work(), collector_.node_tip()};
+  }
   // The node's, once it has said.
   const std::optional<Version>& version() const { return version_; }
 

@@ -38,9 +38,6 @@ constexpr uint64_t kRequestsPerTip = 4;
 // While the answers change nothing. They still outlast that.
 constexpr uint64_t kReviewsPerRollCall = 4;
 
-// A pool that is large enough to matter has another block by then, which tries the way again.
-constexpr Duration kFailureMemory = 1h;
-
 ledger::HeaderTree starting_tree(const Options& options) {
   if (options.headers) return ledger::HeaderTree(options.headers);
   const wire::Roster& roster = *options.roster;
@@ -227,7 +224,7 @@ class Client::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner {
   Diagnoser diagnoser_{context_,           contacts_, tree_, freshness_, neighbours_.all().chain(),
                        fetcher_.counters()};
   SelfReport self_report_;
-  LifeSigns life_signs_;
+  LifeSigns life_signs_{context_, contacts_, neighbours_, tree_, progress_};
 };
 
 Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& assembler,
@@ -246,10 +243,10 @@ Client::Impl::Impl(Options options, wire::Outbox& outbox, transfer::Assembler& a
       neighbours_({context_, contacts_, tree_, progress_, freshness_, fetcher_, tracker_,
                    anchoring_, uploads_, submitter_, roster_watch_, lanes_, contacts_due_},
                   now),
-      self_report_(context_, progress_, freshness_, now),
-      life_signs_(context_, contacts_, neighbours_, now) {
+      self_report_(context_, progress_, freshness_, now) {
   require_a_way(*options_.roster);
   context_.before_poll = std::bind_front(&Impl::add_riders, this);
+  context_.signs = &life_signs_;
   relay_list_.follow_roster(now);
 }
 
@@ -683,8 +680,7 @@ void Client::Impl::review(Instant now) {
   }
   roster_watch_.review(turn_, contacts_, neighbours_.all(), now);
   self_report_.review(route_watch_.route(), contacts_, neighbours_.all().chain(), now);
-  const bool uploads_fail = submitter_.stuck(now) || now < submitter_.failed_at() + kFailureMemory;
-  life_signs_.review({!submitter_.idle(), uploads_fail || diagnoser_.says_blocks_fail()}, now);
+  life_signs_.review(now);
   neighbours_.review(turn_++, now);
 }
 
@@ -739,7 +735,6 @@ Instant Client::Impl::advance_all(Instant now, WallTime wall) {
   const uint64_t answers = fetcher_.counters().answers + forecast_.follower().counters().answers;
   egress_.on_replies(answers - std::exchange(answers_, answers));
   if (wire::RosterPtr newer = roster_watch_.take()) set_roster(std::move(newer), now);
-  life_signs_.set_time(now, wall);
   Instant next = advance_uplink(now);
   if (!submitter_.idle()) contacts_due_ = kLongAgo;  // It may have called for a poll.
   const WallTime latest = wall + neighbours::kMostClockLag;
@@ -809,7 +804,6 @@ Instant Client::advance(Instant now, WallTime wall) { return impl_->advance(now,
 void Client::leave(Instant now) {
   impl_->egress_.set_time(now);
   impl_->self_report_.leave(impl_->contacts_, impl_->neighbours_.all().chain(), now);
-  impl_->life_signs_.leave(now);
 }
 
 void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) {
@@ -819,11 +813,17 @@ void Client::submit(ledger::BlockPtr block, SubmitOptions options, Instant now) 
     options.claim == wire::Claim::mined ? impl_->self_report_.on_block(block->hash(), now)
                                         : impl_->self_report_.on_unclaimed(block->hash(), now);
   }
+  impl_->life_signs_.on_submitting(block->header(), options.claim);
   impl_->submitter_.submit(std::move(block), unconfirmed, std::move(options), now);
   impl_->update_budget(now);
 }
 
-void Client::count_as_mined(const ledger::Hash& block) { change().self_report_.on_claimed(block); }
+void Client::count_as_mined(const ledger::Hash& block, Instant now) {
+  change().self_report_.on_claimed(block);
+  impl_->life_signs_.on_claimed(block, now);
+}
+
+void Client::mine_on(const ledger::Hash& block) { impl_->life_signs_.mine_on(block); }
 
 void Client::withdraw(const ledger::Hash& block) { change().submitter_.give_up(block, false); }
 

@@ -201,7 +201,7 @@ struct Options {
   // It fetches the transactions that its relay expects before their block exists, into at most
   // 20 MiB. False saves those bytes that are never mined, and costs a round trip for each block.
   bool forecasts = true;
-  // Tells apart, for the relays' operators, the clients that share a pool's key. 32 bytes at most.
+  // Clients with one key and one site speak for the same miners. 32 bytes at most.
   std::string site;
   // False: until it has been fresh, a new client begins again at a tip that is far ahead, since its
   // first may have come from a relay that lags.
@@ -270,7 +270,7 @@ struct KeptRun {
   Instant heard;
 };
 
-// The mining power that the relays do not hear. No one relay can raise or lower it.
+// The relays' findings on who is for their blocks.
 using DarkMining = wire::Conclusion;
 
 struct NeighbourView {
@@ -326,7 +326,10 @@ class Client {
   // client also takes it as its own once a relay has validated it.
   void submit(ledger::BlockPtr block, SubmitOptions options, Instant now);
   // For one that was submitted as Claim::unknown, also if that has just ended.
-  void count_as_mined(const ledger::Hash& block);
+  void count_as_mined(const ledger::Hash& block, Instant now);
+  // The block that the pool's miners build on, or zero while that is unknown. Until the first call,
+  // a pool's client signs its own tip as that block.
+  void mine_on(const ledger::Hash& block);
   // Its submissions of this block time out now.
   void withdraw(const ledger::Hash& block);
   // While a submitted block is known to be out, it is not pushed blindly.
@@ -402,7 +405,7 @@ class Client {
   Instant word_due(const ledger::Hash& block) const;
   // What relays and neighbours have acknowledged of this submitted block, all together.
   size_t bytes_taken(const ledger::Hash& block) const;
-  // Nothing while too few relays have lately said it, or two disagree.
+  // Nothing while too few relays have lately signed one.
   std::optional<DarkMining> dark_mining(Instant now) const;
   std::vector<NeighbourView> neighbours() const;
   // Nothing unless it serves.

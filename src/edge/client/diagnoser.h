@@ -32,11 +32,6 @@ class Diagnoser {
   void advance(Instant now, WallTime wall);
   void on_refused(ledger::HeaderVerdict verdict);
   const std::optional<Diagnosis>& diagnosis() const { return told_; }
-  // It is stale for want of a block that more than one relay has.
-  bool says_blocks_fail() const {
-    return told_ && (told_->reason == Reason::small_datagrams_only ||
-                     told_->reason == Reason::block_overdue);
-  }
 
  private:
   Diagnosis diagnose(Status status, Instant now, WallTime wall) const;

@@ -1,18 +1,17 @@
 #include "client/life_signs.h"
 
+#include <ranges>
+
 #include "client/submit/likely_carriers.h"
 #include "client/timers.h"
 
 namespace tessera::client {
 namespace {
 
-using State = wire::Life::State;
-
-// One signature serves the polls of one beat.
-constexpr Duration kSignLife = kPollPeriod / 2;
-constexpr int kPassers = 2;
-// A poll and its quick repeats have been lost.
-constexpr Duration kDeafAfter = 1500ms;
+// The polls of one beat go within this.
+constexpr Duration kBeat = kPollPeriod / 2;
+// Any one relay may drop what it should pass on.
+constexpr size_t kPassers = 2;
 
 bool takes_signs(const Contact& contact) {
   return contact.listed() && contact.has_session() && contact.is_pool();
@@ -33,19 +32,88 @@ std::vector<wire::Session> sessions_of(const Contact& contact) {
 
 }  // namespace
 
-void LifeSigns::set_time(Instant now, WallTime wall) {
-  const Duration offset = wall.time_since_epoch() - now.time_since_epoch();
-  clock_ = clock_ == Duration() ? offset : std::max(clock_, offset);
+wire::SignedLife LifeSigns::sign(const ledger::Hash& block, bool is_claim) const {
+  const Options& options = context_.options;
+  const wire::Life life{block, options.follow ? wire::site_mark_of(options.site) : 0, is_claim};
+  wire::SignedLife bytes;
+  copy_bytes(wire::sign(life, options.roster->chain, options.pool_key.value()), bytes);
+  return bytes;
 }
 
-const wire::SignedLife& LifeSigns::sign(State state, Instant now) {
-  if (std::exchange(state_, state) == state && now < signed_ + kSignLife) return last_;
-  signed_ = std::max(now, signed_ + 1ms);
-  passers_ = 0;
-  const wire::Life life{(signed_.time_since_epoch() + clock_) / 1ms, state, run_};
-  copy_bytes(wire::sign(life, context_.options.roster->chain, context_.options.pool_key.value()),
-             last_);
-  return last_;
+const wire::SignedLife* LifeSigns::sign_tip(Instant now) {
+  if (!context_.options.pool_key || !context_.options.follow) return nullptr;
+  // It has never had the block of a checkpoint.
+  if (const ledger::Entry& tip = progress_.tip();
+      progress_.complete_work() >= tip.work && (tip.parent != nullptr || tip.height == 0))
+    whole_ = {tip.hash, tip.work};
+  const ledger::Hash block = named_.value_or((own_.work >= whole_.work ? own_ : whole_).block);
+  if (block == ledger::Hash{}) return nullptr;
+  if (std::exchange(signed_block_, block) != block) signed_ = sign(block, false);
+  if (now >= beat_ + kBeat) {
+    beat_ = now;
+    told_.reset();
+  }
+  return &signed_;
+}
+
+LifeSigns::Submitted* LifeSigns::find(const ledger::Hash& block) {
+  const auto found = std::ranges::find(submitted_, block, &Submitted::block);
+  return found != submitted_.end() ? &*found : nullptr;
+}
+
+void LifeSigns::on_submitting(const ledger::Header& header, wire::Claim claim) {
+  if (!context_.options.pool_key || claim == wire::Claim::passed_on) return;
+  const ledger::Hash block = header.hash();
+  if (find(block) == nullptr) submitted_.push_front({block});
+  if (claim != wire::Claim::mined) return;
+  find(block)->is_claimed = true;
+  const ledger::Entry* parent = tree_.find(header.parent);
+  if (parent == nullptr && header.parent != own_.block) return;
+  const ledger::Work work =
+      (parent != nullptr ? parent->work : own_.work) + ledger::work_of(header.bits);
+  if (work > std::max(own_.work, whole_.work)) own_ = {block, work};
+}
+
+void LifeSigns::on_claimed(const ledger::Hash& block, Instant now) {
+  Submitted* submitted = find(block);
+  if (submitted != nullptr && !std::exchange(submitted->is_claimed, true))
+    send_claim(*submitted, now);
+}
+
+void LifeSigns::before_deposit(const ledger::Hash& block, const wire::Path& neighbour,
+                               Instant now) {
+  if (const Submitted* submitted = find(block); submitted == nullptr || !submitted->is_claimed)
+    return;
+  const Ways ways = detours(now);
+  const auto its = std::ranges::find(ways, neighbour, &Ways::value_type::second);
+  send(its != ways.end() ? *its->first : contacts_[turn_++ % contacts_.size()], neighbour,
+       sign(block, true));
+}
+
+void LifeSigns::on_delivered(const ledger::Hash& block, wire::RelayId to, Instant now) {
+  Submitted* submitted = find(block);
+  if (submitted == nullptr || submitted->delivered_to) return;
+  submitted->delivered_to = to;
+  send_claim(*submitted, now);
+}
+
+void LifeSigns::send_claim(const Submitted& submitted, Instant now) {
+  if (!submitted.is_claimed || !submitted.delivered_to) return;
+  std::vector<const Contact*> relays;
+  for (const Contact& contact : contacts_) {
+    if (takes_signs(contact) && contact.best_source(now) != nullptr) relays.push_back(&contact);
+  }
+  std::ranges::sort(relays, {}, [&](const Contact* each) {
+    return std::tuple(each->id() != submitted.delivered_to, each->failing(now),
+                      each->best_source(now)->path.rtt(), each->id());
+  });
+  const wire::Alive alive{sign(submitted.block, true)};
+  for (const Contact* relay : relays | std::views::take(kPassers))
+    relay->best_source(now)->channel.send(alive);
+}
+
+void LifeSigns::on_rejected(const ledger::Hash& block) {
+  if (block == own_.block) own_ = {};
 }
 
 uint64_t LifeSigns::out_of_reach(Instant now) const {
@@ -58,29 +126,29 @@ uint64_t LifeSigns::out_of_reach(Instant now) const {
 
 void LifeSigns::ride(const Contact& contact, transfer::Source& path, wire::WaitingRiders& riders,
                      Instant now) {
-  if (!speaks() || !takes_signs(contact)) return;
-  wire::Alive alive{sign(standing_, now)};
-  if (passers_++ < kPassers) alive.pass_to = out_of_reach(now);
+  const wire::SignedLife* life = takes_signs(contact) ? sign_tip(now) : nullptr;
+  if (life == nullptr || told_[contact.id()]) return;
+  wire::Alive alive{*life};
+  if (told_.count() < kPassers) alive.pass_to = out_of_reach(now);
+  told_.set(contact.id());
   if (!neighbours_.all().surveyor().is_known() || !riders.add(alive)) path.channel.send(alive);
 }
 
-// Without a carrier, to each of its addresses.
-void LifeSigns::send(const Contact& contact, const std::optional<wire::Path>& carrier,
+void LifeSigns::send(const Contact& contact, const wire::Path& carrier,
                      const wire::SignedLife& life) {
   Detour detour(context_.outbox, contact.id());
   detour.carrier = carrier;
   for (const wire::Session& session : sessions_of(contact)) {
-    wire::Channel channel{.outbox = &detour, .session = session, .counter = counter_};
-    for (const wire::Path& path : carrier ? std::span(&*carrier, 1) : contact.routes()) {
-      channel.path = path;
-      channel.send(wire::Alive{life, UINT64_MAX});
-    }
+    wire::Channel channel{
+        .outbox = &detour, .path = carrier, .session = session, .counter = counter_};
+    channel.send(wire::Alive{life, UINT64_MAX});
     counter_ = channel.counter;
   }
 }
 
-void LifeSigns::send_by_detours(const wire::SignedLife& life, Instant now) {
-  std::vector<std::pair<const Contact*, wire::Path>> ways;
+// The way in use comes first.
+LifeSigns::Ways LifeSigns::detours(Instant now) const {
+  Ways ways;
   const auto add = [&](wire::RelayId relay, const wire::Path& carrier) {
     const auto contact = std::ranges::find(contacts_, relay, &Contact::id);
     if (contact != contacts_.end()) ways.emplace_back(&*contact, carrier);
@@ -92,8 +160,7 @@ void LifeSigns::send_by_detours(const wire::SignedLife& life, Instant now) {
     if (const auto carrier = path != nullptr ? contact.carrier_of(*path) : std::nullopt)
       add(contact.id(), *carrier);
   }
-  if (ways.empty()) return;
-  send(*ways[0].first, ways[0].second, life);
+  if (ways.empty()) return ways;
   // The first's carrier may reach other relays, and other carriers may reach any.
   for (const Contact& contact : contacts_) {
     if (&contact != ways[0].first) add(contact.id(), wire::Path(ways[0].second));
@@ -101,43 +168,19 @@ void LifeSigns::send_by_detours(const wire::SignedLife& life, Instant now) {
   for (const auto& [port, relay] : likely_carriers(neighbours_.all().neighbourhood())) {
     if (relay && port != ways[0].second) add(*relay, port);
   }
-  if (ways.size() == 1) return;
+  return ways;
+}
+
+void LifeSigns::review(Instant now) {
+  const wire::SignedLife* life = sign_tip(now);
+  if (life == nullptr ||
+      std::ranges::any_of(contacts_, [&](auto& each) { return is_direct(each, now); }))
+    return;
+  const Ways ways = detours(now);
+  if (!ways.empty()) send(*ways[0].first, ways[0].second, *life);
+  if (ways.size() < 2) return;
   const auto& [contact, carrier] = ways[1 + turn_++ % (ways.size() - 1)];
-  send(*contact, carrier, life);
-}
-
-void LifeSigns::send_blindly(const wire::SignedLife& life) {
-  for (const Contact& contact : contacts_) send(contact, {}, life);
-  for (const auto& carrier : likely_carriers(neighbours_.all().neighbourhood())) {
-    for (const Contact& contact : contacts_) send(contact, carrier.port, life);
-  }
-}
-
-void LifeSigns::review(const Blocks& blocks, Instant now) {
-  if (!speaks()) return;
-  standing_ = blocks.are_stuck ? State::cut_off : State::served;
-  const Instant answered = std::max(started_, neighbours_.last_answered());
-  if (now < sent_ + kReviewPeriod) return;
-  // An attestation's way may be long.
-  const Duration patience = neighbours_.hops(now) > 0 ? wire::kWordLife : kDeafAfter;
-  if (now >= answered + patience) {
-    if (blocks.are_submitted) return;
-    send_blindly(sign(State::cut_off, now));
-    sent_ = now;
-  } else if (std::ranges::none_of(contacts_, [&](auto& each) { return is_direct(each, now); })) {
-    send_by_detours(sign(standing_, now), now);
-    sent_ = now;
-  }
-}
-
-void LifeSigns::leave(Instant now) {
-  if (!speaks()) return;
-  const wire::SignedLife& life = sign(State::leaving, now);
-  send_by_detours(life, now);
-  for (const Contact& contact : contacts_) {
-    if (takes_signs(contact) && is_direct(contact, now))
-      contact.best_source(now)->channel.send(wire::Alive{life, UINT64_MAX});
-  }
+  send(*contact, carrier, *life);
 }
 
 }  // namespace tessera::client

@@ -11,10 +11,6 @@ using ledger::blocks_behind;
 using ledger::Entry;
 using ledger::HeaderTree;
 using ledger::Height;
-using wire::kUnheardFor;
-
-// Beyond these, a new tip takes the place of the last one.
-constexpr size_t kMostWaitingTips = 256;
 
 // The least is the worst.
 auto rank_of(const Risk::Rival& rival) {
@@ -24,7 +20,8 @@ auto rank_of(const Risk::Rival& rival) {
 }  // namespace
 
 std::string_view to_string(Risk::Hold hold) {
-  constexpr std::array kNames{"none", "dark_unknown", "not_fresh", "dark_mining", "rival"};
+  constexpr std::array kNames{"none",        "dark_unknown",    "not_fresh",
+                              "dark_mining", "unlisted_mining", "rival"};
   return kNames.at(static_cast<size_t>(hold));
 }
 
@@ -36,11 +33,13 @@ std::string to_string(const Risk& risk) {
     return held(fmt::format("a rival branch of {} blocks is {} behind", risk.rival->length,
                             risk.rival->behind));
   }
+  if (risk.hold == Risk::Hold::unlisted_mining)
+    return held("more blocks than --hold-above-dark allows are of miners that no relay lists");
   if (risk.hold == Risk::Hold::dark_mining)
     return held("too much of the mining power is cut off from the relays, or lately was");
   if (risk.hold == Risk::Hold::not_fresh) return held("the client is not fresh");
   if (risk.hold == Risk::Hold::dark_unknown)
-    return held("the relays cannot show that the mining power is in touch");
+    return held("too few relays can show that the mining power has built on the next block");
   return "deposits are not held";
 }
 
@@ -49,35 +48,49 @@ std::optional<Risk> RiskWatch::update(const Sight& sight, Instant now) {
   const bool has_news = is_fresh && sight.dark && !sight.dark->forks.empty() &&
                         std::exchange(forks_of_, sight.dark->as_of) != sight.dark->as_of;
   if (has_news || sight.tip.hash != tip_ || sight.headers.size() != headers_) find_rival(sight);
-  note_tip(sight, now);
-  if (!is_fresh) caught_up_at_ = now + kCatchingUp;
-  if (sight.dark) note_dark(*sight.dark, now);
-  if (sight.dark && is_fresh) take_vouched(sight, *sight.dark, now);
-  const bool lacks_word = !sight.dark || (!waiting_.empty() && waiting_.front().safe_at == kNever &&
-                                          now >= waiting_.front().came + kUnheardFor.back());
-  unknown_since_ = is_fresh && lacks_word ? std::min(unknown_since_, now) : kNever;
-  const bool is_catching_up = now < caught_up_at_;
-  stuck_since_ = is_catching_up || lacks_word ? std::min(stuck_since_, now) : kNever;
+  tip_ = sight.tip.hash;
   was_fresh_ |= is_fresh;
+  has_heard_ |= is_fresh && sight.dark;
 
-  const bool may_rise = sight.dark && sight.user_has_tip && !is_catching_up && now >= held_until_;
-  const Height safe = settle_safe(sight, may_rise);
-  told_ = sight.user_has_tip ? safe : std::min(told_, safe);
-  Risk risk{.safe_height = told_, .rival = rival_};
-  if (sight.dark) risk.dark_mining_percent = sight.dark->percent();
-  if (now - kUnknownPatience >= unknown_since_) risk.hold = Risk::Hold::dark_unknown;
-  if (now - kStuckPatience >= stuck_since_ || !was_fresh_)
-    risk.hold = is_catching_up ? Risk::Hold::not_fresh : Risk::Hold::dark_unknown;
-  has_begun_ |= sight.status && (sight.dark || risk.hold != Risk::Hold::none);
-  if (memory_.was_dark != 0) risk.hold = Risk::Hold::dark_mining;
-  if (rival_) risk.hold = Risk::Hold::rival;
+  const Height before = memory_.height;
+  const bool may_rise = is_fresh && sight.dark && sight.user_has_tip;
+  const Height safe = settle_safe(sight, may_rise ? vouched(sight) : nullptr);
+  told_ = sight.user_has_tip && has_heard_ ? safe : std::min(told_, safe);
+  // In a race the miners may be split until the next block.
+  const bool is_race =
+      safe + 1 == sight.tip.height && sight.headers.at_height(sight.tip.height, 1) != nullptr;
+  const bool waits = safe < sight.tip.height && !is_race;
+  if (!waits || safe > before) {
+    waits_since_ = kNever;
+    if (sight.dark && sight.dark->dark_percent) memory_.was_dark = 0;
+  }
+  if (waits && may_rise) waits_since_ = std::min(waits_since_, now);
+
+  Risk risk{.safe_height = told_, .rival = rival_, .hold = hold_of(sight, now), .tip = tip_};
+  if (sight.dark) risk.dark_mining_percent = sight.dark->dark_percent;
+  has_begun_ |=
+      sight.status && (sight.dark || !was_fresh_ || now - kUnknownPatience >= unknown_since_ ||
+                       now - kStuckPatience >= stuck_since_);
   return has_begun_ ? std::optional(risk) : std::nullopt;
 }
 
-void RiskWatch::note_tip(const Sight& sight, Instant now) {
-  if (std::exchange(tip_, sight.tip.hash) == sight.tip.hash) return;
-  if (waiting_.size() == kMostWaitingTips) waiting_.pop_back();
-  waiting_.push_back({tip_, now});
+Risk::Hold RiskWatch::hold_of(const Sight& sight, Instant now) {
+  using enum Risk::Hold;
+  const bool is_fresh = sight.status == Status::fresh;
+  unknown_since_ = is_fresh && !sight.dark ? std::min(unknown_since_, now) : kNever;
+  stuck_since_ = !is_fresh || !sight.dark ? std::min(stuck_since_, now) : kNever;
+  const int unlisted = sight.dark ? sight.dark->unlisted_percent.value_or(0) : 0;
+  const int dark = sight.dark ? sight.dark->dark_percent.value_or(0) : 0;
+  // Each is rounded up.
+  if (dark > 0 && dark + std::max(unlisted - 1, 0) > limits_.dark_percent) memory_.was_dark = 1;
+  if (rival_) return rival;
+  if (unlisted > limits_.dark_percent && waits_since_ != kNever) return unlisted_mining;
+  if (memory_.was_dark != 0) return dark_mining;
+  if (!was_fresh_ || now - kStuckPatience >= stuck_since_)
+    return is_fresh ? dark_unknown : not_fresh;
+  return now - kUnknownPatience >= unknown_since_ || now - kBlockPatience >= waits_since_
+             ? dark_unknown
+             : none;
 }
 
 // The relays tell of no side branch that ends further from the tip.
@@ -112,36 +125,29 @@ void RiskWatch::find_rival(const Sight& sight) {
   }
 }
 
-void RiskWatch::note_dark(const DarkMining& dark, Instant now) {
-  for (size_t age = 1; age < kUnheardFor.size(); ++age) {
-    if (dark.unheard[age] > limits_.dark_percent)
-      calm_from_ = std::max(calm_from_, now + kUnheardFor[age] / 2);
+const Entry* RiskWatch::vouched_by(const wire::Finding& finding, const Sight& sight) const {
+  const Entry* its_tip = sight.headers.find(finding.count.tip);
+  const std::optional<uint32_t> depth = finding.count.depth_within(limits_.dark_percent);
+  if (its_tip == nullptr || !depth || *depth > its_tip->height) return nullptr;
+  Height height =
+      std::min(its_tip->height - *depth, HeaderTree::fork_point(its_tip, &sight.tip)->height);
+  for (const wire::Fork& fork : finding.forks) {
+    if (uint64_t{fork.level} + limits_.rival_within >= sight.tip.height)
+      height = std::min(height, fork.height);
   }
-  // It may have ended just before this run began.
-  const bool may_be_dark = !std::exchange(has_heard_, true) && memory_.was_dark != 0;
-  if (may_be_dark || dark.percent() > limits_.dark_percent) {
-    memory_.was_dark = 1;
-    held_until_ = now + kUnheardFor.back() / 2;
-  }
-  if (now >= held_until_) memory_.was_dark = 0;
+  return HeaderTree::ancestor(&sight.tip, height);
 }
 
-// The last figure does not vouch: a relay that has just started gives the pools time for that.
-void RiskWatch::take_vouched(const Sight& sight, const DarkMining& dark, Instant now) {
-  if (dark.disputed_level > 0 && dark.disputed_level + limits_.rival_within >= sight.tip.height)
-    return;
-  size_t age = 0;
-  while (age + 1 < kUnheardFor.size() && dark.unheard[age] > limits_.dark_percent) ++age;
-  for (Tip& tip : waiting_) {
-    if (age + 1 == kUnheardFor.size() || tip.came > dark.as_of - kUnheardFor[age]) break;
-    tip.safe_at = std::min(tip.safe_at, calm_from_);
+const Entry* RiskWatch::vouched(const Sight& sight) const {
+  wire::List<const Entry*, 3> each;
+  for (const wire::Finding& finding : sight.dark.value().findings) {
+    if (const Entry* entry = vouched_by(finding, sight)) each.push_back(entry);
   }
-  for (; !waiting_.empty() && waiting_.front().safe_at <= now; waiting_.pop_front()) {
-    if (sight.headers.find(waiting_.front().hash) != nullptr) vouched_ = waiting_.front().hash;
-  }
+  std::ranges::sort(each, std::greater(), &Entry::height);
+  return each.size() >= sight.dark->quorum ? each.at(sight.dark->quorum - 1) : nullptr;
 }
 
-Height RiskWatch::settle_safe(const Sight& sight, bool may_rise) {
+Height RiskWatch::settle_safe(const Sight& sight, const Entry* vouched) {
   const auto on_best_chain = [&](const Entry* entry) {
     const Entry* shared = HeaderTree::fork_point(entry, &sight.tip);
     // A remembered rival may fork below the root, and then no known block is safe.
@@ -153,7 +159,6 @@ Height RiskWatch::settle_safe(const Sight& sight, bool may_rise) {
   const Entry* safe = stored != nullptr ? on_best_chain(stored) : nullptr;
   // After a restart, the tip may be lower than it was.
   if (safe == &sight.tip) return safe->height;
-  const Entry* vouched = may_rise && vouched_ ? sight.headers.find(*vouched_) : nullptr;
   if (vouched != nullptr) vouched = on_best_chain(vouched);
   if (vouched != nullptr && (safe == nullptr || vouched->height > safe->height)) safe = vouched;
   if (safe == nullptr) {

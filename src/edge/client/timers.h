@@ -50,7 +50,7 @@
 //     Ask for the next roster                         RosterWatch    3; 1 with no relay in reach
 //     Report by a detour                              SelfReport     7; 4 for a pool
 //     Probe a route that no poll has lately taken     SelfReport     8; 3 after a miss
-//     Give a sign of life by detours, or blindly      LifeSigns      1
+//     Sign the block that it mines on, by detours     LifeSigns      1
 //     Ask for a survey, if no poll takes that         Surveyor       2
 //     Ask for neighbours                              Finder         8; 2 at first
 //     Choose whom to watch                            Neighbourhood  24; 1 if more have answered

@@ -36,6 +36,7 @@ void EventLines::on_diagnosis(const client::Diagnosis& diagnosis) {
 void EventLines::on_risk(const client::Risk& risk) {
   Line line{{"event", "risk"}};
   line.update(to_json(risk));
+  if (std::exchange(risk_, line) == line) return;
   line["hash"] = tip_hash();
   print(line);
 }

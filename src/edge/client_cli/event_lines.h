@@ -40,6 +40,7 @@ class EventLines : public runner::Observer {
 
   const MoreLines more_;
   std::optional<ledger::Hash> tip_;
+  Line risk_;  // the last, without its hash
 };
 
 }  // namespace tessera::client_cli

@@ -11,15 +11,25 @@ constexpr int kAgreement = 2;
 constexpr Duration kWaitForAPoll = 1200ms;
 constexpr Duration kDoubt = 30s;
 
-// As far as both name them: a lower fork and a higher level are worse.
-void add_shared(const wire::Forks& ones, const wire::Forks& others, std::vector<wire::Fork>& to) {
-  for (const wire::Fork& one : ones) {
-    for (const wire::Fork& other : others) {
-      const wire::Fork shared{std::max(one.height, other.height), std::min(one.level, other.level)};
-      if (int64_t{shared.level} - shared.height >= 2 && std::ranges::count(to, shared) == 0)
-        to.push_back(shared);
-    }
+// Between two honest ones.
+std::optional<uint8_t> median_of(const wire::Conclusion& survey, uint8_t wire::Count::* figure) {
+  std::vector<uint8_t> said;
+  for (const wire::Finding& finding : survey.findings) {
+    if (finding.count.*figure <= 100) said.push_back(finding.count.*figure);
   }
+  std::ranges::sort(said);
+  if (said.size() < survey.quorum || (said.size() == 2 && said[1] - said[0] > kAgreement))
+    return std::nullopt;
+  return said[said.size() / 2];
+}
+
+bool agree(const wire::Finding& one, const wire::Finding& other) {
+  const auto is_alike = [](const wire::Count::Step& a, const wire::Count::Step& b) {
+    return a.depth == b.depth && std::abs(a.against - b.against) <= kAgreement &&
+           (a.against <= wire::kUsualLimitPercent) == (b.against <= wire::kUsualLimitPercent);
+  };
+  return one.count.tip == other.count.tip && one.forks == other.forks &&
+         std::ranges::equal(one.count.steps, other.count.steps, is_alike);
 }
 
 }  // namespace
@@ -30,44 +40,28 @@ void Surveyor::on_ask(const wire::Channel& asker, const wire::AskSurvey& ask,
   roll_.on_ask(asker, ask, static_cast<size_t>(quarter / kSurveyBytes), 1, now);
 }
 
-std::optional<wire::Conclusion> Surveyor::conclude(std::span<const wire::Finding> findings,
-                                                   Instant asked) const {
-  const auto is_another = [&](const RelayPath& path) { return path.relay != findings[0].relay; };
-  if (findings.size() == 1 && (setup_.roster->relays.size() > 2 ||
-                               std::ranges::any_of(setup_.host.relay_paths(asked), is_another)))
-    return std::nullopt;
-  wire::Conclusion conclusion{asked};
-  wire::Unheard& medians = conclusion.unheard;
-  for (size_t step = 0; step < medians.size(); ++step) {
-    std::vector<uint8_t> said;
-    said.reserve(findings.size());
-    for (const wire::Finding& finding : findings) said.push_back(finding.unheard.at(step));
-    std::ranges::sort(said);
-    if (said.size() == 2 && said[1] - said[0] > kAgreement) return std::nullopt;
-    medians.at(step) = std::min<uint8_t>(said[said.size() / 2], 100);
-  }
-  for (size_t i = 0; i < findings.size(); ++i)
-    add_shared(findings[i].forks, findings[(i + 1) % findings.size()].forks, conclusion.forks);
-  for (const wire::Finding& finding : findings.first(findings.size() == 2 ? 2 : 0)) {
-    for (const wire::Fork& fork : finding.forks) {
-      if (std::ranges::count(conclusion.forks, fork) == 0)
-        conclusion.disputed_level = std::max(conclusion.disputed_level, fork.level);
-    }
-  }
-  return conclusion;
-}
-
 void Surveyor::on_survey(const wire::Survey& survey) {
   const auto found = roll_.on_answer(survey, [&](ByteView finding) {
     return setup_.assembler.verify_finding(finding, *setup_.roster);
   });
   if (!found) return;
   is_known_ = true;
-  if (conclusion_ && found->asked < conclusion_->as_of) return;
-  if (auto conclusion = conclude(found->all, found->asked)) {
-    conclusion_ = std::move(conclusion);
-    lasts_until_ = found->asked + kLife;
+  const auto& [all, asked] = *found;
+  const size_t relays = setup_.roster->relays.size();
+  wire::Conclusion newest{asked, all, std::min<size_t>(relays, 2)};
+  if (all.size() < newest.quorum || (conclusion_ && asked < conclusion_->as_of)) return;
+  for (size_t i = 0; i < all.size(); ++i)
+    wire::add_shared(all[i].forks, all[(i + 1) % all.size()].forks, newest.forks);
+  newest.dark_percent = median_of(newest, &wire::Count::dark);
+  newest.unlisted_percent = median_of(newest, &wire::Count::unlisted);
+  if (all.size() >= std::min(relays, all.capacity()) || agree(all[0], all[1])) {
+    answered_ = asked;
+  } else if (conclusion_ && asked < answered_ + kLife) {
+    newest.dark_percent = conclusion_->dark_percent;
+    newest.unlisted_percent = conclusion_->unlisted_percent;
   }
+  conclusion_ = std::move(newest);
+  lasts_until_ = asked + kLife;
 }
 
 std::optional<wire::Conclusion> Surveyor::conclusion(Instant now) const {
@@ -75,7 +69,7 @@ std::optional<wire::Conclusion> Surveyor::conclusion(Instant now) const {
 }
 
 void Surveyor::begin_round(Instant now) {
-  const bool in_vain = asked_ != kLongAgo && !(conclusion_ && conclusion_->as_of >= asked_);
+  const bool in_vain = answered_ < asked_;
   in_vain_ = in_vain ? in_vain_ + 1 : 0;
   if (in_vain && asked_ < doubts_until_) ++second_way_;
   if (in_vain_ >= 2) doubts_until_ = now + kDoubt;

@@ -1,11 +1,10 @@
-// Asks the relays what they hear of the pools, for this client and for those that it serves.
+// Asks the relays who is for their blocks, for this client and for those that it serves.
 // wire/survey.h has the messages.
 //
 // 1. It has no timer. Every client that follows asks each kPeriod, so that a pool's hidden address
 //    does not stand out. With a relay in reach the question rides on a poll.
-// 2. A survey is *conclusive* if no one relay can have moved it: three relays have signed, or two
-//    that agree. One is enough only if the roster has no other, or one other that is out of reach.
-//    A fork counts as far as two of them name it.
+// 2. A question was not *in vain* if no one relay can have spoilt the answer: three have signed, or
+//    all on the roster, or two that agree. A fork counts as far as two of them name it.
 // 3. A relay or a neighbour can only withhold it. So after two questions in vain, each also goes by
 //    a second way for a while. A second way that has not helped is left.
 // 4. Blocks need the packets more. While one is being fetched, or the relay is crowded, the period
@@ -45,8 +44,6 @@ class Surveyor {
   std::optional<wire::Conclusion> conclusion(Instant now) const;
 
  private:
-  std::optional<wire::Conclusion> conclude(std::span<const wire::Finding> findings,
-                                           Instant asked) const;
   bool is_busy() const { return crowded_ || !setup_.fetcher.jobs().empty(); }
   Instant round_at() const { return asked_ + (is_busy() ? kBusyPeriod : kPeriod); }
   bool doubts(Instant now) const {
@@ -63,8 +60,9 @@ class Surveyor {
   std::optional<wire::Conclusion> conclusion_;
   Instant lasts_until_ = kLongAgo;
   Instant asked_ = kLongAgo;
-  uint32_t in_vain_ = 0;  // rounds in a row
-  bool crowded_ = false;  // the relay that was last polled
+  Instant answered_ = kLongAgo;  // when it last asked, and not in vain
+  uint32_t in_vain_ = 0;         // rounds in a row
+  bool crowded_ = false;         // the relay that was last polled
   uint32_t second_way_ = 0;
   Instant doubts_until_ = kLongAgo;
 };

@@ -248,13 +248,13 @@ void Notifier::on_status(client::Status status) {
 
 void Notifier::on_risk(const client::Risk& risk) {
   using enum client::Risk::Hold;
-  const client::Risk::Hold before = std::exchange(hold_, risk.hold);
+  const std::optional<client::Risk::Hold> before = std::exchange(hold_, risk.hold);
   if (before == hold_) return;
   // The status tells of the client's own troubles.
   const auto is_news = [](client::Risk::Hold hold) { return hold != none && hold != not_fresh; };
-  if (is_news(before) || is_news(hold_)) log_line("{}", to_string(risk));
+  if (is_news(before.value_or(none)) || is_news(risk.hold)) log_line("{}", to_string(risk));
   Hook::Variables variables = tip_variables(tip_);
-  variables["TESSERA_HOLD"] = hold_ != none ? to_string(hold_) : "";
+  variables["TESSERA_HOLD"] = risk.hold != none ? to_string(risk.hold) : "";
   variables["TESSERA_SAFE_HEIGHT"] = std::to_string(risk.safe_height);
   variables["TESSERA_DARK_MINING_PERCENT"] =
       risk.dark_mining_percent ? std::to_string(*risk.dark_mining_percent) : "";
@@ -276,6 +276,7 @@ void Notifier::on_trouble(const runner::Trouble& trouble) {
 void Notifier::on_resumed(const ledger::Work& work) {
   const std::scoped_lock lock(publishing_);
   tip_work_ = std::max(tip_work_, work);
+  if (tip_work_ == ledger::Work{}) hold_ = client::Risk::Hold::none;  // The state is new.
   // Only now is the directory this process's own.
   if (!record_ && !state_.empty() && (hashes_.is_used || header_hook_.is_used))
     earlier_ = record_.emplace(state_ / "noticed", roster_->chain.genesis.hash()).stored();

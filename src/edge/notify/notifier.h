@@ -102,7 +102,8 @@ class Notifier : public client::Listener {
   Hook on_route_;
   Hook on_trouble_;
   Hook on_risk_;
-  client::Risk::Hold hold_ = client::Risk::Hold::none;
+  // As the hook was last told. Nothing if that may have been by an earlier run.
+  std::optional<client::Risk::Hold> hold_;
   client::Reason reason_ = client::Reason::none;
 
   mutable std::recursive_mutex publishing_;  // for the rest

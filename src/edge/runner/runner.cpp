@@ -590,7 +590,7 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
   impl_->post([impl = impl_.get(), lane, submission = std::move(submission)] {
     if (!submission.options.foreign) impl->client().claim(submission.block->hash());
     if (submission.options.claim == wire::Claim::mined)
-      impl->client().own().count_as_mined(submission.block->hash());
+      impl->client().own().count_as_mined(submission.block->hash(), monotonic_now());
     impl->submissions().push(lane, submission);
   });
 }
@@ -598,7 +598,7 @@ void Runner::submit(ledger::BlockPtr block, SubmitHandler done, client::SubmitOp
 void Runner::claim(const ledger::Hash& block, bool is_pools) {
   impl_->post([impl = impl_.get(), block, is_pools] {
     impl->client().claim(block, is_pools);
-    if (is_pools) impl->client().own().count_as_mined(block);
+    if (is_pools) impl->client().own().count_as_mined(block, monotonic_now());
   });
 }
 
@@ -607,6 +607,10 @@ void Runner::withdraw(const ledger::Hash& block) {
     impl->submissions().withdraw(block);
     impl->client().withdraw(block);
   });
+}
+
+void Runner::mine_on(const ledger::Hash& block) {
+  impl_->post([impl = impl_.get(), block] { impl->client().own().mine_on(block); });
 }
 
 void Runner::add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source) {

@@ -208,6 +208,8 @@ class Runner {
   // Whether a block is the pool's after all, whatever SubmitOptions::foreign said. The next
   // submit() that is not foreign claims it again.
   void claim(const ledger::Hash& block, bool is_pools);
+  // See Client::mine_on().
+  void mine_on(const ledger::Hash& block);
   // Known transactions need not be fetched with their block. When the mempool is full, the `source`
   // that gave most loses its oldest.
   void add_transactions(std::vector<ledger::TxPtr> transactions, uint64_t source = 0);

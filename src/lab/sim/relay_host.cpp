@@ -67,7 +67,6 @@ RelayHost::RelayHost(World& world, const wire::RosterRelay& listed)
   clients_.listen(std::bind_front(&RelayHost::receive_from_client, this));
   mesh_.listen(std::bind_front(&RelayHost::receive_from_peer, this));
   preload();
-  overview_ = overview::to_bytes({});  // The network begins with the prefix.
 }
 
 RelayHost::~RelayHost() { end_slow_path(); }
@@ -279,7 +278,7 @@ void RelayHost::harm_disk(DiskFault fault, const Block* victim) {
   world_.trace.event("r{}'s disk is {}", id_, kFaults.at(static_cast<size_t>(fault)));
   const ledger::Work written = most_work_on_disk();
   if (fault == DiskFault::empty) disk_ = {};
-  if (fault == DiskFault::empty) overview_.clear();
+  if (fault == DiskFault::empty) memos_.clear();
   if (fault == DiskFault::old) disk_ = backup_;
   if (fault == DiskFault::flipped_byte)
     victim ? disk_.flip_byte_of(victim->block->bytes()) : disk_.flip_byte(world_.random.roll());
@@ -362,8 +361,8 @@ void RelayHost::run(Worker worker, std::function<void()> work, std::function<voi
 }
 
 void RelayHost::keep(Memo memo, const Bytes& record, const OnWritten& done) {
-  if (memo != Memo::overview) return;
-  overview_ = record;
+  if (memo != Memo::overview && memo != Memo::miners) return;
+  memos_[memo] = record;
   done({});
 }
 

@@ -83,9 +83,9 @@ class RelayHost final : slowpath::Host {
   void on_rejected(const ledger::Hash& block, std::string_view reason) override;
   void on_announced(const wire::Announcement& announcement) override;
 
-  // Of the memos it keeps only the overview, at once and apart from the disk.
+  // Of the memos it keeps only the overview and the miners, at once and apart from the disk.
   ByteView kept(Memo memo) const override {
-    return memo == Memo::overview ? overview_ : ByteView();
+    return memos_.contains(memo) ? memos_.at(memo) : ByteView();
   }
   void keep(Memo memo, const Bytes& record, const OnWritten& done) override;
 
@@ -112,7 +112,7 @@ class RelayHost final : slowpath::Host {
   Port mesh_;
   store::MemoryDisk disk_;
   store::MemoryDisk backup_;
-  Bytes overview_;
+  std::map<Memo, Bytes> memos_;
   bool disk_full_ = false;
   bool device_fails_ = false;
   std::optional<Duration> outage_;

@@ -21,6 +21,7 @@ using slowpath::Written;
 
 constexpr auto kOverviewFile = "overview";
 constexpr auto kClientsFile = "clients";
+constexpr auto kMinersFile = "miners";
 constexpr auto kCertificateFile = "certificate";
 constexpr auto kOlderHeadersFile = "older-headers";
 
@@ -76,6 +77,7 @@ Host::Host(const settings::RelayConfig& config, const store::Chain& chain, Mailb
            {data_dir_ / "owed", config.roster->chain, "the note that it has lost blocks"}}},
       overview_(read_memo(data_dir_ / kOverviewFile, overview::kMostRecordBytes)),
       clients_(read_memo(data_dir_ / kClientsFile, overview::kMostRecordBytes)),
+      miners_(read_memo(data_dir_ / kMinersFile, overview::kMostRecordBytes)),
       workers_{{{"validation", 0, mailbox},
                 {"archive", 0, mailbox},
                 {"precheck", store::kBackgroundNiceness, mailbox}}},
@@ -146,6 +148,7 @@ void Host::keep_candidate(const std::function<Bytes()>& record, const OnWritten&
 
 ByteView Host::kept(Memo memo) const {
   if (memo == Memo::clients) return clients_;
+  if (memo == Memo::miners) return miners_;
   return memo == Memo::overview ? overview_ : memos_.at(static_cast<size_t>(memo)).found();
 }
 
@@ -158,6 +161,8 @@ Written Host::write(Memo memo, ByteView record) {
     return overview_log_.attempt([&] { write_file(data_dir_ / kOverviewFile, record, 0600); });
   if (memo == Memo::clients)
     return clients_log_.attempt([&] { write_file(data_dir_ / kClientsFile, record, 0600); });
+  if (memo == Memo::miners)
+    return miners_log_.attempt([&] { write_file(data_dir_ / kMinersFile, record); });
   if (memo == Memo::certificate)
     return certificate_log_.attempt([&] { write_file(data_dir_ / kCertificateFile, record); });
   if (memo == Memo::older_headers)

@@ -76,6 +76,8 @@ class Host final : public slowpath::Host {
   std::array<KeptRecord, 5> memos_;
   Bytes overview_;  // as it was at the start
   Bytes clients_;   // likewise
+  Bytes miners_;    // likewise
+  WriteLog miners_log_{"the record of who mined each block"};
   WriteLog clients_log_{"the list of clients' addresses"};
   WriteLog overview_log_{"the history of blocks and incidents"};
   WriteLog older_headers_log_{"the chain of headers below the snapshot"};

@@ -90,6 +90,7 @@ class SlowDaemon {
     using Memo = slowpath::Host::Memo;
     if (config_.roster->serial() > 0)
       host_.write_last(Memo::clients, logic_->clients_record(monotonic_now()));
+    host_.write_last(Memo::miners, logic_->overview().mining().record());
     host_.write_last(Memo::overview,
                      to_bytes(logic_->overview().record(overview::Overview::Part::all,
                                                         monotonic_now(), wall_now())));

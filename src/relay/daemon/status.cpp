@@ -176,6 +176,8 @@ std::string describe_network(const Status& network) {
   const Status& dark = network["dark_mining_percent"];
   std::string text = fmt::format("incidents {}; dark mining power {}", network["incidents"].dump(),
                                  dark.is_null() ? "unknown" : dark.dump() + "%");
+  if (const Status& unlisted = network["unlisted_mining_percent"]; unlisted > 0)
+    text += fmt::format("; unlisted {}%", unlisted.dump());
   for (const Status& lost : network["lost_prefixes"]) {
     text += fmt::format("; {} of relay {} is lost", lost["prefix"].get<std::string>(),
                         lost["relay"].dump());

@@ -32,7 +32,7 @@ struct KeyTable {
   struct Member {
     uint64_t id;  // 0: unused
     wire::Secret secret;
-    uint16_t number;  // pool index or relay id
+    uint64_t number;  // a pool's mark or a relay's id
     SenderKind kind;
   };
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "wire/former_ticket.h"
+#include "wire/pool_mark.h"
 
 namespace tessera::fastpath {
 namespace {
@@ -54,14 +55,13 @@ std::vector<SecretKey> order_keys(const wire::Roster& roster, wire::RelayId id,
 std::vector<KeyTable::Member> member_sessions(const wire::Roster& roster, wire::RelayId id,
                                               std::span<const SecretKey> keys) {
   std::vector<KeyTable::Member> members;
-  const auto add = [&](const wire::KeyPair& pair, SenderKind kind, size_t number) {
+  const auto add = [&](const wire::KeyPair& pair, SenderKind kind, uint64_t number) {
     for (const wire::PublicKey& theirs : pair.all()) {
       for (const SecretKey& ours : keys) {
         const std::optional<wire::Seed> shared = ours.agree(theirs);
         if (!shared) throw InputError("the roster's key {} is not valid", to_hex(theirs.bytes));
         const wire::Session session = wire::member_session(*shared, theirs, ours.public_key());
-        members.push_back(
-            {session.credential.id, session.secret, static_cast<uint16_t>(number), kind});
+        members.push_back({session.credential.id, session.secret, number, kind});
       }
     }
   };
@@ -70,7 +70,8 @@ std::vector<KeyTable::Member> member_sessions(const wire::Roster& roster, wire::
     add(relay.id == id ? wire::KeyPair{relay.keys.current} : relay.keys, SenderKind::peer,
         relay.id);
   }
-  for (size_t i = 0; i < roster.pools.size(); ++i) add(roster.pools[i].keys, SenderKind::pool, i);
+  for (const wire::RosterPool& pool : roster.pools)
+    add(pool.keys, SenderKind::pool, wire::mark_of(pool.name));
   if (members.size() > KeyTable::kMaxSessions) {
     throw InputError("the roster's keys times this relay's come to {}, and {} is the most",
                      members.size(), KeyTable::kMaxSessions);
@@ -133,7 +134,7 @@ void Keyring::load_client_keys(ByteView keys) {
     for (KeyTable::Master& master : next.masters) master = in.get<KeyTable::Master>();
     while (!in.rest().empty()) {
       const auto [id, secret, number] = in.get<PoolSession>();
-      insert(next, {id, secret, static_cast<uint16_t>(number), SenderKind::pool});
+      insert(next, {id, secret, number, SenderKind::pool});
     }
   });
 }

@@ -1,7 +1,7 @@
 // Everything that a relay needs to tell who sealed a datagram, and to issue tickets. It is derived
 // from the relay's keys one way, so nothing in it can sign.
 //
-// It is plain memory without pointers (2 MB, touched in proportion to the roster), so processes may
+// It is plain memory without pointers (3 MB, touched in proportion to the roster), so processes may
 // share it. One writer may load() while any number of threads read. It holds nothing per client.
 #pragma once
 
@@ -16,7 +16,7 @@ struct Sender {
   using Kind = SenderKind;
   wire::Session session;
   Kind kind = Kind::node;
-  uint16_t member = 0;              // pool index or relay id
+  uint64_t member = 0;              // a pool's wire::PoolMark, or a relay's id
   Instant proven_until = kLongAgo;  // when its pass ends
   bool proven = false;              // its pass is valid for the address that it sends from
   bool vouched = true;  // False if it was carried, and names a host that it has never proven.

@@ -3,15 +3,13 @@
 #pragma once
 
 #include "wire/networks.h"
+#include "wire/pool_mark.h"
 #include "wire/reach.h"
 
 namespace tessera::overview {
 
-// Stands for a pool's name, whatever its place on each relay's roster. 0 is none.
-using PoolMark = uint64_t;
-inline PoolMark mark_of(std::string_view pool) {
-  return wire::siphash({}, bytes_of_text(pool)) | 1;
-}
+using wire::mark_of;
+using wire::PoolMark;
 
 // A relay's own state.
 struct Vitals {
@@ -101,34 +99,6 @@ struct FrontsNews {
   wire::List<Front, 33> fronts;  // The first is on its own machine, and drains if the relay does.
 
   TESSERA_FIELDS(fronts)
-};
-
-// For a page of what a peer knows of the pools, in the order of their marks.
-struct AskMiners {
-  static constexpr wire::Type kType = wire::Type::ask_miners;
-  PoolMark after = 0;
-
-  TESSERA_FIELDS(after)
-};
-
-struct Miners {
-  static constexpr wire::Type kType = wire::Type::miners;
-  struct Told {  // as in a Miner
-    PoolMark pool = 0;
-    uint8_t state = 0;
-    Duration heard_ago{};
-    uint32_t mined = 0;
-    uint32_t seen = 0;
-    int64_t life_ms = 0;
-    Duration life_ago{};
-    bool doubts = false;
-
-    TESSERA_FIELDS(pool, state, heard_ago, mined, seen, life_ms, life_ago, doubts)
-  };
-  PoolMark after = 0;
-  wire::List<Told, 24> miners;  // The last page is not full.
-
-  TESSERA_FIELDS(after, miners)
 };
 
 struct AskRecord {

@@ -6,358 +6,328 @@
 namespace tessera::overview {
 namespace {
 
-using Doubt = Miner::Doubt;
-using State = Miner::State;
+using ledger::Entry;
+using ledger::HeaderTree;
+using ledger::Height;
+using wire::Count;
 
-constexpr Duration kDark = wire::kUnheardFor.back();
-constexpr uint32_t kDay = BlockLog::kRecent;
-// A pool that gives no signs of life subscribes more often than this.
-constexpr Duration kRenewal = wire::kUnheardFor.end()[-2];
-// A claim that comes later is not the miner's.
-constexpr Duration kLateClaim = 1s;
-constexpr size_t kMostRuns = 64;
+// The window moves by so much at a time, so that it cannot jump over a cut.
+constexpr Height kStride = Mining::kWindow / 20;
+constexpr int kStridesPerReview = 8;
+// A month. It bounds what a peer can make a new relay go through.
+constexpr Height kLongestStand = 30 * Mining::kWindow;
+// With so much not heard since the relay began to listen, it does not know what is dark.
 constexpr double kLargePools = 0.05;
-// A pool that was heard so lately needs no signature checked.
-constexpr Duration kJustHeard = 500ms;
-// A pool offers a block's descendants to one relay only. So a block that follows a pool's this
-// closely, and that no other has offered, is taken for the same pool's.
-constexpr Duration kRun = 300ms;
-// A smaller pool's state waits for the record's next regular write.
-constexpr double kWorthAWrite = 0.01;
 
-// By a pool's clock. A hundredth more makes up for a slow one.
-constexpr double kSecondsPerMs = 1.01e-3;
+// It keys the checksum, so a record of an unknown layout reads as a damaged one.
+constexpr wire::Secret kLayout{3, 0};
 
-bool counts(const Miner& miner, Instant now) {
-  return (miner.state == State::heard || miner.state == State::dark) && now < miner.heard + kGone;
+uint8_t percent_of(double share) {
+  return static_cast<uint8_t>(std::clamp(std::ceil(100 * share - 1e-6), 0.0, 100.0));
 }
 
-// For wire::kUnheardFor's `age`.
-bool is_unheard(const Miner& miner, Duration age, Instant now) {
-  return counts(miner, now) &&
-         (miner.state == State::dark ||
-          (age < kDark && now >= miner.heard + (miner.life_ms != 0 ? age : kRenewal)));
+bool blocks_are_free(const ledger::ChainParams& chain) {
+  return chain.retarget_interval == 0 && chain.difficulty == ledger::Difficulty::bitcoin &&
+         chain.pow_limit_bits == ledger::ChainParams::regtest().pow_limit_bits;
 }
 
-// The pool itself has reached this relay.
-void meet(Miner& miner) { miner.doubt = std::min(miner.doubt, Doubt::share); }
+// Up to which that block's branch is the chain. -1 for an unknown one.
+int64_t shared_height(const ledger::Hash& block, const Chain& chain) {
+  const Entry* entry = chain.tree.find(block);
+  return entry != nullptr ? int64_t{HeaderTree::fork_point(entry, &chain.tip)->height} : -1;
+}
 
-// By rule 4.
-Instant made_at(const Miner& miner, const wire::Life& life, Instant now) {
-  if (miner.life_ms == 0) return now;
-  const double seconds =
-      kSecondsPerMs * (static_cast<double>(life.time_ms) - static_cast<double>(miner.life_ms));
-  return miner.life_at + from_seconds(std::min(seconds, to_seconds(now - miner.life_at)));
+// The highest block that at most `limit` percent are against, and what is against it.
+std::pair<int64_t, uint8_t> highest_within(const std::map<int64_t, double>& shares, double against,
+                                           uint8_t limit, Height tip) {
+  if (percent_of(against) > limit) return {-1, Count::kUnknown};
+  for (const auto& [height, share] : shares) {
+    if (height >= tip) break;
+    if (percent_of(against + share) > limit) return {height, percent_of(against)};
+    against += share;
+  }
+  return {tip, percent_of(against)};
 }
 
 }  // namespace
 
+const Entry* Chain::at(Height height) const {
+  if (height >= tree.root()->height) return HeaderTree::ancestor(&tip, height);
+  return older != nullptr ? older->at_height(height, 0) : nullptr;
+}
+
 void Mining::set_roster(const wire::Roster& roster) {
-  listed_.clear();
-  for (const wire::RosterPool& pool : roster.pools) listed_.insert(pool.name);
-  std::erase_if(entries_, [&](const auto& entry) { return !listed_.contains(entry.first); });
+  std::map<wire::PoolMark, Pool> listed;
+  for (const wire::RosterPool& pool : roster.pools)
+    listed[wire::mark_of(pool.name)] = {pool.name, pool.keys.current};
+  set_pools(std::move(listed));
 }
 
-// A new one has had no part in the blocks so far, and is about to be dark.
-Mining::Entry& Mining::entry_of(const std::string& pool, Instant now) {
-  const auto [found, is_new] = entries_.try_emplace(pool);
-  if (is_new) {
-    const auto seen = static_cast<uint32_t>(std::min<uint64_t>(blocks_, kDay));
-    found->second = {{.pool = pool, .heard = now - kRenewal, .seen = seen}, blocks_};
-  }
-  return found->second;
-}
-
-void Mining::set(Entry& entry, State state) {
-  if (std::exchange(entry.state, state) != state && share_of(entry.pool) >= kWorthAWrite)
-    ++changes_;
-}
-
-void Mining::count_blocks(Entry& entry, bool watched) {
-  const uint64_t blocks = blocks_ - std::exchange(entry.counted, blocks_);
-  if (watched || entry.state == State::only_submits) entry.seen += static_cast<uint32_t>(blocks);
-  if (entry.doubt == Doubt::share && entry.seen >= kRecount) entry.doubt = Doubt::none;
-  while (entry.seen >= 2 * kDay) {
-    entry.mined /= 2;
-    entry.seen /= 2;
-  }
-}
-
-void Mining::hear(Entry& entry, bool direct, Instant at) {
-  count_blocks(entry, direct && entry.is_watched(at));
-  meet(entry);
-  entry.direct = direct;
-  entry.disputed = 0;
-  entry.heard = std::max(entry.heard, at);
-  set(entry, State::heard);
-}
-
-void Mining::on_subscribed(const std::string& pool, Way way, Instant now) {
-  if (Entry& entry = entry_of(pool, now); entry.life_ms == 0) hear(entry, way == Way::direct, now);
-}
-
-bool Mining::is_news(const std::string& pool, const wire::Life& life, Instant now) const {
-  const auto found = entries_.find(pool);
-  return found == entries_.end() ||
-         (found->second.doubt != Doubt::all && life.time_ms > found->second.life_ms &&
-          (life.state == wire::Life::State::leaving || now >= found->second.heard + kJustHeard));
-}
-
-// Notes the run. One that had fallen silent before this began has been replaced by it.
-bool Mining::is_last_run(Entry& entry, const wire::Life& life, Instant now) {
-  if (entry.runs.size() == kMostRuns && !entry.runs.contains(life.run))
-    entry.runs.erase(
-        std::ranges::min_element(entry.runs, {}, [](auto& each) { return each.second.last; }));
-  Run& run = entry.runs.try_emplace(life.run, Run{now, now}).first->second;
-  run.last = life.state == wire::Life::State::leaving ? kLongAgo : now;
-  return std::ranges::none_of(std::views::values(entry.runs), [&](const Run& other) {
-    return other.last > std::max(run.first, now - kLeave);
-  });
-}
-
-void Mining::on_life(const std::string& pool, const wire::Life& life, Way way, Instant now) {
-  const bool proven = way != Way::signed_only;
-  if (!proven && !is_news(pool, life, now)) return;
-  Entry& entry = entry_of(pool, now);
-  const auto run = entry.runs.find(life.run);
-  if (run != entry.runs.end() && run->second.last == kLongAgo) return;  // It was overtaken.
-  entry.life_at = proven ? now : made_at(entry, life, now);
-  entry.life_ms = life.time_ms;
-  if (proven) entry.proven = now;
-  meet(entry);
-  if (now >= entry.life_at + kDark) return;
-  const bool is_last = is_last_run(entry, life, now);
-  if (life.state == wire::Life::State::served)
-    return hear(entry, way == Way::direct, entry.life_at);
-  if (entry.state == State::dark) return;
-  if (life.state == wire::Life::State::cut_off) {
-    if (entry.state != State::heard) entry.heard = now - kRenewal;
-    set(entry, State::heard);
-  } else if (is_last) {
-    entry.heard = now;
-    set(entry, State::left);
-  }
-}
-
-void Mining::credit(Recent& recent, const std::string& pool, Instant now) {
-  if (const auto former = entries_.find(recent.pool); former != entries_.end())
-    former->second.mined -= std::min(former->second.mined, 1U);
-  recent.pool.clear();
-  const bool is_new = !entries_.contains(pool);
-  Entry& entry = entry_of(pool, now);
-  if ((is_new || entry.doubt == Doubt::all) && !stated_.contains(pool)) {
-    entry.state = State::only_submits;
-    meet(entry);
-  }
-  const bool watched = entry.is_watched(now);
-  if (watched || entry.state == State::only_submits) {
-    ++entry.mined;
-    recent.pool = pool;
-  }
-  count_blocks(entry, watched);
-  if (recent.offered && counts(entry, now)) hear(entry, watched, now);
-}
-
-void Mining::on_block(const ledger::Hash& block, const std::string& pool, Instant now) {
-  const bool in_run = pool.empty() && !recent_.empty() && now < recent_.front().at + kRun;
-  const std::string source = in_run ? recent_.front().pool : pool;
-  recent_.push_front({.block = block, .at = now, .offered = !pool.empty()});
-  if (blocks_ > 0 || listed_.contains(source)) ++blocks_;
-  if (listed_.contains(source)) credit(recent_.front(), source, now);
-}
-
-void Mining::on_claim(const ledger::Hash& block, const std::string& pool, Instant now) {
-  const auto recent = std::ranges::find(recent_, block, &Recent::block);
-  if (recent == recent_.end() || now >= recent->at + kLateClaim ||
-      std::exchange(recent->offered, true))
-    return;
-  blocks_ = std::max<uint64_t>(blocks_, 1);
-  credit(*recent, pool, now);
-}
-
-void Mining::review(Instant listening_since, Instant now) {
-  listening_since_ = listening_since;
-  for (const auto& [pool, percent] : stated_) {
-    if (listed_.contains(pool)) entry_of(pool, now);
-  }
-  for (Entry& entry : std::views::values(entries_)) {
-    const bool is_missed =
-        entry.state == State::heard || (entry.state == State::left && now >= entry.heard + kLeave);
-    if (is_missed && std::max(entry.heard, listening_since) <= now - kDark) set(entry, State::dark);
-    if (now >= entry.heard + kGone) entry.doubt = Doubt::none;
-  }
-}
-
-double Mining::share_of(const std::string& pool) const {
-  const auto found = entries_.find(pool);
-  return found != entries_.end() ? share_of(found->second, entries_.size()) : 0;
-}
-
-double Mining::share_of(const Miner& miner, size_t pools) const {
-  double assumed = 1 / static_cast<double>(pools);
-  if (!stated_.empty()) assumed = stated_.contains(miner.pool) ? stated_.at(miner.pool) / 100 : 0;
-  const double total =
-      static_cast<double>(std::max<size_t>(miner.seen, stated_.empty() ? pools : kDay));
-  return (miner.mined + assumed * (total - miner.seen)) / total;
-}
-
-wire::Unheard Mining::unheard(Instant now) const {
-  std::array<double, wire::kUnheardFor.size()> shares{};
-  for (const auto& [pool, entry] : entries_) {
-    if (!is_unheard(entry, wire::kUnheardFor.front(), now)) continue;
-    const double share = share_of(pool);
-    for (size_t step = 0; step < shares.size(); ++step) {
-      if (is_unheard(entry, wire::kUnheardFor.at(step), now)) shares.at(step) += share;
-    }
-  }
-  wire::Unheard percent;
-  std::ranges::transform(shares, percent.begin(), [](double share) {
-    return static_cast<uint8_t>(std::ceil(std::min(100 * share - 1e-6, 100.0)));
-  });
-  return percent;
-}
-
-bool Mining::knows(Instant now) const {
-  if (before_ || listening_since_ == kNever) return false;
-  double unsure = 0;
-  for (const auto& [pool, entry] : entries_) {
-    if (entry.doubt != Doubt::none && stated_.empty() &&
-        is_unheard(entry, wire::kUnheardFor.front(), now))
-      return false;
-    const bool is_awaited = now < listening_since_ + kDark && entry.state == State::heard &&
-                            entry.life_ms != 0 && now >= entry.heard + kDark;
-    unsure += is_awaited ? share_of(pool) : counts(entry, now) ? entry.disputed : 0;
-  }
-  return unsure < kLargePools;
-}
-
-std::vector<std::string> Mining::dark_pools(Instant now) const {
-  std::vector<std::string> pools;
-  for (const auto& [pool, entry] : entries_) {
-    if (entry.state == State::dark && counts(entry, now)) pools.push_back(pool);
-  }
-  std::ranges::stable_sort(pools, std::greater(),
-                           [this](const std::string& pool) { return share_of(pool); });
-  return pools;
-}
-
-bool Mining::is_current(const Table& table, Instant now) {
-  return std::ranges::any_of(table, [&](const Miner& each) {
-    return each.doubt == Doubt::none && now < each.heard + kCurrent;
-  });
-}
-
-Mining::Table Mining::miners() const {
-  const auto entries = std::views::values(entries_);
-  return before_ ? *before_ : Table(entries.begin(), entries.end());
-}
-
-void Mining::restore(const Table& miners) {
-  before_ = miners;
-  for (const Miner& miner : miners) {
-    if (listed_.contains(miner.pool)) entries_[miner.pool] = {miner, blocks_};
-  }
-}
-
-void Mining::doubt_all(Instant now) {
-  before_.emplace();
-  for (const std::string& pool : listed_) {
-    const Doubt doubt = entries_.contains(pool) ? Doubt::share : Doubt::all;
-    Entry& entry = entry_of(pool, now);
-    entry.doubt = doubt;
-    before_->push_back(entry);
-  }
-}
-
-void Mining::begin_anew() {
-  std::erase_if(entries_, [](const auto& each) { return each.second.doubt == Doubt::all; });
-  for (Entry& entry : std::views::values(entries_)) entry.doubt = Doubt::none;
-  if (before_) std::erase_if(*before_, [](const Miner& each) { return each.doubt != Doubt::none; });
-}
-
-void Mining::adopt(const std::vector<const Table*>& tables, Instant now) {
-  // A table that lacks a pool says that it counts for nothing.
-  const Miner nothing{.state = State::only_submits, .heard = now - kHistory};
-  std::map<std::string, std::vector<Miner>> by_pool;  // and by table
-  std::vector<bool> are_current;
-  for (size_t i = 0; i < tables.size(); ++i) {
-    are_current.push_back(is_current(*tables[i], now));
-    for (const Miner& miner : *tables[i]) {
-      if (listed_.contains(miner.pool))
-        by_pool.try_emplace(miner.pool, tables.size(), nothing).first->second[i] = miner;
-    }
-  }
-  for (const auto& [pool, words] : by_pool) {
-    const auto is_witness = [&tables, &all = words](size_t i) {
-      return !tables[i]->empty() && all[i].doubt == Doubt::none;
-    };
-    ptrdiff_t current = 0;
-    for (size_t i = 0; i < tables.size(); ++i) current += is_witness(i) && are_current[i];
-    std::vector<Miner> told;
-    for (size_t i = 0; i < tables.size(); ++i) {
-      // Of two, one is honest.
-      if (is_witness(i) && (current < 2 || are_current[i])) told.push_back(words[i]);
-    }
-    if (told.size() >= 2 || is_witness(0)) {
-      if (const auto own = entries_.find(pool); own != entries_.end())
-        own->second.doubt = Doubt::none;
-    } else if (told.size() == 1 && !told.front().pool.empty() && !stated_.empty()) {
-      told.push_back(stated_.contains(pool) ? Miner{.pool = pool, .heard = now - kRenewal}
-                                            : nothing);
+// A pool that keeps its name or its key keeps all else.
+void Mining::set_pools(std::map<wire::PoolMark, Pool> pools) {
+  std::map<wire::PublicKey, wire::PoolMark> by_key;
+  for (const auto& [mark, pool] : pools) by_key[pool.key] = mark;
+  for (auto& [mark, former] : std::exchange(pools_, std::move(pools))) {
+    if (pools_.contains(mark)) {
+      pools_.at(mark).sites.merge(former.sites);
+    } else if (const auto heir = by_key.find(former.key); heir != by_key.end()) {
+      pools_.at(heir->second).sites.merge(former.sites);
+      owners_.rename(mark, heir->second);
     } else {
-      continue;
+      owners_.forget_sites_of(mark);
     }
-    adopt(pool, std::move(told), current >= kEnough, by_pool.size(), now);
   }
-  for (Entry& entry : std::views::values(entries_)) entry.counted = blocks_;
-  before_.reset();
+  weighed_.reset();
+}
+
+void Mining::set_stated(const PoolPercent& stated) {
+  stated_.clear();
+  for (const auto& [pool, percent] : stated) stated_[wire::mark_of(pool)] = percent / 100;
+  weighed_.reset();
+}
+
+bool Mining::has_taken(wire::PoolMark pool, const wire::SignedLife& life) const {
+  const auto found = pools_.find(pool);
+  if (found == pools_.end()) return false;
+  const auto site = found->second.sites.find(wire::peek<wire::Life>(life).value().site);
+  return site != found->second.sites.end() && site->second.last == life;
+}
+
+bool Mining::is_dark(Instant level_at, Instant now) const {
+  return std::max(level_at, watch_.since) <= now - wire::kDarkAfter;
+}
+
+void Mining::on_life(wire::PoolMark pool, const wire::SignedLife& life, const Chain& chain,
+                     Instant now) {
+  const auto [block, mark, is_claim] = wire::peek<wire::Life>(life).value();
+  const auto found = pools_.find(pool);
+  if (found == pools_.end() || mark == 0) return;
+  auto& sites = found->second.sites;
+  const bool is_new = !sites.contains(mark);
+  // An old sign must not bring back a site that has closed.
+  if (is_new && (sites.size() == kMostSites || shared_height(block, chain) + 1 < bottom())) return;
+  Site& site = sites[mark];
+  site.last = life;
+  if (is_new) {
+    site.level_at = now;
+    weighed_.reset();
+    ++changes_;
+  }
+  const Entry* entry = chain.tree.find(block);
+  if (entry == nullptr) return;
+  const auto later =
+      std::ranges::find_if(tips_, [&](auto& tip) { return tip.first > entry->work; });
+  const Instant level_at = later != tips_.end() ? later->second : now;
+  if (is_dark(site.level_at, now) && !is_dark(level_at, now)) site.counts_from = now + kReturn;
+  site.level_at = std::max(site.level_at, level_at);
+  if (now < site.counts_from || shared_height(block, chain) <= shared_height(site.block, chain))
+    return;
+  site.block = block;
   ++changes_;
 }
 
-// Each figure is picked by itself, since a liar may be in the middle with one and far off with the
-// rest.
-void Mining::adopt(const std::string& pool, std::vector<Miner> told, bool by_median, size_t pools,
-                   Instant now) {
-  const auto pick = [&](const auto& how_bad) {
-    std::ranges::stable_sort(told, {}, how_bad);
-    return by_median ? told[told.size() / 2] : told.back();
-  };
-  const auto share = [&](const Miner& each) {
-    return each.pool.empty() ? -1 : share_of(each, pools);
-  };
-  const Miner shared = pick(share);
-  if (shared.pool.empty()) {
-    if (const auto own = entries_.find(pool);
-        own != entries_.end() && now - kDark >= own->second.proven)
-      entries_.erase(own);
-    return;
+// Rules 2, 3 and 6.
+void Mining::weigh(const Chain& chain) {
+  const std::pair version(chain.at(top()) != nullptr ? chain.at(top())->hash : ledger::Hash{},
+                          owners_.changes());
+  if (std::exchange(weighed_, version) == version) return;
+  const bool is_strict = !blocks_are_free(chain.tree.params()) || !stated_.empty() ||
+                         (watch_.lacks_claims && !had_record_);
+  std::map<wire::PoolMark, std::map<wire::SiteMark, double>> mined;
+  double blocks = 0;
+  double unclaimed = 0;
+  for (Height height = bottom(); height <= top(); ++height) {
+    const Entry* entry = chain.at(height);
+    const Claim* claim = entry != nullptr ? owners_.find(entry->hash) : nullptr;
+    if (claim == nullptr || !claim->counts()) {
+      unclaimed += is_strict || blocks > 0 ? 1 : 0;
+    } else if (pools_.contains(claim->pool)) {
+      ++mined[claim->pool][claim->site];
+      ++blocks;
+    }
   }
-  Entry& entry = entry_of(pool, now);
-  entry.mined = shared.mined;
-  entry.seen = shared.seen;
-  blocks_ = std::max<uint64_t>(blocks_, shared.seen);
-  const bool is_proven = now - kDark < entry.proven;
-  if (is_proven && entry.heard >= entry.proven) return;  // What the pool has just said is newer.
+  if (!is_strict && blocks < 2) unclaimed = 0;
+  blocks += unclaimed;
+  if (blocks == 0 && !is_strict) {
+    for (const auto& [mark, pool] : pools_) {
+      if (!pool.sites.empty()) blocks += ++mined[mark][0];
+    }
+  }
 
-  const auto stake = [&](const Miner& each) { return counts(each, now) ? share(each) : 0; };
-  const auto [least, most] = std::ranges::minmax(told | std::views::transform(stake));
-  entry.disputed = by_median ? 0 : most - least;
-  entry.state = pick([&](const Miner& each) {
-                  return std::tuple(now < each.heard + kGone, counts(each, now),
-                                    each.state == State::dark, each.state == State::left);
-                }).state;
-  entry.heard = pick(&Miner::heard).heard;
-  // The latest may be a liar's, and must vouch for no block.
-  if (!by_median && entry.state == State::heard)
-    entry.heard = std::min(entry.heard, now - kRenewal);
-  if (is_proven) return;
-  // The worst dates a sign that is passed on earliest.
-  const Miner dated = pick([&](const Miner& each) {
-    return std::pair(each.life_ms != 0, to_seconds(now - each.life_at) +
-                                            kSecondsPerMs * static_cast<double>(each.life_ms));
+  double unstated = 1;
+  for (const auto& [pool, share] : stated_) {
+    if (!pools_.contains(pool)) continue;
+    mined.try_emplace(pool);
+    unstated -= share;
+  }
+  parts_.clear();
+  double listed = 0;
+  for (const auto& [pool, by_site] : mined) {
+    double own = 0;
+    for (const double count : std::views::values(by_site)) own += count;
+    // A young chain's few blocks say less than the operator has.
+    const double share =
+        stated_.contains(pool)
+            ? std::max(stated_.at(pool), own / kWindow)
+            : std::min(own / blocks,
+                       (own + std::max(unstated, 0.0) * (kWindow - blocks)) / kWindow);
+    const double per_block = stated_.contains(pool) ? 1.0 / kWindow : share / own;
+    Part rest{pool, {}, share};
+    for (const auto& [site, count] : by_site) {
+      if (site == 0) continue;
+      parts_.push_back({pool, {site}, count * per_block});
+      rest.sites.push_back(site);
+      rest.share -= count * per_block;
+    }
+    if (rest.share > 1e-9) parts_.push_back(std::move(rest));
+    listed += share;
+  }
+  const double most = blocks > 0 ? unclaimed / blocks : is_strict ? 1 : 0;
+  unlisted_ = std::clamp(1 - listed, 0.0, most);
+}
+
+Mining::Standing Mining::standing_of(const Part& part, const Chain& chain) const {
+  const auto& sites = pools_.at(part.pool).sites;
+  const auto is_known = [&](wire::SiteMark site) { return sites.contains(site); };
+  if (sites.empty() || !std::ranges::all_of(part.sites, is_known)) return {};
+  Standing least{chain.tip.height, kNever};
+  for (const auto& [mark, site] : sites) {
+    if (!part.sites.empty() && !std::ranges::binary_search(part.sites, mark)) continue;
+    least = {std::min(least.height, shared_height(site.block, chain)),
+             std::min(least.level_at, site.level_at)};
+  }
+  return least;
+}
+
+Mining::Shares Mining::shares_by_height(const Chain& chain) const {
+  Shares shares;
+  for (const Part& part : parts_) shares[standing_of(part, chain).height] += part.share;
+  return shares;
+}
+
+// Rule 4.
+void Mining::move_window(const Chain& chain, Instant now) {
+  top_ = std::min(top_.value_or(chain.tip.height), chain.tip.height);
+  weigh(chain);
+  if (!is_watching() || watch_.lacks_claims) return;
+  for (int i = 0; i < kStridesPerReview && top() < chain.tip.height; ++i) {
+    const int64_t highest =
+        highest_within(shares_by_height(chain), 0, wire::kUsualLimitPercent, chain.tip.height)
+            .first;
+    if (highest <= top()) return;
+    top_ = std::min(static_cast<Height>(highest), top() + kStride);
+    owners_.forget_below(bottom());
+    for (Pool& pool : std::views::values(pools_)) {
+      std::erase_if(pool.sites, [&](const auto& each) {
+        return is_dark(each.second.level_at, now) && bottom() > 1 &&
+               shared_height(each.second.block, chain) < bottom();
+      });
+    }
+    weigh(chain);
+  }
+}
+
+void Mining::count_dark(const Chain& chain, Instant now) {
+  std::map<wire::PoolMark, double> by_pool;
+  double dark = 0;
+  double awaited = 0;
+  for (const Part& part : parts_) {
+    const Instant level_at = standing_of(part, chain).level_at;
+    if (is_dark(level_at, now)) {
+      by_pool[part.pool] += part.share;
+      dark += part.share;
+    } else if (level_at <= now - wire::kDarkAfter) {
+      awaited += part.share;
+    }
+  }
+  dark_pools_.clear();
+  for (const wire::PoolMark pool : std::views::keys(by_pool))
+    dark_pools_.push_back(pools_.at(pool).name);
+  std::ranges::stable_sort(dark_pools_, std::greater(), [&](const std::string& name) {
+    return by_pool.at(wire::mark_of(name));
   });
-  entry.life_ms = dated.life_ms;
-  entry.life_at = dated.life_at;
+  const bool knows = is_watching() && (had_record_ || !watch_.lacks_claims);
+  count_.dark = knows && awaited < kLargePools ? percent_of(dark) : Count::kUnknown;
+  count_.unlisted = knows ? percent_of(unlisted_) : Count::kUnknown;
+}
+
+void Mining::review(const Chain& chain, const Watch& watch, Instant now) {
+  if (std::exchange(watch_, watch).lacks_claims != watch.lacks_claims) weighed_.reset();
+  if (tips_.empty() || chain.tip.work != tips_.back().first)
+    tips_.emplace_back(chain.tip.work, now);
+  while (tips_.size() > 1 && tips_[1].second < now - wire::kDarkAfter) tips_.pop_front();
+  // A relay that is catching up has no tip at which to begin.
+  if (!is_watching() && !top_) return;
+  move_window(chain, now);
+  count_dark(chain, now);
+  count_.tip = chain.tip.hash;
+  const Shares shares = shares_by_height(chain);
+  count_.steps.clear();
+  for (const uint8_t limit : Count::kLimits) {
+    const auto [height, against] = highest_within(shares, unlisted_, limit, chain.tip.height);
+    if (height < 0 || chain.tip.height - height > UINT16_MAX) break;
+    const Count::Step step{static_cast<uint16_t>(chain.tip.height - height), against};
+    if (count_.steps.empty() || count_.steps.back() != step) count_.steps.push_back(step);
+  }
+}
+
+void Mining::on_peers_top(Height top, const Chain& chain) {
+  const Height lowest = chain.tip.height - std::min(chain.tip.height, kLongestStand);
+  if (!had_record_) top_ = std::min(top_.value_or(chain.tip.height), std::max(top, lowest));
+}
+
+void Mining::set_forks(const wire::Forks& forks) {
+  if (std::exchange(forks_, forks) != forks) ++changes_;
+}
+
+Bytes Mining::record() const {
+  if (!top_) return {};
+  Bytes bytes;
+  append_plain(bytes, *top_);
+  append_compact_size(bytes, forks_.size());
+  for (const wire::Fork& fork : forks_) append_plain(bytes, fork);
+  append_compact_size(bytes, pools_.size());
+  for (const auto& [mark, pool] : pools_) {
+    append_plain(bytes, mark);
+    append_plain(bytes, pool.key);
+    append_compact_size(bytes, pool.sites.size());
+    for (const auto& [site_mark, site] : pool.sites) {
+      append_plain(bytes, site_mark);
+      append_plain(bytes, site.block);
+    }
+  }
+  for (const Claim& claim : owners_.all())
+    std::apply([&](const auto&... field) { (append_plain(bytes, field), ...); },
+               Claim::fields(claim));
+  append_plain(bytes, wire::siphash(kLayout, bytes));
+  return bytes;
+}
+
+bool Mining::restore(ByteView record) {
+  if (record.size() < sizeof(uint64_t)) return false;
+  const ByteView content = record.first(record.size() - sizeof(uint64_t));
+  if (Reader(record.subspan(content.size())).get<uint64_t>() != wire::siphash(kLayout, content))
+    return false;
+  Reader in(content);
+  top_ = in.get<Height>();
+  wire::decode(in, forks_);
+  earlier_forks_.assign(forks_.begin(), forks_.end());
+  std::map<wire::PoolMark, Pool> listed = std::exchange(pools_, {});
+  for (uint64_t pools = in.compact_size(); pools > 0 && in.ok(); --pools) {
+    Pool& pool = pools_[in.get<wire::PoolMark>()];
+    pool.key = in.get<wire::PublicKey>();
+    for (uint64_t sites = in.compact_size(); sites > 0 && in.ok(); --sites) {
+      Site& site = pool.sites[in.get<wire::SiteMark>()];
+      site.block = in.get<ledger::Hash>();
+    }
+  }
+  while (!in.rest().empty() && in.ok()) {
+    Claim claim;
+    wire::decode(in, claim);
+    owners_.take(claim);
+  }
+  set_pools(std::move(listed));
+  return had_record_ = true;
 }
 
 }  // namespace tessera::overview

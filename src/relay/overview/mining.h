@@ -1,137 +1,139 @@
-// How much of the mining power this relay does not hear. Exchanges act on it, so unlike the rest of
-// the overview it rests only on what the pools themselves have told this relay, or have signed.
+// How much of the mining power is for each block of the relay's chain. Exchanges act on it, so
+// unlike the rest of the overview it rests on no one peer's word.
 //
-// 1. A pool's share is its part of the blocks that came while it reached this relay itself. So the
-//    share stands still while the pool is dark, or on a detour. The operator's `stated` share makes
-//    up for the blocks that are missing from a day's. Without one, the pools that have been heard
-//    are alike until there are as many blocks as pools.
-// 2. A pool is *dark* once this relay has listened for it in vain for wire::kUnheardFor's last. It
-//    stays so until it is heard, whatever becomes of the relay meanwhile.
-// 3. A pool that has said that it leaves is excused for kLeave, unless another of its programs was
-//    running. It counts for nothing once it has been unheard for kGone. Nor does one that has been
-//    given no share, and has never followed the relays.
-// 4. A sign of life that a peer passes on counts as of when it was made, by the pool's earlier
-//    signs. So it gains a peer nothing to keep old ones, and pass them on one by one.
-// 5. After a start it knows nothing until it has adopted its peers' tables (miners_exchange.h). Of
-//    three current ones it takes each figure's median. Of fewer it takes the worst, and does not
-//    know the share of an unheard pool on which they differ. One peer alone is never believed.
-// 6. A relay that has lost its record doubts every listed pool, and is no witness for it. Two
-//    witnesses end that, and so do kRecount blocks by rule 1, or kGone. Meanwhile it does not know
-//    the share of one that is unheard, unless shares are stated. Nor can it date a sign by rule 4
-//    until the pool has reached it.
+// 1. A site is for a block once it has signed that block or a descendant. All else is against it.
+// 2. A pool's share is its part of the window's blocks (owners.h), or what the operator has stated
+//    if that is more. What remains of the blocks that nobody claims is *unlisted*. The blocks of a
+//    pool that has left the roster are left out.
+// 3. A block that names no site, and a stated share, need all of the pool's sites that have claimed
+//    a block. If none has, they need all that have signed one.
+// 4. The window ends at the highest block that listed pools with over a fifth of it are not
+//    against. So no length of a cut makes a large pool's share fade.
+// 5. A site that was dark counts again after kReturn, since it may have a branch to send.
+// 6. A chain whose blocks cost nothing, such as regtest, is begun by hand. Unless shares are
+// stated,
+//    its unclaimed blocks count only above the first claimed one, and once there is a second. With
+//    no claim at all, the pools that follow are alike.
 //
-// Limits: a pool that is heard may still mine in secret, and a miner with no key is never dark.
+// docs/exchanges.md lists what this cannot see. It does no I/O and reads no clock.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-#include <set>
+#include <deque>
 
 #include "overview/block_log.h"
-#include "wire/survey.h"
+#include "overview/owners.h"
 
 namespace tessera::overview {
 
+// A relay's best chain.
+struct Chain {
+  const ledger::HeaderTree& tree;
+  const ledger::Entry& tip;
+  const ledger::HeaderTree* older = nullptr;  // the headers below the tree's root
+
+  // Null if the relay lacks that header.
+  const ledger::Entry* at(ledger::Height height) const;
+};
+
 class Mining {
  public:
-  // Time for an upgrade or a reboot. After it, the pool may as well have come back to a hijack.
-  static constexpr Duration kLeave = 10min;
+  static constexpr ledger::Height kWindow = BlockLog::kRecent;
+  static constexpr Duration kReturn = 10s + kRelayDeadline;
+  static constexpr size_t kMostSites = 64;  // of a pool
 
-  // A table is current if it has a pool that was heard within this, in which a block or so comes.
-  static constexpr Duration kCurrent = 10min;
-  static constexpr ptrdiff_t kEnough = 3;
-  // So many blocks tell a share of a fifth to within 5 points, 19 times in 20.
-  static constexpr uint32_t kRecount = BlockLog::kRecent / 10;
-
-  // Forgets the pools that are not on it.
   void set_roster(const wire::Roster& roster);
-  const std::set<std::string>& listed() const { return listed_; }
-  void set_stated(PoolPercent stated) { stated_ = std::move(stated); }
+  void set_stated(const PoolPercent& stated);
+  Owners& owners() { return owners_; }
+  const Owners& owners() const { return owners_; }
 
-  // How a pool's word has come.
-  enum class Way : uint8_t {
-    direct,
-    carried,  // Either way the pool has proven its address, which a repeated datagram cannot.
-    signed_only,
+  // Whether that very sign has been taken before, so that its signature needs no check.
+  bool has_taken(wire::PoolMark pool, const wire::SignedLife& life) const;
+  // It is no claim, and its pool has signed it.
+  void on_life(wire::PoolMark pool, const wire::SignedLife& life, const Chain& chain, Instant now);
+  struct Watch {
+    Instant since = kNever;     // It could hear any pool from then on.
+    bool lacks_claims = false;  // Its peers may still be giving it some.
   };
-  // It counts only for a pool that gives no signs of life.
-  void on_subscribed(const std::string& pool, Way way, Instant now);
-  void on_life(const std::string& pool, const wire::Life& life, Way way, Instant now);
-  // Whether its signature is worth a check.
-  bool is_news(const std::string& pool, const wire::Life& life, Instant now) const;
-  // A new block. `pool` gave it to this relay, and may be empty.
-  void on_block(const ledger::Hash& block, const std::string& pool, Instant now);
-  // The pool offers it as its own. A peer may just have been quicker.
-  void on_claim(const ledger::Hash& block, const std::string& pool, Instant now);
-  // The relay has been able to hear any pool since then, which is kNever while it cannot.
-  void review(Instant listening_since, Instant now);
-  // It grows with each change that a restart must not lose.
-  uint64_t changes() const { return changes_; }
+  void review(const Chain& chain, const Watch& watch, Instant now);
 
-  wire::Unheard unheard(Instant now) const;
-  // Whether that may be told. Not by rules 5 and 6, nor while a large pool may have been dark
-  // before the relay began to listen.
-  bool knows(Instant now) const;
-  // From 0 to 1.
-  double share_of(const std::string& pool) const;
+  // Only then does it have a count, which is as of the last review.
+  bool is_watching() const { return watch_.since != kNever; }
+  const wire::Count& count() const { return count_; }
   // The largest first.
-  std::vector<std::string> dark_pools(Instant now) const;
+  const std::vector<std::string>& dark_pools() const { return dark_pools_; }
 
-  using Table = std::vector<Miner>;
-  static bool is_current(const Table& table, Instant now);
-  // For the disk or a peer. While it is behind, they are as they were before.
-  Table miners() const;
-  // From this relay's own disk.
-  void restore(const Table& miners);
-  // Instead, if that has no record.
-  void doubt_all(Instant now);
-  // No block has been mined, so nothing can have been lost.
-  void begin_anew();
-  void fall_behind() { before_ = miners(); }
-  // The first is its own, and one may be a liar's.
-  void adopt(const std::vector<const Table*>& tables, Instant now);
+  // It has a record, or has begun to watch.
+  bool has_window() const { return top_.has_value(); }
+  // The window's first and last heights.
+  ledger::Height bottom() const { return top() - std::min(top(), kWindow) + 1; }
+  ledger::Height top() const { return top_.value_or(0); }
+  // A peer's window may have stood still. Only a relay without a record goes back to that.
+  void on_peers_top(ledger::Height top, const Chain& chain);
+
+  // Kept with the record, since a restart loses the branches that no validator has judged.
+  const wire::Forks& forks() const { return forks_; }
+  void set_forks(const wire::Forks& forks);
+  // Those of earlier runs, and those that two peers had at the start.
+  std::vector<wire::Fork>& earlier_forks() { return earlier_forks_; }
+
+  Bytes record() const;
+  // It grows with each change that is worth a write.
+  uint64_t changes() const { return changes_ + owners_.changes(); }
+  // False if the bytes are no record.
+  bool restore(ByteView record);
 
  private:
-  struct Run {
-    Instant first;
-    Instant last;  // kLongAgo once it has left
+  struct Site {
+    ledger::Hash block;  // the highest of the chain that it has signed
+    wire::SignedLife last{};
+    Instant level_at = kLongAgo;  // when it was last known to be on the tip, or on one as good
+    Instant counts_from = kLongAgo;
   };
-  struct Recent {
-    ledger::Hash block;
-    Instant at;
-    std::string pool{};  // that has the credit
-    bool offered = false;
+  struct Pool {
+    std::string name;
+    wire::PublicKey key;
+    std::map<wire::SiteMark, Site> sites{};
   };
-  struct Entry : Miner {
-    uint64_t counted = 0;       // of blocks_
-    bool direct = false;        // by its last word
-    Instant proven = kLongAgo;  // when it last came from the pool's own address
-    double disputed = 0;        // of its share, until it is heard
-    std::map<uint32_t, Run> runs{};
-
-    // Its blocks would have been offered to this relay.
-    bool is_watched(Instant now) const {
-      return direct && state == State::heard && now < heard + wire::kUnheardFor.back();
-    }
+  // A share that is for a block once all of its sites are. With no site it needs all that are
+  // known.
+  struct Part {
+    wire::PoolMark pool = 0;
+    std::vector<wire::SiteMark> sites;
+    double share = 0;
   };
+  struct Standing {
+    int64_t height = -1;  // up to which it is for the chain
+    Instant level_at = kLongAgo;
+  };
+  using Shares = std::map<int64_t, double>;  // by Standing::height
 
-  double share_of(const Miner& miner, size_t pools) const;
-  void adopt(const std::string& pool, std::vector<Miner> told, bool by_median, size_t pools,
-             Instant now);
-  Entry& entry_of(const std::string& pool, Instant now);
-  void count_blocks(Entry& entry, bool watched);
-  void credit(Recent& recent, const std::string& pool, Instant now);
-  static bool is_last_run(Entry& entry, const wire::Life& life, Instant now);
-  void hear(Entry& entry, bool direct, Instant at);
-  void set(Entry& entry, Miner::State state);
+  void set_pools(std::map<wire::PoolMark, Pool> pools);
+  bool is_dark(Instant level_at, Instant now) const;
+  void weigh(const Chain& chain);
+  Standing standing_of(const Part& part, const Chain& chain) const;
+  Shares shares_by_height(const Chain& chain) const;
+  void move_window(const Chain& chain, Instant now);
+  void count_dark(const Chain& chain, Instant now);
 
-  std::set<std::string> listed_;
-  PoolPercent stated_;
-  std::map<std::string, Entry> entries_;
-  uint64_t blocks_ = 0;  // since the first that a pool gave. The others may be the chain's past.
-  boost::circular_buffer<Recent> recent_{64};  // the newest first
+  Owners owners_;
+  std::map<wire::PoolMark, Pool> pools_;
+  std::map<wire::PoolMark, double> stated_;  // from 0 to 1
+  std::optional<ledger::Height> top_;
+  bool had_record_ = false;
+  Watch watch_;
+  // When each of the last tips came.
+  std::deque<std::pair<ledger::Work, Instant>> tips_;
+
+  // The window's last block and the changes of owners, when `parts_` were worked out.
+  std::optional<std::pair<ledger::Hash, uint64_t>> weighed_;
+  std::vector<Part> parts_;
+  double unlisted_ = 0;
+
+  wire::Count count_;
+  std::vector<std::string> dark_pools_;
+  wire::Forks forks_{};
+  std::vector<wire::Fork> earlier_forks_;
   uint64_t changes_ = 0;
-  Instant listening_since_ = kNever;
-  std::optional<Table> before_{std::in_place};  // while it is behind
 };
 
 }  // namespace tessera::overview

@@ -217,7 +217,6 @@ Record Overview::record(Part part, Instant now, WallTime wall) const {
       its->told = changed.lasts() ? Incident::Told::nothing : Incident::Told::beginning;
   }
   record.history = blocks_.history();
-  record.miners.value = mining_.miners();
   record.clients.reserve(census_.size());
   for (const Client& client : census_.clients()) {
     if (!answers_for(client)) continue;

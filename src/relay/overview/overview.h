@@ -28,7 +28,6 @@ class Overview {
 
   void set_roster(wire::RosterPtr roster);
   void set_map(std::shared_ptr<const directory::AsMap> map) { census_.set_map(std::move(map)); }
-  // It counts until the relays have seen a day of blocks.
   void set_pool_percent(PoolPercent shares) {
     mining_.set_stated(shares);
     stated_shares_ = std::move(shares);
@@ -50,14 +49,13 @@ class Overview {
   }
   // Call it every kTick.
   void tick(const Vitals& vitals, Instant now);
-  // Adds what a record knows better, be it a peer's or this relay's from before a restart. It
-  // leaves out the miners, which no one peer is believed about.
+  // Adds what a record knows better, be it a peer's or this relay's from before a restart.
   void merge(const Record& record);
 
   // The incidents that have begun or ended since the last call.
   std::vector<Incident> take_changes() { return std::exchange(changes_, {}); }
-  // It grows with each such change, and each of a large pool's.
-  uint64_t changes() const { return change_count_ + mining_.changes(); }
+  // It grows with each such change.
+  uint64_t changes() const { return change_count_; }
 
   enum class Part : uint8_t {
     all,       // for a disk or a peer

@@ -279,21 +279,12 @@ struct Vanished {
   TESSERA_FIELDS(tag, heard)
 };
 
-// A pool, as mining.h knows it.
+// Only a record of 0.6.0 has any, and nothing uses them.
 struct Miner {
-  enum class State : uint8_t { heard, dark, left, only_submits };
-  // What the relay has not learned again since it lost its record.
-  enum class Doubt : uint8_t { none, share, all };
   std::string pool;
-  State state = State::heard;
-  Instant heard;
-  uint32_t mined = 0;
-  uint32_t seen = 0;    // blocks of anyone's
-  int64_t life_ms = 0;  // of its latest sign of life
-  Instant life_at;      // when that was made
-  Doubt doubt = Doubt::none;
+  std::array<uint8_t, 34> rest{};
 
-  TESSERA_FIELDS(pool, state, heard, mined, seen, life_ms, life_at, doubt)
+  TESSERA_FIELDS(pool, rest)
 };
 
 // The roster's relays. It ends a record, and takes no byte if it is empty.

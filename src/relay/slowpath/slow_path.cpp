@@ -201,8 +201,9 @@ class SlowPath::Impl final : transfer::Fetcher::Owner, transfer::Tracker::Owner,
   RosterCensus census_{context_.roster(), context_.limits.subscribers};
   RosterPush roster_push_;
   Lookout lookout_;
-  LifeDesk lives_{context_, mesh_, lookout_.overview().mining()};
-  SurveyDesk surveys_{context_, mesh_, lookout_.overview().mining(), inventory_, quarantine_};
+  LifeDesk lives_{context_, mesh_, lookout_.overview(), inventory_, older_, intake_};
+  SurveyDesk surveys_{context_,   mesh_,       lookout_.overview().mining(),
+                      inventory_, quarantine_, intake_.deep_forks()};
 
   Instant last_advance_;
   Instant tip_moved_;
@@ -236,7 +237,6 @@ void SlowPath::Impl::refetch_damaged() {
 
 void SlowPath::Impl::on_held(const Entry& entry, Instant now) {
   receipts_.on_held(entry.hash);
-  pools_.on_accepted(entry.hash);
   resync_.on_progress(entry, now);
   fetcher_.cancel_if(
       [&](const transfer::Fetcher::Job& job) { return job.download->hash() == entry.hash; });
@@ -248,10 +248,9 @@ void SlowPath::Impl::on_accepted(const Entry& entry, Arrival arrival, Instant no
   transactions_.on_accepted(arrival.prepared->block(), now);
   intake_.on_accepted(arrival, now);
   forecast_.on_accepted(arrival.prepared->block());
-  if (resync_.done()) {
-    lookout_.on_accepted(entry, arrival.prepared->info().body_bytes, pools_.origin_of(entry.hash),
-                         now);
-  }
+  const overview::Origin origin = lives_.on_accepted(entry);
+  pools_.on_accepted(origin);
+  if (resync_.done()) lookout_.on_accepted(entry, arrival.prepared->info().body_bytes, origin, now);
   on_held(entry, now);
   announcer_.make_parcel(arrival, entry);
   if (&entry == &inventory_.tip()) {
@@ -318,7 +317,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
   if (is_costly_repeat(*sealed, path)) return "repeated";
   const bool carried = delivery.voucher.has_value();
   if (pool && sender->proven) pools_.on_heard(sender->member, carried, now);
-  if (pool && lives_.from_pool(*sealed, *sender, carried, now)) return "";
+  if (pool && lives_.from_pool(*sealed, *sender, now)) return "";
 
   wire::Channel channel{.outbox = &context_.fronts,
                         .path = path,
@@ -329,12 +328,7 @@ std::string_view SlowPath::Impl::from_client(const feed::Datagram& passed,
       from_anyone(*sealed, *sender, channel, now) ||
       wire::dispatch(
           *sealed,
-          [&](const wire::Offer& offer) {
-            if (pool)
-              pools_.on_offer(sender->member, offer.info.header.hash(),
-                              offer.claim.value_or(wire::Claim::unknown));
-            intake_.on_client_offer(*sender, channel, offer, now);
-          },
+          [&](const wire::Offer& offer) { intake_.on_client_offer(*sender, channel, offer, now); },
           [&](const wire::BranchPage& page) { intake_.on_branch(*sender, channel, page, now); },
           [&](const wire::Subscribe& /*terms*/) {
             census_.on_subscribe(channel, now);
@@ -430,7 +424,7 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
   if (fetches(sealed->type())) peer.fetched = now;
   const bool taken =
       from_anyone(*sealed, *sender, peer.channel(), now) ||
-      lookout_.from_peer(peer, *sealed, now) ||
+      lookout_.from_peer(peer, *sealed, now) || lives_.from_peer(peer, *sealed, *sender, now) ||
       wire::dispatch(
           *sealed,
           [&](const wire::Heartbeat& heartbeat) {
@@ -451,13 +445,8 @@ std::string_view SlowPath::Impl::from_peer(ByteView datagram, const wire::Path* 
           [&](const wire::Votes& votes) { certifier_.on_votes(peer, votes); },
           [&](const wire::AskExtents& ask) { extents_.on_ask(peer, ask); },
           [&](const wire::SignedExtent& answer) { extents_.on_answer(answer); },
-          [&](const wire::AskSurvey& ask) { surveys_.on_ask(peer, ask, now); },
+          [&](const wire::AskSurvey& ask) { surveys_.on_ask(*sender, peer, ask, now); },
           [&](const wire::Survey& answer) { surveys_.on_answer(peer, answer); },
-          [&](const wire::Lives& lives) { lives_.on_lives(lives, now); },
-          [&](const overview::AskMiners& ask) { lives_.on_ask(peer, ask, now); },
-          [&](const overview::Miners& page) {
-            if (!mesh_.is_old(peer, sealed->envelope.pass, now)) lives_.on_miners(peer, page, now);
-          },
           [&](const wire::About& about) { peer.about = about; },
           [&](const wire::Notice& notice) {
             Mesh::read_if_new(peer, notice, now);
@@ -559,7 +548,7 @@ overview::Vitals SlowPath::Impl::vitals(const feed::Vitals& fronts) const {
 }
 
 void SlowPath::Impl::reload(Identity identity, Instant now) {
-  context_.identity = std::move(identity);
+  context_.reload(std::move(identity));
   mesh_.reload();
   floor_.on_reload(now);
   pools_.reload(now);
@@ -567,7 +556,6 @@ void SlowPath::Impl::reload(Identity identity, Instant now) {
   roster_watch_.reload();
   census_.reload(context_.roster());
   lookout_.overview().set_roster(context_.identity.roster);
-  lives_.reload();
   announcer_.on_reload();
 }
 

@@ -83,8 +83,8 @@ class Host {
     done({"there is no disk for it"});
   }
   // Likewise the peers' announcements, the rejected branches, the peers that it waits for, whether
-  // it is owed blocks, the overview, the checkpoint's certificate and the headers below a snapshot,
-  // but nothing waits. The certificate is given back in Setup.
+  // it is owed blocks, the overview, the checkpoint's certificate, the headers below a snapshot and
+  // who mined each block, but nothing waits. The certificate is given back in Setup.
   enum class Memo : uint8_t {
     testimony,
     rejected,
@@ -94,7 +94,8 @@ class Host {
     overview,
     certificate,
     older_headers,
-    clients
+    clients,
+    miners
   };
   virtual ByteView kept(Memo /*memo*/) const { return {}; }
   virtual Bytes read_older_headers() const { return {}; }  // on a worker

@@ -9,6 +9,8 @@ namespace {
 using ledger::Entry;
 using Hold = Risk::Hold;
 
+wire::Count all_for(const ledger::Hash& tip) { return {tip, {wire::Count::Step{}}}; }
+
 class SafeHeight : public testing::Test {
  protected:
   SafeHeight() { run(10s); }
@@ -25,19 +27,30 @@ class SafeHeight : public testing::Test {
   }
   void restart() { watch.emplace(limits, RiskWatch::Memory(watch->memory())); }
 
+  void survey() {
+    const Entry* shared = ledger::HeaderTree::fork_point(headers.find(pools_tip->hash), tip);
+    wire::Finding finding{.count = {tip->hash}};
+    if (shared != tip)
+      finding.count.steps.push_back({0, static_cast<uint8_t>(unlisted + pools_percent)});
+    finding.count.steps.push_back({static_cast<uint16_t>(tip->height - shared->height), unlisted});
+    word.as_of = now;
+    word.findings.assign(signers, finding);
+    first_alters(word.findings.front());
+    word.dark_percent = now >= pool_heard + wire::kDarkAfter ? pools_percent : 0;
+    word.unlisted_percent = unlisted;
+  }
   // The relays give their word every 2 s. Notes the highest safe height, and each hold.
   void run(Duration time) {
     for (const Instant end = now + time; now < end;) {
       now += 100ms;
-      if (!is_cut) pool_heard = now;
-      if (now >= word.as_of + 2s) {
-        word.as_of = now;
-        for (size_t i = 0; i < word.unheard.size(); ++i)
-          word.unheard.at(i) =
-              now >= pool_heard + wire::kUnheardFor.at(i) ? pools_percent : usual.at(i);
+      if (!is_cut) {
+        pool_heard = now;
+        pools_tip = tip;
       }
+      if (now >= word.as_of + 2s) survey();
       const auto dark = has_word ? std::optional(word) : std::nullopt;
       risk = watch->update({headers, *tip, status, user_has_tip, dark}, now).value_or(Risk{});
+      risk.tip = {};
       highest = std::max(highest, risk.safe_height);
       if (risk.hold != Hold::none) holds.insert(risk.hold);
     }
@@ -57,7 +70,10 @@ class SafeHeight : public testing::Test {
   bool is_cut = false;
   uint8_t pools_percent = 60;
   Instant pool_heard = now;
-  wire::Unheard usual{};
+  const Entry* pools_tip = base;
+  uint8_t unlisted = 0;
+  size_t signers = 3;
+  std::function<void(wire::Finding&)> first_alters = [](wire::Finding&) {};
   DarkMining word{kLongAgo};
 
   Risk risk;
@@ -65,10 +81,9 @@ class SafeHeight : public testing::Test {
   std::set<Hold> holds;
 };
 
-TEST_F(SafeHeight, FollowsTheTipWithinFiveSeconds) {
+TEST_F(SafeHeight, FollowsTheTipWithTheNextSurvey) {
   mine(6);
-  EXPECT_EQ(risk.safe_height, 101);
-  run(5s);
+  run(2s);
   EXPECT_EQ(risk, (Risk{.safe_height = 107, .dark_mining_percent = 0}));
   EXPECT_THAT(holds, testing::IsEmpty());
 }
@@ -82,7 +97,7 @@ TEST_F(SafeHeight, NeverCountsABlockFromBetweenACutAndItsNotice) {
   EXPECT_EQ(highest, 101);
 }
 
-TEST_F(SafeHeight, AHoldOutlastsRestartsAndGivesAReturningPoolTimeForItsBranch) {
+TEST_F(SafeHeight, AHoldOutlastsRestartsAndEndsOnceThePoolHasSigned) {
   is_cut = true;
   run(30s);
   mine(6);
@@ -93,11 +108,13 @@ TEST_F(SafeHeight, AHoldOutlastsRestartsAndGivesAReturningPoolTimeForItsBranch) 
   has_word = true;
   run(1s);
   EXPECT_EQ(risk, (Risk{101, 60, std::nullopt, Hold::dark_mining}));
-  is_cut = false;
+  pool_heard = now;
   run(3s);
   restart();
   run(9s);
+  EXPECT_EQ(risk, (Risk{101, 0, std::nullopt, Hold::dark_mining}));
   EXPECT_EQ(highest, 101);
+  is_cut = false;
   run(2s);
   EXPECT_EQ(risk, (Risk{.safe_height = 107, .dark_mining_percent = 0}));
 }
@@ -118,16 +135,38 @@ TEST_F(SafeHeight, APoolsRestartOrASmallPoolsLossHoldsNothing) {
   EXPECT_THAT(holds, testing::IsEmpty());
 }
 
-TEST_F(SafeHeight, PoolsThatAreSeldomHeardOnlyDelayItOrElseTheHoldIsTold) {
-  usual = {75, 25, 0, 0};
+TEST_F(SafeHeight, UnlistedMinersHoldItUntilTheLimitIsRaised) {
+  unlisted = 30;
   mine(1);
-  run(18s);
+  run(3s);
+  EXPECT_EQ(risk, (Risk{101, 0, std::nullopt, Hold::unlisted_mining}));
+  limits.dark_percent = 30;
+  restart();
+  run(1s);
+  EXPECT_EQ(risk, (Risk{.safe_height = 102, .dark_mining_percent = 0}));
+}
+
+TEST_F(SafeHeight, OneRelayNeitherHoldsNorReleasesABlock) {
+  first_alters = [](wire::Finding& finding) { finding.count.steps.clear(); };
+  mine(1);
+  run(3s);
   EXPECT_EQ(risk.safe_height, 102);
-  EXPECT_THAT(holds, testing::IsEmpty());
-  usual = {75, 50, 25, 0};
-  mine(1);
-  run(31s);
-  EXPECT_EQ(risk, (Risk{102, 0, std::nullopt, Hold::dark_unknown}));
+  first_alters = [&](wire::Finding& finding) { finding.count = all_for(tip->hash); };
+  is_cut = true;
+  mine(6);
+  run(10s);
+  EXPECT_EQ(highest, 102);
+}
+
+TEST_F(SafeHeight, AFindingVouchesOnlyForItsOwnChain) {
+  signers = 2;
+  const Entry* other = grow(base, 1);
+  first_alters = [&](wire::Finding& finding) { finding.count = all_for(other->hash); };
+  mine(6);
+  run(5s);
+  first_alters = [](wire::Finding& finding) { finding.count = all_for(ledger::sha256({})); };
+  run(5s);
+  EXPECT_EQ(highest, 101);
 }
 
 TEST_F(SafeHeight, StandsStillWithoutFreshnessTheChainOrTheRelaysWord) {
@@ -148,30 +187,21 @@ TEST_F(SafeHeight, StandsStillWithoutFreshnessTheChainOrTheRelaysWord) {
 }
 
 TEST_F(SafeHeight, ABriefLossOfFreshnessOnlyDelaysIt) {
-  mine(1);
   status = Status::stale;
+  mine(1);
   run(12s);
   status = Status::fresh;
-  run(1900ms);
   EXPECT_EQ(highest, 101);
-  run(200ms);
+  run(100ms);
   EXPECT_EQ(risk.safe_height, 102);
   EXPECT_THAT(holds, testing::IsEmpty());
 }
 
-TEST_F(SafeHeight, OneThatKeepsComingBackIsAHoldAndSoIsAStartWithoutFreshness) {
-  mine(1);
-  for (int i = 0; i < 8; ++i) {
-    for (const Status each : {Status::stale, Status::fresh}) {
-      status = each;
-      run(1s);
-    }
-  }
-  EXPECT_EQ(risk, (Risk{101, 0, std::nullopt, Hold::not_fresh}));
+TEST_F(SafeHeight, AStartWithoutFreshnessIsAHoldAndTellsNoStoredHeight) {
   restart();
   status = Status::stale;
   run(100ms);
-  EXPECT_EQ(risk.hold, Hold::not_fresh);
+  EXPECT_EQ(risk, (Risk{0, 0, std::nullopt, Hold::not_fresh}));
 }
 
 TEST_F(SafeHeight, ARivalThatOnlyTheRelaysKnowHoldsAlsoOnceTheyHaveForgottenIt) {
@@ -191,7 +221,8 @@ TEST_F(SafeHeight, ARivalThatOnlyTheRelaysKnowHoldsAlsoOnceTheyHaveForgottenIt) 
 }
 
 TEST_F(SafeHeight, NothingBecomesSafeWhileTwoRelaysDisagreeOnACloseRival) {
-  word.disputed_level = 101;
+  signers = 2;
+  first_alters = [](wire::Finding& finding) { finding.forks = {wire::Fork{99, 101}}; };
   mine(3);
   run(31s);
   EXPECT_EQ(risk, (Risk{101, 0, std::nullopt, Hold::dark_unknown}));
@@ -227,7 +258,7 @@ TEST_F(SafeHeight, ARivalHoldsAlthoughARestartHasLostItsHeaders) {
     const Entry* entry = ledger::HeaderTree::ancestor(tip, height);
     stored.add_checked(entry->header, entry->hash);
   }
-  tip = stored.best();
+  pools_tip = tip = stored.best();
   headers = std::move(stored);
   restart();
   run(10s);
@@ -255,17 +286,32 @@ TEST_F(SafeHeight, AnOrdinaryRaceHoldsNothingAndItsWinnerWaitsItsOwnTime) {
   winner = grow(winner, 1);
   run(1s);
   tip = winner;
-  run(1s);
+  is_cut = true;
+  run(3s);
   EXPECT_EQ(risk.safe_height, 101);
+  is_cut = false;
   run(5s);
   EXPECT_EQ(risk.safe_height, 103);
   EXPECT_THAT(holds, testing::IsEmpty());
 }
 
+TEST_F(SafeHeight, NorDoesOneInWhichTheMinersAreSplit) {
+  pools_tip = grow(base, 1);
+  pool_heard = now + 1h;
+  is_cut = true;
+  mine(1);
+  run(5min);
+  EXPECT_EQ(highest, 101);
+  EXPECT_THAT(holds, testing::IsEmpty());
+}
+
 TEST_F(SafeHeight, AStoredBlockThatTheHeadersLackMakesNoOtherSafe) {
   watch.emplace(limits, RiskWatch::Memory{ledger::sha256({}), 90});
+  unlisted = 30;
+  word.as_of = kLongAgo;
   run(1s);
   EXPECT_EQ(risk.safe_height, 0);
+  unlisted = 0;
   run(5s);
   EXPECT_EQ(risk.safe_height, 101);
 }

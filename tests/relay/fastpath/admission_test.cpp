@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "fastpath/rig.h"
 #include "wire/former_ticket.h"
+#include "wire/pool_mark.h"
 #include "wire/report.h"
 
 namespace tessera::fastpath {
@@ -142,7 +143,9 @@ TEST_F(Admission, TheKeyringTellsEveryMemberOfALargeRosterApart) {
   roster.pools.clear();
   for (uint32_t i = 0; i < 400; ++i) {
     keys.emplace_back(ledger::sha256(bytes_of(i)).bytes);
-    if (i % 2 == 1) roster.pools.push_back({"", {keys[i - 1].public_key(), keys[i].public_key()}});
+    if (i % 2 == 1)
+      roster.pools.push_back(
+          {std::to_string(i / 2), {keys[i - 1].public_key(), keys[i].public_key()}});
   }
   keyring->load(roster, 0, std::array{relay_key});
   const auto open = [&](const wire::SecretKey& key) {
@@ -151,7 +154,8 @@ TEST_F(Admission, TheKeyringTellsEveryMemberOfALargeRosterApart) {
   };
   for (size_t i = 0; i < keys.size(); ++i) {
     const Sender sender = open(keys[i]).value();
-    EXPECT_TRUE(sender.kind == Sender::Kind::pool && sender.member == i / 2 && sender.proven);
+    EXPECT_TRUE(sender.kind == Sender::Kind::pool && sender.proven);
+    EXPECT_EQ(sender.member, wire::mark_of(std::to_string(i / 2)));
   }
   EXPECT_EQ(open(peer_key).value().kind, Sender::Kind::peer);
   EXPECT_FALSE(open(pool_key));

@@ -1,448 +1,350 @@
-// The share of the mining power that one relay takes for dark.
+// Who is for the blocks of one relay's chain, and how it learns whose each block is.
 #include <gmock/gmock.h>
 
 #include "overview/miners_exchange.h"
-#include "overview/network.h"
-#include "overview/views/summary.h"
 
 namespace tessera::overview {
 namespace {
 
+using ledger::Entry;
+using ledger::Height;
 using testing::ElementsAre;
-using Way = Mining::Way;
-using Said = wire::Life::State;
+using testing::IsEmpty;
+using Proof = Claim::Proof;
+using SiteName = std::pair<std::string, std::string>;
 
-class DarkShare : public testing::Test {
+Claim claim_of(const Entry& entry, const SiteName& by, Proof proof = Proof::signature) {
+  const wire::SiteMark site = proof == Proof::signature ? wire::site_mark_of(by.second) : 0;
+  return {entry.hash, entry.height, wire::mark_of(by.first), site, proof};
+}
+
+const SiteName kNorth{"north", ""};
+const SiteName kSouth{"south", ""};
+
+class Tally : public testing::Test {
  protected:
-  DarkShare() {
-    for (const char* name : {"north", "south", "idle"}) roster.pools.push_back({name});
+  explicit Tally(const ledger::ChainParams& params = ledger::ChainParams::tessera())
+      : tree(params) {
+    for (const char* name : {"north", "south", "idle"})
+      roster.pools.push_back({name, {wire::PublicKey{ledger::sha256(bytes_of_text(name)).bytes}}});
     restart({});
-    mining.begin_anew();
+    run(1s);
   }
 
-  void restart(const Mining::Table& kept, const std::vector<Mining::Table>& peers = {}) {
+  void restart(const Bytes& record) {
     mining = {};
     mining.set_roster(roster);
+    mining.restore(record);
     mining.set_stated(stated);
-    kept.empty() ? mining.doubt_all(now) : mining.restore(kept);
-    const Mining::Table own = mining.miners();
-    std::vector<const Mining::Table*> tables{&own};
-    for (const Mining::Table& table : peers) tables.push_back(&table);
-    mining.adopt(tables, now);
-    started = now;
+    watch = {now};
+  }
+  Chain chain() const { return {tree, *tip}; }
+  const Entry* grow(const Entry* top) {
+    const ledger::Header header{.parent = top->hash, .bits = top->header.bits, .nonce = ++nonce};
+    return tree.add_checked(header, header.hash());
+  }
+  void sign(const SiteName& site, const Entry* block) {
+    const wire::Life life{block->hash, wire::site_mark_of(site.second)};
+    mining.on_life(wire::mark_of(site.first), wire::with_signature(life, {}), chain(), now);
   }
   void run(Duration time) {
     for (const Instant end = now + time; now < end;) {
       now += 1s;
-      for (const std::string& pool : heard) {
-        mining.on_life(pool, life(), Way::direct, now);
-      }
-      mining.review(started, now);
+      mining.review(chain(), watch, now);
+      for (const SiteName& site : following) sign(site, tip);
+      mining.review(chain(), watch, now);
     }
   }
-  // Of each ten blocks, north mines so many and south three.
-  void mine(int tens, int norths = 6) {
+  // Of each ten blocks so many are north's, and the last ones south's. The rest are nobody's.
+  void mine(int tens, int norths = 6, int souths = 4) {
     for (int i = 0; i < 10 * tens; ++i) {
-      run(1s);
-      mining.on_block(next_block(), i % 10 < norths ? "north" : i % 10 >= 7 ? "south" : "", now);
+      tip = grow(tip);
+      if (i % 10 < norths) mining.owners().take(claim_of(*tip, north, proof));
+      if (i % 10 >= 10 - souths) mining.owners().take(claim_of(*tip, kSouth));
+      if (i % 100 == 99) run(1s);
     }
+    run(1s);
   }
-  wire::Life life(Said state = Said::served, uint32_t program = 0) const {
-    return {now.time_since_epoch() / 1ms, state, program};
+  int against_tip() const { return mining.count().steps.at(0).against; }
+  std::optional<Height> safe(double limit = 20) const {
+    const std::optional<uint32_t> depth = mining.count().depth_within(limit);
+    return depth ? std::optional(tip->height - *depth) : std::nullopt;
   }
-  ledger::Hash next_block() { return ledger::sha256(bytes_of(++blocks_mined)); }
-  int dark() const { return mining.unheard(now).back(); }
 
+  ledger::HeaderTree tree;
+  const Entry* tip = tree.root();
+  uint32_t nonce = 0;
   wire::Roster roster;
   PoolPercent stated;
   Mining mining;
-  std::set<std::string> heard{"north", "south"};
+  Mining::Watch watch;
+  SiteName north = kNorth;
+  Proof proof = Proof::signature;
+  std::set<SiteName> following{kNorth, kSouth};
   Instant now{1000h};
-  Instant started;
-  uint64_t blocks_mined = 0;
 };
 
-TEST_F(DarkShare, ItRisesByStepsAndEndsWhenThePoolIsHeard) {
+TEST_F(Tally, ABlockCountsOnlyForThoseWhoHaveSignedItOrADescendant) {
   mine(10);
-  run(1s);
-  EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
-  heard.erase("north");
-  run(6s);
-  EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 0, 0));
-  run(14s);
-  EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 60, 60));
-  EXPECT_THAT(mining.dark_pools(now), ElementsAre("north"));
-  heard.insert("north");
-  run(1s);
-  EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
-}
-
-TEST_F(DarkShare, MissingBlocksFadeItNeitherInThisCutNorInTheNext) {
-  mine(10);
-  run(1s);
-  for (int cut = 0; cut < 2; ++cut) {
-    heard.erase("north");
-    mine(600, 0);
-    EXPECT_EQ(dark(), 60);
-    heard.insert("north");
-    run(5s);
+  EXPECT_EQ(safe(), 100);
+  following.erase(kNorth);
+  const Entry* fork = tip;
+  mine(1, 0, 10);
+  for (const Entry* elsewhere : {fork, fork->parent, grow(grow(fork))}) {
+    sign(kNorth, elsewhere);
+    run(1s);
+    EXPECT_EQ(against_tip(), 60);
+    EXPECT_EQ(safe(), 100);
+    EXPECT_EQ(safe(60), 110);
   }
+  sign(kNorth, grow(tip->parent));
+  run(1s);
+  EXPECT_EQ(safe(), 109);
+  sign(kNorth, fork);
+  run(1s);
+  EXPECT_EQ(safe(), 109) << "an old sign undoes nothing";
 }
 
-TEST_F(DarkShare, NorDoesADetourOnWhichItsBlocksComeByOthers) {
+TEST_F(Tally, ASiteIsDarkAfter20SecondsAndCountsAgainOnceItHasHadTimeForItsBranch) {
   mine(10);
-  run(1s);
-  heard.erase("north");
-  for (int i = 0; i < 600; ++i) {
-    mine(1, 0);
-    mining.on_life("north", life(), Way::signed_only, now);
-    ASSERT_EQ(dark(), 0);
-  }
-  run(20s);
-  EXPECT_EQ(dark(), 60);
-}
-
-TEST_F(DarkShare, TheStatedShareGivesWayToBlocks) {
-  mining.set_stated({{"north", 20}, {"south", 30}});
-  run(1s);
-  EXPECT_NEAR(mining.share_of("north"), 0.2, 1e-9);
-  mine(144);
-  EXPECT_NEAR(mining.share_of("north"), 0.4, 0.001);
-  mine(1000);
-  EXPECT_NEAR(mining.share_of("north"), 0.6, 0.001);
-}
-
-TEST_F(DarkShare, APoolThatWasNeverHeardCountsOnlyWithAStatedShare) {
-  mine(1);
-  run(30s);
-  EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
-  mining.set_stated({{"idle", 25}});
-  run(20s);
-  EXPECT_EQ(dark(), 25);
-}
-
-TEST_F(DarkShare, APoolThatOnlySubmitsIsNotMissedUntilItHasFollowed) {
-  heard.erase("north");
-  mine(10);
-  run(1min);
-  EXPECT_EQ(dark(), 0);
-  mining.on_subscribed("north", Way::direct, now);
-  run(20s);
-  EXPECT_EQ(dark(), 60);
-}
-
-TEST_F(DarkShare, ARunOfBlocksIsThatOfThePoolWhichOfferedTheFirst) {
-  run(1s);
-  for (const auto& [pool, blocks] : {std::pair("north", 30), {"south", 10}}) {
-    for (int i = 0; i < blocks; ++i) mining.on_block(next_block(), i == 0 ? pool : "", now += 5ms);
+  following.erase(kNorth);
+  const Entry* last = tip;
+  mine(1, 0, 10);
+  for (int second = 0; second < 20; ++second) {
+    EXPECT_EQ(mining.count().dark, 0);
+    sign(kNorth, last);
     run(1s);
   }
-  EXPECT_NEAR(mining.share_of("north"), 0.75, 1e-9);
+  EXPECT_EQ(mining.count().dark, 60);
+  EXPECT_THAT(mining.dark_pools(), ElementsAre("north"));
+  following.insert(kNorth);
+  run(Mining::kReturn);
+  EXPECT_EQ(mining.count().dark, 0);
+  EXPECT_EQ(safe(), 100);
+  run(1s);
+  EXPECT_EQ(safe(), 110);
 }
 
-TEST_F(DarkShare, ARestartKeepsItAndMakesNobodyElseDark) {
+TEST_F(Tally, NeitherBlocksNorTimeNorARestartEndTheHoldOfALongCut) {
   mine(10);
+  following.erase(kNorth);
+  mine(900, 0, 10);
+  now += 100 * 24h;
+  restart(mining.record());
+  run(19s);
+  EXPECT_EQ(mining.count().dark, wire::Count::kUnknown);
   run(1s);
-  heard.erase("north");
-  run(20s);
-  const std::vector<Miner> kept = mining.miners();
-  now += 10min;
-  restart(kept);
-  mining.review(started, now);
-  EXPECT_THAT(mining.unheard(now), ElementsAre(90, 90, 90, 60));
-  EXPECT_FALSE(mining.knows(now));
-  run(1s);
-  EXPECT_TRUE(mining.knows(now));
-  EXPECT_THAT(mining.unheard(now), ElementsAre(60, 60, 60, 60));
+  EXPECT_EQ(mining.count().dark, 60);
+  EXPECT_EQ(safe(), 100);
 }
 
-TEST_F(DarkShare, APoolThatHasClosedHoldsNobodyForEver) {
+TEST_F(Tally, TheSharesAreOfTheLast2880BlocksAndASmallClosedPoolFades) {
+  mine(300, 1, 9);
+  mine(288, 3, 7);
+  following.erase(kNorth);
+  mine(1, 0, 10);
+  EXPECT_EQ(against_tip(), 30);
+  following.insert(kNorth);
+  mine(288, 1, 9);
+  following.erase(kNorth);
+  mine(144, 0, 10);
+  EXPECT_EQ(against_tip(), 5);
+  mine(144, 0, 10);
+  EXPECT_EQ(against_tip(), 0);
+}
+
+TEST_F(Tally, UnlistedMinersAreAgainstEveryBlockUnlessAStatedShareIsTheirs) {
+  mine(288, 3, 4);
+  EXPECT_EQ(mining.count().unlisted, 30);
+  EXPECT_EQ(safe(), std::nullopt);
+  EXPECT_EQ(safe(30), tip->height);
+  mining.set_stated({{"north", 55}});
+  run(1s);
+  EXPECT_EQ(mining.count().unlisted, 5);
+  EXPECT_EQ(safe(), tip->height);
+}
+
+TEST_F(Tally, ToHaveBroughtABlockEarnsNoShare) {
+  proof = Proof::brought;
   mine(10);
-  run(1s);
-  heard.clear();
-  mining.on_life("south", life(Said::leaving), Way::direct, now);
-  mining.on_life("south", life(), Way::direct, now + 100ms);
-  run(1min);
-  EXPECT_EQ(dark(), 60) << "south has said that it leaves";
-  run(Mining::kLeave);
-  EXPECT_EQ(dark(), 90) << "it may have come back to a hijack";
-  EXPECT_EQ(mining.unheard(now + kGone).back(), 0);
-  roster.pools.erase(roster.pools.begin());
-  mining.set_roster(roster);
-  EXPECT_EQ(dark(), 30);
+  EXPECT_EQ(mining.count().unlisted, 60);
 }
 
-TEST_F(DarkShare, ALeaveSpeaksOnlyForItsOwnProgram) {
+TEST_F(Tally, AStatedShareIsTheLeastThatCountsAgainst) {
+  mine(288);
+  mining.set_stated({{"idle", 25}, {"north", 10}});
+  run(1s);
+  EXPECT_EQ(against_tip(), 25);
+  following.erase(kNorth);
+  mine(1, 0, 10);
+  EXPECT_EQ(against_tip(), 85);
+}
+
+TEST_F(Tally, AYoungChainsFewBlocksDoNotOutweighTheStatedShares) {
+  mining.set_stated({{"south", 99}});
+  mine(1, 10, 0);
+  following.erase(kNorth);
+  mine(1, 0, 0);
+  EXPECT_LE(against_tip(), 2);
+}
+
+TEST_F(Tally, AnIdleSiteDoesNotSpeakForOneThatMines) {
+  north = {"north", "main"};
+  following.insert(north);
+  mining.set_stated({{"north", 60}, {"south", 40}});
   mine(10);
-  mining.on_life("north", life(Said::served, 1), Way::direct, now);
-  run(1s);
-  heard.erase("north");
-  mining.on_life("north", life(Said::leaving, 1), Way::direct, now);
-  run(20s);
-  EXPECT_EQ(dark(), 60);
-
-  mining.on_life("north", life(Said::served, 2), Way::direct, now);
-  run(1s);
-  mining.on_life("north", life(Said::leaving, 2), Way::direct, now);
-  run(1min);
-  EXPECT_EQ(dark(), 0) << "the third has replaced the first";
+  following.erase(kNorth);
+  mine(1);
+  EXPECT_EQ(against_tip(), 0);
+  following = {kNorth, kSouth};
+  mine(1, 0, 10);
+  EXPECT_EQ(against_tip(), 60);
 }
 
-TEST_F(DarkShare, AClaimCountsThoughAPeerWasJustQuicker) {
-  run(1s);
-  for (int i = 0; i < 8; ++i) {
-    const ledger::Hash block = next_block();
-    mining.on_block(block, "", now);
-    mining.on_claim(block, "north", now + (i < 6 ? 10ms : 2s));
-    mining.on_claim(block, "south", now + (i < 6 ? 20ms : 2s));
-    run(3s);
-  }
-  EXPECT_NEAR(mining.share_of("north"), 0.75, 1e-9);
-  EXPECT_EQ(mining.share_of("south"), 0);
-}
-
-TEST_F(DarkShare, APoolThatGivesNoSignsIsNotMissedBetweenItsSubscriptions) {
-  heard.erase("north");
-  for (int i = 0; i < 5; ++i) {
-    mining.on_subscribed("north", Way::direct, now);
-    run(9s);
-    EXPECT_THAT(mining.unheard(now), ElementsAre(0, 0, 0, 0));
-  }
-  run(11s);
-  EXPECT_EQ(dark(), 50);
-}
-
-TEST_F(DarkShare, OldSignsThatAPeerPassesOnOneByOneHideNothing) {
+TEST_F(Tally, BlocksThatNameNoSiteNeedEverySite) {
+  proof = Proof::offer;
+  following.insert({"north", "spare"});
   mine(10);
-  run(1s);
-  heard.erase("north");
-  wire::Life kept = life();
-  for (int i = 0; i < 10; ++i) {
-    run(5s);
-    kept.time_ms += 100;
-    mining.on_life("north", kept, Way::signed_only, now);
-  }
-  EXPECT_EQ(dark(), 60);
-  mining.on_life("north", life(Said::cut_off), Way::signed_only, now);
-  EXPECT_EQ(dark(), 60) << "it gets no blocks";
-  run(1s);
-  mining.on_life("north", life(), Way::signed_only, now);
-  EXPECT_EQ(dark(), 0);
+  EXPECT_EQ(against_tip(), 0);
+  following.erase(kNorth);
+  mine(1, 0, 10);
+  EXPECT_EQ(against_tip(), 60);
 }
 
-TEST(Summary, HasNoDarkShareWhileTheRelayCannotKnowIt) {
-  Network net;
-  Mining& mining = net.relays[0]->mining();
-  const Instant start = net.now;
-  const auto shown = [&](Duration later) {
-    mining.review(start, start + later);
-    return summary_of(*net.relays[0], start + later)["dark_mining_percent"];
+TEST_F(Tally, AnOldSignBringsBackNoSite) {
+  proof = Proof::offer;
+  mine(300);
+  sign({"north", "closed"}, chain().at(5));
+  mine(1);
+  EXPECT_EQ(against_tip(), 0);
+}
+
+TEST_F(Tally, APoolKeepsItsShareByItsNameOrItsKey) {
+  mine(10);
+  following.erase(kNorth);
+  mine(1, 0, 10);
+  const auto against_with = [&](const std::vector<wire::RosterPool>& pools) {
+    wire::Roster edition;
+    edition.pools = pools;
+    mining.set_roster(edition);
+    run(1s);
+    return against_tip();
   };
-  const Mining::Table outdated{
-      {"north", Miner::State::heard, start - 1min, 60, 100, 1, start - 1min}};
-  mining.restore(outdated);
-  EXPECT_EQ(shown(0s), nullptr);
-  mining.adopt({&outdated}, start);
-  EXPECT_EQ(shown(19s), nullptr);
-  EXPECT_EQ(shown(20s), 60);
+  wire::RosterPool changed = roster.pools[0];
+  changed.name = "renamed";
+  EXPECT_EQ(against_with({roster.pools[1], changed}), 60);
+  EXPECT_EQ(against_with({roster.pools[1]}), 0) << "it has closed";
+  changed.keys = roster.pools[2].keys;
+  EXPECT_EQ(against_with({roster.pools[1], changed}), 55);
 }
 
-// North is dark, and the relay comes back with an empty disk, or with one from before north mined.
-class Returning : public DarkShare {
+TEST_F(Tally, ADamagedRecordIsNone) {
+  mine(10);
+  Bytes record = mining.record();
+  record[50] ^= 1;
+  restart(record);
+  run(1s);
+  EXPECT_EQ(mining.count().unlisted, 100);
+}
+
+class FreeBlocks : public Tally {
  protected:
-  Returning() {
-    run(1s);
-    old = mining.miners();
-    run(Mining::kCurrent);
-    mine(10);
-    run(1s);
-    last_sign = life();
-    heard.erase("north");
-    run(1min);
-    honest = mining.miners();
-  }
-
-  // Each takes one way to hide north or to accuse the idle pool, and keeps to the truth otherwise.
-  std::vector<Mining::Table> lies() const {
-    const std::vector<std::function<void(Miner&)>> ways{
-        [](Miner& north) { north.pool = "stranger"; },
-        [](Miner& north) { north.state = Miner::State::left; },
-        [](Miner& north) { north.state = Miner::State::only_submits; },
-        [](Miner& north) { north.mined = 0; },
-        [](Miner& north) { north.mined = north.seen; },
-        [](Miner& north) { north.life_ms = 0; },
-        [](Miner& north) { north.life_ms -= 3'600'000; },
-        [this](Miner& north) { north.heard = now - kGone + 5s; },
-        [this](Miner& north) { north = {north.pool, Miner::State::heard, now, north.mined, 100}; }};
-    std::vector<Mining::Table> tables{{}, honest};
-    tables.back().push_back({"idle", Miner::State::dark, now, 100, 100});
-    for (const auto& alter : ways) alter(tables.emplace_back(honest).front());
-    return tables;
-  }
-  // What it tells in half a minute, in which the liar passes on north's last signs. -1: nothing.
-  std::set<int> told() {
-    std::set<int> percents;
-    wire::Life sign = last_sign;
-    for (int second = 0; second < 30; ++second, ++sign.time_ms) {
-      mining.on_life("north", sign, Way::signed_only, now);
-      run(1s);
-      percents.insert(mining.knows(now) ? dark() : -1);
-    }
-    return percents;
-  }
-
-  Mining::Table old;
-  Mining::Table honest;
-  wire::Life last_sign;
+  FreeBlocks() : Tally(ledger::ChainParams::regtest()) {}
 };
 
-TEST_F(Returning, OneLiarAmongThreePeersNeitherHidesNorRaisesTheShare) {
-  const Instant start = now;
-  for (const Mining::Table& lie : lies()) {
-    for (const Mining::Table& own : {Mining::Table(), old}) {
-      now = start;
-      restart(own, {lie, honest, honest});
-      EXPECT_THAT(told(), ElementsAre(60));
-    }
+TEST_F(FreeBlocks, ThoseThatNobodyClaimsCountOnceThePoolsMine) {
+  mine(10, 0, 0);
+  EXPECT_EQ(safe(), 100);
+  mine(1, 6, 0);
+  EXPECT_EQ(mining.count().unlisted, 40);
+}
+
+TEST_F(FreeBlocks, WithNoClaimThePoolsThatFollowAreAlike) {
+  mine(10, 0, 0);
+  following.erase(kNorth);
+  mine(1, 0, 0);
+  EXPECT_EQ(against_tip(), 50);
+}
+
+TEST(Owners, ABlockIsTheFirstTimelyClaimantsAndJunkPushesOutOnlyItsSenders) {
+  Owners owners;
+  const Entry block{ledger::sha256({})};
+  EXPECT_FALSE(owners.is_news(claim_of(block, kNorth), false));
+  owners.take(claim_of(block, kNorth, Proof::brought));
+  EXPECT_FALSE(owners.is_news(claim_of(block, kSouth), false));
+  EXPECT_TRUE(owners.is_news(claim_of(block, kSouth), true));
+  ASSERT_TRUE(owners.is_news(claim_of(block, kNorth), false));
+  owners.take(claim_of(block, kNorth, Proof::offer));
+  EXPECT_FALSE(owners.is_news(claim_of(block, kSouth), true));
+
+  const auto junk = [](size_t i) { return Entry{ledger::sha256(bytes_of(i))}; };
+  for (size_t i = 0; i <= Owners::kMostAwaited; ++i) owners.take(claim_of(junk(i), kSouth));
+  EXPECT_NE(owners.find(block.hash), nullptr);
+  EXPECT_EQ(owners.find(junk(0).hash), nullptr);
+  EXPECT_NE(owners.find(junk(1).hash), nullptr);
+}
+
+// North has been cut off for a day and more, and the relay comes back with an empty disk.
+class Returning : public Tally {
+ protected:
+  void lose_disk(int tens_in_the_cut = 400) {
+    mine(10);
+    following.erase(kNorth);
+    mine(tens_in_the_cut, 0, 10);
+    mining.set_forks({wire::Fork{3000, 4090}});
+    honest = mining;
+    restart({});
   }
-}
-
-TEST_F(Returning, BesideOneHonestPeerItTellsTheTruthOrNothing) {
-  const Instant start = now;
-  for (const Mining::Table& lie : lies()) {
-    for (const Mining::Table& own : {Mining::Table(), old}) {
-      now = start;
-      restart(own, {lie, honest});
-      EXPECT_THAT(told(), testing::Each(testing::AnyOf(60, -1)));
-    }
-  }
-  now = start;
-  restart(old, {honest, honest});
-  EXPECT_THAT(told(), ElementsAre(60));
-}
-
-TEST_F(Returning, IfOnlyOnePeerHasKeptItsDiskThatDoesNotOutweighTheStatedShares) {
-  stated = {{"north", 60}, {"south", 30}};
-  const Instant start = now;
-  for (const Mining::Table& lie : lies()) {
-    now = start;
-    restart({}, {lie, {}});
-    run(20s);
-    EXPECT_TRUE(!mining.knows(now) || (dark() >= 60 && dark() < 65)) << dark();
-  }
-  stated["idle"] = 10;
-  now = start;
-  restart({}, {honest, {}});
-  run(20s);
-  EXPECT_TRUE(mining.knows(now)) << "the peer has no word of that pool";
-  EXPECT_EQ(dark(), 70);
-}
-
-TEST_F(Returning, WithNoStatedSharesItBelievesNoLonePeerAndIsNoWitnessForIt) {
-  const Instant start = now;
-  std::vector<Mining::Table> tables = lies();
-  tables.push_back(honest);
-  for (const Mining::Table& lone : tables) {
-    now = start;
-    restart({}, {lone});
-    EXPECT_THAT(told(), ElementsAre(-1));
-    const Mining::Table emptied = mining.miners();
-    restart(emptied, {lone});
-    EXPECT_THAT(told(), ElementsAre(-1)) << "after a restart";
-    restart({}, {lone, emptied, emptied});
-    EXPECT_THAT(told(), ElementsAre(-1)) << "at the next emptied relay";
-    restart(emptied, {lone, honest, honest});
-    EXPECT_THAT(told(), ElementsAre(60)) << "once witnesses are back";
-  }
-}
-
-TEST_F(Returning, ItKnowsWhileAllAreHeardAndOfAShareOnceItHasCountedThat) {
-  honest.front().mined = 0;
-  restart({}, {honest});
-  mining.on_block(next_block(), "idle", now);
-  for (const int tens : {27, 2}) {
-    heard.insert("north");
-    run(1s);
-    EXPECT_THAT(told(), ElementsAre(0));
-    mine(tens);
-    heard.erase("north");
-    run(20s);
-    EXPECT_EQ(mining.knows(now), tens == 2);
-  }
-  EXPECT_NEAR(dark(), 60, 1);
-}
-
-TEST_F(Returning, ItsDoubtEndsWithStatedSharesAShorterRosterOrADay) {
-  restart({}, {honest});
-  run(20s);
-  const Mining doubting = mining;
-  ASSERT_FALSE(mining.knows(now));
-  mining.set_stated({{"north", 55}, {"south", 30}});
-  EXPECT_THAT(told(), ElementsAre(55));
-  mining = doubting;
-  run(kGone);
-  EXPECT_TRUE(mining.knows(now));
-  now = started;
-  mining = doubting;
-  roster.pools = {{"south"}};
-  mining.set_roster(roster);
-  run(20s);
-  EXPECT_TRUE(mining.knows(now));
-}
-
-TEST_F(Returning, ALonePeerCannotPassOffOldSignsAsNew) {
-  stated = {{"north", 60}, {"south", 30}};
-  honest.front() = {"north", Miner::State::heard, now, 60, 100, last_sign.time_ms, now};
-  restart({}, {honest});
-  for (int second = 0; second < 30; ++second) {
-    run(1s);
-    last_sign.time_ms += 1000;
-    mining.on_life("north", last_sign, Way::signed_only, now);
-  }
-  EXPECT_EQ(dark(), 60);
-}
-
-TEST_F(Returning, NorSetTheSharesOfANewNetwork) {
-  honest.front().mined = 0;
-  mining = {};
-  mining.set_roster(roster);
-  const Mining::Table none;
-  mining.adopt({&none, &honest}, now);
-  heard.insert("north");
-  mine(1);
-  run(1s);
-  heard.erase("north");
-  run(20s);
-  EXPECT_THAT(told(), ElementsAre(60));
-}
-
-TEST_F(Returning, ItWaitsForEveryPeerThatItHearsAndWeighsALateOne) {
-  for (int i = 0; i < 60; ++i) {
-    roster.pools.push_back({std::to_string(i)});
-    honest.push_back({std::to_string(i), Miner::State::only_submits, now, 0, 100});
-  }
-  restart(honest);
-  Mining knowing = mining;
-  Mining hiding;
-  mining = {};
-  mining.set_roster(roster);
-  MinersExchange exchange(mining);
-  const auto ask = [&](const std::vector<wire::RelayId>& peers, wire::RelayId answers) {
-    for (int page = 0; page < 4; ++page) {
+  // Each peer answers from the honest table, and the first then alters its pages.
+  void catch_up(wire::RelayId peers, const std::function<void(Miners&)>& alter) {
+    MinersExchange own(mining);
+    const auto verify = [&](const Claim& claim) {
+      return honest.owners().find(claim.block)->pool == claim.pool;
+    };
+    for (int second = 0; second < 100; ++second) {
+      watch.lacks_claims = false;
+      for (wire::RelayId peer = 0; peer < peers; ++peer) {
+        while (const auto ask = own.take_question(peer, chain(), now)) {
+          Miners page = MinersExchange(honest).answer(*ask, chain());
+          if (peer == 0) alter(page);
+          own.on_answer(peer, 4, page, chain(), verify);
+        }
+        watch.lacks_claims |= own.awaits(peer, now);
+      }
       run(1s);
-      const auto asks = exchange.advance(peers, 4, now);
-      if (!asks.contains(answers)) continue;
-      const MinersExchange its(answers == 0 ? hiding : knowing);
-      exchange.on_answer(answers, its.answer(asks.at(answers), now), now);
+      ASSERT_LE(safe().value_or(0), 100);
     }
-    return mining.knows(now) ? dark() : -1;
-  };
-  EXPECT_EQ(ask({0, 1}, 0), -1);
-  EXPECT_THAT(mining.miners(), testing::IsEmpty()) << "others must not take it for a witness";
-  EXPECT_EQ(ask({0}, 0), 0) << "a new network looks so";
-  EXPECT_EQ(ask({0, 1}, 1), 0) << "one witness";
-  EXPECT_EQ(ask({0, 1, 2}, 2), 60);
-  EXPECT_EQ(mining.miners().size(), honest.size());
+  }
+  static void give_all_to_south(Miners& page) {
+    for (Claim& claim : page.claims) claim.pool = wire::mark_of("south");
+    page.top = UINT32_MAX;
+    page.forks = {wire::Fork{1, UINT32_MAX}};
+  }
+
+  Mining honest;
+};
+
+TEST_F(Returning, OneHonestPeerIsEnoughBesideALiar) {
+  lose_disk();
+  catch_up(2, give_all_to_south);
+  EXPECT_EQ(mining.count().dark, 60);
+  EXPECT_THAT(mining.earlier_forks(), ElementsAre(wire::Fork{3000, 4090}));
+}
+
+TEST_F(Returning, ClaimsWithoutASignatureNeedTwo) {
+  proof = Proof::offer;
+  lose_disk(2);
+  catch_up(2, give_all_to_south);
+  EXPECT_EQ(mining.count().unlisted, 50);
+  restart({});
+  catch_up(3, give_all_to_south);
+  EXPECT_EQ(mining.count().dark, 60);
+}
+
+TEST_F(Returning, ALonePeerNamesNoFork) {
+  lose_disk();
+  catch_up(1, [](Miners& page) { page.top = 0; });
+  EXPECT_THAT(mining.earlier_forks(), IsEmpty());
 }
 
 }  // namespace

@@ -1,33 +1,51 @@
 """The rules of docs/exchanges.md: the streams of --api, and the safe height."""
 import itertools
+import math
 
 from checker.rules import Rule
 from checker.timeline import overdue, union
 
-VOUCHING_S = 3  # The least time from a block until it is safe.
+TELLING_S = 0.5  # A pool may sign its tip before its line is read.
 DARK_AFTER_S, WORD_S = 20, 8  # The second is for the relays to agree, and to tell a client.
 MOST_DARK = 0.2 / 0.85  # Found blocks make up a seventh of the shares at most.
 
 
-def dark_spells(history, clients):
-    """When so many pools were cut off from everyone. A pool is excused after a clean stop."""
-    pools = [client for client in clients if "pool" in client.role]
+def dark_spells(history, pools):
+    """When so many pools were cut off from everyone."""
     for line in history.of("dark"):
-        count = 0
-        for pool in (pool for pool in pools if pool.who in line["pools"]):
-            stops = [each["t"] for each in history.of("down", pool.who) if each["how"] == "SIGTERM"]
-            since = max((time for time in stops if time < line["t"]), default=0)
-            count += bool(overdue(pool.fresh & history.inside(since, line["t"]), 3))
-        if count > MOST_DARK * len(pools):
+        if sum(pool.who in line["pools"] for pool in pools) > MOST_DARK * len(pools):
             cut, healing = (history.of(kind) for kind in ("cut", "healing"))
             yield [next(c["t"] for c in of if c["id"] == line["id"]) for of in (cut, healing)]
+
+
+def first_on(history, pool):
+    """When each block was first the pool's tip, or below that."""
+    times = {}
+    for line in pool.of("tip"):
+        if history.is_valid(tip := line["e"]["hash"]):
+            new = itertools.takewhile(lambda block: block not in times, history.lineage(tip))
+            times.update(dict.fromkeys(list(new), line["t"]))
+    return times
+
+
+class Truth:
+    """Of the pools, which have equal shares."""
+
+    def __init__(self, history, clients):
+        pools = [client for client in clients if "pool" in client.role]
+        self.spells = list(dark_spells(history, pools))
+        self.times = [first_on(history, pool) for pool in pools]
+
+    def share_against(self, block, time):
+        lacking = sum(each.get(block, math.inf) > time + TELLING_S for each in self.times)
+        return lacking / len(self.times)
 
 
 class Books:
     """An exchange's, which counts each block of its chain up to the safe height."""
 
-    def __init__(self, history, mesh, spells):
-        self.history, self.mesh, self.spells = history, mesh, spells
+    def __init__(self, history, mesh, truth):
+        self.history, self.mesh, self.truth = history, mesh, truth
         self.safe, self.counted = 0, set()
 
     def take(self, line, top):
@@ -40,9 +58,9 @@ class Books:
             history.counts["blocks counted as safe"] += 1
             self.counted.add(block)
             came = self.mesh.arrival.get(block, 0)
-            if time < came + VOUCHING_S:
-                history.broke(Rule.RISK_EARLY, line, f"{history.name(block)} {time - came:.1f} s")
-            if any(cut + 0.2 < came and time < healing for cut, healing in self.spells):
+            if history.height(block) and (share := self.truth.share_against(block, time)) > 0.2:
+                history.broke(Rule.RISK_EARLY, line, f"{history.name(block)} without {share:.0%}")
+            if any(cut + 0.2 < came and time < healing for cut, healing in self.truth.spells):
                 history.broke(Rule.RISK_DARK, line, history.name(block))
 
 
@@ -78,10 +96,10 @@ def check_risk_lines(history, client, run):
             history.broke(Rule.RISK_RIVAL, line, f"{event} with a fork at {max(forks)}")
 
 
-def check_follower(history, mesh, client, spells):
+def check_follower(history, mesh, client, truth):
     top = None
     for run in client.runs:
-        books, top = Books(history, mesh, spells), top if run["disk"] == "kept" else None
+        books, top = Books(history, mesh, truth), top if run["disk"] == "kept" else None
         check_risk_lines(history, client, run)
         for line in client.of("risk", "connect", "disconnect", run=run):
             event = line["e"]
@@ -93,7 +111,7 @@ def check_follower(history, mesh, client, spells):
     last = lines[-1]["e"]
     if last["hold"] != "rival" and last["safe_height"] != history.height(mesh.tip):
         history.broke(Rule.RISK_END, lines[-1], last)
-    for cut, healing in spells:
+    for cut, healing in truth.spells:
         due = history.inside(cut + DARK_AFTER_S + WORD_S, healing) & overdue(client.fresh, WORD_S)
         free = union(
             history.inside(line["t"], min(run["end"], history.next_after(line["t"], lines)))
@@ -106,11 +124,11 @@ def check_follower(history, mesh, client, spells):
         history.broke_during(Rule.RISK_HOLD, client.who, due & free)
 
 
-def check_reader(history, mesh, lines, spells):
+def check_reader(history, mesh, lines, truth):
     top = history.of("call")[0]["hashes"][-1]
     for _, stream in itertools.groupby(lines, key=lambda line: line["stream"]):
         history.counts["streams of the API"] += 1
-        books = Books(history, mesh, spells)
+        books = Books(history, mesh, truth)
         for line in stream:
             event = line["e"]
             if event["event"] in ("connect", "disconnect"):
@@ -133,13 +151,13 @@ def check_reader(history, mesh, lines, spells):
 
 
 def check_exchanges(history, mesh, clients):
-    spells = list(dark_spells(history, clients))
+    truth = Truth(history, clients)
     for client in clients:
         if not client.is_bridge:
-            check_follower(history, mesh, client, spells)
+            check_follower(history, mesh, client, truth)
         for rests in (False, True) if "api" in client.role and not client.runs[-1]["old"] else ():
             lines = [line for line in history.of("api", client.who) if line["rests"] == rests]
-            if (top := check_reader(history, mesh, lines, spells)) != mesh.tip:
+            if (top := check_reader(history, mesh, lines, truth)) != mesh.tip:
                 text = f"its reader is at {history.name(top)}"
                 history.broke(Rule.END, {"who": client.who, "t": history.end}, text)
     for line in history.of("api_refusal"):

@@ -45,7 +45,7 @@ class Rule(Enum):
     API_ORDER = "a line of --api does not fit the reader's top block, or has another id"
     API_BLOCK = "--api gives wrong bytes, or a block that no relay holds"
     API_REFUSED = "--api refuses a reader for good, although the relays keep every block"
-    RISK_EARLY = "a block counts as safe within 3 s of reaching a relay"
+    RISK_EARLY = "a block counts as safe before pools with 80% of the power have had it"
     RISK_DARK = "a block counts as safe although over a fifth of the pools was cut off before it"
     RISK_HOLD = "a fresh client tells no hold 28 s after such a cut"
     RISK_STALE = "the safe height rises while the client is not fresh"

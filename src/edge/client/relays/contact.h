@@ -30,6 +30,7 @@
 namespace tessera::client {
 
 class Contact;
+class LifeSigns;
 
 // What all of a client's contacts share.
 struct Context {
@@ -43,6 +44,7 @@ struct Context {
   Instant beat;  // a moment in the past, of this client's own choosing
   // A poll is about to leave by a path that works. It is for upkeep that must not grow old.
   std::function<void(const Contact&, transfer::Source&, wire::WaitingRiders&, Instant)> before_poll;
+  LifeSigns* signs = nullptr;  // It is told what becomes of each submitted block.
   // While no relay answers directly, some unanswered polls carry it. Its tag is not yet hidden.
   std::optional<wire::Call> call;
 };

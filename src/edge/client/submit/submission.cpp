@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/life_signs.h"
 #include "client/submit/transaction_sender.h"
 #include "client/timers.h"
 #include "wire/branch.h"
@@ -312,6 +313,8 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
           (!burst && !uploads_.has_room(plan->datagrams())))
         plan = nullptr;
     }
+    if (!route.taker->relay() && !carried && !answered_)
+      context_.signs->before_deposit(prepared_->hash(), route.path->channel.path, now);
     push(route, plan, burst ? Priority::burst : Priority::push, now);
   }
 }
@@ -397,10 +400,10 @@ void Submission::note_answer(Instant now) {
   blind_at_ = now + kAnswerLife * patience_;
 }
 
-void Submission::note_delivered(Instant now) {
-  if (std::exchange(delivered_at_, std::min(delivered_at_, now)) == kNever) {
-    if (!carried) context_.listener.on_delivered(prepared_->hash());
-  }
+void Submission::note_delivered(wire::RelayId to, Instant now) {
+  if (std::exchange(delivered_at_, std::min(delivered_at_, now)) != kNever || carried) return;
+  context_.signs->on_delivered(prepared_->hash(), to, now);
+  context_.listener.on_delivered(prepared_->hash());
 }
 
 void Submission::note_withheld(wire::RelayId relay) {
@@ -417,7 +420,8 @@ void Submission::on_status(const Taker& taker, const wire::OfferStatus& status, 
   note_answer(now);
   if (status.state == State::deferred) deferred_because_ = printable(status.reason);
   accepted_ |= status.state == State::received;
-  if (status.state == State::received || status.state == State::deferred) note_delivered(now);
+  if (status.state == State::received || status.state == State::deferred)
+    note_delivered(*taker.relay(), now);
   target->needs_pages = std::ranges::equal(status.reason, bytes_of_text(wire::kDeepForkReason));
   if (std::ranges::equal(status.reason, bytes_of_text(wire::kSideBranchReason))) {
     target->withholds = true;
@@ -434,7 +438,7 @@ void Submission::on_receipt(const wire::Receipt& receipt, Instant now) {
   const auto asked = context_.stamps.made_within(receipt.nonce, kReceiptLife, now);
   if (!asked || result_) return;
   note_answer(now);
-  note_delivered(now);
+  note_delivered(receipt.relay, now);
   accepted_ = true;
   if (receipts_.empty()) alone_at_ = now + 2 * kReceiptLife;
   std::erase_if(receipts_, [&](const auto& other) { return other.second < now - kReceiptLife; });

@@ -142,7 +142,7 @@ class Submission {
   Instant blind_at(Instant now) const;
   std::vector<wire::Path> silent_carriers() const;
   void note_answer(Instant now);
-  void note_delivered(Instant now);
+  void note_delivered(wire::RelayId to, Instant now);
   void note_withheld(wire::RelayId relay);
   std::set<wire::RelayId> rejecters() const;
   size_t askable_relays() const;

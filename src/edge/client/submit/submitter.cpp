@@ -2,6 +2,8 @@
 
 #include <boost/range/iterator_range_core.hpp>
 
+#include "client/life_signs.h"
+
 namespace tessera::client {
 namespace {
 
@@ -198,9 +200,8 @@ Instant Submitter::advance(Instant now) {
       continue;
     }
     if (it->result()->state == SubmitResult::State::saved) getting_on.insert(it->prepared().hash());
-    const auto answers = [&](const Taker* taker) { return taker->best_path(now) != nullptr; };
-    const bool failed = it->result()->state == SubmitResult::State::timed_out && it->stuck(now);
-    if (!it->carried) failed_at_ = failed && std::ranges::any_of(takers_, answers) ? now : kLongAgo;
+    if (it->result()->state == SubmitResult::State::rejected)
+      context_.signs->on_rejected(it->prepared().hash());
     if (!it->carried) context_.listener.on_submitted(*it->result());
     auto entry = by_hash_.lower_bound(it->prepared().hash());
     while (entry->second != &*it) ++entry;

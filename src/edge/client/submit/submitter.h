@@ -58,8 +58,6 @@ class Submitter {
   bool stuck(Instant now) const {
     return std::ranges::any_of(submissions_, [&](const auto& each) { return each.stuck(now); });
   }
-  // When its own last block timed out though relays answered, and none got it. Else kLongAgo.
-  Instant failed_at() const { return failed_at_; }
   // Whether to measure the uplink although it is in use.
   bool needs_rate() const;
 
@@ -80,7 +78,6 @@ class Submitter {
   Uploads& uploads_;
   BlindPusher blind_{uploads_, context_.outbox};
   Branches branches_;
-  Instant failed_at_ = kLongAgo;
   std::vector<Taker*> takers_;
   std::vector<Pending> waiting_;       // for another body of the same hash
   std::list<Submission> submissions_;  // the oldest first

@@ -5,6 +5,10 @@
 namespace tessera::overview {
 namespace {
 
+Json percent_of(uint8_t percent) {
+  return percent != wire::Count::kUnknown ? Json(percent) : Json();
+}
+
 using ByRoute = std::array<uint64_t, kRouteNames.size()>;
 
 template <class Unit = uint64_t>
@@ -114,9 +118,9 @@ Json summary_of(const Overview& overview, Instant now) {
       {"incident_nodes", json_of(struck_nodes, Route::neighbours)},
       {"incident_mining", json_of(struck_ppm, Route::neighbours, 1e6)},
       {"incident_ases", ases},
-      {"dark_mining_percent",
-       overview.mining().knows(now) ? Json(overview.mining().unheard(now).back()) : Json()},
-      {"dark_pools", overview.mining().dark_pools(now)},
+      {"dark_mining_percent", percent_of(overview.mining().count().dark)},
+      {"unlisted_mining_percent", percent_of(overview.mining().count().unlisted)},
+      {"dark_pools", overview.mining().dark_pools()},
       {"waits",
        {{"bounds_s", bounds},
         {"relay", json_of(overview.blocks().totals().relays)},

@@ -5,100 +5,174 @@
 namespace tessera::slowpath {
 namespace {
 
-using State = wire::Life::State;
-using Way = overview::Mining::Way;
+using overview::Claim;
 
 constexpr Duration kReviewPeriod = 200ms;
 // Signs that come within this share a datagram to a peer.
 constexpr Duration kGathering = 50ms;
 // A pool that hears nothing sends the same sign in many ways.
 constexpr Duration kLeastGap = 400ms;
+// A check takes 60 us, so pools may have a tenth of the time for those, and peers another.
+constexpr Duration kCheckCost = 600us;
+constexpr Duration kAnswerCost = 4ms;
+// A full window has 330 KB, and is then written with every block.
+constexpr double kKeptBytesPerS = 23'000;
+constexpr Duration kLeastKeepPeriod = 1s;
 
 }  // namespace
 
-void LifeDesk::reload() {
-  pools_.clear();
-  roster_ = context_.identity.roster;
-  for (const wire::RosterPool& listed : roster_->pools)
-    pools_[overview::mark_of(listed.name)] = {&listed};
+bool LifeDesk::affords(const fastpath::Sender& sender, Duration cost, Instant now) {
+  const Ration::Asker who{Party::of(sender, {})};
+  if (!checks_.allows(who, now)) {
+    context_.count("signs_put_off");
+    return false;
+  }
+  checks_.spend(who, cost, now);
+  return true;
 }
 
-void LifeDesk::take(const Pool& pool, const wire::SignedLife& signed_life, Way way, Instant now) {
-  const wire::Life life = wire::peek<wire::Life>(signed_life).value();
-  const std::string& name = pool.listed->name;
-  const auto signs = [&](const wire::PublicKey& key) {
-    return wire::signed_by<wire::Life>(signed_life, roster_->chain, key);
-  };
-  if (way != Way::signed_only ||
-      (life.state != State::cut_off && mining_.is_news(name, life, now) &&
-       std::ranges::any_of(pool.listed->keys.all(), signs)))
-    mining_.on_life(name, life, way, now);
+std::optional<bool> LifeDesk::verify(wire::PoolMark pool, const wire::SignedLife& life,
+                                     const fastpath::Sender& sender, Instant now) {
+  const wire::RosterPool* listed = context_.pool(pool);
+  if (listed == nullptr) return false;
+  for (const wire::PublicKey& key : listed->keys.all()) {
+    if (!affords(sender, kCheckCost, now)) return std::nullopt;
+    if (wire::signed_by<wire::Life>(life, context_.roster().chain, key)) return true;
+  }
+  return false;
 }
 
-void LifeDesk::pass_on(Pool& pool, const wire::Alive& alive, Instant now) {
-  const bool is_last = wire::peek<wire::Life>(alive.life).value().state == State::leaving;
-  if (alive.pass_to == 0 || (now < pool.passed_on + kLeastGap && !is_last)) return;
-  pool.passed_on = now;
+Claim LifeDesk::claim_of(const ledger::Hash& block, wire::PoolMark pool, Claim::Proof proof) const {
+  const ledger::Entry* entry = inventory_.find_validated(block);
+  return {
+      .block = block, .height = entry != nullptr ? entry->height : 0, .pool = pool, .proof = proof};
+}
+
+void LifeDesk::on_offer(const wire::Offer& offer, wire::PoolMark pool) {
+  const ledger::Hash block = offer.info.header.hash();
+  if (offer.claim == wire::Claim::passed_on ||
+      !ledger::has_claimed_work(offer.info.header, block, context_.roster().chain))
+    return;
+  const Claim claim = claim_of(
+      block, pool, offer.claim == wire::Claim::mined ? Claim::Proof::offer : Claim::Proof::brought);
+  overview::Owners& owners = mining_.owners();
+  if (owners.is_news(claim, true) && owners.is_news(claim, !intake_.has_heard_of(block)))
+    owners.take(claim);
+}
+
+// An honest peer passes on only a claim that was in time, and an honest pool makes only true ones.
+bool LifeDesk::take(wire::PoolMark pool, const wire::SignedLife& life,
+                    const fastpath::Sender& sender, Instant now) {
+  const auto [block, site, is_claim] = wire::peek<wire::Life>(life).value();
+  if (!is_claim) {
+    if (!mining_.has_taken(pool, life) && verify(pool, life, sender, now) != true) return false;
+    mining_.on_life(pool, life, chain(), now);
+    return true;
+  }
+  Claim claim = claim_of(block, pool, Claim::Proof::signature);
+  claim.site = site;
+  claim.signature = wire::signature_of(life);
+  overview::Owners& owners = mining_.owners();
+  if (!owners.is_news(claim, true) || verify(pool, life, sender, now) != true ||
+      !owners.is_news(claim,
+                      sender.kind == fastpath::SenderKind::peer || !intake_.has_heard_of(block)))
+    return false;
+  owners.take(claim);
+  return true;
+}
+
+// A claim goes to all, and at once if it can still be ahead of its block.
+void LifeDesk::pass_on(wire::PoolMark pool, const wire::Alive& alive, Instant now) {
+  const wire::Life life = wire::peek<wire::Life>(alive.life).value();
+  if (!life.is_claim && (alive.pass_to == 0 || !mining_.has_taken(pool, alive.life) ||
+                         !passed_on_.try_emplace({pool, life.site}, now).second))
+    return;
+  const bool is_urgent = life.is_claim && !intake_.has_heard_of(life.block);
   tell_at_ = std::min(tell_at_, now + kGathering);
   for (auto& [id, peer] : mesh_.peers()) {
-    if ((alive.pass_to >> id & 1) == 0 || !peer.heard()) continue;
+    if (!peer.heard() || (!life.is_claim && (alive.pass_to >> id & 1) == 0)) continue;
     wire::Lives& untold = untold_[id];
-    untold.lives.push_back({overview::mark_of(pool.listed->name), alive.life});
-    if (untold.lives.size() == untold.lives.capacity())
+    untold.lives.push_back({pool, alive.life});
+    if (is_urgent || untold.lives.size() == untold.lives.capacity())
       peer.channel().send(std::exchange(untold, {}));
   }
 }
 
-bool LifeDesk::from_pool(const wire::Sealed& sealed, const fastpath::Sender& sender, bool carried,
-                         Instant now) {
-  // The keyring takes a new roster a moment before the slow path does.
-  if (sender.member >= roster_->pools.size()) return false;
-  const std::string& name = roster_->pools[sender.member].name;
-  const Way way = !sender.proven ? Way::signed_only : carried ? Way::carried : Way::direct;
-  if (sender.proven && sealed.type() == wire::Type::subscribe)
-    mining_.on_subscribed(name, way, now);
-  wire::dispatch(sealed, [&](const wire::Offer& offer) {
-    if (offer.claim == wire::Claim::mined) mining_.on_claim(offer.info.header.hash(), name, now);
-  });
+bool LifeDesk::from_pool(const wire::Sealed& sealed, const fastpath::Sender& sender, Instant now) {
+  if (context_.pool(sender.member) == nullptr) return false;
+  wire::dispatch(sealed, [&](const wire::Offer& offer) { on_offer(offer, sender.member); });
   return wire::dispatch(sealed, [&](const wire::Alive& alive) {
-    Pool& pool = pools_.at(overview::mark_of(name));
-    take(pool, alive.life, way, now);
-    pass_on(pool, alive, now);
+    if (take(sender.member, alive.life, sender, now)) pass_on(sender.member, alive, now);
   });
 }
 
-void LifeDesk::on_lives(const wire::Lives& lives, Instant now) {
-  for (const auto& [mark, life] : lives.lives) {
-    if (const auto pool = pools_.find(mark); pool != pools_.end())
-      take(pool->second, life, Way::signed_only, now);
+bool LifeDesk::from_peer(Peer& peer, const wire::Sealed& sealed, const fastpath::Sender& sender,
+                         Instant now) {
+  return wire::dispatch(
+      sealed,
+      [&](const wire::Lives& lives) {
+        for (const auto& [pool, life] : lives.lives) take(pool, life, sender, now);
+      },
+      [&](const overview::AskMiners& ask) {
+        if (affords(sender, kAnswerCost, now)) peer.channel().send(exchange_.answer(ask, chain()));
+      },
+      [&](const overview::Miners& page) {
+        if (mesh_.is_old(peer, sealed.envelope.pass, now)) return;
+        exchange_.on_answer(peer.id, mesh_.peers().size(), page, chain(), [&](const Claim& claim) {
+          return verify(claim.pool, claim.life(), sender, now);
+        });
+        ask(peer, now);
+      });
+}
+
+overview::Origin LifeDesk::on_accepted(const ledger::Entry& entry) {
+  mining_.owners().on_validated(entry);
+  const Claim* claim = mining_.owners().find(entry.hash);
+  const wire::RosterPool* pool = claim != nullptr ? context_.pool(claim->pool) : nullptr;
+  return pool != nullptr ? overview::Origin{pool->name, claim->counts()} : overview::Origin{};
+}
+
+void LifeDesk::ask(Peer& peer, Instant now) {
+  if (listening_since_ == kNever || !peer.heard()) return;
+  if (const auto question = exchange_.take_question(peer.id, chain(), now))
+    peer.channel().send(*question);
+}
+
+// From the blocks on this relay's own disk, which are all that an earlier release has kept.
+void LifeDesk::seed() {
+  for (const overview::Block& block : block_log_.history().blocks) {
+    const Claim claim{block.hash, block.height, wire::mark_of(block.pool), 0, Claim::Proof::offer};
+    if (!block.pool.empty() && mining_.owners().is_news(claim, true)) mining_.owners().take(claim);
   }
 }
 
-void LifeDesk::on_ask(Peer& peer, const overview::AskMiners& ask, Instant now) const {
-  peer.channel().send(exchange_.answer(ask, now));
+void LifeDesk::keep(Instant now) {
+  if (now < keep_at_ || listening_since_ == kNever) return;
+  if (std::exchange(changes_kept_, mining_.changes()) != mining_.changes()) writer_.on_changed();
+  writer_.advance(now, [&](const Host::OnWritten& done) {
+    const Bytes record = mining_.record();
+    keep_at_ = now + std::max(kLeastKeepPeriod,
+                              from_seconds(static_cast<double>(record.size()) / kKeptBytesPerS));
+    context_.host.keep(Host::Memo::miners, record, done);
+  });
 }
 
-void LifeDesk::on_miners(const Peer& peer, const overview::Miners& page, Instant now) {
-  exchange_.on_answer(peer.id, page, now - peer.source->path.rtt() / 2);
-  review_at_ = now;
-}
-
-void LifeDesk::ask_peers(Instant now) {
-  std::vector<wire::RelayId> heard;
-  for (const auto& [id, peer] : mesh_.peers()) {
-    if (peer.heard()) heard.push_back(id);
+void LifeDesk::review(Instant now) {
+  review_at_ = now + kReviewPeriod;
+  if (!std::exchange(has_record_, true)) seed();
+  overview::Mining::Watch watch{listening_since_};
+  for (auto& [id, peer] : mesh_.peers()) {
+    ask(peer, now);
+    watch.lacks_claims |= peer.heard() && exchange_.awaits(id, now);
   }
-  for (const auto& [id, ask] : exchange_.advance(heard, mesh_.peers().size(), now))
-    mesh_.peers().at(id).channel().send(ask);
+  mining_.review(chain(), watch, now);
+  std::erase_if(passed_on_, [&](const auto& each) { return now >= each.second + kLeastGap; });
+  keep(now);
 }
 
 Instant LifeDesk::advance(bool listens, Instant now) {
   const Instant since = listens ? std::min(listening_since_, now) : kNever;
-  if (std::exchange(listening_since_, since) != since || now >= review_at_) {
-    review_at_ = now + kReviewPeriod;
-    if (listens) ask_peers(now);
-    mining_.review(listening_since_, now);
-  }
+  if (std::exchange(listening_since_, since) != since || now >= review_at_) review(now);
   if (now < tell_at_) return tell_at_;
   for (const auto& [id, untold] : std::exchange(untold_, {})) {
     if (!untold.lives.empty() && mesh_.peers().contains(id))

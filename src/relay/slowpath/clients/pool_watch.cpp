@@ -9,16 +9,17 @@ constexpr Duration kProbePeriod = 5s;
 }  // namespace
 
 void PoolWatch::reload(Instant now) {
-  std::map<std::string, Pool> before;
-  for (const Pool& pool : pools_) before.emplace(pool.shown.name, pool);
-  pools_.clear();
-  offers_.clear();
-  for (const wire::RosterPool& listed : context_.roster().pools) {
-    pools_.push_back(before.try_emplace(listed.name, Pool{{listed.name}, now}).first->second);
-  }
+  std::erase_if(pools_, [&](const auto& each) { return context_.pool(each.first) == nullptr; });
+  for (const wire::RosterPool& listed : context_.roster().pools)
+    pools_.try_emplace(wire::mark_of(listed.name), Pool{{listed.name}, now});
 }
 
-void PoolWatch::on_heard(size_t pool, bool carried, Instant now) {
+PoolWatch::Pool* PoolWatch::find(wire::PoolMark pool) {
+  const auto found = pools_.find(pool);
+  return found != pools_.end() ? &found->second : nullptr;
+}
+
+void PoolWatch::on_heard(wire::PoolMark pool, bool carried, Instant now) {
   if (Pool* found = find(pool)) {
     found->heard = now;
     if (!carried) found->heard_directly = now;
@@ -26,7 +27,7 @@ void PoolWatch::on_heard(size_t pool, bool carried, Instant now) {
   }
 }
 
-void PoolWatch::probe(size_t pool, wire::Channel& channel, Instant now) {
+void PoolWatch::probe(wire::PoolMark pool, wire::Channel& channel, Instant now) {
   Pool* found = find(pool);
   if (found == nullptr || now < found->probed + kProbePeriod) return;
   found->probed = now;
@@ -34,40 +35,22 @@ void PoolWatch::probe(size_t pool, wire::Channel& channel, Instant now) {
   channel.send(wire::UploadRequest{{.token = found->token}});
 }
 
-void PoolWatch::on_status(size_t pool, const wire::RequestStatus& status, Instant now) {
+void PoolWatch::on_status(wire::PoolMark pool, const wire::RequestStatus& status, Instant now) {
   Pool* found = find(pool);
   if (found == nullptr || status.token != found->token) return;
   ++found->token;
   found->shown.rtt = now - found->probed;
 }
 
-void PoolWatch::on_offer(size_t pool, const ledger::Hash& block, wire::Claim claim) {
-  if (find(pool) == nullptr || claim == wire::Claim::passed_on) return;
-  const Offer offer{block, pool, claim == wire::Claim::mined};
-  const auto first = std::ranges::find(offers_, block, &Offer::block);
-  if (first == offers_.end()) {
-    offers_.push_back(offer);
-  } else if (offer.claimed && !first->claimed) {
-    *first = offer;
-  }
-}
-
-void PoolWatch::on_accepted(const ledger::Hash& block) {
-  const auto offer = std::ranges::find(offers_, block, &Offer::block);
-  if (offer == offers_.end()) return;
-  Report::Pool& pool = pools_[offer->pool].shown;
-  ++(offer->claimed ? pool.blocks : pool.unknown_blocks);
-}
-
-overview::Origin PoolWatch::origin_of(const ledger::Hash& block) const {
-  const auto offer = std::ranges::find(offers_, block, &Offer::block);
-  if (offer == offers_.end()) return {};
-  return {pools_[offer->pool].shown.name, offer->claimed};
+void PoolWatch::on_accepted(const overview::Origin& origin) {
+  if (Pool* found = find(wire::mark_of(origin.pool)))
+    ++(origin.claimed ? found->shown.blocks : found->shown.unknown_blocks);
 }
 
 std::vector<Report::Pool> PoolWatch::report(Instant now) const {
   std::vector<Report::Pool> shown;
-  for (const Pool& pool : pools_) {
+  for (const wire::RosterPool& listed : context_.roster().pools) {
+    const Pool& pool = pools_.at(wire::mark_of(listed.name));
     shown.emplace_back(pool.shown).silent_for = now - std::max(pool.heard, silent_until_);
     shown.back().cut_off_for = now - std::max(pool.heard_directly, silent_until_);
   }

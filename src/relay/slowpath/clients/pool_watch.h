@@ -1,8 +1,6 @@
 // What a relay can tell its operator of each pool on the roster. Nothing acts on it.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
-
 #include "overview/record.h"
 #include "slowpath/context.h"
 
@@ -17,16 +15,11 @@ class PoolWatch {
 
   // The relay does not advertise, or drains, so the pools' silence says nothing.
   void on_silent(Instant now) { silent_until_ = now; }
-  // `pool` is an index into the roster's pools.
-  void on_heard(size_t pool, bool carried, Instant now);
+  void on_heard(wire::PoolMark pool, bool carried, Instant now);
   // Times the round trip, by asking for a block that the pool cannot have.
-  void probe(size_t pool, wire::Channel& channel, Instant now);
-  void on_status(size_t pool, const wire::RequestStatus& status, Instant now);
-  // A block is credited to the first pool that claimed it before this relay held it. Without one it
-  // counts as unknown, for the first whose node had it.
-  void on_offer(size_t pool, const ledger::Hash& block, wire::Claim claim);
-  void on_accepted(const ledger::Hash& block);
-  overview::Origin origin_of(const ledger::Hash& block) const;
+  void probe(wire::PoolMark pool, wire::Channel& channel, Instant now);
+  void on_status(wire::PoolMark pool, const wire::RequestStatus& status, Instant now);
+  void on_accepted(const overview::Origin& origin);
 
   std::vector<Report::Pool> report(Instant now) const;
 
@@ -38,18 +31,11 @@ class PoolWatch {
     Instant probed = kLongAgo;
     uint64_t token = 0;
   };
-  struct Offer {
-    ledger::Hash block;
-    size_t pool = 0;
-    bool claimed = false;
-  };
-  // The keyring takes a new roster a moment before the slow path does.
-  Pool* find(size_t pool) { return pool < pools_.size() ? &pools_[pool] : nullptr; }
+  Pool* find(wire::PoolMark pool);
 
   Context& context_;
-  std::vector<Pool> pools_;
+  std::map<wire::PoolMark, Pool> pools_;
   Instant silent_until_ = kLongAgo;
-  boost::circular_buffer<Offer> offers_{256};
 };
 
 }  // namespace tessera::slowpath

@@ -4,7 +4,9 @@
 #pragma once
 
 #include "overview/mining.h"
+#include "slowpath/intake/deep_forks.h"
 #include "slowpath/intake/quarantine.h"
+#include "slowpath/intake/ration.h"
 #include "slowpath/mesh/mesh.h"
 #include "transfer/roll_call.h"
 
@@ -12,16 +14,17 @@ namespace tessera::slowpath {
 
 class SurveyDesk {
  public:
-  SurveyDesk(Context& context, Mesh& mesh, const overview::Mining& mining,
-             const Inventory& inventory, const Quarantine& quarantine)
+  SurveyDesk(Context& context, Mesh& mesh, overview::Mining& mining, const Inventory& inventory,
+             const Quarantine& quarantine, const DeepForks& deep_forks)
       : context_(context),
         mesh_(mesh),
         mining_(mining),
         inventory_(inventory),
-        quarantine_(quarantine) {}
+        quarantine_(quarantine),
+        deep_forks_(deep_forks) {}
 
   void on_ask(const wire::Channel& client, const wire::AskSurvey& ask, Instant now);
-  void on_ask(Peer& peer, const wire::AskSurvey& ask, Instant now);
+  void on_ask(const fastpath::Sender& sender, Peer& peer, const wire::AskSurvey& ask, Instant now);
   void on_answer(const Peer& peer, const wire::Survey& answer);
   Instant advance(Instant now);
 
@@ -32,19 +35,22 @@ class SurveyDesk {
     Instant due;
   };
 
-  wire::Forks forks() const;
+  void review_forks();
   // Empty if this relay cannot say.
-  wire::Survey own_survey(const wire::Nonce& root, Instant now);
+  wire::Survey own_survey(const wire::Nonce& root);
 
   Context& context_;
   Mesh& mesh_;
-  const overview::Mining& mining_;
+  overview::Mining& mining_;
   const Inventory& inventory_;
   const Quarantine& quarantine_;
+  const DeepForks& deep_forks_;
+  Ration signing_{{context_.seed, 0}};
   transfer::RollCall roll_{[this] { return context_.random(); }};
   std::list<Round> rounds_;
   transfer::RelaySet quickest_;  // that signed the last survey
   Instant round_at_ = kLongAgo;
+  Instant review_at_ = kLongAgo;
 };
 
 }  // namespace tessera::slowpath

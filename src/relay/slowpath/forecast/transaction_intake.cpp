@@ -15,7 +15,7 @@ constexpr size_t kMinedKept = 2;
 constexpr size_t kMostMinedKept = 8;
 
 uint64_t account_of(const fastpath::Sender& sender) {
-  return uint64_t{sender.member} << 8 | static_cast<uint8_t>(sender.kind);
+  return sender.member << 8 | static_cast<uint8_t>(sender.kind);
 }
 
 }  // namespace
@@ -40,10 +40,8 @@ bool TransactionIntake::receive(const wire::Sealed& sealed, const fastpath::Send
 }
 
 wire::PoolId TransactionIntake::pool_of(const fastpath::Sender& sender) const {
-  // The keyring and the roster are not reloaded in the same instant.
-  const auto& pools = context_.roster().pools;
-  return sender.member < pools.size() ? wire::pool_id(pools[sender.member].name)
-                                      : wire::kUnknownPool;
+  const wire::RosterPool* pool = context_.pool(sender.member);
+  return pool != nullptr ? wire::pool_id(pool->name) : wire::kUnknownPool;
 }
 
 void TransactionIntake::name(uint64_t id, wire::PoolId pool, const fastpath::Sender& sender,

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "ledger/forks.h"
+
 namespace tessera::slowpath {
 
 using ledger::Anchor;
@@ -35,6 +37,21 @@ const Entry* DeepForks::adopt(const Header& end, WallTime now) {
   return tree.find(end.hash());
 }
 
+void DeepForks::note_rival(const Anchor& end) {
+  const Entry& tip = inventory_.tip();
+  const auto is_far = [&](const ledger::Work& work) {
+    return ledger::blocks_behind(work, tip) > wire::kForkWindow;
+  };
+  if (is_far(end.work) || !ledger::comparable_work(end.header, tip.header)) return;
+  ledger::Hash below = end.header.parent;
+  while (const Anchor* loose = loose_.find(below)) below = loose->header.parent;
+  const Entry* base = inventory_.tree().find(below);
+  if (base == nullptr) return;
+  std::erase_if(rivals_, [&](const auto& each) { return is_far(each.second); });
+  ledger::Work& most = rivals_[HeaderTree::fork_point(base, &tip)->height];
+  most = std::max(most, end.work);
+}
+
 bool DeepForks::leads_to_more_work(const Entry& entry) {
   const Entry& tip = inventory_.tip();
   if (entry.work > tip.work &&
@@ -62,6 +79,7 @@ bool DeepForks::defers(const Header& header, const ledger::Hash& hash, const Par
     const wire::Network owner =
         (party.network & wire::kIpv4Network) != 0 ? party.network : party.allocation;
     if ((is_cheap || !in_window) && place->work <= tip.work) {
+      if (loose_.find(hash) == nullptr) note_rival(*place);
       loose_.add(hash, *place, owner);
       return true;
     }

@@ -33,14 +33,19 @@ class DeepForks {
   bool knows(const ledger::Hash& hash) const {
     return loose_.find(hash) != nullptr || inventory_.tree().find(hash) != nullptr;
   }
+  // The most work that such a branch has shown lately, by the height of its fork. Only those that
+  // have come near the tip are here, and they have cost as much as blocks.
+  const std::map<ledger::Height, ledger::Work>& rivals() const { return rivals_; }
 
  private:
+  void note_rival(const ledger::Anchor& end);
   std::optional<ledger::Anchor> extend(const ledger::Header& header, WallTime now) const;
   const ledger::Entry* adopt(const ledger::Header& end, WallTime now);
   bool leads_to_more_work(const ledger::Entry& entry);
 
   Inventory& inventory_;
   LooseHeaders loose_{kLooseHeaders};
+  std::map<ledger::Height, ledger::Work> rivals_;
   const ledger::Entry* promising_ = nullptr;  // the end of a deep fork whose headers show more work
   // Those who have shown a cheap header with more work than this tip.
   const ledger::Entry* overtaken_ = nullptr;

@@ -134,11 +134,10 @@ std::optional<Intake::Answer> Intake::judge(const wire::BlockInfo& info, const H
 
 std::string Intake::name_of(const fastpath::Sender& sender, const wire::Channel& channel) const {
   if (sender.kind == SenderKind::peer) return fmt::format("relay {}", sender.member);
-  const std::vector<wire::RosterPool>& pools = context_.roster().pools;
+  const wire::RosterPool* pool = context_.pool(sender.member);
   const std::string address = to_string(channel.path.remote);
-  return sender.kind == SenderKind::pool && sender.member < pools.size()
-             ? fmt::format("pool {:?} at {}", pools[sender.member].name, address)
-             : "a node at " + address;
+  return pool != nullptr ? fmt::format("pool {:?} at {}", pool->name, address)
+                         : "a node at " + address;
 }
 
 // The first that offered or announced it. Its bytes may have come from several.
@@ -201,6 +200,12 @@ bool Intake::under_way(const transfer::SourcePtr& offerer, const wire::BlockInfo
   return std::ranges::any_of(fetcher_.jobs(), [&](const Job& job) {
     return job.offerer == offerer && job.download->info() == info;
   });
+}
+
+bool Intake::has_heard_of(const Hash& block) const {
+  const auto fetches = [&](const Job& job) { return job.download->hash() == block; };
+  return inventory_.tree().find(block) != nullptr || quarantine_.find(block) != nullptr ||
+         cut_through_.knows(block) || std::ranges::any_of(fetcher_.jobs(), fetches);
 }
 
 bool Intake::is_stray(const wire::BlockInfo& info) const {

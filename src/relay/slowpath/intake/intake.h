@@ -42,6 +42,9 @@ class Intake {
   void on_passed_offer(const fastpath::Sender& sender, Peer& peer, const wire::PassedOffer& offer,
                        Instant now);
   CutThrough& cut_through() { return cut_through_; }
+  const DeepForks& deep_forks() const { return deep_forks_; }
+  // Whether it has the block, or is getting it.
+  bool has_heard_of(const ledger::Hash& block) const;
   // The peer has told what it holds.
   void on_holdings(const Peer& peer);
   void on_download_ended(const transfer::Fetcher::Job& job, Instant now);

@@ -22,7 +22,7 @@ struct Party {
     if (sender.kind != fastpath::SenderKind::node) {
       // No node's network has the top bit.
       const uint64_t member =
-          uint64_t{1} << 63 | uint64_t{sender.member} << 8 | static_cast<uint8_t>(sender.kind);
+          uint64_t{1} << 63 | sender.member << 8 | static_cast<uint8_t>(sender.kind);
       return {sender.kind, ticket, host, member, member};
     }
     const wire::Network network = wire::network_of(from);

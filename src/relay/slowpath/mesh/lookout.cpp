@@ -68,11 +68,10 @@ bool Lookout::from_client(const wire::Sealed& sealed, const fastpath::Sender& se
   if (!is_call && (is_report ? !(carried ? sender.vouched : sender.proven)
                              : sealed.type() != wire::Type::subscribe || !sender.proven))
     return false;
-  // The keyring takes a new roster a moment before the slow path does.
-  const std::vector<wire::RosterPool>& pools = context_.roster().pools;
   const bool is_pool = sender.kind == fastpath::SenderKind::pool;
-  if (is_pool && sender.member >= pools.size()) return is_report;
-  const std::string_view pool = is_pool ? pools[sender.member].name : std::string_view();
+  const wire::RosterPool* listed = context_.pool(sender.member);
+  if (is_pool && listed == nullptr) return is_report;
+  const std::string_view pool = is_pool ? listed->name : std::string_view();
   if (is_call) {
     return wire::dispatch(sealed, [&](const wire::Call& call) {
       on_call({census_tag(wire::toggle_tag(call.tag, sender.session), pool), call.relays}, now);
@@ -186,7 +185,6 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overvi
                           Instant now) {
   // A new or emptied relay fetches the chain's past, which would push the news out of every log.
   if (entry.height + wire::kForkWindow < height_at_start_.value_or(0)) return;
-  overview_.mining().on_block(entry.hash, origin.pool, now);
   const auto given = std::ranges::find(given_, entry.hash, [](auto& each) { return each.first; });
   overview::Passage passage =
       given != given_.end() ? given->second : overview::Passage{context_.identity.id, now, now};
@@ -200,22 +198,16 @@ void Lookout::on_accepted(const ledger::Entry& entry, size_t bytes, const overvi
 }
 
 // Only the wall clock can say how long the relay was down.
-void Lookout::restore(ledger::Height height, Instant now) {
+void Lookout::restore(Instant now) {
   const ByteView bytes = context_.host.kept(Host::Memo::overview);
   std::optional<overview::Record> record = overview::parse_record(bytes);
-  if (!record) return overview_.mining().doubt_all(now);
+  if (!record) return;
   const int64_t wall_ms = context_.wall.time_since_epoch().count();
   const int64_t down_ms =
       std::clamp<int64_t>(wall_ms - record->wall_ms, 0, overview::kHistory / 1ms);
   record = overview::parse_record(bytes, now - down_ms * 1ms);
   if (!record) return;
   overview_.merge(*record);
-  // An older release's has blocks and no pools. One with neither serves only if it has missed none.
-  if (record->miners.value.empty() && record->history.blocks.empty()) {
-    first_height_ = height;
-    return overview_.mining().doubt_all(now);
-  }
-  overview_.mining().restore(record->miners.value);
 }
 
 void Lookout::measure_ports(overview::Vitals& vitals, Instant now) {
@@ -279,9 +271,8 @@ Instant Lookout::advance_fetch(Instant now) {
 }
 
 Instant Lookout::advance(overview::Vitals vitals, bool busy, Instant now) {
-  if (ticked_ == kLongAgo) restore(vitals.height, now);
+  if (ticked_ == kLongAgo) restore(now);
   if (vitals.advertising) {
-    if (std::exchange(first_height_, {}) == vitals.height) overview_.mining().begin_anew();
     // A cut may come before any peer's news.
     if (!height_at_start_ && is_level_with_peers(mesh_, vitals.height))
       height_at_start_ = vitals.height;

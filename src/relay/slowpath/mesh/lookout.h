@@ -53,7 +53,7 @@ class Lookout {
   void on_call(const wire::Call& call, Instant now);
   void on_reach(uint64_t tag, const wire::Reach& reach, Instant now);
   void on_news(const Peer& peer, const overview::News& news, Instant sent);
-  void restore(ledger::Height height, Instant now);
+  void restore(Instant now);
   void measure_ports(overview::Vitals& vitals, Instant now);
   void keep(Instant now);
   Instant advance_fetch(Instant now);
@@ -72,8 +72,6 @@ class Lookout {
   overview::ReachNews reaches_;  // likewise
   // The least that this relay or a peer has had while it was up to date.
   std::optional<ledger::Height> height_at_start_;
-  // The network is new if the relay first advertises with this one. Nothing once it has.
-  std::optional<ledger::Height> first_height_ = 0;
 
   struct PortMeter {
     uint64_t bytes = UINT64_MAX;

@@ -33,6 +33,8 @@ class OlderChain {
   }
   // A tree that has a whole reply from this height up. Null if the relay's own has, or none has.
   const ledger::HeaderTree* tree_for(ledger::Height from);
+  // Null until it has them.
+  const ledger::HeaderTree* tree() const { return tree_ ? &*tree_ : nullptr; }
 
  private:
   void keep(Instant now);
