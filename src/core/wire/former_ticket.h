@@ -1,7 +1,7 @@
-// A ticket from a relay's former key, shown in a join so that the new ticket keeps its id and age.
+// A ticket from a relay's former key, shown in a join so that the new ticket keeps its age.
 //
-// The client trusts nothing that is said under a key which has left its roster, so it cannot take
-// a renewal in the old session. The join's welcome comes under the new key. The ticket lies in the
+// The former key's thief can read and forge all that is said in the old session, so the client
+// takes no ticket there. The join's welcome comes under the new key. The ticket lies in the
 // join's padding, which a relay that knows nothing of this ignores.
 #pragma once
 

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "fastpath/joins.h"
 #include "fastpath/misses.h"
 #include "fastpath/scheduler.h"
 #include "fastpath/seniority.h"
@@ -240,8 +241,7 @@ class FastPath::Impl {
     state_.events.add(Event::polls);
 
     if (sender.kind == Sender::Kind::node && credential.epoch != keyring_.signing_epoch()) {
-      send(visit, sender.session,
-           keyring_.welcome(sender.session, credential, visit.path.remote, visit.now));
+      send(visit, sender.session, outdate(keyring_, sender.session, visit.path.remote, visit.now));
       state_.events.add(Event::renewals);
     }
     return Verdict::accepted;

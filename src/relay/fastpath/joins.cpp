@@ -24,13 +24,29 @@ std::optional<wire::Session> agree_join(std::span<const wire::SecretKey> keys,
   return std::nullopt;
 }
 
-wire::Welcome admit(const Keyring& keyring, State& state, const wire::Join& join,
+bool Heirs::inherits(const wire::Credential& former, const wire::Credential& heir) {
+  if (std::exchange(epoch_, heir.epoch) != heir.epoch) ids_ = {};
+  if (ids_.size() < kMost) ids_.try_emplace(former.id, heir.id);
+  const auto first = ids_.find(former.id);
+  return first != ids_.end() && first->second == heir.id;
+}
+
+wire::Welcome admit(const Keyring& keyring, State& state, Heirs& heirs, const wire::Join& join,
                     const wire::Session& agreed, uint32_t admitted, const wire::Endpoint& from,
                     Instant now) {
+  wire::Credential ticket{agreed.credential.id, admitted, keyring.signing_epoch()};
   const std::optional<wire::Credential> former = keyring.former_ticket(join);
-  state.events.add(former ? Event::renewals : Event::joins);
-  return keyring.welcome(agreed, former.value_or(wire::Credential{agreed.credential.id, admitted}),
-                         from, now);
+  const bool renews = former && heirs.inherits(*former, ticket);
+  if (renews) ticket.admitted = former->admitted;
+  state.events.add(renews ? Event::renewals : Event::joins);
+  return keyring.welcome(agreed, ticket, from, now);
+}
+
+wire::Welcome outdate(const Keyring& keyring, const wire::Session& former,
+                      const wire::Endpoint& from, Instant now) {
+  wire::Credential ticket = former.credential;
+  ticket.id = wire::siphash(keyring.issue(ticket.id, ticket.admitted).secret, {}) | 1;
+  return keyring.welcome(former, ticket, from, now);
 }
 
 }  // namespace tessera::fastpath

@@ -3,6 +3,8 @@
 // that.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "fastpath/keyring.h"
 #include "fastpath/state.h"
 
@@ -17,9 +19,29 @@ Verdict check_join(const Keyring& keyring, const wire::Delivery& delivery, Insta
 std::optional<wire::Session> agree_join(std::span<const wire::SecretKey> keys,
                                         const wire::Join& join);
 
+// A ticket's secret follows from its id, and the thief of a former key can show any former ticket.
+// So a new ticket inherits only the age. This keeps one ticket from passing its age on to a crowd.
+class Heirs {
+ public:
+  // 9 MB at most. Later ones count as new.
+  static constexpr size_t kMost = 1 << 18;
+
+  // True for the first `heir` of that ticket, however often it asks.
+  bool inherits(const wire::Credential& former, const wire::Credential& heir);
+
+ private:
+  uint16_t epoch_ = 0;  // the heirs'
+  boost::unordered_flat_map<uint64_t, uint64_t> ids_;
+};
+
 // To be sealed in the agreed session.
-wire::Welcome admit(const Keyring& keyring, State& state, const wire::Join& join,
+wire::Welcome admit(const Keyring& keyring, State& state, Heirs& heirs, const wire::Join& join,
                     const wire::Session& agreed, uint32_t admitted, const wire::Endpoint& from,
                     Instant now);
+
+// Tells the holder of a former key's ticket that the key has changed. That key's thief can read
+// it, so its ticket has an id that no join gives.
+wire::Welcome outdate(const Keyring& keyring, const wire::Session& former,
+                      const wire::Endpoint& from, Instant now);
 
 }  // namespace tessera::fastpath

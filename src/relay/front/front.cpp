@@ -79,6 +79,7 @@ class Front::Impl {
   UsageExchange usage_{context_};
   fastpath::Load load_{context_.limits, context_.fast, context_.port, context_.limits.servers};
   std::array<uint32_t, feed::kQueues.size()> passed_{};  // and not yet taken
+  fastpath::Heirs heirs_;
   transfer::Pacer early_joins_{gate::kEarlyJoinsPerS};
   feed::Stream pieces_;
   size_t counted_ = 0;  // of the bytes that wait in the line
@@ -163,7 +164,7 @@ void Front::Impl::on_agreed(const feed::Agreed& agreed, Instant now) {
                         .to_client = true,
                         .counter = static_cast<uint32_t>(now.time_since_epoch().count())};
   wire::DatagramBuffer buffer;
-  const ByteView welcome = channel.seal(buffer, admit(context_.keyring, context_.fast, join,
+  const ByteView welcome = channel.seal(buffer, admit(context_.keyring, context_.fast, heirs_, join,
                                                       agreed.session, admitted, path.remote, now));
   send_paid(path, welcome, welcome.size(), now);
 }

@@ -87,7 +87,7 @@ TEST_F(Admission, ANewKeyRenewsTicketsAndKeepsTheirAge) {
   poll(client);
   client.take_ticket(answers.at(1).bytes);
   EXPECT_EQ(client.session.credential.epoch, next.public_key().epoch());
-  EXPECT_EQ(client.session.credential.id, old.id);
+  EXPECT_NE(client.session.credential.id, old.id) << "a thief would get the secret of any ticket";
   EXPECT_EQ(client.session.credential.admitted, old.admitted);
   EXPECT_EQ(poll(pool), Reply::silent);  // It still uses the relay's old key.
 
@@ -104,7 +104,7 @@ TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
   keyring->load(roster, 0, std::array{relay_key, next});
   now += 2s;
   joining_keys.push_back(next);
-  const auto secret = wire::start_join(wire::Seed{1, 2, 3}, next.public_key()).value();
+  auto secret = wire::start_join(wire::Seed{1, 2, 3}, next.public_key()).value();
   const auto join_with = [&](const wire::Session& ticket, const wire::Seed& made_for) {
     wire::Join join{next.public_key().epoch(), keyring->pass_for(kHome, 0, now),
                     secret.one_time_public};
@@ -116,8 +116,11 @@ TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
 
   const wire::Session renewed = join_with(old, secret.one_time_public);
   EXPECT_EQ(renewed.credential.epoch, next.public_key().epoch());
-  EXPECT_EQ(renewed.credential.id, old.credential.id);
+  EXPECT_EQ(renewed.credential.id, secret.session.credential.id);
   EXPECT_EQ(renewed.credential.admitted, old.credential.admitted);
+
+  EXPECT_EQ(join_with(old, secret.one_time_public).credential.admitted, old.credential.admitted)
+      << "its welcome may have been lost";
 
   const auto is_new = [&](const wire::Session& ticket) {
     return ticket.credential.id != old.credential.id &&
@@ -126,6 +129,8 @@ TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
   EXPECT_TRUE(is_new(join_with(old, wire::Seed{4}))) << "copied from another's join";
   EXPECT_TRUE(is_new(join_with({old.credential, {}}, secret.one_time_public)));
   EXPECT_TRUE(is_new(join_with(renewed, secret.one_time_public)));
+  secret = wire::start_join(wire::Seed{1, 2, 4}, next.public_key()).value();
+  EXPECT_TRUE(is_new(join_with(old, secret.one_time_public))) << "a second heir";
   keyring->load(roster, 0, std::array{next});
   EXPECT_TRUE(is_new(join_with(old, secret.one_time_public)));
 }

@@ -105,6 +105,7 @@ struct Rig {
   const wire::SecretKey peer_key = key_number(2);
   const wire::SecretKey pool_key = key_number(3);
   std::vector<wire::SecretKey> joining_keys{relay_key};
+  Heirs heirs;
   wire::Roster roster{.relays = {{0, {relay_key.public_key()}}, {1, {peer_key.public_key()}}},
                       .pools = {{"pool", {pool_key.public_key()}}}};
 
@@ -139,8 +140,8 @@ struct Rig {
       return form;
     const std::optional<wire::Session> agreed = agree_join(joining_keys, join);
     if (!agreed) return Verdict::forged;
-    wire::Channel{&outbox, {from}, *agreed, true}.send(
-        fastpath::admit(*keyring, state, join, *agreed, state.admission_time(now), from, now));
+    wire::Channel{&outbox, {from}, *agreed, true}.send(fastpath::admit(
+        *keyring, state, heirs, join, *agreed, state.admission_time(now), from, now));
     return Verdict::accepted;
   }
 

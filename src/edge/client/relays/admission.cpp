@@ -89,6 +89,7 @@ bool Admission::authenticates(const wire::Sealed& sealed) const {
 
 void Admission::on_answered(const wire::Sealed& sealed) {
   if (is_pool_ && sealed.envelope.id != session_->credential.id) std::swap(session_, other_);
+  if (is_outdated_) return;
   joining_.reset();
   doubts_ = 0;
   hellos_ = quick_joins_ = 0;
@@ -107,7 +108,11 @@ bool Admission::on_cookie(const wire::Cookie& cookie, Instant now) {
   }
   if (awaits_cookie()) joining_.reset();  // It is for another key.
   if (joining_) return true;
-  if (session_ && (session_->credential.epoch == cookie.epoch || ++doubts_ < 3)) return true;
+  if (session_ && session_->credential.epoch == cookie.epoch) {
+    is_outdated_ = false;
+    return true;
+  }
+  if (session_ && !is_outdated_ && ++doubts_ < 3) return true;
   for (const wire::PublicKey& key : keys_.all()) {
     if (key.epoch() == cookie.epoch && begin_join(key, cookie)) send_at_ = now;
   }
@@ -118,7 +123,8 @@ bool Admission::begin_join(const wire::PublicKey& key, const wire::Cookie& cooki
   const std::optional<wire::JoinSecret> secret = wire::start_join(entropy_.key(), key);
   if (!secret) return false;
   wire::Join join{key.epoch(), cookie.cookie, secret->one_time_public};
-  if (former_) wire::FormerTicket::of(*former_, join.one_time_public).put_into(join);
+  if (const auto& ticket = worth_keeping())
+    wire::FormerTicket::of(*ticket, join.one_time_public).put_into(join);
   joining_ = std::make_unique<Joining>(Joining{*secret, join, cookie.nonce & kPathMask});
   return true;
 }
@@ -136,17 +142,23 @@ size_t Admission::next_path(size_t paths) const {
 }
 
 bool Admission::on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
-  const bool joined = joining_ && sealed_in(sealed, joining_->secret.session);
-  if (!joined && !(session_ && sealed_in(sealed, *session_))) return false;
-  const wire::Secret carrier = joined ? joining_->secret.session.secret : session_->secret;
+  if (session_ && sealed_in(sealed, *session_)) {
+    is_outdated_ = issuer_of({welcome.ticket}, keys_).has_value();
+    return false;
+  }
+  if (!joining_ || !sealed_in(sealed, joining_->secret.session) ||
+      welcome.ticket.epoch != joining_->message.epoch)
+    return false;
+  const wire::Secret carrier = joining_->secret.session.secret;
   // It has overtaken the cookie, which would have timed the path.
-  if (joined && awaits_cookie()) rtt_ = std::min(now - std::min(joined_early_, now), kLongestRtt);
+  if (awaits_cookie()) rtt_ = std::min(now - std::min(joined_early_, now), kLongestRtt);
   // Replies in the old session are still on their way.
   other_ = std::exchange(
       session_, wire::Session{welcome.ticket,
                               wire::toggle_hidden(welcome.hidden_secret, carrier, welcome.ticket)});
   joining_.reset();
   former_.reset();
+  is_outdated_ = false;
   doubts_ = 0;
   return true;
 }

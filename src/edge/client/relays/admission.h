@@ -1,9 +1,10 @@
 // Gets and keeps the session with one relay.
 //
 // A pool's session follows from its key. Anyone else says hello, joins with the cookie, and is
-// given a ticket. A ticket carries its holder's seniority, so it is given up only when the relay is
-// there, has changed its key, and still does not answer to it. One whose key has left the roster
-// is trusted no more, but the next join shows it, for its age.
+// given a ticket. Only a join with a key gives a ticket of that key: whatever is said in the
+// session of an earlier one can be read and forged by that key's thief. So when the relay has
+// changed its key, the client joins again, and shows its former ticket for its age. It uses that
+// one meanwhile, unless its key has left the roster.
 #pragma once
 
 #include "wire/entropy.h"
@@ -42,11 +43,14 @@ class Admission {
   // True if the session changed.
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now);
 
+  // The relay has said that it has a newer key than the ticket's.
+  bool is_outdated() const { return is_outdated_; }
+
   // Joins without a cookie, once, which saves a round trip. A relay takes few of those, so it is
   // for a client whose block waits. The hellos go on beside it.
   void join_early(wire::Outbox& outbox, std::span<const wire::Path> paths, Instant now);
-  // Call while there is no session, or it goes unanswered. `urgent`: how many relays are being
-  // tried if none answers, and otherwise 0.
+  // Call while there is no session, or it is outdated or goes unanswered. `urgent`: how many relays
+  // are being tried if none answers, and otherwise 0.
   Instant advance(wire::Outbox& outbox, std::span<const wire::Path> paths, size_t urgent,
                   Instant now);
 
@@ -65,6 +69,7 @@ class Admission {
   wire::KeyPair keys_;  // the relay's
   wire::Entropy& entropy_;
   bool is_pool_;
+  bool is_outdated_ = false;
   std::optional<wire::Session> session_;
   std::optional<wire::Session> other_;
   std::optional<wire::Session> former_;

@@ -758,7 +758,11 @@ Instant Contact::advance_polls(const Company& company, Instant now) {
   serves_directly_ &= serves_;
   update_steady();
   if (unanswered > 1) proof_.on_missed();
-  if (unanswered <= kQuickRepeats) return due_;
+  if (unanswered <= kQuickRepeats) {
+    if (identity_.is_outdated())
+      due_ = std::min(due_, identity_.advance(context_.outbox, routes_, 0, now));
+    return due_;
+  }
   proof_.on_cut();
   // With a session, a hello only asks whether the relay has changed its key, and rides on a poll.
   const auto ticket = identity_.ticket();

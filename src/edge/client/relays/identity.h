@@ -44,7 +44,8 @@ class Identity {
   // For an answer to a recent poll, which was sent at `sent`.
   Answer on_answer(const wire::Sealed& sealed, Instant sent);
 
-  // These four are Admission's, for the ticket.
+  // These are Admission's, for the ticket.
+  bool is_outdated() const { return node_.is_outdated(); }
   bool on_cookie(const wire::Cookie& cookie, Instant now) { return node_.on_cookie(cookie, now); }
   Duration rtt() const { return node_.rtt(); }
   bool on_welcome(const wire::Sealed& sealed, const wire::Welcome& welcome, Instant now) {
