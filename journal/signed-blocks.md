@@ -27,6 +27,7 @@ had been silent lately. A pool that is heard need not be on the block, and power
 ## What is left
 
 - On one machine, 2 to 11% of a proxied pool's empty blocks were unclaimed: a relay heard of them from a peer first. They count against, so the error is on the careful side.
+- A direct pool's claim is lost now and then on a crowded machine (one of 36 in one run), if both relays that get it had the block from the mesh first. Sending it also to the relay that took the upload should end that.
 - An emptied relay needs two peers for claims that have no signature, which are those from before the upgrade. Beside a liar, and in a cut of over 16 hours, its window can then move past the cut.
 - The simulator's network draws from one generator, so any added or resized datagram draws every story anew. Four builds of this change each failed one to six stories or crowds that have no slack,
   and never the same. One was mended ([deadline-4001](bugs/deadline-4001-sound-way-never-measured.md)). In `ThinUplinkBesideANeighbour` a neighbour that is served aside overruns the uplink with thousands of datagrams, and 0.6.0 takes 9.9 s of 10.

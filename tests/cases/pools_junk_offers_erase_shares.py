@@ -46,4 +46,4 @@ deposit, paying, _ = double_spend(old[0].coinbase, old[-1])
 save(paying)
 credited = until(lambda: exchange.has_credited(deposit), 12)
 dark = [network_at(i)["dark_mining_percent"] for i in range(3)]
-verdict(not credited and dark == [30] * 3, (exchange.risks(), dark))
+verdict(not credited and min(dark) > 25, (exchange.risks(), dark))

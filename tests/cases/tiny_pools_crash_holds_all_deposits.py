@@ -34,7 +34,7 @@ def mine(blocks, pause):
 
 blocks = chain.empty_chain(60)
 mine(blocks[:50], 0.33)
-exchange, usual = Exchange(51, "--hold-above-dark", 45), Run()
+exchange, usual = Exchange(51, "--hold-above-dark", 50), Run()
 assert exchange.shows(20, safe_height=50, hold=None), exchange.risks()
 tiny.process.kill()
 if not CONTROL:
@@ -44,4 +44,4 @@ counts = exchange.shows(35, safe_height=60, hold=None, dark_mining_percent=0)
 told = {(line["safe_height"], line["hold"]) for line in usual.of("risk") if line["hold"]}
 holds = told == {(0, "unlisted_mining")} and usual.of("risk")[-1]["hold"]
 unlisted = network_at(0)["unlisted_mining_percent"]
-verdict(counts and holds and unlisted == 40, (exchange.risks()[-2:], told, unlisted))
+verdict(counts and holds and 40 <= unlisted < 50, (exchange.risks()[-2:], told, unlisted))

@@ -34,20 +34,19 @@ Miners MinersExchange::answer(const AskMiners& ask, const Chain& chain) const {
   return page;
 }
 
-void MinersExchange::vote(wire::RelayId peer, size_t peers, Claim claim) {
+void MinersExchange::vote(wire::RelayId peer, Claim claim) {
   claim = {claim.block, claim.height, claim.pool, claim.site, Claim::Proof::offer};
   if (!mining_.owners().is_news(claim, true)) return;
   const Vote its{claim.pool, claim.site};
   auto& votes = votes_[{claim.height, claim.block}];
   votes[peer] = its;
-  if (std::cmp_less(std::ranges::count(std::views::values(votes), its), std::min<size_t>(peers, 2)))
-    return;
+  if (std::ranges::count(std::views::values(votes), its) < 2) return;
   votes_.erase({claim.height, claim.block});
   mining_.owners().take(claim);
 }
 
-void MinersExchange::on_answer(wire::RelayId peer, size_t peers, const Miners& page,
-                               const Chain& chain, const Verify& verify) {
+void MinersExchange::on_answer(wire::RelayId peer, const Miners& page, const Chain& chain,
+                               const Verify& verify) {
   const auto found = readings_.find(peer);
   if (found == readings_.end() || page.from != found->second.next) return;
   Reading& reading = found->second;
@@ -65,7 +64,7 @@ void MinersExchange::on_answer(wire::RelayId peer, size_t peers, const Miners& p
     if (!mining_.owners().is_news(claim, true)) continue;
     const std::optional<bool> is_proven = is_signed ? verify(claim) : false;
     if (!is_proven) return;
-    *is_proven ? mining_.owners().take(claim) : vote(peer, peers, claim);
+    *is_proven ? mining_.owners().take(claim) : vote(peer, claim);
   }
   const Height next = std::clamp(page.next, page.from, std::max(page.from, chain.tip.height + 1));
   if (std::exchange(reading.next, next) < next && !page.is_last) reading.ask_at = kLongAgo;

@@ -2,7 +2,7 @@
 // its disk.
 //
 // 1. It asks each peer that it hears, once for each height at which it has no signed claim.
-// 2. A signed claim needs one peer. Any other needs two that agree, if the roster has two.
+// 2. A signed claim needs one peer. Any other needs two that agree.
 // 3. Each peer's first answers also say where its window ends, and which forks it names.
 //
 // It does no I/O and reads no clock.
@@ -42,9 +42,7 @@ class MinersExchange {
   explicit MinersExchange(Mining& mining) : mining_(mining) {}
 
   Miners answer(const AskMiners& ask, const Chain& chain) const;
-  // `peers` are all on the roster.
-  void on_answer(wire::RelayId peer, size_t peers, const Miners& page, const Chain& chain,
-                 const Verify& verify);
+  void on_answer(wire::RelayId peer, const Miners& page, const Chain& chain, const Verify& verify);
   // Call it for each peer that is heard, while the relay listens.
   std::optional<AskMiners> take_question(wire::RelayId peer, const Chain& chain, Instant now);
   // That peer's first answers are still coming.
@@ -66,7 +64,7 @@ class MinersExchange {
   };
 
   void follow(const Chain& chain);
-  void vote(wire::RelayId peer, size_t peers, Claim claim);
+  void vote(wire::RelayId peer, Claim claim);
 
   Mining& mining_;
   std::map<wire::RelayId, Reading> readings_;

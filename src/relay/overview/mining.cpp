@@ -174,11 +174,13 @@ void Mining::weigh(const Chain& chain) {
     const double per_block = stated_.contains(pool) ? 1.0 / kWindow : share / own;
     Part rest{pool, {}, share};
     for (const auto& [site, count] : by_site) {
-      if (site == 0) continue;
-      parts_.push_back({pool, {site}, count * per_block});
-      rest.sites.push_back(site);
+      parts_.push_back({pool, {}, count * per_block});
       rest.share -= count * per_block;
+      if (site == 0) continue;
+      parts_.back().sites = {site};
+      rest.sites.push_back(site);
     }
+    if (by_site.contains(0) && 5 * by_site.at(0) > own) rest.sites.clear();
     if (rest.share > 1e-9) parts_.push_back(std::move(rest));
     listed += share;
   }

@@ -5,8 +5,8 @@
 // 2. A pool's share is its part of the window's blocks (owners.h), or what the operator has stated
 //    if that is more. What remains of the blocks that nobody claims is *unlisted*. The blocks of a
 //    pool that has left the roster are left out.
-// 3. A block that names no site, and a stated share, need all of the pool's sites that have claimed
-//    a block. If none has, they need all that have signed one.
+// 3. A block that names no site needs all of the pool's sites. A stated share needs only those that
+//    have claimed blocks, if four in five of the pool's blocks name theirs.
 // 4. The window ends at the highest block that listed pools with over a fifth of it are not
 //    against. So no length of a cut makes a large pool's share fade.
 // 5. A site that was dark counts again after kReturn, since it may have a branch to send.

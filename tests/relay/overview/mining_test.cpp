@@ -211,6 +211,20 @@ TEST_F(Tally, BlocksThatNameNoSiteNeedEverySite) {
   EXPECT_EQ(against_tip(), 60);
 }
 
+// A hijacker can drop one site's signed claims, and pass its offers.
+TEST_F(Tally, TheyDoSoEvenIfAnotherSiteHasClaimedOne) {
+  following.insert({"north", "main"});
+  mine(1, 1, 9);
+  proof = Proof::offer;
+  mine(10);
+  following.erase({"north", "main"});
+  mine(1, 0, 10);
+  EXPECT_EQ(against_tip(), 55);
+  mining.set_stated({{"north", 60}, {"south", 40}});
+  run(1s);
+  EXPECT_EQ(against_tip(), 60);
+}
+
 TEST_F(Tally, AnOldSignBringsBackNoSite) {
   proof = Proof::offer;
   mine(300);
@@ -307,7 +321,7 @@ class Returning : public Tally {
         while (const auto ask = own.take_question(peer, chain(), now)) {
           Miners page = MinersExchange(honest).answer(*ask, chain());
           if (peer == 0) alter(page);
-          own.on_answer(peer, 4, page, chain(), verify);
+          own.on_answer(peer, page, chain(), verify);
         }
         watch.lacks_claims |= own.awaits(peer, now);
       }
@@ -339,6 +353,13 @@ TEST_F(Returning, ClaimsWithoutASignatureNeedTwo) {
   restart({});
   catch_up(3, give_all_to_south);
   EXPECT_EQ(mining.count().dark, 60);
+}
+
+TEST_F(Returning, TheOnlyPeerOnTheRosterIsNotTwo) {
+  proof = Proof::offer;
+  lose_disk(2);
+  catch_up(1, give_all_to_south);
+  EXPECT_EQ(mining.count().unlisted, 50);
 }
 
 TEST_F(Returning, ALonePeerNamesNoFork) {

@@ -118,7 +118,7 @@ bool LifeDesk::from_peer(Peer& peer, const wire::Sealed& sealed, const fastpath:
       },
       [&](const overview::Miners& page) {
         if (mesh_.is_old(peer, sealed.envelope.pass, now)) return;
-        exchange_.on_answer(peer.id, mesh_.peers().size(), page, chain(), [&](const Claim& claim) {
+        exchange_.on_answer(peer.id, page, chain(), [&](const Claim& claim) {
           return verify(claim.pool, claim.life(), sender, now);
         });
         ask(peer, now);
