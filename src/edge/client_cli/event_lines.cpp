@@ -33,12 +33,20 @@ void EventLines::on_diagnosis(const client::Diagnosis& diagnosis) {
   print(line);
 }
 
-void EventLines::on_risk(const client::Risk& risk) {
-  Line line{{"event", "risk"}};
+EventLines::Line risk_line(const client::Risk& risk, const EventLines::Line& hash) {
+  EventLines::Line line{{"event", "risk"}};
   line.update(to_json(risk));
-  if (std::exchange(risk_, line) == line) return;
-  line["hash"] = tip_hash();
-  print(line);
+  line["hash"] = hash;
+  return line;
+}
+
+void EventLines::on_risk(const client::Risk& risk) {
+  const Line fields = to_json(risk);
+  if (std::exchange(risk_, fields) != fields) print(risk_line(risk, tip_hash()));
+}
+
+void EventLines::on_gap(ledger::Height first, ledger::Height last) {
+  print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
 }
 
 void EventLines::on_roster(const wire::RosterPtr& roster) {

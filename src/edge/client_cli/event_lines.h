@@ -26,6 +26,7 @@ class EventLines : public runner::Observer {
   void on_tip(const ledger::Entry& entry) override;
   void on_diagnosis(const client::Diagnosis& diagnosis) override;
   void on_risk(const client::Risk& risk) override;
+  void on_gap(ledger::Height first, ledger::Height last) override;
   void on_roster(const wire::RosterPtr& roster) override;
   void on_route(client::Route route) override;
   void on_trouble(const runner::Trouble& trouble) override;
@@ -42,5 +43,8 @@ class EventLines : public runner::Observer {
   std::optional<ledger::Hash> tip_;
   Line risk_;  // the last, without its hash
 };
+
+// `hash` is the last field.
+EventLines::Line risk_line(const client::Risk& risk, const EventLines::Line& hash);
 
 }  // namespace tessera::client_cli

@@ -103,7 +103,7 @@ TEST_F(Feed, ANewReaderGetsTheChainBeforeTheLinesThatStand) {
   tip(grow(fork, 2));
   feed.set_standing("status", R"({"event":"status"})");
   EXPECT_THAT(call(lost->hash).lines,
-              ElementsAre("disconnect 2", "connect 2", "connect 3", "status"));
+              ElementsAre("risk 0", "disconnect 2", "connect 2", "connect 3", "status"));
   EXPECT_THAT(call(std::nullopt).lines, ElementsAre("connect 3", "status"));
 }
 
@@ -115,17 +115,50 @@ TEST_F(Feed, OnlyMoreWorkUndoesAReadersBlock) {
   EXPECT_EQ(reader.status, 200);
   EXPECT_THAT(reader.lines, IsEmpty());
   tip(grow(clients, 1));
-  EXPECT_THAT(reader.lines,
-              ElementsAre("disconnect 2", "disconnect 1", "connect 1", "connect 2", "connect 3"));
+  EXPECT_THAT(reader.lines, ElementsAre("risk 0", "disconnect 2", "disconnect 1", "connect 1",
+                                        "connect 2", "connect 3"));
 }
 
 TEST_F(Feed, AReaderOnAnotherBranchIsToldOfNoSafeHeightAboveTheFork) {
   const Entry* fork = grow(genesis, 1);
-  tip(grow(fork, 2));
-  feed.add_risk({{"event", "risk"}, {"safe_height", 3}});
+  const Entry* top = grow(fork, 2);
+  tip(top);
+  feed.add_risk({.safe_height = 3, .tip = top->hash});
   EXPECT_THAT(call(grow(fork, 1)->hash).lines,
               ElementsAre("risk 1", "disconnect 2", "connect 2", "connect 3", "risk 3"));
   EXPECT_THAT(call(grow(fork, 2)->hash).lines, testing::Each("risk 1"));
+}
+
+TEST_F(Feed, AReaderThatLagsIsToldNoSafeHeightOfAChainThatItIsNotOn) {
+  const Entry* fork = grow(genesis, 1);
+  const Entry* paying = grow(fork, 1);
+  tip(fork);
+  Caller& slow = call(fork->hash);
+  slow.stalls = true;
+  tip(paying);
+  tip(grow(paying, 1));
+  tip(grow(paying, 2));
+  const Entry* winner = grow(fork, 4);
+  feed.add_risk({.safe_height = 5, .tip = winner->hash});
+  tip(winner);
+  slow.stalls = false;
+  settle();
+  EXPECT_THAT(slow.lines,
+              ElementsAre("risk 0", "connect 2", "connect 3", "disconnect 3", "connect 3",
+                          "connect 4", "risk 1", "disconnect 4", "disconnect 3", "disconnect 2",
+                          "connect 2", "connect 3", "connect 4", "connect 5", "risk 5"));
+}
+
+TEST_F(Feed, TheSafeHeightFallsBeforeItsBlockIsDisconnectedThoughTheNewChainIsSafeHigherUp) {
+  const Entry* lost = grow(genesis, 2);
+  tip(lost);
+  feed.add_risk({.safe_height = 2, .tip = lost->hash});
+  const Caller& reader = call(lost->hash);
+  const Entry* winner = grow(lost->parent, 2);
+  feed.add_risk({.safe_height = 3, .tip = winner->hash});
+  tip(winner);
+  EXPECT_THAT(reader.lines,
+              ElementsAre("risk 2", "risk 1", "disconnect 2", "connect 2", "connect 3", "risk 3"));
 }
 
 TEST_F(Feed, AStalledReaderDelaysNobodyMissesNoBlockAndIsToldThatItLostLines) {
@@ -136,12 +169,12 @@ TEST_F(Feed, AStalledReaderDelaysNobodyMissesNoBlockAndIsToldThatItLostLines) {
   slow.stalls = true;
   constexpr size_t kBlocks = EventFeed::kKeptLines + 2;
   for (size_t i = 0; i < kBlocks; ++i) tip(top = grow(top, 1));
-  ASSERT_EQ(quick.lines.size(), kBlocks);
+  ASSERT_EQ(quick.lines.size(), 1 + kBlocks);
   slow.stalls = false;
   settle();
-  ASSERT_EQ(slow.lines.size(), kBlocks + 1);
-  EXPECT_EQ(slow.lines[1], "skipped");
-  slow.lines.erase(slow.lines.begin() + 1);
+  ASSERT_EQ(slow.lines.size(), 2 + kBlocks);
+  EXPECT_EQ(slow.lines[2], "skipped");
+  slow.lines.erase(slow.lines.begin() + 2);
   EXPECT_EQ(slow.lines, quick.lines);
 }
 
@@ -168,7 +201,7 @@ TEST_F(Feed, AReaderWaitsForTheHeaderOfItsBlock) {
   tip(grow(genesis, 2));
   headers.add_checked(header, header.hash());
   wait(1s, 0s);
-  EXPECT_THAT(reader.lines, ElementsAre("disconnect 1", "connect 1", "connect 2"));
+  EXPECT_THAT(reader.lines, ElementsAre("risk 0", "disconnect 1", "connect 1", "connect 2"));
 }
 
 TEST_F(Feed, AStreamThatCannotGoOnEndsWithAnError) {

@@ -51,7 +51,7 @@ class Api::Impl final : public EventLines {
   }
 
  private:
-  // These five are called where the runner's listener is.
+  // These are called where the runner's listener is.
   void on_tip(const ledger::Entry& entry) override {
     server_.post([this, tip = ConnectedChain::Link{entry.hash, entry.header.parent, entry.height}] {
       feed_.add_tip(tip);
@@ -75,6 +75,10 @@ class Api::Impl final : public EventLines {
     EventLines::on_diagnosis(diagnosis);
   }
 
+  void on_risk(const client::Risk& risk) override {
+    server_.post([this, risk] { feed_.add_risk(risk); });
+  }
+
   void on_trouble(const runner::Trouble& trouble) override {
     trouble_ = fmt::format("trouble {} {}", to_string(trouble.kind), trouble.subject);
     EventLines::on_trouble(trouble);
@@ -82,8 +86,7 @@ class Api::Impl final : public EventLines {
 
   void print(const Line& line) override {
     const std::string kind = line.at("event");
-    if (kind == "risk") return server_.post([this, line] { feed_.add_risk(line); });
-    const bool stands = kind != "block" && kind != "header" && kind != "announce";
+    const bool stands = kind != "block" && kind != "header" && kind != "announce" && kind != "gap";
     // By their names, a new reader gets the tip first.
     const std::string name = kind == "tip" ? "" : kind == "trouble" ? trouble_ : kind;
     server_.post([this, name, stands, ended = line.value("ended", false),

@@ -18,7 +18,7 @@ ChainPath find_path(const ledger::HeaderTree& headers, const runner::Whereabouts
                  .oldest = from == nullptr ? oldest_of(headers, readers) : std::nullopt};
   if (!path.is_known) return path;
   const ledger::Entry* fork = HeaderTree::fork_point(from, to);
-  if (fork != from) path.fork = fork->height;
+  path.fork = fork->height;
   ledger::Work work = from->work;
   for (const ledger::Header& stray : readers.above) work = work + ledger::work_of(stray.bits);
   if (work >= to->work) return path;

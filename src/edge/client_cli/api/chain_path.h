@@ -16,8 +16,7 @@ struct ChainPath {
   // None if the reader's block has as much work as the tip: only more work undoes a block.
   std::vector<ConnectedChain::Step> steps;
   bool is_whole = true;
-  // Unless the reader's block leads to the tip: the last height at which their chains agree.
-  std::optional<ledger::Height> fork;
+  ledger::Height fork = 0;  // the last height at which their chains agree
 };
 
 // As ChainPath::oldest.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client_cli/event_lines.h"
 #include "wire/nonce_tree.h"
 
 namespace tessera::client_cli {
@@ -51,6 +52,7 @@ void EventFeed::add_reader(std::optional<ledger::Hash> after, monitor::Reply rep
                                 .is_placed = !after,
                                 .next = dropped_ + log_.size(),
                                 .first_seq = seq});
+  if (!after) readers_[last_id_].risk.is_new();
   drive(last_id_);
 }
 
@@ -61,7 +63,9 @@ void EventFeed::begin(Reader& reader) const {
   reader.first.clear();
   if (tip_) reader.first.emplace_back(*tip_);
   for (const auto& [name, line] : standing_) reader.first.emplace_back(line);
-  if (risk_) reader.first.emplace_back(risk_);
+  if (!risk_) return;
+  reader.risk.on_risk(*risk_);
+  reader.first.emplace_back(*risk_);
 }
 
 void EventFeed::add_tip(const Link& tip) {
@@ -71,9 +75,7 @@ void EventFeed::add_tip(const Link& tip) {
 
 void EventFeed::add_line(std::string line) { append(std::move(line)); }
 
-void EventFeed::add_risk(nlohmann::ordered_json line) {
-  append(risk_ = std::make_shared<nlohmann::ordered_json>(std::move(line)));
-}
+void EventFeed::add_risk(const client::Risk& risk) { append(risk_.emplace(risk)); }
 
 void EventFeed::set_standing(const std::string& name, std::optional<std::string> line) {
   line ? void(standing_[name] = std::move(*line)) : void(standing_.erase(name));
@@ -96,15 +98,18 @@ void EventFeed::take_item(Reader& reader) {
 }
 
 void EventFeed::add_step(Reader& reader, const Step& step) const {
+  tell_risk(reader, reader.risk.before(step));
   reader.top = step.kind == Step::Kind::connect ? step.block.hash : step.block.parent;
   reader.text += event(
       reader.top, line_of(step, reader.first_seq + reader.steps, reader.steps == 0, host_.wall()));
   ++reader.steps;
+  tell_risk(reader, reader.risk.after(step));
 }
 
-void EventFeed::tell_risk(Reader& reader, nlohmann::ordered_json line) {
-  if (reader.fork && line.at("safe_height") > *reader.fork) line["safe_height"] = *reader.fork;
-  reader.text += event(reader.top, line.dump());
+void EventFeed::tell_risk(Reader& reader, const std::optional<client::Risk>& risk) {
+  if (!risk) return;
+  const EventLines::Line hash = reader.top ? EventLines::Line(reader.top->hex()) : nullptr;
+  reader.text += event(reader.top, risk_line(*risk, hash).dump());
 }
 
 void EventFeed::drive(uint64_t id) {
@@ -139,9 +144,12 @@ void EventFeed::gather(uint64_t id, Reader& reader) {
     if (item == nullptr) return;
     reader.is_placed = true;
     if (const auto* line = std::get_if<std::string>(item)) reader.text += event(reader.top, *line);
-    if (const auto* risk = std::get_if<RiskLine>(item)) tell_risk(reader, **risk);
-    if (tip != nullptr) reader.fork.reset();
+    if (const auto* risk = std::get_if<client::Risk>(item)) {
+      reader.risk.on_risk(*risk);
+      tell_risk(reader, reader.risk.news());
+    }
     if (tip != nullptr && reader.top != tip->hash) add_step(reader, {Step::Kind::connect, *tip});
+    if (tip != nullptr) reader.risk.meets(tip->hash, tip->height);
     take_item(reader);
   }
 }
@@ -159,10 +167,9 @@ void EventFeed::on_path(uint64_t id, const ChainPath& path) {
   }
   reader.is_placed = true;
   reader.waits_since = kNever;
-  reader.fork = path.fork;
-  if (path.fork && risk_) tell_risk(reader, *risk_);
+  reader.risk.meets(reader.sought, path.fork);
+  tell_risk(reader, reader.risk.news());
   for (const Step& step : path.steps) add_step(reader, step);
-  if (!path.steps.empty()) reader.fork.reset();
   const Link* tip = std::get_if<Link>(next_item(reader));
   if (path.is_whole && tip != nullptr && tip->hash == reader.sought) take_item(reader);
   resume(id);

@@ -10,14 +10,14 @@
 // 5. A block is refused as unknown only once the client has all the relays' headers and has stayed
 //    fresh since the request for as long as it may lack a block. Otherwise the answer is "not yet",
 //    after kPatience.
-// 6. A safe height is of the client's chain. A reader on another is told no more than their fork,
-//    and that before its first `disconnect`.
+// 6. Each is told the safe height of its own chain: see readers_risk.h.
 #pragma once
 
 #include <map>
-#include <nlohmann/json.hpp>
+#include <variant>
 
 #include "client_cli/api/chain_path.h"
+#include "client_cli/ordered/readers_risk.h"
 #include "monitor/http.h"
 
 namespace tessera::client_cli {
@@ -52,7 +52,7 @@ class EventFeed {
   void add_tip(const ConnectedChain::Link& tip);
   void add_line(std::string line);
   // It stands, and comes last.
-  void add_risk(nlohmann::ordered_json line);
+  void add_risk(const client::Risk& risk);
   // What later readers begin with under this name, if anything. They get these by name.
   void set_standing(const std::string& name, std::optional<std::string> line);
   // Call it a few times a second. `fresh_for` is 0 unless the client is fresh.
@@ -61,19 +61,18 @@ class EventFeed {
   size_t readers() const { return readers_.size(); }
 
  private:
-  using RiskLine = std::shared_ptr<const nlohmann::ordered_json>;
-  using Item = std::variant<std::string, ConnectedChain::Link, RiskLine>;
+  using Item = std::variant<std::string, ConnectedChain::Link, client::Risk>;
   struct Reader {
     enum class State : uint8_t { idle, finding, lost, opening, writing };
     State state = State::idle;
     monitor::Reply reply;  // until it has been called
     std::weak_ptr<monitor::Stream> stream;
     std::optional<ledger::Hash> top;
-    bool is_placed = false;              // Its top is known to be among the headers.
-    ledger::Hash sought;                 // by the last find
-    std::optional<ledger::Height> fork;  // while it is on another chain
-    std::deque<Item> first;              // It gets these ahead of the log.
-    uint64_t next = 0;                   // of the log
+    bool is_placed = false;  // Its top is known to be among the headers.
+    ledger::Hash sought;     // by the last find
+    ReadersRisk risk;
+    std::deque<Item> first;  // It gets these ahead of the log.
+    uint64_t next = 0;       // of the log
     uint64_t first_seq = 0;
     uint64_t steps = 0;
     std::string text;  // to be written
@@ -86,7 +85,7 @@ class EventFeed {
   const Item* next_item(Reader& reader) const;
   static void take_item(Reader& reader);
   void add_step(Reader& reader, const ConnectedChain::Step& step) const;
-  static void tell_risk(Reader& reader, nlohmann::ordered_json line);
+  static void tell_risk(Reader& reader, const std::optional<client::Risk>& risk);
   void drive(uint64_t id);
   void gather(uint64_t id, Reader& reader);
   void send(uint64_t id, Reader& reader);
@@ -98,7 +97,7 @@ class EventFeed {
   uint64_t dropped_ = 0;  // from its front
   std::optional<ConnectedChain::Link> tip_;
   std::map<std::string, std::string> standing_;
-  RiskLine risk_;
+  std::optional<client::Risk> risk_;
   std::map<uint64_t, Reader> readers_;
   uint64_t last_id_ = 0;
   Duration fresh_for_{};
