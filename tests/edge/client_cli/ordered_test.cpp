@@ -231,6 +231,46 @@ TEST_F(Ordered, BlocksThatComeAfterTheirGapAreConnected) {
   EXPECT_EQ(written(), "-6-5-4+2+3+4+5+6");
 }
 
+TEST_F(Ordered, LateBlocksUndoNothingBelowTheHeightThatWasNamed) {
+  start(1);
+  const Entry& top = grow(genesis, 8);
+  gaps.add({2, 4});
+  gaps.add({6, 7});
+  settle(top);
+  EXPECT_EQ(written(), "+1(2..3)+4+5(6..6)+7+8");
+  start(6);
+  settle(top);
+  EXPECT_EQ(written(), "(6..6)+7+8");
+  gaps = {};
+  start();
+  settle(top);
+  EXPECT_EQ(written(), "-8-7+6+7+8");
+}
+
+TEST_F(Ordered, ABlockThatWasConnectedAgainOverAFilledGapNamesNoPlace) {
+  start(1);
+  const Entry& base = grow(genesis, 1);
+  const Entry& top = grow(base, 4);
+  gaps.add({2, 4});
+  settle(top);
+  gaps = {};
+  settle(top);
+  const Entry& next = grow(top, 1);
+  settle(next);
+  EXPECT_EQ(written(), "+1(2..3)+4+5-5-4+2+3+4+5+6");
+  for (const Entry* named : {&top, top.parent}) {
+    EXPECT_THAT([&] { start(std::nullopt, named->hash); },
+                testing::ThrowsMessage<InputError>(
+                    testing::EndsWith("height 2 on, and go on with --after " + base.hash.hex())));
+  }
+  start(std::nullopt, base.hash);
+  settle(next);
+  EXPECT_EQ(written(), "+2+3+4+5+6");
+  start(std::nullopt, top.hash);
+  settle(next);
+  EXPECT_EQ(written(), "+6");
+}
+
 TEST_F(Ordered, AGapForWantOfAFileStaysUntilTheFileIsThere) {
   blocks = scratch / "";
   start(1);

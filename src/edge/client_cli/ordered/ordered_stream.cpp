@@ -24,7 +24,8 @@ constexpr std::array<uint8_t, 1> kSeal{};
 
 Step step_of(const std::string& text) {
   const auto line = nlohmann::json::parse(text);
-  if (line.at("event") == "gap") return {Step::Kind::gap};
+  if (line.at("event") == "gap")
+    return {.kind = Step::Kind::gap, .first = line.at("from_height").get<ledger::Height>()};
   const auto hash = [&](const char* key) {
     return ledger::Hash::from_hex(line.at(key).get<std::string>()).value_or(ledger::Hash{});
   };
@@ -235,7 +236,8 @@ bool OrderedStream::has_files(const ledger::Entry& top, ledger::Height from) {
   return fetched_.empty();
 }
 
-// How many links lie below the lowest gap of which a block is at hand. All, if there is none.
+// How many links lie below the lowest gap of which a block is at hand. All, if there is none. A
+// reader that has named a height wants nothing below it.
 size_t OrderedStream::below_late_blocks(const ledger::Entry& top) const {
   const auto is_at_hand = [&](ledger::Height height) {
     const ledger::Entry* entry = ledger::HeaderTree::ancestor(&top, height);
@@ -250,7 +252,7 @@ size_t OrderedStream::below_late_blocks(const ledger::Entry& top) const {
   if (top.work < chain.work) return chain.links.size();
   for (size_t count = 0; count < chain.links.size(); ++count) {
     const wire::Range gap{chain.next_after(count), chain.links[count].height};
-    if (gap.begin >= gap.end) continue;
+    if (gap.begin >= gap.end || gap.begin < named_) continue;
     transfer::RangeSet filled(gap);
     filled.remove(gaps_);
     if (std::ranges::any_of(filled.ranges(), has_come)) return count;
