@@ -17,7 +17,7 @@ gave a `gap`, status 410 and `notfound`, and each is final to those who get it (
 
 One default earns no reprieve: that of a relay which answers the client and sends nothing, while its peers do not hear it. `Cases.liar_blocks_catch_up` so keeps its 45 s.
 
-Relays that began at a snapshot lack the headers too. `OlderHeaders` gives a relay that is out of reach the same ten minutes. A bridge still says `notfound` meanwhile for a block whose header it cannot get.
+Relays that began at a snapshot lack the headers too. `OlderHeaders` gives a relay that is out of reach the same ten minutes.
 
 ## What it costs
 

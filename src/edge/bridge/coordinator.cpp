@@ -471,7 +471,6 @@ void Coordinator::on_root(const ledger::Entry& root, const ledger::Entry& tip) {
   notifier_.on_root(root, tip);
   asio::post(io_, [this, &root, &tip] {
     chain_.set_root(root, tip);
-    reached_back_.reset();
     // A node's whole chain is not submitted merely because the bridge has no tip for the moment.
     in_step_ = false;
     level_since_ = kNever;
@@ -659,14 +658,19 @@ void Coordinator::submit_in(uint64_t lane, ledger::BlockPtr block, Way way, std:
 }
 
 void Coordinator::fetch(const ledger::Hash& block) {
-  runner_.fetch(block, [this, block] {
-    asio::post(io_, [this, block] {
-      // Its header may lie below the root. The node's sender fetches it again.
-      reach_back();
-      if (awaits_older_headers()) return;
-      drive_all([&](Peer& peer) { peer.on_unavailable(block); });
-    });
-  });
+  runner_.fetch(block, [this, block] { asio::post(io_, [this, block] { seek_header(block); }); });
+}
+
+// It may lie below the root, so the block is gone only if no relay has older headers. Until then
+// the node's sender fetches it again.
+void Coordinator::seek_header(const ledger::Hash& block) {
+  const auto look = [this, block](const ledger::HeaderTree& headers, const auto& older) {
+    const ledger::Entry* entry = headers.find(block);
+    if (entry != nullptr && entry->parent != nullptr) return;
+    if (older.answer != runner::Whereabouts::Answer::nobody_knows) return;
+    asio::post(io_, [this, block] { drive_all([&](Peer& peer) { peer.on_unavailable(block); }); });
+  };
+  runner_.locate(chain_.root().header.parent, look);
 }
 
 // A node that is fetching old blocks as a peer is not given them twice.
@@ -682,15 +686,7 @@ bool Coordinator::fetch_for_feed(const ledger::Hash& block) {
 }
 
 void Coordinator::reach_back() {
-  if (!reached_back_) reached_back_ = monotonic_now();
   if (chain_.root().height > 0) runner_.reach_back();
-}
-
-// For as long as it takes, if relays that answer have older blocks.
-bool Coordinator::awaits_older_headers() const {
-  const ledger::Height root = chain_.root().height;
-  return root > 0 && (monotonic_now() - *reached_back_ < Peer::kReachBackTime ||
-                      (!relay_tips_.empty() && services_.lowest() < root));
 }
 
 void Coordinator::update_services(const runner::Snapshot& client) {

@@ -104,7 +104,7 @@ class Coordinator : private client::Listener {
   void fetch(const ledger::Hash& block);
   bool fetch_for_feed(const ledger::Hash& block);
   void reach_back();
-  bool awaits_older_headers() const;
+  void seek_header(const ledger::Hash& block);
   void update_services(const runner::Snapshot& client);
   void update_relay_tips(const std::vector<client::RelayView>& relays);
   bool make_room_for_node();
@@ -138,7 +138,6 @@ class Coordinator : private client::Listener {
   ChainView chain_;
   RejectedBranches rejected_;
   Services services_;
-  std::optional<Instant> reached_back_;
   std::optional<client::Status> status_;
   bool was_fresh_ = false;  // at any time
   std::optional<client::Diagnosis> diagnosis_;
