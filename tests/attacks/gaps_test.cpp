@@ -360,7 +360,23 @@ TEST_F(Gaps, ALongOneDoesNotTakeAMinuteForEachWindow) {
   miss(node, 2600, 300);
   const auto hijacked = separate(only(node.host()) | server(), keepers());
   node.start();
-  EXPECT_TRUE(skips_them_after_the_reprieve(node, 240s));
+  size_t questions = 0;
+  const auto count = [&](Packet& each) {
+    if (wire::type_of(each.bytes) == wire::Type::describe) ++questions;
+    return true;
+  };
+  const auto counted = apply({{only(node.host()), ~Hosts{}, Harm::none, count}});
+  // It asks over ten times a second in a hearing, and once in six while the blocks rest.
+  const auto has_heard_since_last_look = [&] { return std::exchange(questions, 0) > 5; };
+  constexpr Duration kHearing = 240s;
+  world.run_for(kHearing);
+  ASSERT_TRUE(has_heard_since_last_look());
+  bool hears = false;
+  const auto hears_again = [&] { return hears = hears || has_heard_since_last_look(); };
+  EXPECT_FALSE(comes_true(hears_again, transfer::Reprieves::kLength - kHearing));
+  EXPECT_FALSE(has_gap(node));
+  ASSERT_TRUE(comes_true(hears_again, kHearing));
+  EXPECT_TRUE(tells_a_gap(kHearing - 1s));
 }
 
 TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {

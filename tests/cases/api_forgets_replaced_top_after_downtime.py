@@ -68,7 +68,7 @@ assert save(later).returncode == 0
 if "--bridge" in sys.argv:
     stop(start_client(later[-1]), signal.SIGTERM)
 follower, reader = start_both(later[-1])
-until(lambda: top() == later[-1].hash or reader.poll() is not None, 240)
+until(lambda: top() == later[-1].hash or reader.poll() is not None, 60)
 height = json.loads(BOOKS.read_text())["height"]
 verdict(
     top() == later[-1].hash,
