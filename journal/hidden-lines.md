@@ -17,10 +17,11 @@ These were weighed, and only the last was built.
 
 ## The rule
 
-`net::HiddenLines` has it. A hidden line is the interface that has the hidden address. That address is tied to it. Any other socket is tied to the interface of its present route, or to its own address's if that route is a hidden line's.
+`net::HiddenLines` has it. A hidden line is the interface that has the hidden address. That address is tied to it. Anything else takes the interface of its present route, or its own address's if that route is a hidden line's.
+A public UDP port has a socket on each other interface (`runner::UdpPort`), since one socket for all [lost every other link](bugs/hidden-5350-public-port-had-one-interface.md).
 
 - **By the route, and not always by the address,** since a host that speaks BGP has its address on the loopback interface, and a far node may lie behind a VPN.
-- **A tie cannot be changed** without privileges, and PPP makes its interface anew at each connection. So the UDP sockets are reviewed each second, and replaced on the same port. Until then they send nothing.
+- **A tie cannot be changed** without privileges, and PPP makes its interface anew at each connection. So the UDP sockets are reviewed each second, and made anew on the same port. Until then they send nothing.
 - **TCP is guarded for the whole process.** Every connection begins in `ConnectRace`, or at one of three acceptors, and none of those knows the runner.
 - **One interface for both** is allowed only with one router, which then keeps the lines apart, as it did before. With two routers the tie cannot tell them apart, so that is refused.
 
@@ -28,4 +29,5 @@ These were weighed, and only the last was built.
 
 - Other programs: the node, hooks, and the C library's name look-ups.
 - The kernel's own answers to a call at the public address, such as the first segment of a handshake. They take the hidden line if the host's routes say so.
+- A TCP connection whose two directions use different interfaces [fails](bugs/hidden-5357-connection-needs-one-interface.md).
 - `submit` and `status` without `--state`, which know of no hidden address.

@@ -6,5 +6,5 @@
 - **Cause:** Only the bridge that is given a block knows whose it is. HAProxy repeats no call that has been answered, and stayed with a bridge that had no way.
 - **Fix:** With `--site`, [`null` waits](../null-beside-a-hidden-address.md) until the block is out. `haproxy.cfg` gives blocks to the spare while only that is fresh.
 - **Cost:** With `--site` and a hidden address, `null` takes as long as the relays do. While no way is left it is `"inconclusive"`.
-- **Left:** A block that comes in the seconds before a cut-off bridge turns stale gets `"inconclusive"`, and waits for that bridge's lines.
+- **Left:** A block that came in the seconds before a cut-off bridge turned stale: [hidden-5356](hidden-5356-block-stays-at-cut-off-bridge.md).
 - **Test:** `Cases.spare_bridge_keeps_own_block_in`, also with `--answered` and `--dark`.

@@ -27,7 +27,8 @@ def routes_are(public, hidden):
 relays_for_other_hosts()
 if "--routers" in sys.argv:
     host = PoolsHost(100)
-    sh("ip addr add 10.9.1.1/24 dev v0")
+    sh("ip link add name second link v0 type macvlan && ip link set dev second up")
+    sh("ip addr add 10.9.1.1/24 dev second && echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore")
     host.sh(f"ip addr add {HIDDEN}/24 dev eth0 && ip rule add from {HIDDEN} table 2")
     host.sh("ip route add default via 10.9.1.1 table 2")
     bridge = host.start("--bind", PUBLIC, "--hidden-bind", HIDDEN)

@@ -30,8 +30,9 @@ struct Request {
   std::string authorization;
   bool repeatable = false;  // For a client: it does no harm if the server gets it twice.
   std::any notes;           // For a server: what `preview` has made of the body.
-  std::string query;        // For a server, as is the next.
+  std::string query;        // For a server, as are the next.
   std::string last_event_id;
+  bool has_x_block = false;  // That header comes from a proxy which repeats the call after a 503.
 };
 
 // The body of a response that goes on. Only the server's thread may use it. It lasts until the

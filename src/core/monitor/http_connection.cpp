@@ -210,7 +210,8 @@ void Connection::handle() {
                       .authorization = message[http::field::authorization],
                       .notes = std::exchange(notes_, {}),
                       .query = std::string(target.substr(std::min(path.size() + 1, target.size()))),
-                      .last_event_id = message["Last-Event-ID"]},
+                      .last_event_id = message["Last-Event-ID"],
+                      .has_x_block = message.count("X-Block") > 0},
                      make_reply());
   } catch (const std::exception& failure) {
     answer(turn, {500, fmt::format("{}\n", failure.what())});

@@ -1,7 +1,6 @@
 #include "net/hidden_lines.h"
 
 #include <algorithm>
-#include <mutex>
 #include <system_error>
 
 #include "base/error.h"
@@ -33,6 +32,13 @@ Route route_toward(const wire::Endpoint& from, std::span<const wire::Endpoint> r
     if (route.leaves()) return route;
   }
   return {};
+}
+
+bool have_one_router(const wire::Endpoint& first, const Route& its, const wire::Endpoint& second,
+                     const Route& other) {
+  if (its == other) return true;
+  const Bytes router = its.interface == other.interface ? router_of(first, its) : Bytes();
+  return !router.empty() && router == router_of(second, other);
 }
 
 struct Guard {
@@ -71,12 +77,23 @@ bool HiddenLines::is_hidden(uint32_t interface) const {
   return is_line && interface != 0 && interface != kLoopback && !is_public(interface);
 }
 
-// While a hidden address has never been there, any way to the Internet may be its line.
-bool HiddenLines::may_take(const Route& route, const wire::Endpoint& remote) const {
+bool HiddenLines::are_all_there() const {
+  return std::ranges::count(hidden_, 0U, interface_with) == 0;
+}
+
+// While a hidden address is absent, a way to the Internet by an unknown interface may be its line.
+bool HiddenLines::may_take(const Route& route, const wire::Endpoint& local,
+                           const wire::Endpoint& remote) const {
   if (!route.leaves() || is_hidden(route.interface)) return false;
-  const auto is_known = [](const std::atomic<uint32_t>& line) { return line != 0; };
-  return std::ranges::all_of(lines_, is_known) || is_public(route.interface) ||
-         (route.gateway.empty() && !is_global(remote));
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count(known_, route.interface) > 0 || is_public(route.interface) ||
+         are_all_there() || !is_by_default(local, remote);
+}
+
+bool HiddenLines::strands(const wire::Endpoint& remote) const {
+  const Route route = route_of(wildcard_like(remote), remote);
+  return route.leaves() && route.gateway.empty() && !is_global(remote) &&
+         is_hidden(route.interface) && !is_by_default(wildcard_like(remote), remote);
 }
 
 bool HiddenLines::shows(const wire::Endpoint& local) const {
@@ -84,24 +101,35 @@ bool HiddenLines::shows(const wire::Endpoint& local) const {
          is_hidden(interface_with(local));
 }
 
-uint32_t HiddenLines::interface_for(const wire::Endpoint& local,
-                                    std::span<const wire::Endpoint> remotes) const {
+std::optional<uint32_t> HiddenLines::only_interface_of(const wire::Endpoint& local) const {
   if (is_loopback(local)) return 0;
   const auto hidden = std::ranges::find(hidden_, host_of(local), wire::host_of);
-  if (hidden != hidden_.end()) {
-    const uint32_t line = line_of(hidden - hidden_.begin());
-    return line != 0 ? line : kNowhere;
-  }
+  if (hidden == hidden_.end()) return std::nullopt;
+  const uint32_t line = line_of(hidden - hidden_.begin());
+  return line != 0 ? line : kNowhere;
+}
+
+uint32_t HiddenLines::interface_for(const wire::Endpoint& local,
+                                    const wire::Endpoint& remote) const {
+  if (const std::optional<uint32_t> only = only_interface_of(local)) return *only;
+  if (is_ipv4(local) != is_ipv4(remote)) return kNowhere;
+  const Route route = route_of(local, remote);
+  if (may_take(route, local, remote)) return route.interface;
+  // What stays on this host counts as passing the interface that has its address.
+  if (const uint32_t its = interface_with(remote)) return is_hidden(its) ? kLoopback : its;
   const auto first = std::ranges::find(shown_, is_ipv4(local), wire::is_ipv4);
   const uint32_t own = interface_with(is_wildcard(local) && first != shown_.end() ? *first : local);
-  uint32_t other = 0;
-  for (const wire::Endpoint& remote : remotes) {
-    const Route route = is_ipv4(local) == is_ipv4(remote) ? route_of(local, remote) : Route{};
-    if (!may_take(route, remote)) continue;
-    if (route.interface == own) return own;
-    if (other == 0) other = route.interface;
-  }
-  return other != 0 ? other : own != 0 && !is_hidden(own) ? own : kNowhere;
+  return own != 0 && !is_hidden(own) && !strands(remote) ? own : kNowhere;
+}
+
+std::vector<uint32_t> HiddenLines::interfaces_of(const wire::Endpoint& local) const {
+  if (const std::optional<uint32_t> only = only_interface_of(local)) return {*only};
+  std::vector<uint32_t> interfaces = all_interfaces();
+  const bool is_whole = are_all_there();
+  std::erase_if(interfaces, [&](uint32_t each) { return is_hidden(each); });
+  const std::scoped_lock lock(mutex_);
+  if (is_whole) known_ = interfaces;
+  return interfaces;
 }
 
 void HiddenLines::check(std::span<const wire::Endpoint> remotes) const {
@@ -126,7 +154,8 @@ void HiddenLines::check(std::span<const wire::Endpoint> remotes) const {
                          host_text(shown), host_text(hidden));
       }
       const Route its = route_toward(shown, remotes);
-      if (is_ipv4(shown) == is_ipv4(hidden) && its.leaves() && route.leaves() && its != route) {
+      if (is_ipv4(shown) == is_ipv4(hidden) && its.leaves() && route.leaves() &&
+          !have_one_router(shown, its, hidden, route)) {
         throw InputError(
             "--bind {} and --hidden-bind {} have two routers on one interface, so either could "
             "leave by the other's; give the hidden address an interface of its own, such as a "
@@ -152,7 +181,7 @@ bool keep_off_hidden_lines(int socket, const wire::Endpoint& local,
   const std::shared_ptr<const HiddenLines> lines = guarding_lines();
   if (!lines || is_loopback(remote) || is_own_address(remote)) return true;
   const wire::Endpoint from = is_wildcard(local) ? wildcard_like(remote) : local;
-  return tie(socket, lines->interface_for(from, std::span(&remote, 1)));
+  return tie(socket, lines->interface_for(from, remote));
 } catch (const std::system_error& error) {
   errno = error.code().value();
   return false;

@@ -5,14 +5,15 @@
 // was sent at its own address. So each socket of the process is *tied* to one interface, and the
 // kernel sends and takes nothing for it by any other, however the routes change:
 // - a hidden address to its own line;
-// - any other socket to the interface by which its route leaves, unless that is a hidden line. Then
-//   it is tied to the public address's own.
+// - any other socket to an interface that is no hidden line. A datagram or a connection takes that
+//   of its route, or the public address's own if that route is a hidden line's.
 // An interface that has both kinds of address is open to both, and its router must keep them apart.
 // Any thread may use it. What looks up a route throws std::system_error if it cannot ask.
 #pragma once
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "wire/endpoint.h"
@@ -29,20 +30,30 @@ class HiddenLines {
   void check(std::span<const wire::Endpoint> remotes) const;
   // Whether strangers at a hidden line could call what is bound there, or see what it sends.
   bool shows(const wire::Endpoint& local) const;
-  // For tie(). The answer changes as interfaces come and go. `local` may be a wildcard.
-  uint32_t interface_for(const wire::Endpoint& local,
-                         std::span<const wire::Endpoint> remotes) const;
+  // Whether it is on a hidden line's own network, where nothing else reaches it.
+  bool strands(const wire::Endpoint& remote) const;
+  // For tie(). The answers change as interfaces and routes do. `local` may be a wildcard.
+  uint32_t interface_for(const wire::Endpoint& local, const wire::Endpoint& remote) const;
+  // All that interface_for() may give, and by which `local` may be called. At least one.
+  std::vector<uint32_t> interfaces_of(const wire::Endpoint& local) const;
 
  private:
   uint32_t line_of(size_t hidden) const;
   bool is_public(uint32_t interface) const;
   bool is_hidden(uint32_t interface) const;
-  bool may_take(const Route& route, const wire::Endpoint& remote) const;
+  bool are_all_there() const;
+  bool may_take(const Route& route, const wire::Endpoint& local,
+                const wire::Endpoint& remote) const;
+  // For an address that has no choice: a hidden one, or one of loopback.
+  std::optional<uint32_t> only_interface_of(const wire::Endpoint& local) const;
 
   const std::vector<wire::Endpoint> shown_;
   const std::vector<wire::Endpoint> hidden_;
   // A line that loses its address is still that line. 0 until it has had it.
   mutable std::vector<std::atomic<uint32_t>> lines_;
+  mutable std::mutex mutex_;
+  // The host's interfaces when it last had every hidden address. Any other may be a line made anew.
+  mutable std::vector<uint32_t> known_;
 };
 
 // Only once for each socket. With 0 it stays free. False if it fails, as before Linux 5.7.

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <memory>
 #include <set>
+#include <thread>
 
 #include "base/error.h"
 #include "net/udp.h"
@@ -17,41 +18,76 @@
 namespace tessera::net {
 namespace {
 
-Route look_up(const wire::Endpoint& from, const wire::Endpoint& to, unsigned flags) {
-  const uint8_t size = is_ipv4(to) ? 4 : 16;
-  const auto bits = static_cast<uint8_t>(8 * size);
-  const uint32_t length = NLMSG_LENGTH(sizeof(rtmsg) + 2 * RTA_LENGTH(size));
+void append_attribute(Bytes& request, uint16_t type, ByteView value) {
+  append_plain(request, rtattr{static_cast<uint16_t>(RTA_LENGTH(value.size())), type});
+  append(request, value);
+}
+
+// Returns the reply without its header, or nothing if the kernel has no such entry.
+Bytes ask_kernel(uint16_t type, ByteView question) {
   Bytes request;
-  append_plain(
-      request,
-      nlmsghdr{.nlmsg_len = length, .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST});
-  append_plain(request, rtmsg{.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6),
-                              .rtm_dst_len = bits,
-                              .rtm_src_len = bits,
-                              .rtm_flags = flags});
-  for (const auto& [type, end] : {std::pair(RTA_SRC, from), std::pair(RTA_DST, to)}) {
-    append_plain(request,
-                 rtattr{static_cast<uint16_t>(RTA_LENGTH(size)), static_cast<uint16_t>(type)});
-    append(request, ByteView(end.address).last(size));
-  }
+  append_plain(request, nlmsghdr{.nlmsg_len = static_cast<uint32_t>(NLMSG_LENGTH(question.size())),
+                                 .nlmsg_type = type,
+                                 .nlmsg_flags = NLM_F_REQUEST});
+  append(request, question);
   constexpr std::string_view kFailure = "cannot look up a route";
   const Descriptor kernel(
       checked(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kFailure));
   checked(send(kernel.get(), request.data(), request.size(), 0), kFailure);
   Bytes reply(4096);
   reply.resize(checked(recv(kernel.get(), reply.data(), reply.size(), 0), kFailure));
-
   Reader in(reply);
-  if (in.get<nlmsghdr>().nlmsg_type != RTM_NEWROUTE) return {};
-  Route route{in.get<rtmsg>().rtm_type};
-  while (in.ok() && !in.rest().empty()) {
+  if (in.get<nlmsghdr>().nlmsg_type == NLMSG_ERROR) return {};
+  return {in.rest().begin(), in.rest().end()};
+}
+
+// Empty if there is none.
+ByteView find_attribute(ByteView attributes, uint16_t type) {
+  for (Reader in(attributes); in.ok() && !in.rest().empty();) {
     const auto attribute = in.get<rtattr>();
-    Reader value(in.take(RTA_ALIGN(attribute.rta_len) - sizeof attribute));
-    if (attribute.rta_type == RTA_OIF) route.interface = value.get<uint32_t>();
-    if (attribute.rta_type == RTA_GATEWAY || attribute.rta_type == RTA_VIA)
-      append(route.gateway, value.rest());
+    const ByteView value = in.take(RTA_ALIGN(attribute.rta_len) - sizeof attribute);
+    if (in.ok() && attribute.rta_type == type)
+      return value.first(attribute.rta_len - sizeof attribute);
   }
+  return {};
+}
+
+Bytes ask_for_route(const wire::Endpoint& from, const wire::Endpoint& to, unsigned flags) {
+  const uint8_t size = is_ipv4(to) ? 4 : 16;
+  const auto bits = static_cast<uint8_t>(8 * size);
+  Bytes request;
+  append_plain(request, rtmsg{.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6),
+                              .rtm_dst_len = bits,
+                              .rtm_src_len = bits,
+                              .rtm_flags = flags});
+  append_attribute(request, RTA_SRC, ByteView(from.address).last(size));
+  append_attribute(request, RTA_DST, ByteView(to.address).last(size));
+  return ask_kernel(RTM_GETROUTE, request);
+}
+
+Route look_up(const wire::Endpoint& from, const wire::Endpoint& to, unsigned flags) {
+  const Bytes reply = ask_for_route(from, to, flags);
+  if (reply.empty()) return {};
+  Reader in(reply);
+  Route route{in.get<rtmsg>().rtm_type};
+  route.interface = Reader(find_attribute(in.rest(), RTA_OIF)).get<uint32_t>();
+  append(route.gateway, find_attribute(in.rest(), RTA_GATEWAY));
+  if (const ByteView via = find_attribute(in.rest(), RTA_VIA); !via.empty())
+    append(route.gateway, via.subspan(sizeof(sa_family_t)));
   return route;
+}
+
+Bytes known_router_of(const Route& route) {
+  Bytes request;
+  append_plain(
+      request,
+      ndmsg{.ndm_family = static_cast<uint8_t>(route.gateway.size() == 4 ? AF_INET : AF_INET6),
+            .ndm_ifindex = static_cast<int>(route.interface)});
+  append_attribute(request, NDA_DST, route.gateway);
+  const Bytes reply = ask_kernel(RTM_GETNEIGH, request);
+  if (reply.empty()) return {};
+  const ByteView address = find_attribute(ByteView(reply).subspan(sizeof(ndmsg)), NDA_LLADDR);
+  return {address.begin(), address.end()};
 }
 
 std::set<uint32_t> interfaces_used(std::span<const wire::Endpoint> addresses,
@@ -117,6 +153,40 @@ uint32_t interface_with(const wire::Endpoint& address) {
   if (is_wildcard(address)) return 0;
   const Route entry = look_up(wildcard_like(address), address, RTM_F_FIB_MATCH);
   return entry.type == RTN_LOCAL ? entry.interface : 0;
+}
+
+bool is_by_default(const wire::Endpoint& from, const wire::Endpoint& to) {
+  const Bytes reply = ask_for_route(from, to, RTM_F_FIB_MATCH);
+  return Reader(reply).get<rtmsg>().rtm_dst_len <= 3;
+}
+
+Bytes router_of(const wire::Endpoint& from, const Route& route) {
+  if (route.gateway.empty()) return {};
+  Bytes router = known_router_of(route);
+  if (!router.empty()) return router;
+  constexpr uint16_t kDiscardPort = 9;
+  wire::Endpoint end = from;
+  end.port = 0;
+  const Descriptor socket = bind_udp(end, {.free_bind = true});
+  std::ranges::copy(route.gateway, std::end(end.address) - route.gateway.size());
+  end.port = kDiscardPort;
+  SocketAddress gateway = SocketAddress::of(end);
+  if (!is_ipv4(end)) gateway.v6.sin6_scope_id = route.interface;
+  sendto(socket.get(), nullptr, 0, MSG_DONTWAIT | MSG_DONTROUTE, &gateway.any, gateway.size());
+  for (const Instant until = monotonic_now() + 1s; router.empty() && monotonic_now() < until;) {
+    std::this_thread::sleep_for(10ms);
+    router = known_router_of(route);
+  }
+  return router;
+}
+
+std::vector<uint32_t> all_interfaces() {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> list(if_nameindex(),
+                                                                               if_freenameindex);
+  if (!list) throw_errno("cannot list the network interfaces");
+  std::vector<uint32_t> all;
+  for (const auto* at = list.get(); at->if_index != 0; ++at) all.push_back(at->if_index);
+  return all;
 }
 
 wire::Endpoint wildcard_like(const wire::Endpoint& address) {

@@ -19,6 +19,12 @@ struct Route {
 Route route_of(const wire::Endpoint& from, const wire::Endpoint& to);
 // The one that has this address. 0 if none has.
 uint32_t interface_with(const wire::Endpoint& address);
+// Whether that route is one for the whole Internet, such as 0.0.0.0/0, a half of it, or 2000::/3.
+bool is_by_default(const wire::Endpoint& from, const wire::Endpoint& to);
+// The link-layer address of its gateway, or nothing if that does not answer within a second. If the
+// kernel lacks it, an empty datagram from `from` to the gateway makes it ask.
+Bytes router_of(const wire::Endpoint& from, const Route& route);
+std::vector<uint32_t> all_interfaces();
 // Of the same family.
 wire::Endpoint wildcard_like(const wire::Endpoint& address);
 

@@ -32,7 +32,9 @@ void PoolCallers::note(const std::string& authorization, unsigned status) {
   const ledger::Hash caller = CallRouter::id_of(authorization);
   const auto known = std::ranges::find(taken_, caller, &Taken::caller);
   if (known != taken_.end()) taken_.erase(known);
-  if (is_taken) taken_.push_back({caller, monotonic_now()});
+  if (const auto denied = std::ranges::find(denied_, caller); denied != denied_.end())
+    denied_.erase(denied);
+  is_taken ? taken_.push_back({caller, monotonic_now()}) : denied_.push_back(caller);
 }
 
 asio::awaitable<monitor::Response> PoolCallers::overhear(std::string authorization,
@@ -42,7 +44,8 @@ asio::awaitable<monitor::Response> PoolCallers::overhear(std::string authorizati
   co_return response;
 }
 
-asio::awaitable<bool> PoolCallers::is_taken(std::string authorization, Duration patience) {
+asio::awaitable<bool> PoolCallers::is_taken(std::string authorization, Duration patience,
+                                            std::function<void()> on_doubt) {
   asio::steady_timer pause(co_await asio::this_coro::executor);
   std::set<const RpcNodes::Node*> denying;
   for (const Instant until = monotonic_now() + patience; monotonic_now() < until;) {
@@ -54,6 +57,9 @@ asio::awaitable<bool> PoolCallers::is_taken(std::string authorization, Duration 
       if (status) note(authorization, *status);
       if (is_known(authorization)) co_return true;
     }
+    if (!authorization.empty() &&
+        std::ranges::count(denied_, CallRouter::id_of(authorization)) == 0)
+      on_doubt();
     if (denying.size() == nodes_.size()) break;
     pause.expires_after(RpcNodes::kWatchPeriod);
     co_await pause.async_wait(asio::use_awaitable);

@@ -1,8 +1,9 @@
 // Which callers of an --rpc without a password of its own are the pool's software.
 //
 // `submitblock` reaches a node with the bridge's credentials, so that proves nothing of its caller.
-// A caller is the pool's if it has those credentials too, or a node takes its own.
-// Everything happens on the executor's thread.
+// A caller is the pool's if it has those credentials too, or a node takes its own. While no node
+// answers, that is unknown, and it has the benefit of the doubt for blocks that cost a miner's
+// work. Everything happens on the executor's thread.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -23,8 +24,10 @@ class PoolCallers {
   // Passes on a node's answer to a call with this password, and learns from it.
   boost::asio::awaitable<monitor::Response> overhear(
       std::string authorization, boost::asio::awaitable<monitor::Response> call);
-  // Asks the nodes until one takes it, or all that are down have had `patience`.
-  boost::asio::awaitable<bool> is_taken(std::string authorization, Duration patience);
+  // Asks the nodes until one takes it, or all that are down have had `patience`. After each round
+  // in which it is still unknown, and has never been denied, it calls `on_doubt`.
+  boost::asio::awaitable<bool> is_taken(std::string authorization, Duration patience,
+                                        std::function<void()> on_doubt);
 
  private:
   struct Taken {
@@ -36,6 +39,7 @@ class PoolCallers {
 
   RpcNodes& nodes_;
   boost::circular_buffer<Taken> taken_{Handover::kMostModels};
+  boost::circular_buffer<ledger::Hash> denied_{Handover::kMostModels};
 };
 
 }  // namespace tessera::bridge

@@ -20,6 +20,10 @@ namespace asio = boost::asio;
 using monitor::Response;
 using Kind = NodeVerdict::Kind;
 
+constexpr unsigned kUnavailable = 503;
+// haproxy.cfg takes 0.2 s to see that a bridge is not fresh.
+constexpr Duration kProxysLag = 500ms;
+
 // A cookie file is written anew at each start of a node. While there is none, the last one holds,
 // so that a pool's blocks still go to the relays.
 std::function<std::string()> password_in(const std::filesystem::path& file) {
@@ -102,7 +106,9 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
     if (!reply) return;
     for (const auto& [call, standing] : blocks)
       answers[call] = request.calls[call].answer(standing);
-    std::exchange(reply, nullptr)(request.join(std::exchange(answers, {})));
+    Response response = request.join(std::exchange(answers, {}));
+    if (is_for_spare) response.status = kUnavailable;
+    std::exchange(reply, nullptr)(std::move(response));
   }
   // A pool asks for a new template as soon as it has its answer, so that waits for the node too,
   // unless the bridge lends the block. But a slow node must not make a saved block look lost.
@@ -123,7 +129,9 @@ struct PoolServer::Exchange : std::enable_shared_from_this<Exchange> {
   const PoolRequest request;
   const size_t bytes;
   const Instant due = monotonic_now() + kPatience;
-  bool is_lent = false;   // its last block
+  bool is_lent = false;          // its last block
+  bool may_go_to_spare = false;  // It is a proxy's first call with that block.
+  bool is_for_spare = false;
   monitor::Request head;  // The body is empty.
   monitor::Reply reply;
   asio::steady_timer overdue;
@@ -171,6 +179,8 @@ void PoolServer::start(const ExchangePtr& exchange) {
   if (exchange->has_block()) exchange->ownership = std::make_shared<Ownership>();
   for (const PoolCall& call : exchange->request.calls) {
     if (call.block) {
+      exchange->may_go_to_spare =
+          exchange->head.has_x_block && !under_way_.contains(call.block->hash());
       submit(call, is_pools, exchange->blocks[exchange->answers.size()]);
       exchange->ownership->blocks.push_back(call.block->header());
     }
@@ -223,6 +233,14 @@ void PoolServer::claim(const ledger::Header& block, bool is_pools) {
   if (const auto offer = under_way_.find(block.hash()); offer != under_way_.end())
     offer->second.is_pools = is_pools;
   coordinator_.claim(block, is_pools);
+}
+
+// Or beside it, in a race.
+bool PoolServer::is_on_tip(const ledger::Header& block) const {
+  const ChainView& chain = coordinator_.chain().furthest();
+  const ledger::Header& tip = chain.tip().header;
+  return (block.parent == tip.hash() || block.parent == tip.parent) &&
+         has_claimed_work(block, block.hash(), chain_) && comparable_work(block, tip);
 }
 
 void PoolServer::submit(const PoolCall& call, bool is_pools, BlockStanding& standing) {
@@ -280,7 +298,14 @@ bool PoolServer::on_submitted(client::SubmitResult result) {
 // NOLINTBEGIN(clang-analyzer-core.CallAndMessage)
 asio::awaitable<void> PoolServer::ask_whose(std::shared_ptr<Ownership> ownership,
                                             std::string authorization) {
-  const bool is_pools = co_await callers_.is_taken(std::move(authorization), kOfferTime);
+  const auto on_doubt = [&] {
+    for (const ledger::Header& block : ownership->blocks) {
+      if (!is_on_tip(block)) continue;
+      ownership->is_pools = true;
+      claim(block, true);
+    }
+  };
+  const bool is_pools = co_await callers_.is_taken(std::move(authorization), kOfferTime, on_doubt);
   ownership->is_pools = is_pools;
   for (const ledger::Header& block : ownership->blocks) {
     if (is_pools) claim(block, true);
@@ -389,7 +414,11 @@ asio::awaitable<NodeVerdict> PoolServer::give_to_nodes(Exchange& exchange, size_
       awaits_any |= !gift.verdict;
       awaits_one_that_is_up |= !gift.verdict && !gift.node.is_down();
     }
-    if (best.kind == Kind::accepted ||
+    const bool needs_spare =
+        exchange.may_go_to_spare && monotonic_now() >= exchange.due &&
+        coordinator_.depends_on_this_run(exchange.request.calls[call].block->hash()) &&
+        !coordinator_.has_spare_and_way();
+    if (best.kind == Kind::accepted || needs_spare ||
         !(best.is_final() || best.kind == Kind::failed ? awaits_one_that_is_up : awaits_any))
       co_return best;
     co_await exchange.await_news(RpcNodes::kWatchPeriod);
@@ -412,10 +441,15 @@ asio::awaitable<void> PoolServer::settle_block(Exchange& exchange, size_t call) 
   while (!accepted() && !standing.relays && monotonic_now() < exchange.due)
     co_await exchange.await_news(exchange.due - monotonic_now());
   standing.is_validated = coordinator_.chain().find(hash) != nullptr;
-  if (!accepted()) co_return;
-  standing.node = {Kind::known, "inconclusive"};
+  const bool is_accepted = accepted();
+  if (!is_accepted && (!exchange.may_go_to_spare || standing.node.kind == Kind::refused)) co_return;
+  if (is_accepted) standing.node = {Kind::known, "inconclusive"};
   const bool is_safe = co_await await_way_out(exchange, call);
-  if (!is_safe) co_return;
+  if (!is_safe && exchange.may_go_to_spare) {
+    co_await exchange.await_news(kProxysLag);
+    exchange.is_for_spare = true;
+  }
+  if (!is_safe || !is_accepted) co_return;
   standing.node.kind = Kind::accepted;
   succeeded_.push_back(hash);
 }

@@ -9,6 +9,7 @@
 // Beside hidden addresses, a block is the pool's only if its caller is (see PoolCallers), and the
 // nodes have not refused it. It has not succeeded while the bridge's end could keep it in. Its
 // answer waits for that, so that a proxy or the caller repeats the call if the bridge ends.
+// If the bridge loses its last route meanwhile, a proxy is told once to repeat the call at a spare.
 //
 // Requests that wait are bounded by ending the oldest, whose caller has probably gone: what piles
 // up must never keep a new block or a new template out. But the node may be carrying out a call
@@ -65,6 +66,7 @@ class PoolServer {
   static void end_oldest(std::list<ExchangePtr>& waiting);
   void submit(const PoolCall& call, bool is_pools, BlockStanding& standing);
   void claim(const ledger::Header& block, bool is_pools);
+  bool is_on_tip(const ledger::Header& block) const;
   void offer(const Offer& offer);
   // Returns whether that is the end of it.
   bool on_submitted(client::SubmitResult result);

@@ -13,11 +13,7 @@ namespace tessera::runner {
 namespace {
 
 constexpr net::SocketOptions kSocketOptions{.gro = true, .timestamps = true};
-// A socket that is bound ahead of its address works from the moment when the host has that, as does
-// one whose address goes and comes back.
-constexpr net::SocketOptions kAheadOptions{.gro = true, .timestamps = true, .free_bind = true};
 constexpr size_t kMaxMessagesPerDrain = 16'384;
-constexpr std::string_view kCannotTie = "cannot tie a socket to its line, which needs Linux 5.7";
 
 // Of IP and UDP.
 size_t header_bytes(const wire::Path& path) { return is_ipv4(path.remote) ? 28 : 48; }
@@ -29,12 +25,6 @@ struct Bound {
 
 Bound bind_to(const wire::Endpoint& address, const net::SocketOptions& options = kSocketOptions) {
   return {address, net::bind_udp(address, options)};
-}
-
-Descriptor bind_tied(const wire::Endpoint& address, uint32_t interface) {
-  Descriptor socket = net::open_udp(is_ipv4(address));
-  if (!net::tie(socket.get(), interface)) throw_errno(kCannotTie);
-  return net::bind_udp(std::move(socket), address, kAheadOptions);
 }
 
 std::vector<Bound> bind_wildcards() {
@@ -100,7 +90,7 @@ void take_former_port(Bound& bound, std::span<const wire::Endpoint> former) {
 }  // namespace
 
 std::vector<Sockets::Local> Sockets::open_udp(const Options& options,
-                                              std::span<const wire::Endpoint> former) {
+                                              std::span<const wire::Endpoint> former) const {
   if (options.tcp.proxy) return {};
   std::vector<wire::Endpoint> addresses = public_addresses(options);
   addresses.insert(addresses.end(), options.hidden_bind.begin(), options.hidden_bind.end());
@@ -108,7 +98,8 @@ std::vector<Sockets::Local> Sockets::open_udp(const Options& options,
   for (Bound& bound :
        with_serving(addresses.empty() ? bind_wildcards() : bind_all(addresses), options.serve)) {
     take_former_port(bound, former);
-    locals.push_back({bound.wanted, std::move(bound.socket)});
+    const std::vector<uint32_t> interfaces = interfaces_of(bound.wanted);
+    locals.push_back({bound.wanted, interfaces, UdpPort(std::move(bound.socket), interfaces)});
   }
   if (options.serve) locals.back().wanted = locals.back().first;  // Others know that port.
   return locals;
@@ -116,32 +107,31 @@ std::vector<Sockets::Local> Sockets::open_udp(const Options& options,
 
 Sockets::Sockets(const Options& options, std::span<const wire::Endpoint> former)
     : lines_(hidden_lines(options)),
-      relays_(relays_addresses(*options.roster)),
       locals_(open_udp(options, former)),
       serves_(options.serve.has_value()),
       naps_(!serves_ && !options.pool_key && options.hidden_bind.empty()),
       waker_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       outbox_(make_outbox()),
       tcp_(options, locals()) {
-  for (const Local& local : locals_) prefer_lasting_address(local.socket);
-  if (!lines_) return;
-  net::guard_connections(lines_);
-  for (Local& local : locals_) {
-    local.interface = lines_->interface_for(local.wanted, relays_);
-    if (!net::tie(local.socket.get(), local.interface)) throw_errno(kCannotTie);
-  }
+  for (const Local& local : locals_) prefer_lasting_address(local.port);
+  if (lines_) net::guard_connections(lines_);
 }
 
-// A tie cannot be changed, but sockets on different interfaces may have the same port.
+std::vector<uint32_t> Sockets::interfaces_of(const wire::Endpoint& local) const {
+  return lines_ ? lines_->interfaces_of(local) : std::vector<uint32_t>{0};
+}
+
 void Sockets::review_lines() try {
   if (!lines_) return;
   for (Local& local : locals_) {
-    const uint32_t interface = lines_->interface_for(local.wanted, relays_);
-    if (interface == local.interface) continue;
+    std::erase_if(local.ways, [](const auto& each) { return !each.second.is_recent; });
+    for (auto& [remote, way] : local.ways) way.is_recent = false;
+    local.interfaces = interfaces_of(local.wanted);
+    const UdpPort::Numbers before = local.port.sockets();
     outbox_.flush();
-    local.socket = bind_tied(local.present, interface);
-    local.interface = interface;
-    local.other = Descriptor();
+    local.port.keep_to(local.interfaces);
+    if (local.port.sockets() == before) continue;
+    local.other = UdpPort();
     local.on_trial = false;
     outbox_ = make_outbox();
   }
@@ -149,19 +139,32 @@ void Sockets::review_lines() try {
   return;  // The host has no descriptor to spare until the next review.
 }
 
+uint32_t Sockets::interface_toward(Local& local, const wire::Endpoint& remote) {
+  if (!lines_) return 0;
+  Way& way = local.ways[host_of(remote)];
+  try {
+    if (!std::exchange(way.is_recent, true))
+      way.interface = lines_->interface_for(local.wanted, remote);
+  } catch (const std::system_error&) {
+    return way.interface;  // The last one holds while the host has no descriptor to ask with.
+  }
+  return way.interface;
+}
+
 net::UdpOutbox Sockets::make_outbox() const {
   std::vector<int> numbers;
-  numbers.reserve(locals_.size());
-  for (const Local& local : locals_) numbers.push_back(local.socket.get());
+  for (const Local& local : locals_)
+    std::ranges::copy(local.port.sockets(), std::back_inserter(numbers));
   return net::UdpOutbox(std::move(numbers));
 }
 
 // A server is listed at the address from which it asks. The kernel would choose a temporary one,
 // which no firewall has been opened for, and which is gone in a day. An IPv4 socket refuses this.
-void Sockets::prefer_lasting_address(const Descriptor& socket) const {
+void Sockets::prefer_lasting_address(const UdpPort& port) const {
   const int lasting = IPV6_PREFER_SRC_PUBLIC;
-  if (serves_)
-    setsockopt(socket.get(), IPPROTO_IPV6, IPV6_ADDR_PREFERENCES, &lasting, sizeof lasting);
+  if (!serves_) return;
+  for (const int socket : port.sockets())
+    setsockopt(socket, IPPROTO_IPV6, IPV6_ADDR_PREFERENCES, &lasting, sizeof lasting);
 }
 
 std::vector<wire::Endpoint> Sockets::locals() const {
@@ -173,7 +176,7 @@ std::vector<wire::Endpoint> Sockets::locals() const {
 std::vector<wire::Endpoint> Sockets::ports() const {
   std::vector<wire::Endpoint> ports;
   for (const Local& local : locals_) {
-    if (local.wanted.port == 0) ports.push_back(local.present);
+    if (local.wanted.port == 0) ports.push_back(local.port.address());
   }
   return ports;
 }
@@ -182,7 +185,7 @@ void Sockets::show_ports(std::span<client::RelayView> relays) const {
   for (client::RelayView& relay : relays) {
     for (client::PathView& path : relay.paths) {
       const auto local = std::ranges::find(locals_, path.local, &Local::first);
-      if (local != locals_.end()) path.local = local->present;
+      if (local != locals_.end()) path.local = local->port.address();
     }
   }
 }
@@ -190,8 +193,13 @@ void Sockets::show_ports(std::span<client::RelayView> relays) const {
 void Sockets::send_train(const wire::Path& path, ByteView train, size_t stride) {
   traffic_.sent_bytes += train.size() + (train.size() + stride - 1) / stride * header_bytes(path);
   if (tcp_.send_train(path, train, stride)) return;
-  outbox_.send_train(path, train, stride);
-  if (Local& local = locals_[path.local]; local.wanted.port == 0)
+  Local& local = locals_[path.local];
+  std::optional<size_t> place = local.port.place_of(interface_toward(local, path.remote));
+  if (!place) return;
+  for (const Local& earlier : std::span(locals_).first(path.local))
+    *place += earlier.port.sockets().size();
+  outbox_.send_train({path.remote, static_cast<uint16_t>(*place), path.source}, train, stride);
+  if (local.wanted.port == 0)
     try_other_port(local, path.remote, train.first(std::min(train.size(), stride)));
 }
 
@@ -199,7 +207,7 @@ void Sockets::try_other_port(Local& local, const wire::Endpoint& to, ByteView da
   const PortTrial::Copy copy = local.trial.on_send(to, datagram, monotonic_now());
   if (copy == PortTrial::Copy::from_new_trial_port) {
     try {
-      local.other = bind_tied(local.wanted, local.interface);
+      local.other = UdpPort(net::bind_udp(local.wanted, kAheadOptions), local.interfaces);
       local.on_trial = true;
       prefer_lasting_address(local.other);
     } catch (const std::runtime_error&) {
@@ -207,9 +215,11 @@ void Sockets::try_other_port(Local& local, const wire::Endpoint& to, ByteView da
     }
   }
   if (copy == PortTrial::Copy::none || !local.on_trial) return;
+  const std::optional<size_t> place = local.other.place_of(interface_toward(local, to));
+  if (!place) return;
   outbox_.flush();  // If both get through, the original is answered first.
   const auto remote = net::SocketAddress::of(to);
-  sendto(local.other.get(), datagram.data(), datagram.size(), MSG_DONTWAIT, &remote.any,
+  sendto(local.other.sockets()[*place], datagram.data(), datagram.size(), MSG_DONTWAIT, &remote.any,
          remote.size());
   traffic_.sent_bytes += datagram.size() + header_bytes({to});
 }
@@ -220,8 +230,8 @@ void Sockets::wait(Instant deadline) {
   for (const Local& local : locals_) {
     const bool naps = now < local.nap.until();
     if (naps) deadline = std::min(deadline, local.nap.until());
-    polled_.push_back({naps ? -1 : local.socket.get(), POLLIN});
-    polled_.push_back({local.other.get(), POLLIN});
+    for (const int socket : local.port.sockets()) polled_.push_back({naps ? -1 : socket, POLLIN});
+    for (const int socket : local.other.sockets()) polled_.push_back({socket, POLLIN});
   }
   tcp_.watch(polled_);
   const Duration left = std::max(deadline, now) - now;
@@ -246,7 +256,7 @@ void Sockets::drain_into(client::JoinedClient& client) {
     Local& local = locals_[index];
     if (serves_ && index + 1 == locals_.size()) {
       // One batch, so that a flood there delays the client's own datagrams by a moment at most.
-      receiver_.receive(local.socket.get(), static_cast<uint16_t>(index), pass_on);
+      receiver_.receive(local.port.sockets().front(), static_cast<uint16_t>(index), pass_on);
       return;
     }
     const auto take = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
@@ -254,10 +264,12 @@ void Sockets::drain_into(client::JoinedClient& client) {
       if (naps_) local.nap.on_datagram(datagram, arrived);
       pass_on({from, static_cast<uint16_t>(index)}, datagram, arrived);
     };
-    for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
-      if (receiver_.receive(local.socket.get(), take) < receiver_.batch()) break;
+    for (const int socket : local.port.readable()) {
+      for (size_t taken = 0; taken < kMaxMessagesPerDrain; taken += receiver_.batch()) {
+        if (receiver_.receive(socket, take) < receiver_.batch()) break;
+      }
     }
-    if (local.other.get() >= 0) drain_other(index, pass_on);
+    drain_other(index, pass_on);
   }
 }
 
@@ -267,14 +279,13 @@ void Sockets::drain_other(size_t index, const tcp::Take& take) {
   const auto on_datagram = [&](const wire::Endpoint& from, ByteView datagram, Instant arrived) {
     if (local.on_trial && local.trial.wins_by(from, arrived)) {
       outbox_.flush();
-      std::swap(local.socket, local.other);
+      std::swap(local.port, local.other);
       local.on_trial = false;
-      local.present = net::local_address(local.socket.get());
       outbox_ = make_outbox();
     }
     if (!local.on_trial) take({from, static_cast<uint16_t>(index)}, datagram, arrived);
   };
-  receiver_.receive(local.other.get(), on_datagram);
+  for (const int socket : local.other.readable()) receiver_.receive(socket, on_datagram);
 }
 
 }  // namespace tessera::runner

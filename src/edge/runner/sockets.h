@@ -3,12 +3,15 @@
 
 #include <poll.h>
 
+#include <map>
+
 #include "client/hidden/joined_client.h"
 #include "net/hidden_lines.h"
 #include "net/udp.h"
 #include "runner/nap.h"
 #include "runner/port_trial.h"
 #include "runner/tcp_side.h"
+#include "runner/udp_port.h"
 
 namespace tessera::runner {
 
@@ -28,7 +31,7 @@ class Sockets final : public wire::Outbox {
   void show_ports(std::span<client::RelayView> relays) const;
   const Traffic& traffic() const { return traffic_; }
   TcpSide& tcp() { return tcp_; }
-  // Ties each to the interface that net::HiddenLines gives it now. Call it about once a second.
+  // Follows the interfaces and routes that net::HiddenLines allows. Call it about once a second.
   void review_lines();
 
   // Single datagrams and all that go by TCP wait for flush().
@@ -46,28 +49,32 @@ class Sockets final : public wire::Outbox {
   void drain_into(client::JoinedClient& client);
 
  private:
+  struct Way {
+    uint32_t interface = 0;
+    bool is_recent = false;  // looked up since the last review
+  };
   struct Local {
     wire::Endpoint wanted;  // as the user gave it
-    Descriptor socket;
-    wire::Endpoint first = net::local_address(socket.get());
-    wire::Endpoint present = first;
+    std::vector<uint32_t> interfaces;
+    UdpPort port;
+    wire::Endpoint first = port.address();
     PortTrial trial;
-    // The trial's socket, or else the former one, to which peers push until they learn of the move.
-    Descriptor other;
+    // The trial's port, or else the former one, to which peers push until they learn of the move.
+    UdpPort other;
     bool on_trial = false;
     Nap nap{};
-    uint32_t interface = 0;  // to which both are tied
+    std::map<wire::HostAddress, Way> ways;  // to those that it has sent to in two reviews' time
   };
 
-  static std::vector<Local> open_udp(const Options& options,
-                                     std::span<const wire::Endpoint> former);
+  std::vector<Local> open_udp(const Options& options, std::span<const wire::Endpoint> former) const;
+  std::vector<uint32_t> interfaces_of(const wire::Endpoint& local) const;
+  uint32_t interface_toward(Local& local, const wire::Endpoint& remote);
   net::UdpOutbox make_outbox() const;
-  void prefer_lasting_address(const Descriptor& socket) const;
+  void prefer_lasting_address(const UdpPort& port) const;
   void try_other_port(Local& local, const wire::Endpoint& to, ByteView datagram);
   void drain_other(size_t index, const tcp::Take& take);
 
   const std::shared_ptr<const net::HiddenLines> lines_;
-  const std::vector<wire::Endpoint> relays_;
   std::vector<Local> locals_;
   bool serves_;
   bool naps_;  // Others wait for a server, and a pool's milliseconds are dear.

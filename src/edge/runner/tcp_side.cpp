@@ -18,6 +18,8 @@ std::vector<wire::Endpoint> sources_of(const Options& options,
   return {locals.begin(), locals.end()};
 }
 
+bool is_name(const wire::HostPort& server) { return !wire::parse_endpoint(server.text()); }
+
 // Nothing is sent. For a name, an address that only a default route covers stands in.
 bool has_route(std::span<const wire::HostPort> servers, bool ipv4) {
   const wire::Endpoint anywhere =
@@ -136,11 +138,15 @@ void TcpSide::choose_family(const client::Client& client, Instant now) {
     tunnels_.set_sources({sources_[client.may_show(0) ? 0 : 1]});
   } else if (now >= family_due_ || tunnels_.all_have_failed()) {
     family_due_ = now + tcp::Fallback::kGrace;
-    tries_ipv6_ ^= tunnels_.all_have_failed();
+    tries_other_ ^= tunnels_.all_have_failed();
     const auto leads_on = [&](bool ipv4) {
       return has_route(named_, ipv4) || has_route(listed_, ipv4);
     };
-    dials_ipv6_ = leads_on(false) && (tries_ipv6_ || !leads_on(true));
+    const bool prefers_ipv6 = leads_on(false) && !leads_on(true);
+    // A name may stand for an address on a private network, which needs no default route.
+    const bool has_other =
+        (leads_on(false) && leads_on(true)) || std::ranges::any_of(named_, is_name);
+    dials_ipv6_ = prefers_ipv6 != (tries_other_ && has_other);
     // Most neighbours have IPv4, so a server that comes back during a rest should be found by that.
     tunnels_.set_sources({sources_[dials_ipv6_ ? 1 : 0]}, dials_ipv6_);
   }

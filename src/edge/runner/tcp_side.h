@@ -51,7 +51,7 @@ class TcpSide {
   bool shows_one_;  // of its two wildcards, of which the first is IPv4
   bool has_connected_ = false;
   Instant family_due_ = kLongAgo;
-  bool tries_ipv6_ = false;
+  bool tries_other_ = false;
   bool dials_ipv6_ = false;
   uint64_t useful_bytes_ = 0;
   tcp::Supply supply_;

@@ -8,6 +8,8 @@
 #include "client_cli/status.h"
 #include "client_cli/status_report.h"
 #include "monitor/logging.h"
+#include "runner/hidden_addresses.h"
+#include "runner/tcp_side.h"
 
 namespace tessera::client_cli {
 namespace {
@@ -34,6 +36,17 @@ std::vector<rpc::NodeAccess> rpc_nodes(const std::vector<std::string>& urls,
   for (const std::string& url : urls)
     nodes.push_back({rpc::parse_url(url, "--node-rpc"), credentials[nodes.size()]});
   return nodes;
+}
+
+void require_way_to(const runner::Options& client, std::string_view flag,
+                    const monitor::HostPort& node) {
+  const auto lines = runner::hidden_lines(runner::with_tcp_rules(client));
+  const std::optional<wire::Endpoint> address = wire::parse_endpoint(node.text());
+  if (!lines || !address || !lines->strands(*address)) return;
+  throw InputError(
+      "{} {} is on the hidden line, which carries nothing of the pool's; reach the node by another "
+      "interface",
+      flag, node.text());
 }
 
 class BridgeCommand : public ClientCommand {
@@ -145,6 +158,8 @@ class BridgeCommand : public ClientCommand {
     require_off_hidden_lines(client, "--metrics", bridge_.metrics);
     require_off_hidden_lines(client, "--api", common_.api());
     require_off_hidden_lines(client, bridge_.notify);
+    for (const auto& node : bridge_.connect) require_way_to(client, "--connect", node);
+    for (const auto& node : bridge_.node_rpc) require_way_to(client, "--node-rpc", node.url.server);
     bridge::Bridge bridge(std::move(client), bridge_);
     const StatusSocket::Reporter report = [&](const auto& give) {
       bridge.summarise([&bridge, give](const bridge::Summary& summary) {
