@@ -5,6 +5,7 @@
 #include "client_cli/api/api.h"
 #include "client_cli/block_file.h"
 #include "client_cli/ordered/ordered_stream.h"
+#include "client_cli/ordered/readers_risk.h"
 #include "client_cli/output.h"
 #include "client_cli/signals.h"
 #include "client_cli/status.h"
@@ -29,6 +30,14 @@ class Printer : public EventLines {
   void print_text(const std::string& line) {
     output_->print(line, [this] { return runner_->is_stopping(); });
   }
+  // Of the ordered stream.
+  void print_step(const std::string& line) {
+    const ConnectedChain::Step step = step_of(line);
+    print_risk(reader_.before(step));
+    print_text(line);
+    print_risk(reader_.after(step));
+  }
+  ReadersRisk& reader() { return reader_; }
   bool is_done() const { return output_->is_written(kReaderPatience); }
 
   void on_tip_announced(const ledger::Entry& entry) override {
@@ -42,12 +51,16 @@ class Printer : public EventLines {
   }
 
   void on_tip(const ledger::Entry& entry) override {
+    // A reader may have the last run's safe height, and this tip need not be of that chain.
+    const std::optional<ledger::Hash> last = std::exchange(tip_, entry.hash);
+    if (!options_.ordered && !has_risk_ && last && last != entry.header.parent)
+      EventLines::on_risk({});
     EventLines::on_tip(entry);
     notifier_.on_tip(entry);
   }
 
   void on_gap(ledger::Height first, ledger::Height last) override {
-    if (!options_.ordered) print({{"event", "gap"}, {"from_height", first}, {"to_height", last}});
+    if (!options_.ordered) EventLines::on_gap(first, last);
     log_line("no relay supplies the blocks of heights {} to {}; they are skipped", first, last);
   }
 
@@ -59,7 +72,9 @@ class Printer : public EventLines {
   }
 
   void on_risk(const client::Risk& risk) override {
-    EventLines::on_risk(risk);
+    has_risk_ = true;
+    reader_.on_risk(risk);
+    options_.ordered ? print_risk(reader_.news()) : EventLines::on_risk(risk);
     notifier_.on_risk(risk);
   }
 
@@ -78,9 +93,15 @@ class Printer : public EventLines {
 
  private:
   void print(const Line& line) override { print_text(line.dump()); }
+  void print_risk(const std::optional<client::Risk>& risk) {
+    if (risk) EventLines::on_risk(*risk);
+  }
 
   const FollowOptions& options_;
   notify::Notifier notifier_;
+  ReadersRisk reader_;
+  std::optional<ledger::Hash> tip_;
+  bool has_risk_ = false;
   Output* output_ = nullptr;
   const runner::Runner* runner_ = nullptr;
 };
@@ -111,7 +132,7 @@ void follow(runner::Options options, const FollowOptions& follow) {
                                .place = follow.place,
                                .prints_to_a_file = is_file(STDOUT_FILENO),
                                .output = STDOUT_FILENO,
-                               .print = std::bind_front(&Printer::print_text, &printer),
+                               .print = std::bind_front(&Printer::print_step, &printer),
                                .fetch = [&](const ledger::Hash& block) { running->fetch(block); },
                                .reach_back = [&] { running->reach_back(); }});
   }
@@ -145,7 +166,11 @@ void follow(runner::Options options, const FollowOptions& follow) {
                   if (ordered) ordered->on_written(line);
                 });
   printer.print_to(output, runner);
-  if (ordered) ordered->resume();
+  if (ordered) {
+    ordered->resume();
+    const auto [top, height] = ordered->readers_top();
+    printer.reader().meets(top, height);
+  }
   runner.add_transactions(std::move(transactions));
   const Signals signals(runner);
   const auto print_the_rest = [&] {

@@ -1,5 +1,6 @@
 #include "client_cli/ordered/connected_chain.h"
 
+#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "base/error.h"
@@ -107,6 +108,18 @@ std::string line_of(const ConnectedChain::Step& step, uint64_t seq, bool first, 
                         step.kind == Kind::connect ? "" : "dis", hash.hex(), height, parent.hex());
   return fmt::format(R"({{"event":{}{},"time_ms":{},"seq":{}}})", event,
                      first ? R"(,"first":true)" : "", time.time_since_epoch() / 1ms, seq);
+}
+
+ConnectedChain::Step step_of(const std::string& line) {
+  using Step = ConnectedChain::Step;
+  const auto fields = nlohmann::json::parse(line);
+  if (fields.at("event") == "gap")
+    return {.kind = Step::Kind::gap, .first = fields.at("from_height").get<ledger::Height>()};
+  const auto hash = [&](const char* key) {
+    return ledger::Hash::from_hex(fields.at(key).get<std::string>()).value_or(ledger::Hash{});
+  };
+  return {fields.at("event") == "connect" ? Step::Kind::connect : Step::Kind::disconnect,
+          {hash("hash"), hash("parent"), fields.at("height").get<ledger::Height>()}};
 }
 
 }  // namespace tessera::client_cli

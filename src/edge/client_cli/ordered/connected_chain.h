@@ -64,5 +64,7 @@ struct ConnectedChain {
 
 // The step as a line of the stream.
 std::string line_of(const ConnectedChain::Step& step, uint64_t seq, bool first, WallTime time);
+// And back. Of a gap it gives only the first height.
+ConnectedChain::Step step_of(const std::string& line);
 
 }  // namespace tessera::client_cli

@@ -1,7 +1,5 @@
 #include "client_cli/ordered/ordered_stream.h"
 
-#include <nlohmann/json.hpp>
-
 #include "client_cli/output.h"
 #include "runner/stored.h"
 
@@ -21,17 +19,6 @@ constexpr size_t kRecordBytes = sizeof(ConnectedChain::Link) + sizeof(ledger::Wo
                                 2 * sizeof(uint64_t) + sizeof(runner::Checksum);
 // It follows a record that is synced, until the next one takes its place.
 constexpr std::array<uint8_t, 1> kSeal{};
-
-Step step_of(const std::string& text) {
-  const auto line = nlohmann::json::parse(text);
-  if (line.at("event") == "gap")
-    return {.kind = Step::Kind::gap, .first = line.at("from_height").get<ledger::Height>()};
-  const auto hash = [&](const char* key) {
-    return ledger::Hash::from_hex(line.at(key).get<std::string>()).value_or(ledger::Hash{});
-  };
-  return {line.at("event") == "connect" ? Step::Kind::connect : Step::Kind::disconnect,
-          {hash("hash"), hash("parent"), line.at("height").get<ledger::Height>()}};
-}
 
 template <class Plain>
 void append_list(Bytes& out, const std::deque<Plain>& list) {
@@ -193,6 +180,12 @@ void OrderedStream::resume() {
   const auto written = static_cast<ptrdiff_t>(told_ - dropped_);
   for (const std::string& line : std::vector(lines_.begin() + written, lines_.end()))
     options_.print(line);
+}
+
+std::pair<std::optional<ledger::Hash>, ledger::Height> OrderedStream::readers_top() const {
+  if (!chain_) return {};
+  return {chain_->links.empty() ? std::nullopt : std::optional(chain_->links.back().hash),
+          chain_->next() - 1};
 }
 
 void OrderedStream::on_block(const ledger::BlockPtr& /*block*/, const ledger::Entry& entry) {

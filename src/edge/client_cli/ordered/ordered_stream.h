@@ -59,6 +59,8 @@ class OrderedStream final : public runner::Keeper {
                                      const ledger::HeaderTree* stored) override;
   // Call it next, before all below.
   void resume();
+  // After the lines that resume() has repeated: that block, if there is one, and its height.
+  std::pair<std::optional<ledger::Hash>, ledger::Height> readers_top() const;
 
   void on_block(const ledger::BlockPtr& block, const ledger::Entry& entry) override;
   void on_header(const ledger::Entry& entry) override {
