@@ -23,17 +23,16 @@ overloaded at 0.9 (`Plan.SmallDatagramsOverloadAPortThatHasRoomForTheBlocks`). T
 **Tried:** half of the port for that, and all of it. On `true` ports at 0.9, either raised the reach of seeds 2 and 3 from 78.7 and 95.8% to 93.0 and 99.0%.
 Clients still waited up to 12.7 s, and a crowd of juniors could then take 2.5 s from older juniors, so it was taken out again.
 
-**Tests.** `Crowds.SmoothedAt90PercentReachEveryone`, `SmoothedAt150Percent`, `SmoothedAt300Percent` and
-`PacketsAt300Percent`, expected to fail. Each still fails outright on a wrong answer.
+**Tests.** `Crowds.SmoothedAt90PercentReachEveryone` and `PacketsAt300Percent`, expected to fail. Each still fails outright on a wrong answer.
 
-**Two of them no longer show it, but it is not fixed.** They ask only for half of the goodput, and for recovery within 50 and 110 s. Further seeds on `smoothed` ports, at 88f8b515, meet that with next to no slack, so the marks stay.
+**`SmoothedAt150Percent` and `SmoothedAt300Percent` do not show it.** They ask only for half of the goodput, and for recovery within 50 and 110 s. Further seeds on `smoothed` ports, at 88f8b515, meet that with next to no slack.
 
 | Load, seeds | Goodput | Longest wait | Recovery |
 |---|---|---|---|
 | 1.5, 101 to 104 | 56 to 59% | 43 to 46 s | 47.8 to 49.7 s |
 | 3, 101 to 103 | 52 to 54% | 89 to over 115 s, with two deliveries still open | 99 to 109.5 s |
 
-**`SmoothedAt300Percent` has no slack.** At 52713099 its seed recovers after 107.5 s of 110, and four of eight others do not (10, 11, and 101 to 106). So any change of timing may turn it red.
+**`SmoothedAt300Percent` had no slack.** At 52713099 its seed recovered after 107.5 s of 110, and four of eight others did not (10, 11, and 101 to 106). [deadline-5800](deadline-5800-overdue-requests-go-round.md) gave it 15 to 20 s.
 
 ## Where a full port's packets go
 

@@ -214,6 +214,20 @@ TEST_F(Downloading, ARequestLeavesAQueueFarLongerThanAnotherRelayToldEarlier) {
   EXPECT_TRUE(asked.front().withdrawn);
 }
 
+// Polls tell of the queue for the newest block, and one that it has overtaken waits far longer.
+TEST_F(Downloading, AnOverdueRequestStopsGoingRoundQueuesThatPollsCallShort) {
+  for (int count = 0; count < 4; ++count) add_relay(Manner::honest, 20ms).queue = 3s;
+  for (const Supplier& relay : all) relay.source->usable = false;
+  run_for(2 * kDeadline);
+  for (const Supplier& relay : all) relay.source->usable = true;
+  for (int poll = 0; poll < 25; ++poll) {
+    run_for(100ms);
+    for (const Supplier& relay : all) relay.source->note_wait(0s, now);
+  }
+  EXPECT_THAT(std::ranges::count(asked, true, &Asked::withdrawn),
+              testing::AllOf(testing::Gt(0), testing::Le(4)));
+}
+
 // Its withdrawal would come too late.
 TEST_F(Downloading, ARequestThatAFarRelayIsAboutToServeStays) {
   add_relay(Manner::honest, 300ms).queue = 200ms;

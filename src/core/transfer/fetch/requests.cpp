@@ -15,6 +15,8 @@ constexpr Duration kLongestGuess = 2s;
 // so each must promise this much more than the last, up to the second.
 constexpr Duration kLeastGain = 200ms;
 constexpr Duration kMostGain = 1s;
+// A download that is this old has missed its deadline.
+constexpr Duration kOverdue = 5s;
 // A queue may move twice as fast as it was told, since half of it is withdrawn. To count on more
 // than this of that would keep juniors at the busiest relay.
 constexpr Duration kMostHaste = 400ms;
@@ -30,6 +32,13 @@ constexpr Duration kStreamsQueue = wire::kStreamLeeway / 3;
 // neighbour's downlink.
 constexpr uint32_t kMostAtOnce = 8;
 constexpr uint32_t kProbeBytes = 2 * wire::kPieceBytes;
+
+// Behind newer blocks every queue is long, though polls tell of short ones, which are for the
+// newest. So an overdue download that has moved in vain asks for half of the time it has taken.
+Duration least_gain(uint32_t moves, Duration taken) {
+  const Duration gain = std::min(kLeastGain * (1 + moves), kMostGain);
+  return gain == kMostGain && taken > kOverdue ? taken / 2 : gain;
+}
 
 }  // namespace
 
@@ -58,7 +67,7 @@ bool Download::move_if_better(size_t index, Instant now) {
   terms.but = &feed;
   const Feeds::Choice other = feeds_.choose(terms);
   if (other.feed == nullptr) return false;
-  const Duration gain = promised ? other.cost + std::min(kLeastGain * (1 + moves_), kMostGain)
+  const Duration gain = promised ? other.cost + least_gain(moves_, flight.began - started_)
                                  : std::min(other.cost, kLeastGain);
   // The choice would otherwise fall on this one again, and the request be sent at every turn.
   const Duration worse = std::max<Duration>(other.feed->disfavour() - feed.disfavour(), 0s);
