@@ -380,6 +380,19 @@ TEST_P(EmptiedRelays, TheOnlyRecordLeftIsEnough) {
   EXPECT_EQ(dark(), 75);
 }
 
+TEST_P(EmptiedRelays, NorDoesItHideAPoolIfItLies) {
+  const auto cut = cut_off(large);
+  const auto lies = apply({{only(0), relays(), Harm::none, [&](Packet& packet) {
+                              auto page = sealed_message<overview::Miners>(packet);
+                              if (!page) return true;
+                              give_all_to_pool(*page);
+                              return forger.reseal(packet, wire::Type::miners, encoded(*page));
+                            }}});
+  const auto hides = relay_0_says(0);
+  empty_all_but_0();
+  EXPECT_FALSE(becomes_safe(submitted_by(pool), 60s));
+}
+
 TEST_P(EmptiedRelays, OneAfterAnotherHoldNobody) {
   for (RelayHost& relay : world.relays) {
     relay.harm_disk(DiskFault::empty);

@@ -388,10 +388,12 @@ void Coordinator::tick() {
 // Templates come from the node that calls go to.
 void Coordinator::update_miners_tip() {
   std::pair<ledger::Work, ledger::Hash> best;
-  for (const auto& [id, node] : nodes_) best = std::max(best, node->peer->tip());
-  const std::optional<NodeTip> called = rpc_nodes_.best_tip();
-  if (const auto tip = miners_tip_.update(called ? called->hash : best.second, had_node_))
-    runner_.mine_on(*tip);
+  if (rpc_nodes_.empty()) {
+    for (const auto& [id, node] : nodes_) best = std::max(best, node->peer->tip());
+  } else if (const std::optional<NodeTip> called = rpc_nodes_.best_tip()) {
+    best.second = called->hash;
+  }
+  if (const auto tip = miners_tip_.update(best.second, had_node_)) runner_.mine_on(*tip);
 }
 
 Arrivals::Nodes Coordinator::nodes_that_are_up() const {

@@ -34,7 +34,9 @@ std::vector<wire::Session> sessions_of(const Contact& contact) {
 
 wire::SignedLife LifeSigns::sign(const ledger::Hash& block, bool is_claim) const {
   const Options& options = context_.options;
-  const wire::Life life{block, options.follow ? wire::site_mark_of(options.site) : 0, is_claim};
+  // So a pool can add a spare bridge, which needs --site, and stay the same site.
+  const std::string_view site = options.site.empty() ? std::string_view("default") : options.site;
+  const wire::Life life{block, options.follow ? wire::site_mark_of(site) : 0, is_claim};
   wire::SignedLife bytes;
   copy_bytes(wire::sign(life, options.roster->chain, options.pool_key.value()), bytes);
   return bytes;

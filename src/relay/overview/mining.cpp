@@ -123,6 +123,7 @@ void Mining::on_life(wire::PoolMark pool, const wire::SignedLife& life, const Ch
   if (now < site.counts_from || shared_height(block, chain) <= shared_height(site.block, chain))
     return;
   site.block = block;
+  site.signature = wire::signature_of(life);
   ++changes_;
 }
 
@@ -172,16 +173,13 @@ void Mining::weigh(const Chain& chain) {
             : std::min(own / blocks,
                        (own + std::max(unstated, 0.0) * (kWindow - blocks)) / kWindow);
     const double per_block = stated_.contains(pool) ? 1.0 / kWindow : share / own;
-    Part rest{pool, {}, share};
+    Part rest{pool, 0, share};
     for (const auto& [site, count] : by_site) {
-      parts_.push_back({pool, {}, count * per_block});
-      rest.share -= count * per_block;
       if (site == 0) continue;
-      parts_.back().sites = {site};
-      rest.sites.push_back(site);
+      parts_.push_back({pool, site, count * per_block});
+      rest.share -= count * per_block;
     }
-    if (by_site.contains(0) && 5 * by_site.at(0) > own) rest.sites.clear();
-    if (rest.share > 1e-9) parts_.push_back(std::move(rest));
+    if (rest.share > 1e-9) parts_.push_back(rest);
     listed += share;
   }
   const double most = blocks > 0 ? unclaimed / blocks : is_strict ? 1 : 0;
@@ -190,11 +188,10 @@ void Mining::weigh(const Chain& chain) {
 
 Mining::Standing Mining::standing_of(const Part& part, const Chain& chain) const {
   const auto& sites = pools_.at(part.pool).sites;
-  const auto is_known = [&](wire::SiteMark site) { return sites.contains(site); };
-  if (sites.empty() || !std::ranges::all_of(part.sites, is_known)) return {};
+  if (part.site != 0 ? !sites.contains(part.site) : sites.empty()) return {};
   Standing least{chain.tip.height, kNever};
   for (const auto& [mark, site] : sites) {
-    if (!part.sites.empty() && !std::ranges::binary_search(part.sites, mark)) continue;
+    if (part.site != 0 && mark != part.site) continue;
     least = {std::min(least.height, shared_height(site.block, chain)),
              std::min(least.level_at, site.level_at)};
   }
@@ -265,12 +262,23 @@ void Mining::review(const Chain& chain, const Watch& watch, Instant now) {
   count_.tip = chain.tip.hash;
   const Shares shares = shares_by_height(chain);
   count_.steps.clear();
+  if (watch_.lacks_claims && !had_record_) return;
   for (const uint8_t limit : Count::kLimits) {
     const auto [height, against] = highest_within(shares, unlisted_, limit, chain.tip.height);
     if (height < 0 || chain.tip.height - height > UINT16_MAX) break;
     const Count::Step step{static_cast<uint16_t>(chain.tip.height - height), against};
     if (count_.steps.empty() || count_.steps.back() != step) count_.steps.push_back(step);
   }
+}
+
+std::vector<wire::Lives::Passed> Mining::signs_of_siblings() const {
+  std::vector<wire::Lives::Passed> signs;
+  for (const auto& [mark, pool] : pools_) {
+    if (pool.sites.size() < 2) continue;
+    for (const auto& [site_mark, site] : pool.sites)
+      signs.push_back({mark, wire::with_signature({site.block, site_mark}, site.signature)});
+  }
+  return signs;
 }
 
 void Mining::on_peers_top(Height top, const Chain& chain) {
@@ -296,6 +304,7 @@ Bytes Mining::record() const {
     for (const auto& [site_mark, site] : pool.sites) {
       append_plain(bytes, site_mark);
       append_plain(bytes, site.block);
+      append_plain(bytes, site.signature);
     }
   }
   for (const Claim& claim : owners_.all())
@@ -321,6 +330,7 @@ bool Mining::restore(ByteView record) {
     for (uint64_t sites = in.compact_size(); sites > 0 && in.ok(); --sites) {
       Site& site = pool.sites[in.get<wire::SiteMark>()];
       site.block = in.get<ledger::Hash>();
+      site.signature = in.get<wire::Signature>();
     }
   }
   while (!in.rest().empty() && in.ok()) {

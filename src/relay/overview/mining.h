@@ -5,8 +5,7 @@
 // 2. A pool's share is its part of the window's blocks (owners.h), or what the operator has stated
 //    if that is more. What remains of the blocks that nobody claims is *unlisted*. The blocks of a
 //    pool that has left the roster are left out.
-// 3. A block that names no site needs all of the pool's sites. A stated share needs only those that
-//    have claimed blocks, if four in five of the pool's blocks name theirs.
+// 3. A block that names no site, and the rest of a stated share, need all of the pool's sites.
 // 4. The window ends at the highest block that listed pools with over a fifth of it are not
 //    against. So no length of a cut makes a large pool's share fade.
 // 5. A site that was dark counts again after kReturn, since it may have a branch to send.
@@ -67,6 +66,8 @@ class Mining {
   // The window's first and last heights.
   ledger::Height bottom() const { return top() - std::min(top(), kWindow) + 1; }
   ledger::Height top() const { return top_.value_or(0); }
+  // Of the pools with several sites. A peer that knew only one would let it speak for all.
+  std::vector<wire::Lives::Passed> signs_of_siblings() const;
   // A peer's window may have stood still. Only a relay without a record goes back to that.
   void on_peers_top(ledger::Height top, const Chain& chain);
 
@@ -85,6 +86,7 @@ class Mining {
  private:
   struct Site {
     ledger::Hash block;  // the highest of the chain that it has signed
+    wire::Signature signature{};
     wire::SignedLife last{};
     Instant level_at = kLongAgo;  // when it was last known to be on the tip, or on one as good
     Instant counts_from = kLongAgo;
@@ -94,11 +96,9 @@ class Mining {
     wire::PublicKey key;
     std::map<wire::SiteMark, Site> sites{};
   };
-  // A share that is for a block once all of its sites are. With no site it needs all that are
-  // known.
   struct Part {
     wire::PoolMark pool = 0;
-    std::vector<wire::SiteMark> sites;
+    wire::SiteMark site = 0;  // None: it needs all that are known.
     double share = 0;
   };
   struct Standing {

@@ -193,8 +193,6 @@ TEST_F(Tally, AnIdleSiteDoesNotSpeakForOneThatMines) {
   following.insert(north);
   mining.set_stated({{"north", 60}, {"south", 40}});
   mine(10);
-  following.erase(kNorth);
-  mine(1);
   EXPECT_EQ(against_tip(), 0);
   following = {kNorth, kSouth};
   mine(1, 0, 10);
@@ -222,6 +220,15 @@ TEST_F(Tally, TheyDoSoEvenIfAnotherSiteHasClaimedOne) {
   EXPECT_EQ(against_tip(), 55);
   mining.set_stated({{"north", 60}, {"south", 40}});
   run(1s);
+  EXPECT_EQ(against_tip(), 60);
+}
+
+TEST_F(Tally, AndSoDoesAStatedShare) {
+  following.insert({"north", "main"});
+  mining.set_stated({{"north", 60}, {"south", 40}});
+  mine(1, 1, 9);
+  following.erase({"north", "main"});
+  mine(1, 0, 10);
   EXPECT_EQ(against_tip(), 60);
 }
 

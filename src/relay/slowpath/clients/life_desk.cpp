@@ -88,14 +88,18 @@ void LifeDesk::pass_on(wire::PoolMark pool, const wire::Alive& alive, Instant no
                          !passed_on_.try_emplace({pool, life.site}, now).second))
     return;
   const bool is_urgent = life.is_claim && !intake_.has_heard_of(life.block);
-  tell_at_ = std::min(tell_at_, now + kGathering);
   for (auto& [id, peer] : mesh_.peers()) {
-    if (!peer.heard() || (!life.is_claim && (alive.pass_to >> id & 1) == 0)) continue;
-    wire::Lives& untold = untold_[id];
-    untold.lives.push_back({pool, alive.life});
-    if (is_urgent || untold.lives.size() == untold.lives.capacity())
-      peer.channel().send(std::exchange(untold, {}));
+    if (peer.heard() && (life.is_claim || (alive.pass_to >> id & 1) != 0))
+      tell(peer, {pool, alive.life}, is_urgent, now);
   }
+}
+
+void LifeDesk::tell(Peer& peer, const wire::Lives::Passed& sign, bool at_once, Instant now) {
+  tell_at_ = std::min(tell_at_, now + kGathering);
+  wire::Lives& untold = untold_[peer.id];
+  untold.lives.push_back(sign);
+  if (at_once || untold.lives.size() == untold.lives.capacity())
+    peer.channel().send(std::exchange(untold, {}));
 }
 
 bool LifeDesk::from_pool(const wire::Sealed& sealed, const fastpath::Sender& sender, Instant now) {
@@ -114,7 +118,11 @@ bool LifeDesk::from_peer(Peer& peer, const wire::Sealed& sealed, const fastpath:
         for (const auto& [pool, life] : lives.lives) take(pool, life, sender, now);
       },
       [&](const overview::AskMiners& ask) {
-        if (affords(sender, kAnswerCost, now)) peer.channel().send(exchange_.answer(ask, chain()));
+        if (!affords(sender, kAnswerCost, now)) return;
+        peer.channel().send(exchange_.answer(ask, chain()));
+        if (ask.from > 0) return;
+        const std::vector<wire::Lives::Passed> signs = mining_.signs_of_siblings();
+        for (const auto& sign : signs) tell(peer, sign, &sign == &signs.back(), now);
       },
       [&](const overview::Miners& page) {
         if (mesh_.is_old(peer, sealed.envelope.pass, now)) return;

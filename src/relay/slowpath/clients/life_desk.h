@@ -47,6 +47,7 @@ class LifeDesk {
   bool take(wire::PoolMark pool, const wire::SignedLife& life, const fastpath::Sender& sender,
             Instant now);
   void pass_on(wire::PoolMark pool, const wire::Alive& alive, Instant now);
+  void tell(Peer& peer, const wire::Lives::Passed& sign, bool at_once, Instant now);
   void ask(Peer& peer, Instant now);
   void seed();
   void review(Instant now);
