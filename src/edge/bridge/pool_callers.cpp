@@ -11,7 +11,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr unsigned kWrongPassword = 401;
+constexpr unsigned kUnauthorized = 401;
 // A result; a call that is not on the password's list; and an error such as "warming up".
 constexpr std::array<unsigned, 3> kPastThePassword{200, 403, 500};
 
@@ -28,7 +28,7 @@ bool PoolCallers::is_known(const std::string& authorization) const {
 
 void PoolCallers::note(const std::string& authorization, unsigned status) {
   const bool is_taken = std::ranges::count(kPastThePassword, status) > 0;
-  if (!is_taken && status != kWrongPassword) return;
+  if (!is_taken && status != kUnauthorized) return;
   const ledger::Hash caller = CallRouter::id_of(authorization);
   const auto known = std::ranges::find(taken_, caller, &Taken::caller);
   if (known != taken_.end()) taken_.erase(known);
@@ -53,7 +53,7 @@ asio::awaitable<bool> PoolCallers::is_taken(std::string authorization, Duration 
       if (node.is_down() || denying.contains(&node)) continue;
       const std::optional<unsigned> status =
           co_await node.rpc.status_for(authorization, RpcNodes::kLongestSilence);
-      if (status == kWrongPassword) denying.insert(&node);
+      if (status == kUnauthorized) denying.insert(&node);
       if (status) note(authorization, *status);
       if (is_known(authorization)) co_return true;
     }

@@ -198,7 +198,7 @@ Instant Anchoring::advance_older(Instant now, WallTime wall) {
 
 // Earlier reads go on beside a later one, so a silent holder costs only its head start.
 Instant Anchoring::seek_fork(Instant now) {
-  if (!fork_search_ && progress_.seeks_fork()) fork_search_.emplace();
+  if (!fork_search_ && progress_.seeks_fork()) fork_search_ = ForkSearch{};
   if (!fork_search_ || (progress_.seeks_fork() && older_.busy())) return kNever;
   auto& [read, last_began] = *fork_search_;
   const auto is_read = [&](HolderId id) { return tracker_.scanning(id); };
