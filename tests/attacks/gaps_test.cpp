@@ -392,7 +392,10 @@ TEST_F(Gaps, TheyAreFilledWhenANeighbourRegainsItsWay) {
 
 TEST_F(Gaps, TheyAreFilledThroughANeighbourThoughTheKeepersAnswerQuestions) {
   miss(node, 10, kBlockBytes);
-  const auto hijacked = narrow_path(keepers(), only(node.host()));
+  // The later blocks have 1,000 bytes. Were that the limit, each that got through by chance would
+  // begin a new reprieve.
+  const auto passes = [](Packet& each) { return each.bytes.size() < 1100; };
+  const auto hijacked = apply({{keepers(), only(node.host()), Harm::impairs, passes}});
   auto alone = separate(only(node.host()), server());
   node.start();
   ASSERT_TRUE(skips_them_after_the_reprieve(node, 120s));

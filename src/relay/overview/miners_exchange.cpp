@@ -15,7 +15,7 @@ constexpr Height kMostHeights = Mining::kWindow;
 const Claim* claim_at(Height height, const Chain& chain, const Owners& owners) {
   const ledger::Entry* entry = chain.at(height);
   const Claim* claim = entry != nullptr ? owners.find(entry->hash) : nullptr;
-  return claim != nullptr && claim->counts() ? claim : nullptr;
+  return claim != nullptr && claim->counts() && claim->height > 0 ? claim : nullptr;
 }
 
 }  // namespace
@@ -61,7 +61,8 @@ void MinersExchange::on_answer(wire::RelayId peer, const Miners& page, const Cha
     const ledger::Entry* entry = chain.at(claim.height);
     if (claim.height < mining_.bottom() || entry == nullptr || entry->hash != claim.block) continue;
     const bool is_signed = claim.proof == Claim::Proof::signature;
-    if (!mining_.owners().is_news(claim, true)) continue;
+    // A pool that this relay does not list yet would be taken for one that has closed.
+    if (!mining_.lists(claim.pool) || !mining_.owners().is_news(claim, true)) continue;
     const std::optional<bool> is_proven = is_signed ? verify(claim) : false;
     if (!is_proven) return;
     *is_proven ? mining_.owners().take(claim) : vote(peer, claim);

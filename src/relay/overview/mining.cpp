@@ -140,7 +140,7 @@ void Mining::weigh(const Chain& chain) {
   for (Height height = bottom(); height <= top(); ++height) {
     const Entry* entry = chain.at(height);
     const Claim* claim = entry != nullptr ? owners_.find(entry->hash) : nullptr;
-    if (claim == nullptr || !claim->counts()) {
+    if (claim == nullptr || !claim->counts() || claim->height == 0) {
       unclaimed += is_strict || blocks > 0 ? 1 : 0;
     } else if (pools_.contains(claim->pool)) {
       ++mined[claim->pool][claim->site];

@@ -42,6 +42,7 @@ class Mining {
 
   void set_roster(const wire::Roster& roster);
   void set_stated(const PoolPercent& stated);
+  bool lists(wire::PoolMark pool) const { return pools_.contains(pool); }
   Owners& owners() { return owners_; }
   const Owners& owners() const { return owners_; }
 

@@ -9,7 +9,8 @@ const Claim* Owners::find(const ledger::Hash& block) const {
 
 bool Owners::is_news(const Claim& claim, bool in_time) const {
   const Claim* held = find(claim.block);
-  if (held == nullptr) return in_time;
+  // The relay never validates a block below its snapshot, and so cannot tell that it is old.
+  if (held == nullptr || (held->height == 0 && claim.height > 0)) return in_time;
   return claim.proof > held->proof && (held->pool == claim.pool || (in_time && !held->counts()));
 }
 

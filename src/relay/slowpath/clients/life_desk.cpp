@@ -12,6 +12,8 @@ constexpr Duration kReviewPeriod = 200ms;
 constexpr Duration kGathering = 50ms;
 // A pool that hears nothing sends the same sign in many ways.
 constexpr Duration kLeastGap = 400ms;
+// Blocks that may be on their way from the peers.
+constexpr ledger::Height kMostBehind = 2;
 // A check takes 60 us, so pools may have a tenth of the time for those, and peers another.
 constexpr Duration kCheckCost = 600us;
 constexpr Duration kAnswerCost = 4ms;
@@ -48,6 +50,19 @@ Claim LifeDesk::claim_of(const ledger::Hash& block, wire::PoolMark pool, Claim::
       .block = block, .height = entry != nullptr ? entry->height : 0, .pool = pool, .proof = proof};
 }
 
+// A relay that is behind has not heard of old blocks either. One peer may only say that it is
+// ahead.
+bool LifeDesk::is_new_to_all(const ledger::Hash& block) const {
+  const auto is_ahead = [&](const auto& each) {
+    return each.second.heard() &&
+           each.second.holdings.height > inventory_.tip().height + kMostBehind;
+  };
+  const auto ahead = static_cast<size_t>(std::ranges::count_if(mesh_.peers(), is_ahead));
+  return listening_since_ != kNever &&
+         (ahead == 0 || ahead < std::min<size_t>(mesh_.peers_heard(), 2)) &&
+         !intake_.has_heard_of(block);
+}
+
 void LifeDesk::on_offer(const wire::Offer& offer, wire::PoolMark pool) {
   const ledger::Hash block = offer.info.header.hash();
   if (offer.claim == wire::Claim::passed_on ||
@@ -56,7 +71,7 @@ void LifeDesk::on_offer(const wire::Offer& offer, wire::PoolMark pool) {
   const Claim claim = claim_of(
       block, pool, offer.claim == wire::Claim::mined ? Claim::Proof::offer : Claim::Proof::brought);
   overview::Owners& owners = mining_.owners();
-  if (owners.is_news(claim, true) && owners.is_news(claim, !intake_.has_heard_of(block)))
+  if (owners.is_news(claim, true) && owners.is_news(claim, is_new_to_all(block)))
     owners.take(claim);
 }
 
@@ -74,8 +89,7 @@ bool LifeDesk::take(wire::PoolMark pool, const wire::SignedLife& life,
   claim.signature = wire::signature_of(life);
   overview::Owners& owners = mining_.owners();
   if (!owners.is_news(claim, true) || verify(pool, life, sender, now) != true ||
-      !owners.is_news(claim,
-                      sender.kind == fastpath::SenderKind::peer || !intake_.has_heard_of(block)))
+      !owners.is_news(claim, sender.kind == fastpath::SenderKind::peer || is_new_to_all(block)))
     return false;
   owners.take(claim);
   return true;

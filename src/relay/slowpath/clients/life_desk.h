@@ -42,6 +42,7 @@ class LifeDesk {
                              const fastpath::Sender& sender, Instant now);
   overview::Claim claim_of(const ledger::Hash& block, wire::PoolMark pool,
                            overview::Claim::Proof proof) const;
+  bool is_new_to_all(const ledger::Hash& block) const;
   void on_offer(const wire::Offer& offer, wire::PoolMark pool);
   // False unless it is true, and a claim unless it is news too.
   bool take(wire::PoolMark pool, const wire::SignedLife& life, const fastpath::Sender& sender,
