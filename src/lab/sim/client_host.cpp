@@ -144,7 +144,8 @@ void ClientHost::start() {
                           .headers = std::move(headers),
                           .memory = memory_,
                           .neighbours = named_,
-                          .forecasts = spec_.forecasts};
+                          .forecasts = spec_.forecasts,
+                          .site = spec_.site};
   if (spec_.serves_mbit) {
     options.serve = {static_cast<uint16_t>(spec_.addresses), *spec_.serves_mbit};
     if (spec_.serves_gb_per_day) options.serve->gb_per_day = *spec_.serves_gb_per_day;
@@ -247,6 +248,10 @@ void ClientHost::send_ahead(const std::vector<ledger::TxPtr>& transactions,
                             client::Audience audience) {
   if (running())
     process_.post([&] { client_->own().send_ahead(transactions, clock.now(), audience); });
+}
+
+void ClientHost::mine_on(const ledger::Hash& block) {
+  if (running()) client_->own().mine_on(block);
 }
 
 void ClientHost::set_roster(const wire::Roster& roster) {

@@ -30,6 +30,7 @@ struct ClientSpec {
   Duration batch_time = kTurn;  // see Process
   size_t hidden_addresses = 0;
   std::optional<double> serves_gb_per_day;  // in place of the default
+  std::string site;
 };
 
 // The verdict on each signed announcement seen so far.
@@ -59,6 +60,7 @@ class ClientHost final : client::Listener, wire::Outbox {
   void submit(const Block& block, const client::SubmitOptions& options = {});
   void send_ahead(const std::vector<ledger::TxPtr>& transactions,
                   client::Audience audience = client::Audience::relays);
+  void mine_on(const ledger::Hash& block);
   // Until its next start.
   void set_roster(const wire::Roster& roster);
   // Puts them in its mempool.

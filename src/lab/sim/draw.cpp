@@ -26,15 +26,6 @@ WorldOptions draw_options(uint64_t seed, const TraceOptions& trace, Family famil
   return options;
 }
 
-Link draw_link(Dice& random, Duration longest_delay, double most_loss) {
-  Link link{.delay = random.between(200us, longest_delay)};
-  if (random.chance(0.5)) link.jitter = random.between(0ms, 5ms);
-  if (random.chance(0.4)) link.loss = most_loss * random.one_of({0.1, 0.4, 1.0});
-  if (random.chance(0.2)) link.duplication = random.one_of({0.01, 0.2});
-  if (random.chance(0.2)) link.reordering = random.one_of({0.01, 0.2});
-  return link;
-}
-
 void draw_client(World& world, ClientSpec spec) {
   Dice& random = world.random;
   // The slowest line carries all the blocks of a run in about a second.
@@ -113,6 +104,15 @@ void await_replays(World& world) {
 
 }  // namespace
 
+Link draw_link(Dice& random, Duration longest_delay, double most_loss) {
+  Link link{.delay = random.between(200us, longest_delay)};
+  if (random.chance(0.5)) link.jitter = random.between(0ms, 5ms);
+  if (random.chance(0.4)) link.loss = most_loss * random.one_of({0.1, 0.4, 1.0});
+  if (random.chance(0.2)) link.duplication = random.one_of({0.01, 0.2});
+  if (random.chance(0.2)) link.reordering = random.one_of({0.01, 0.2});
+  return link;
+}
+
 Outcome outcome_of(World& world) {
   Outcome outcome{world.observer.violations(), world.trace.hash(), world.observer.tally()};
   outcome.loose = world.send_bounds == kLooseSendBounds;
@@ -146,6 +146,7 @@ std::vector<Violation> first_of_each_severity(std::vector<Violation> violations)
 }
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace, Family family) {
+  if (family == Family::deposits) return run_deposits(seed, trace);
   World world(draw_options(seed, trace, family));
   if (family != Family::relays) world.send_bounds = kLooseSendBounds;
   if (family == Family::pools) world.observer.expect_unknowable_saves();

@@ -28,9 +28,14 @@ enum class Family : uint8_t {
               // keep only one-way paths.
   rogues,     // As with neighbours, and one more server pads attestations or withholds all else.
   impostors,  // As with neighbours, on a long chain, and one relay shows a chain of its own making.
+  deposits,   // Pools mine through faults, and exchanges say what is safe: see deposits.h.
 };
 
 Outcome run_seed(uint64_t seed, const TraceOptions& trace = {}, Family family = Family::relays);
+
+Outcome run_deposits(uint64_t seed, const TraceOptions& trace);
+
+Link draw_link(Dice& random, Duration longest_delay, double most_loss);
 
 // The parts of a draw. Each schedules what it draws between these two times.
 inline constexpr Time kFirstEvent = 3s;

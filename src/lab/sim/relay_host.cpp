@@ -217,6 +217,7 @@ void RelayHost::start_slow() {
                       .seed = world_.random.roll(),
                       .witnessed = witnesses_ ? witnesses_->witnessed() : slowpath::Witnessed{}},
       clock_.now());
+  slow_->overview().set_pool_percent(pool_percent);
 }
 
 // A killed process runs no destructor, so whatever they write is undone.

@@ -6,6 +6,7 @@
 
 #include "fastpath/fast_path.h"
 #include "front/front.h"
+#include "overview/overview.h"
 #include "sim/blocks.h"
 #include "sim/network.h"
 #include "sim/process.h"
@@ -73,6 +74,7 @@ class RelayHost final : slowpath::Host {
   // A liar takes no notice when clients show it its own announcements.
   bool heeds_clients = true;
   store::Options store_options;
+  overview::PoolPercent pool_percent;  // from its next start on
 
  private:
   struct Memory;

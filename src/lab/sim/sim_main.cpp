@@ -55,7 +55,7 @@ void add_crowd_options(CLI::App& app, std::optional<sim::CrowdOptions>& crowd) {
           ->expected(0, 1)
           ->default_str("overload")
           ->check(CLI::IsMember(shapes))
-          ->excludes("--neighbours", "--pools", "--rogues", "--impostors", "--lines");
+          ->excludes("--neighbours", "--pools", "--rogues", "--impostors", "--deposits", "--lines");
   const auto add = [&]<class Value>(const char* name, Value CrowdOptions::* field,
                                     const char* help) {
     const auto set = [&crowd, field](const Value& value) {
@@ -210,6 +210,9 @@ int main(int argc, char** argv) {
     app.add_flag_callback(
         "--impostors", [&] { settings.family = sim::Family::impostors; },
         "As --neighbours, on a long chain, with a relay that makes up headers and checkpoints");
+    app.add_flag_callback(
+        "--deposits", [&] { settings.family = sim::Family::deposits; },
+        "Judge each block that an exchange calls safe by the mining power that has been on it");
     app.add_flag("--lines", settings.lines,
                  "Time whole blocks over one drawn line for each seed, against that line's floor");
     app.add_flag("--trace", settings.trace, "Print every event");

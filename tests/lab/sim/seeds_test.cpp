@@ -252,6 +252,15 @@ TEST(Seed, GivesNoWrongAnswerBesideARelayThatMakesUpAChainAndItsCheckpoints) {
   }
 }
 
+TEST(Seed, CallsOnlyThoseBlocksSafeOnWhichTheMiningPowerHasBeen) {
+  for (uint64_t seed = 0; seed < kSeedsPerBatch / 2; ++seed) {
+    const Outcome outcome = run_seed(seed, {}, Family::deposits);
+    ASSERT_THAT(outcome.violations, testing::IsEmpty())
+        << "To see why: tessera-sim --deposits --trace --seed " << seed;
+    EXPECT_EQ(outcome.tally.at("blocks that were safe in time"), 2);
+  }
+}
+
 TEST(Seed, ThatOnceFailedKeepsItsDeadlinesOnALongChain) {
   EXPECT_THAT(run_seed(41, {}, Family::impostors).violations, testing::IsEmpty());
 }
