@@ -32,6 +32,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [Clients with no UDP](tcp.md) | Current |
 | [Coins on disk, and a view for each block](coin-database.md) | Current |
 | [Connections to a node](node-connections.md) | Current |
+| [Counting who has signed a block](signed-blocks.md) | Current |
 | [Crowds in the simulator](crowds.md) | Current |
 | [Detours that cannot flood the mesh](detours.md) | Current |
 | [Difficulty that only the validator knows](validators-difficulty.md) | Current |
@@ -53,7 +54,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [Heads that combine, and what coding costs](heads.md) | Current |
 | [Herds through neighbours](herds.md) | Replaced: [stripes](stripes.md) |
 | [Hosts as they come](hosts.md) | Current |
-| [How a client learns what is dark](dark-mining.md) | Current |
+| [How a client learns what is dark](dark-mining.md) | Replaced: [signed-blocks](signed-blocks.md) |
 | [How a pool gets a block of which everyone lacks much](pools-in-a-herd.md) | Current |
 | [How blocks and coins are stored](store.md) | Partly replaced: [coin-database](coin-database.md) |
 | [How large a demo a machine can run](demo-size.md) | Current |
@@ -95,6 +96,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [Scoring placements against every attacker](placement-search.md) | Current |
 | [Several relays for a fetch, or one](relay-choice.md) | Replaced: [standing-requests](standing-requests.md) |
 | [Sharing a submitter's uplink](uplink.md) | Replaced: [upload-lease](upload-lease.md) |
+| [Slow or silent is not gone](slow-is-not-gone.md) | Current |
 | [Spare lanes, the order of sending, and a narrower head](spare-lanes.md) | Current |
 | [The last clients of large blocks](last-clients-of-large-blocks.md) | Current |
 | [Spending a volunteer's budget evenly](daily-budgets.md) | Current |
@@ -105,13 +107,16 @@ An entry is as it was written, so the module's header has today's constants. The
 | [The first and the last round trips of a whole block](last-round-trips.md) | Current |
 | [The gate](gate.md) | Current |
 | [The lab on many hosts](many-hosts.md) | Current |
+| [What `null` promises beside a hidden address](null-beside-a-hidden-address.md) | Current |
+| [What makes a transaction public](public-transactions.md) | Current |
+| [What may use a hidden line](hidden-lines.md) | Current |
 | [Where the time goes](where-the-time-goes.md) | Current |
 | [The lab's network, and when a run is void](lab-network.md) | Current |
 | [The last clients](tail.md) | Replaced: [standing-requests](standing-requests.md) |
 | [The node bridge stores no blocks](node-bridge.md) | Current |
 | [The ordered stream's file](ordered-stream-records.md) | Current |
 | [The restart rule and its rival](restart-rule.md) | Current |
-| [The safe height](safe-height.md) | Current |
+| [The safe height](safe-height.md) | Partly replaced: [signed-blocks](signed-blocks.md) |
 | [The server for pool software](pool-rpc.md) | Current |
 | [The simulator, and what it found](simulator.md) | Partly replaced: [send-budget](send-budget.md) |
 | [The stream by HTTP](api.md) | Current |
@@ -137,6 +142,7 @@ An entry is as it was written, so the module's header has today's constants. The
 | [Where a carrier sends](next-hops.md) | Current |
 | [Where a pool's second address goes](second-address.md) | Partly replaced: [hidden-address](hidden-address.md) |
 | [Where the time went, and the floor beside it](where-the-time-went.md) | Current |
+| [Whether the client's header tree should grow downward in place](one-header-tree.md) | Current |
 | [Whether the rest of hidden-6 has a fix](hidden-6-limits.md) | Current |
 | [Which relay prefix is lost](lost-prefixes.md) | Current |
 | [Who stages the herd: the client or the relay](staging.md) | Replaced: [standing-requests](standing-requests.md) |
@@ -151,6 +157,8 @@ An entry is as it was written, so the module's header has today's constants. The
 Each is of the commit that it names. [Performance](../docs/performance.md) has today's figures.
 
 - [The baseline](baseline.md)
+- [A relay whose floor is restored with its data](restored-floor.md)
+- [Suspected faults of the bridge that were none](suspected-faults-of-the-bridge.md)
 - [What the fixes after 351a803d cost](cost-of-the-fixes-0.5.0.md)
 - [What the fixes of 0.4.0 cost](cost-of-the-fixes.md)
 - [Tests that had been eased](eased-tests.md)

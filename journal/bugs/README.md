@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, the fix, wrong guesses, and its test. "Open" marks those of which all or a part is
-among the [known issues](../../docs/known-issues.md).
+among the [known issues](../../README.md#known-issues).
 
 | Bug | What happened | Open |
 |---|---|---|
@@ -591,7 +591,7 @@ among the [known issues](../../docs/known-issues.md).
 | [deadline-4005](deadline-4005-throttled-relay-after-lies.md) | Once its neighbours have lied, a download stays on a throttled relay | yes |
 | [deadline-4400](deadline-4400-attack-fills-one-machine.md) | On one full machine, the attack makes clients late | yes |
 | [relay-3201](relay-3201-holder-unheard.md) | Relays vouched for the tip below a block whose only holder's port overflowed |  |
-| [client-3800](client-3800-gap-behind-a-failing-line.md) | A `gap` for blocks that a neighbour is still fetching over a failing line | yes |
+| [client-3800](client-3800-gap-behind-a-failing-line.md) | A `gap` for blocks that a neighbour is still fetching over a failing line |  |
 | [client-3801](client-3801-replayed-lists-restart-pages.md) | Replayed lists of a restarted relay's old forecast drew a storm of pages |  |
 | [client-3200](client-3200-forwarded-tip-undated.md) | A block that a neighbour told of first made a client `stale` for a moment |  |
 | [operator-3600](operator-3600-cut-before-the-first-news.md) | A relay that was cut off in a network's first second hid its late blocks |  |
@@ -600,3 +600,113 @@ among the [known issues](../../docs/known-issues.md).
 | [operator-4500](operator-4500-pool-without-a-path-is-dark.md) | A pool with no path to any relay counted as dark |  |
 | [client-3901](client-3901-storm-over-a-lost-block.md) | A block that every relay had lost drew storms of requests and questions |  |
 | [relay-3700](relay-3700-rest-after-silence.md) | An emptied relay filled its thin link, and then rested because nobody answered |  |
+| [client-5000](client-5000-heard-is-not-on-the-block.md) | A pool that was heard counted for blocks that it was not on |  |
+| [operator-5001](operator-5001-unknown-power-counted-as-present.md) | Power that a relay did not know of counted as present |  |
+| [operator-5002](operator-5002-tiny-pool-holds-all-deposits.md) | A pool that mined nothing could hold all deposits |  |
+| [operator-5003](operator-5003-pool-named-by-its-place.md) | A pool was named by its place on the roster |  |
+| [client-5004](client-5004-finding-names-no-block.md) | A relay vouched for blocks that it did not have |  |
+| [relay-5005](relay-5005-rivals-left-unnamed.md) | A deep rival, and an unjudged one after restarts, held nothing |  |
+| [client-5006](client-5006-one-finding-spoils-a-survey.md) | One bad finding held all deposits |  |
+| [client-5007](client-5007-restart-drops-end-of-hold.md) | A restart lost the end of a hold, and could undo a fall |  |
+| [relay-5008](relay-5008-false-signs-keep-blocks-out.md) | A pool's false signs kept blocks out |  |
+| [operator-5009](operator-5009-closed-site-holds-deposits.md) | A site that has closed, or has another name, holds deposits |  |
+| [operator-5010](operator-5010-one-site-speaks-for-another.md) | A site, a peer or a node spoke for power that was not its own |  |
+| [operator-5011](operator-5011-bridges-of-0.6.0.md) | Bridges of 0.6.0 are counted wrongly during the upgrade |  |
+| [client-5100](client-5100-freed-header-told-as-block.md) | Freed memory was told as a block |  |
+| [client-5101](client-5101-power-cut-loses-lines.md) | A power cut lost lines of a file |  |
+| [client-5102](client-5102-damaged-record-reuses-seq.md) | Damage to the stream's last record gave one `seq` to two lines |  |
+| [client-5103](client-5103-fresh-without-tips-parent.md) | `fresh` while the tip's parent was missing |  |
+| [client-5104](client-5104-empty-path-turns-state-off.md) | `--state ""` ran with no state |  |
+| [client-5105](client-5105-deep-reorg-skips-blocks.md) | A reorganisation below a client's first root skipped blocks |  |
+| [client-5106](client-5106-known-loser-not-disconnected.md) | `--after` a known loser ended with exit code 2 |  |
+| [neighbour-5107](neighbour-5107-checkpoint-below-root.md) | A volunteer had no checkpoint to give |  |
+| [neighbour-5108](neighbour-5108-stranger-rebuilds-headers.md) | A stranger kept a volunteer copying its headers |  |
+| [neighbour-5109](neighbour-5109-deep-loser-hides-side-blocks.md) | A deep loser hid other side blocks |  |
+| [neighbour-5110](neighbour-5110-side-blocks-above-tip.md) | Unnamed side blocks above the tip never came |  |
+| [client-5111](client-5111-api-forgets-replaced-top.md) | After a long absence the API forgot a reader's replaced top |  |
+| [client-5112](client-5112-api-says-try-again-for-ever.md) | The API said "try again" for ever |  |
+| [client-5113](client-5113-power-cut-loses-ports.md) | A power cut lost the client's ports |  |
+| [client-5114](client-5114-safe-height-of-another-chain.md) | A reader was told the safe height of another chain |  |
+| [client-5115](client-5115-gap-hides-replaced-top.md) | A gap without headers hides that the block below it was replaced | yes |
+| [client-5116](client-5116-bridge-loses-reader-at-deep-fork.md) | A bridge's API cannot lead a reader over a fork below its old root | yes |
+| [client-5117](client-5117-failed-sync-loses-lines.md) | A failed sync of the output lost ordered lines |  |
+| [client-5118](client-5118-power-cut-spoils-next-line.md) | After a power cut the next line was glued to zeros |  |
+| [client-5119](client-5119-dead-relay-stalls-search.md) | A dead relay held a deep reorganisation up for 10 s |  |
+| [bridge-5200](bridge-5200-payment-twice-behind-proxy.md) | Behind the package's HAProxy, a payment was made twice |  |
+| [bridge-5201](bridge-5201-notices-stay-at-spare.md) | Subscribers stayed at the spare bridge |  |
+| [bridge-5202](bridge-5202-templates-push-out-a-block.md) | A burst of templates closed a `submitblock` |  |
+| [bridge-5203](bridge-5203-payment-pushed-out.md) | A payment at the node was answered with "too many calls" |  |
+| [bridge-5204](bridge-5204-fee-filter-unreported.md) | Beside bcoin, a fee filter was taken for 0 |  |
+| [bridge-5205](bridge-5205-second-node-is-no-stranger.md) | A pool's second node made its secrets public |  |
+| [bridge-5206](bridge-5206-stale-chain-info.md) | A lent `getblockchaininfo` had fields of any age |  |
+| [bridge-5207](bridge-5207-coinbasetxn-dropped.md) | An instant template had a coinbase that its caller could not take |  |
+| [bridge-5208](bridge-5208-clock-erases-report.md) | One block with a wrong clock erased the report |  |
+| [bridge-5209](bridge-5209-changed-fees-unseen.md) | `prioritisetransaction` was late in instant templates, or never came |  |
+| [bridge-5210](bridge-5210-cut-off-node-starves-beside-spare.md) | A cut-off node got no transactions if the spare had them |  |
+| [bridge-5211](bridge-5211-invalid-branch-believed-at-start.md) | A bridge with no state first believed a node on an invalid branch |  |
+| [bridge-5212](bridge-5212-height-watcher-stays.md) | Public-pool can stay on a withdrawn template for 60 s | yes |
+| [bridge-5213](bridge-5213-getwork-gives-old-tip.md) | `getwork` gave old work after a notice |  |
+| [bridge-5250](bridge-5250-abandoned-polls-refuse-work.md) | Abandoned `getworklp` polls kept a solved block out |  |
+| [bridge-5251](bridge-5251-asking-again-froze-templates.md) | Asking again about a large mempool kept new transactions out of templates |  |
+| [bridge-5252](bridge-5252-slow-uploads-hold-turns.md) | Slow uploads held every turn of the HTTP server |  |
+| [bridge-5253](bridge-5253-slow-reader-cut-off.md) | An answer that was read slowly was cut off |  |
+| [bridge-5254](bridge-5254-proof-of-another-witness.md) | One node's proof could publish another node's witness |  |
+| [bridge-5255](bridge-5255-pools-block-given-up.md) | A pool's block that the node had failed on was given up |  |
+| [bridge-5256](bridge-5256-late-sync-erases-the-rings-end.md) | A late sync erased the end of the ring in `mined` |  |
+| [hidden-5300](hidden-5300-key-leaves-by-hidden-line.md) | The pool's key left by the hidden line |  |
+| [hidden-5301](hidden-5301-public-traffic-takes-hidden-line.md) | Public traffic took the hidden line |  |
+| [hidden-5302](hidden-5302-pools-ports-answer-there.md) | The pool's ports answered at the hidden address, and `--api` named it |  |
+| [neighbour-5303](neighbour-5303-named-server-sees-both-families.md) | A pool showed a named TCP server both of its addresses |  |
+| [hidden-5304](hidden-5304-outage-exposes.md) | A plain outage exposed the hidden address |  |
+| [hidden-5305](hidden-5305-upload-exposes.md) | An upload that was getting on exposed another address |  |
+| [hidden-5306](hidden-5306-stranger-or-invalid-block-exposes.md) | A wrong password, or an invalid block, exposed the hidden address |  |
+| [hidden-5307](hidden-5307-killed-bridge-disowns-block.md) | A restarted bridge took the pool's block for another's |  |
+| [hidden-5308](hidden-5308-spare-keeps-block-in.md) | With two bridges, the pool's block stayed in |  |
+| [hidden-5350](hidden-5350-public-port-had-one-interface.md) | A hidden address took a pool's other links away |  |
+| [hidden-5351](hidden-5351-absent-line-cuts-off-node.md) | An absent hidden line cut the bridge off from its node |  |
+| [hidden-5352](hidden-5352-block-disowned-while-node-hangs.md) | A block with a right password stayed in while the node hung |  |
+| [neighbour-5353](neighbour-5353-private-name-never-dialled.md) | A pool never dialled a name with only a private IPv6 address |  |
+| [hidden-5354](hidden-5354-one-router-taken-for-two.md) | One router with two addresses was refused as two |  |
+| [hidden-5355](hidden-5355-line-made-anew-carries-key.md) | A hidden line that was made anew carried the pool's key |  |
+| [hidden-5356](hidden-5356-block-stays-at-cut-off-bridge.md) | A block stayed at a bridge that had just been cut off |  |
+| [hidden-5357](hidden-5357-connection-needs-one-interface.md) | Beside a hidden address, a TCP connection needs one interface for both directions | yes |
+| [client-5400](client-5400-gone-during-an-outage.md) | Blocks were called gone while the relay that keeps them rebooted |  |
+| [client-5401](client-5401-late-blocks-stay-unconnected.md) | Blocks that came after their `gap` were never connected |  |
+| [relay-5402](relay-5402-faint-liar-hides-faint-holder.md) | A faint liar kept a client `fresh` without a faint holder's block |  |
+| [relay-5403](relay-5403-foreign-header-keeps-relays-behind.md) | A header of a harder chain kept every relay behind |  |
+| [relay-5404](relay-5404-anything-counted-as-progress.md) | Anything counted as progress in a resync |  |
+| [relay-5405](relay-5405-invalid-block-keeps-winner-out.md) | One invalid block kept the winning branch out |  |
+| [relay-5406](relay-5406-bcoin-taken-for-behind.md) | Bcoin was taken for a node that is behind |  |
+| [relay-5407](relay-5407-reorganisation-waits-a-second.md) | A reorganisation waited a second at each hop |  |
+| [neighbour-5408](neighbour-5408-starving-client-turned-away.md) | A volunteer turned away a client whose relays brought no blocks |  |
+| [client-5450](client-5450-late-blocks-below-the-start.md) | Late blocks undid a stream below its `--from` |  |
+| [client-5451](client-5451-after-skips-late-blocks.md) | `--after` skipped the late blocks of a gap | yes |
+| [bridge-5452](bridge-5452-notfound-without-the-header.md) | `notfound` while the only relay with older headers was down |  |
+| [client-5453](client-5453-lone-keeper-gets-no-reprieve.md) | A keeper that its peers do not hear gets no reprieve | yes |
+| [client-5454](client-5454-stream-waits-for-a-deleted-file.md) | An ordered stream waits for a deleted block file while a relay is dead | yes |
+| [relay-5500](relay-5500-long-detour-aborts.md) | One datagram from a peer aborted a relay |  |
+| [operator-5501](operator-5501-forget-verdicts-empties-running-relay.md) | `forget-verdicts` deleted a running relay's blocks |  |
+| [operator-5502](operator-5502-drain-lets-last-needed-relay-stop.md) | `drain` said that a needed relay could be stopped |  |
+| [client-5503](client-5503-tickets-outlast-a-stolen-key.md) | A stolen key's thief kept a node `fresh` after the key was changed |  |
+| [client-5504](client-5504-stale-at-a-promotion.md) | A client was briefly `stale` if an edition overtook its relays' new keys |  |
+| [client-5505](client-5505-uncached-without-end.md) | A relay that always said `uncached` kept a block out |  |
+| [relay-5506](relay-5506-junk-receipts-hide-saved.md) | A peer's junk receipts kept a submitter from being told `saved` |  |
+| [operator-5507](operator-5507-check-passes-dangling-link.md) | `check` passed a folder that was a link to nowhere |  |
+| [operator-5508](operator-5508-roster-edit-hangs.md) | Roster commands hung if the file was in a running program's folder |  |
+| [operator-5509](operator-5509-signer-is-a-relays-key.md) | A relay's key could be a signer |  |
+| [deadline-5510](deadline-5510-false-promises.md) | Relays that promise a block and send nothing make it late | yes |
+| [deadline-5511](deadline-5511-peers-take-the-port.md) | What peers ask for takes a relay's whole port | yes |
+| [operator-5512](operator-5512-drain-counts-relay-without-validator.md) | `drain` counts a peer whose validator is down | yes |
+| [client-5600](client-5600-two-liars-reject-slow-upload.md) | Two lying relays had a valid block called rejected during a slow upload | yes |
+| [client-5601](client-5601-example-stops-below-first-block.md) | `examples/deposits.py` stopped for good at a reorganisation below its first block |  |
+| [neighbour-5602](neighbour-5602-withheld-branch-never-passes.md) | A winning branch never got through a volunteer to external validators |  |
+| [deadline-5603](deadline-5603-run-crawls-over-tcp.md) | A run of blocks crawled through a volunteer's TCP port |  |
+| [deadline-5604](deadline-5604-liar-holds-upload-lease.md) | Relays that take a block and throw it away hold up its upload | yes |
+| [operator-5700](operator-5700-thousands-point-read-as-decimal.md) | `tessera-plan` read 1.146 as about one |  |
+| [operator-5701](operator-5701-stranger-takes-hosts-own-prefix.md) | A host's customer could take the host's own prefix |  |
+| [operator-5702](operator-5702-paths-and-fronts.md) | A front's restart raised a hijack alert, and a dead front hid a hijack |  |
+| [operator-5703](operator-5703-roster-change-hides-lost-prefix.md) | A new address in the roster made every address `unknown` |  |
+| [operator-5704](operator-5704-report-omits-relay-without-block.md) | `report` gave P1 100% while a running relay lacked the blocks |  |
+| [operator-5705](operator-5705-report-forgets-client-without-blocks.md) | `report` counted 32 of a stuck client's misses, and none once it stopped |  |
+| [operator-5706](operator-5706-move-hides-incident.md) | A signed move early in a cut hid the incident |  |
+| [deadline-5800](deadline-5800-overdue-requests-go-round.md) | Overdue requests go round the relays, and an overload takes long to end |  |
