@@ -101,15 +101,21 @@ void LifeSigns::on_delivered(const ledger::Hash& block, wire::RelayId to, Instan
 
 void LifeSigns::send_claim(const Submitted& submitted, Instant now) {
   if (!submitted.is_claimed || !submitted.delivered_to) return;
+  const wire::Alive alive{sign(submitted.block, true)};
   std::vector<const Contact*> relays;
   for (const Contact& contact : contacts_) {
-    if (takes_signs(contact) && contact.best_source(now) != nullptr) relays.push_back(&contact);
+    if (!takes_signs(contact)) continue;
+    if (!context_.options.follow) {
+      // It has just started and pushed blindly, so it does not know which relay was first.
+      for (const transfer::SourcePtr& path : contact.sources()) path->channel.send(alive);
+    } else if (contact.best_source(now) != nullptr) {
+      relays.push_back(&contact);
+    }
   }
   std::ranges::sort(relays, {}, [&](const Contact* each) {
     return std::tuple(each->id() != submitted.delivered_to, each->failing(now),
                       each->best_source(now)->path.rtt(), each->id());
   });
-  const wire::Alive alive{sign(submitted.block, true)};
   for (const Contact* relay : relays | std::views::take(kPassers))
     relay->best_source(now)->channel.send(alive);
 }
