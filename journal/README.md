@@ -157,6 +157,7 @@ An entry is as it was written, so the module's header has today's constants. The
 Each is of the commit that it names. [Performance](../docs/performance.md) has today's figures.
 
 - [The baseline](baseline.md)
+- [Judging `safe_height` by the true mining power](true-power.md)
 - [A relay whose floor is restored with its data](restored-floor.md)
 - [Suspected faults of the bridge that were none](suspected-faults-of-the-bridge.md)
 - [What the fixes after 351a803d cost](cost-of-the-fixes-0.5.0.md)
