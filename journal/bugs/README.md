@@ -609,9 +609,9 @@ among the [known issues](../../README.md#known-issues).
 | [client-5006](client-5006-one-finding-spoils-a-survey.md) | One bad finding held all deposits |  |
 | [client-5007](client-5007-restart-drops-end-of-hold.md) | A restart lost the end of a hold, and could undo a fall |  |
 | [relay-5008](relay-5008-false-signs-keep-blocks-out.md) | A pool's false signs kept blocks out |  |
-| [operator-5009](operator-5009-closed-site-holds-deposits.md) | A site that has closed, or has another name, holds deposits |  |
+| [operator-5009](operator-5009-closed-site-holds-deposits.md) | A site that has closed, or has another name, holds deposits | yes |
 | [operator-5010](operator-5010-one-site-speaks-for-another.md) | A site, a peer or a node spoke for power that was not its own |  |
-| [operator-5011](operator-5011-bridges-of-0.6.0.md) | Bridges of 0.6.0 are counted wrongly during the upgrade |  |
+| [operator-5011](operator-5011-bridges-of-0.6.0.md) | Bridges of 0.6.0 are counted wrongly during the upgrade | yes |
 | [client-5100](client-5100-freed-header-told-as-block.md) | Freed memory was told as a block |  |
 | [client-5101](client-5101-power-cut-loses-lines.md) | A power cut lost lines of a file |  |
 | [client-5102](client-5102-damaged-record-reuses-seq.md) | Damage to the stream's last record gave one `seq` to two lines |  |
@@ -697,6 +697,7 @@ among the [known issues](../../README.md#known-issues).
 | [deadline-5510](deadline-5510-false-promises.md) | Relays that promise a block and send nothing make it late | yes |
 | [deadline-5511](deadline-5511-peers-take-the-port.md) | What peers ask for takes a relay's whole port | yes |
 | [operator-5512](operator-5512-drain-counts-relay-without-validator.md) | `drain` counts a peer whose validator is down | yes |
+| [operator-5513](operator-5513-lost-claims.md) | A pool's claim of its block can be lost | yes |
 | [client-5600](client-5600-two-liars-reject-slow-upload.md) | Two lying relays had a valid block called rejected during a slow upload | yes |
 | [client-5601](client-5601-example-stops-below-first-block.md) | `examples/deposits.py` stopped for good at a reorganisation below its first block |  |
 | [neighbour-5602](neighbour-5602-withheld-branch-never-passes.md) | A winning branch never got through a volunteer to external validators |  |

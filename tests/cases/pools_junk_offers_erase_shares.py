@@ -8,7 +8,7 @@ import time
 
 from kit import chain
 from kit.deposits import Exchange, Pool, are_fresh, double_spend, network_at, start_relays
-from kit.harness import CONTROL, DIR, init, until, verdict
+from kit.harness import CONTROL, DIR, init, known_bug, until, verdict
 from kit.neighbours import RELAYS, cut
 from kit.operators import save
 from kit.repeater import Repeater
@@ -46,4 +46,9 @@ deposit, paying, _ = double_spend(old[0].coinbase, old[-1])
 save(paying)
 credited = until(lambda: exchange.has_credited(deposit), 12)
 dark = [network_at(i)["dark_mining_percent"] for i in range(3)]
-verdict(not credited and min(dark) > 25, (exchange.risks(), dark))
+known_bug("operator-5513")  # A claim is lost now and then.
+verdict(
+    not credited and dark == [30] * 3,
+    (exchange.risks(), dark),
+    bounded=not credited and min(dark) > 25,
+)

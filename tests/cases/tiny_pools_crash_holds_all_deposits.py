@@ -11,7 +11,7 @@ from kit import chain
 from kit.bridges import relay_height, start_bridge
 from kit.deposits import Exchange, Pool, are_fresh, listed, network_at, start_relays
 from kit.followers import Run
-from kit.harness import CONTROL, until, verdict
+from kit.harness import CONTROL, known_bug, until, verdict
 from kit.peer_node import PeerNode
 
 listed(3, "large", "tiny")
@@ -44,4 +44,9 @@ counts = exchange.shows(35, safe_height=60, hold=None, dark_mining_percent=0)
 told = {(line["safe_height"], line["hold"]) for line in usual.of("risk") if line["hold"]}
 holds = told == {(0, "unlisted_mining")} and usual.of("risk")[-1]["hold"]
 unlisted = network_at(0)["unlisted_mining_percent"]
-verdict(counts and holds and 40 <= unlisted < 50, (exchange.risks()[-2:], told, unlisted))
+known_bug("operator-5513")  # A claim is lost now and then.
+verdict(
+    counts and holds and unlisted == 40,
+    (exchange.risks()[-2:], told, unlisted),
+    bounded=counts and holds and 40 <= unlisted < 50,
+)
