@@ -5,6 +5,7 @@ hijack has ended, new blocks must become safe, and hardly any may count as unlis
 
 --control: there is neither hijack nor loss. --no-loss: only the hijack.
 """
+# Variant: --no-loss
 import sys
 import time
 
@@ -16,7 +17,8 @@ from kit.neighbours import RELAYS, cut, heal
 
 SERVER, HOMES = "127.3.0.1", {"large": "127.1.0.1", "small": "127.2.0.1"}
 LOSS = 0 if CONTROL or "--no-loss" in sys.argv else 20
-known_bug("operator-5513")
+if LOSS:
+    known_bug("operator-5513")
 listed(3, *HOMES)
 start_relays(3)
 wire.follow("server", "--serve", f"{SERVER}:8405", "--bind", SERVER)
@@ -53,5 +55,5 @@ unlisted = [network_at(i)["unlisted_mining_percent"] for i in range(3)]
 verdict(
     is_safe and max(unlisted) <= 10,
     (exchange.risks(), "unlisted:", unlisted),
-    bounded=max(unlisted) < 70,
+    bounded=max(unlisted) <= 20,
 )

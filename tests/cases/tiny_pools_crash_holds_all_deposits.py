@@ -38,6 +38,7 @@ exchange, usual = Exchange(51, "--hold-above-dark", 50), Run()
 assert exchange.shows(20, safe_height=50, hold=None), exchange.risks()
 tiny.process.kill()
 if not CONTROL:
+    assert until(lambda: not node.links, 10)
     node.connect(8403)
 mine(blocks[50:], 2)
 counts = exchange.shows(35, safe_height=60, hold=None, dark_mining_percent=0)

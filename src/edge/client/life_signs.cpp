@@ -82,14 +82,12 @@ void LifeSigns::on_claimed(const ledger::Hash& block, Instant now) {
     send_claim(*submitted, now);
 }
 
-void LifeSigns::before_deposit(const ledger::Hash& block, const wire::Path& neighbour,
-                               Instant now) {
+// The neighbour may offer the block to any relay, and by way of another the claim would come late.
+void LifeSigns::before_deposit(const ledger::Hash& block, const wire::Path& neighbour) {
   if (const Submitted* submitted = find(block); submitted == nullptr || !submitted->is_claimed)
     return;
-  const Ways ways = detours(now);
-  const auto its = std::ranges::find(ways, neighbour, &Ways::value_type::second);
-  send(its != ways.end() ? *its->first : contacts_[turn_++ % contacts_.size()], neighbour,
-       sign(block, true));
+  const wire::SignedLife claim = sign(block, true);
+  for (const Contact& contact : contacts_) send(contact, neighbour, claim);
 }
 
 void LifeSigns::on_delivered(const ledger::Hash& block, wire::RelayId to, Instant now) {

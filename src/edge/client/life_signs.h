@@ -34,7 +34,7 @@ class LifeSigns {
   void on_submitting(const ledger::Header& header, wire::Claim claim);
   // It may have been submitted as Claim::unknown.
   void on_claimed(const ledger::Hash& block, Instant now);
-  void before_deposit(const ledger::Hash& block, const wire::Path& neighbour, Instant now);
+  void before_deposit(const ledger::Hash& block, const wire::Path& neighbour);
   void on_delivered(const ledger::Hash& block, wire::RelayId to, Instant now);
   void on_rejected(const ledger::Hash& block);
 

@@ -314,7 +314,7 @@ void Submission::first_pushes(std::vector<Route> routes, Instant now) {
         plan = nullptr;
     }
     if (!route.taker->relay() && !carried && !answered_)
-      context_.signs->before_deposit(prepared_->hash(), route.path->channel.path, now);
+      context_.signs->before_deposit(prepared_->hash(), route.path->channel.path);
     push(route, plan, burst ? Priority::burst : Priority::push, now);
   }
 }
