@@ -16,5 +16,6 @@
   - A join cannot be carried. So a node whose only way is a one-way path loses a relay whose key changes meanwhile, as it did one whose key is revoked (neighbour-1605).
   - The census of rosters counts a renewed node twice until its former entry lapses.
   - Clients of 0.6.0 still take the ticket that comes in the old session, and stay exposed until they are upgraded.
+- **Wrong at first:** A roster that came during the join dropped it, and the next join was a second heir. A model tester saw 4 of 60 nodes lose their age so. A join is kept while its key is listed (`Cases.key_change_costs_nodes_their_age`).
 - **Left (read):** A stored ticket names its key by 16 bits. A thief with a quorum of the signers' keys could list a key of his own that begins like the true one.
 - **Tests:** `Cases.stolen_front_outlasts_key_change`, also with `ASKS=1`, `Cases.stolen_key_plants_ticket_of_next_key`, and two of `Admission.*`. Those two asked for the same id, and now ask for another.

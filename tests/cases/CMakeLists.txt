@@ -17,7 +17,8 @@ set(heavy_cases
   validator_deep_reorg_crawls validator_large_branch_stalls validator_pruned_after_short_stop
   validator_pruned_node)
 # These have missed their times on a crowded machine, or run the lab. CI too leaves them three cores.
-set(timed_cases dead_relay_stalls_search_for_fork
+set(timed_cases backlog_crawls_over_tcp withheld_branch_never_passes_volunteer
+  dead_relay_stalls_search_for_fork
   catching_up_starves_new_tips lab_hosts_agree_with_one_host
   lab_hosts_void_a_lost_run ready_before_older_headers regained_blocks_were_pruned
   shaper_other_rates_starves_tips stranger_keeps_volunteer_rebuilding_headers

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A run of blocks goes up through a volunteer's TCP port about as fast as by its UDP port:
-in about 3 s, on a line with no loss and no limit. The limit of 11 s leaves room for a busy machine.
+in about 3 s, on a line with no loss and no limit. The limit of 7 s leaves room for a busy machine.
 
 `submit` has 21 blocks of 100 KB that extend the tip, 2.1 MB in all. The relays validate by
 themselves. With --control it names the same volunteer's UDP port.
@@ -30,4 +30,4 @@ flags = "--roster", ROSTER, "--neighbour", way, "--timeout", 30
 began = time.monotonic()
 code = start("submit", "tessera-client", "submit", *flags, *files, before=there).wait(50)
 took = time.monotonic() - began
-verdict(code == 0 and took < 11, f"submit ended with {code} after {took:.1f} s")
+verdict(code == 0 and took < 7, f"submit ended with {code} after {took:.1f} s")

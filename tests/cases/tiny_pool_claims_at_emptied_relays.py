@@ -18,7 +18,7 @@ from kit.operators import cut_link, home, stop
 from kit.sessions import pool_key, pool_session
 
 LARGE, ALIVE, LIFE = "127.1.0.1", 0x6F, 0x70
-SITE = wire.u32(int.from_bytes(wire.siphash(bytes(16), b"")[:4], "little") | 1)
+SITE = wire.u32(int.from_bytes(wire.siphash(bytes(16), b"s")[:4], "little") | 1)
 
 
 def keep_claiming(pool, blocks, relays):
@@ -48,7 +48,7 @@ for number, name in enumerate(("large", "small", "tiny")):
     (DIR / f"{name}.key").symlink_to(pool_key(number))
 relays = start_relays(3)
 large, small = Pool("large", "--bind", LARGE), Pool("small", "--bind", "127.2.0.1")
-assert are_fresh(large, small, Pool("tiny", "--bind", "127.3.0.1"))
+assert are_fresh(large, small, Pool("tiny", "--site", "s", "--bind", "127.3.0.1"))
 old = chain.empty_chain(100)
 for block in old:
     (large if block.height % 5 < 3 else small).mine(block)

@@ -4,7 +4,7 @@
 The bridge's node moves to a branch of 21 blocks of 100 KB that replaces 20. The bridge's only way
 is a volunteer's TCP port, on loopback. The relays must have the branch within 45 s. With WAY=udp
 the bridge is cut off from the relays, and has the volunteer as a UDP neighbour, on an uplink of
-5 Mbit/s. The branch then has 13 blocks of 900 KB, which take that line 20 s, and has 90 s.
+5 Mbit/s. The branch then has 13 blocks of 900 KB, which take that line 20 s.
 
 With --control the relays validate by themselves, and all else is the same.
 """
@@ -48,7 +48,7 @@ for block in main[:10] + branch:
     peer.take(block.raw)
 began = time.monotonic()
 peer.greet(socket.create_connection(("10.9.0.2", 8403)))
-got = until(lambda: relay_height(0) == relay_height(1) == branch[-1].height, 90 if BY_UDP else 45)
+got = until(lambda: relay_height(0) == relay_height(1) == branch[-1].height, 45)
 lines = api.get("/metrics")[1].decode().splitlines()
 carried = [line.split()[1] for line in lines if line.startswith("tessera_bridge_carried_blocks")]
 verdict(

@@ -126,11 +126,12 @@ TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
     return ticket.credential.id != old.credential.id &&
            ticket.credential.admitted > old.credential.admitted;
   };
+  secret = wire::start_join(wire::Seed{1, 2, 4}, next.public_key()).value();
+  EXPECT_TRUE(is_new(join_with(old, secret.one_time_public))) << "a second heir";
+  heirs = {};
   EXPECT_TRUE(is_new(join_with(old, wire::Seed{4}))) << "copied from another's join";
   EXPECT_TRUE(is_new(join_with({old.credential, {}}, secret.one_time_public)));
   EXPECT_TRUE(is_new(join_with(renewed, secret.one_time_public)));
-  secret = wire::start_join(wire::Seed{1, 2, 4}, next.public_key()).value();
-  EXPECT_TRUE(is_new(join_with(old, secret.one_time_public))) << "a second heir";
   keyring->load(roster, 0, std::array{next});
   EXPECT_TRUE(is_new(join_with(old, secret.one_time_public)));
 }
