@@ -12,7 +12,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr unsigned kUnauthorized = 401;
 constexpr unsigned kTooLarge = 413;
 // Bitcoin Core's codes for a block that cannot be decoded, or is rejected. Its -25 says that the
 // node itself has failed.

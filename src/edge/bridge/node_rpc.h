@@ -10,6 +10,8 @@
 
 namespace tessera::bridge {
 
+inline constexpr unsigned kUnauthorized = 401;
+
 // Bitcoin Core's error code while it starts.
 inline constexpr int64_t kWarmingUp = -28;
 

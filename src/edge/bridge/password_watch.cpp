@@ -12,7 +12,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr unsigned kWrongPassword = 401;
 // The password is right, and the call is not on its list: Bitcoin Core's rpcwhitelist.
 constexpr unsigned kForbidden = 403;
 constexpr Duration kCheckTime = 10s;
@@ -68,8 +67,8 @@ asio::awaitable<void> PasswordWatch::watch(Caller caller, WatchedPtr watched) {
   for (bool was_allowed = false; is_current();) {
     ask_now(*watched);
     const auto answer = co_await watched->node->status_for(watched->authorization, kCheckTime);
-    const unsigned status = answer.value_or(kWrongPassword);  // Silence counts as a denial.
-    if (is_current() && (status == kWrongPassword || (status == kForbidden && was_allowed)))
+    const unsigned status = answer.value_or(kUnauthorized);  // Silence counts as a denial.
+    if (is_current() && (status == kUnauthorized || (status == kForbidden && was_allowed)))
       withdraw(caller);
     was_allowed = status != kForbidden;
     watched->asked = kNever;

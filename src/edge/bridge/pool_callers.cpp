@@ -11,7 +11,6 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr unsigned kUnauthorized = 401;
 // A result; a call that is not on the password's list; and an error such as "warming up".
 constexpr std::array<unsigned, 3> kPastThePassword{200, 403, 500};
 

@@ -83,11 +83,14 @@ void LifeSigns::on_claimed(const ledger::Hash& block, Instant now) {
 }
 
 // The neighbour may offer the block to any relay, and by way of another the claim would come late.
+// So each gets it with the first offer, and one in turn with each repeat.
 void LifeSigns::before_deposit(const ledger::Hash& block, const wire::Path& neighbour) {
-  if (const Submitted* submitted = find(block); submitted == nullptr || !submitted->is_claimed)
-    return;
+  Submitted* submitted = find(block);
+  if (submitted == nullptr || !submitted->is_claimed) return;
   const wire::SignedLife claim = sign(block, true);
-  for (const Contact& contact : contacts_) send(contact, neighbour, claim);
+  for (size_t left = std::exchange(submitted->was_deposited, true) ? 1 : contacts_.size(); left > 0;
+       --left)
+    send(contacts_[turn_++ % contacts_.size()], neighbour, claim);
 }
 
 void LifeSigns::on_delivered(const ledger::Hash& block, wire::RelayId to, Instant now) {

@@ -50,6 +50,7 @@ class LifeSigns {
   struct Submitted {
     ledger::Hash block;
     bool is_claimed = false;
+    bool was_deposited = false;
     std::optional<wire::RelayId> delivered_to{};
   };
   using Ways = std::vector<std::pair<const Contact*, wire::Path>>;

@@ -25,10 +25,11 @@ std::optional<wire::Session> agree_join(std::span<const wire::SecretKey> keys,
 }
 
 bool Heirs::inherits(const wire::Credential& former, const wire::Credential& heir) {
-  if (std::exchange(epoch_, heir.epoch) != heir.epoch) ids_ = {};
-  if (ids_.size() < kMost) ids_.try_emplace(former.id, heir.id);
-  const auto first = ids_.find(former.id);
-  return first != ids_.end() && first->second == heir.id;
+  if (std::exchange(epoch_, heir.epoch) != heir.epoch) lines_ = {};
+  if (lines_.size() == kMost && !lines_.contains(former.id)) return false;
+  Line& line = lines_[former.id];
+  if (line.latest != heir.id && line.count < kMostOfATicket) line = {heir.id, line.count + 1};
+  return line.latest == heir.id;
 }
 
 wire::Welcome admit(const Keyring& keyring, State& state, Heirs& heirs, const wire::Join& join,

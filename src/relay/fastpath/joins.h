@@ -23,15 +23,21 @@ std::optional<wire::Session> agree_join(std::span<const wire::SecretKey> keys,
 // So a new ticket inherits only the age. This keeps one ticket from passing its age on to a crowd.
 class Heirs {
  public:
-  // 9 MB at most. Later ones count as new.
+  // 13 MB at most. Later ones count as new.
   static constexpr size_t kMost = 1 << 18;
+  // A client begins its join anew if a roster or a restart comes between.
+  static constexpr uint32_t kMostOfATicket = 4;
 
-  // True for the first `heir` of that ticket, however often it asks.
+  // True for the first heirs of that ticket, however often the latest asks.
   bool inherits(const wire::Credential& former, const wire::Credential& heir);
 
  private:
-  uint16_t epoch_ = 0;  // the heirs'
-  boost::unordered_flat_map<uint64_t, uint64_t> ids_;
+  struct Line {
+    uint64_t latest = 0;
+    uint32_t count = 0;
+  };
+  uint16_t epoch_ = 0;                               // the heirs'
+  boost::unordered_flat_map<uint64_t, Line> lines_;  // by the former ticket's id
 };
 
 // To be sealed in the agreed session.

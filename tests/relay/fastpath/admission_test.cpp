@@ -126,8 +126,10 @@ TEST_F(Admission, AJoinKeepsTheAgeOfAGenuineTicketFromAFormerKeyOnly) {
     return ticket.credential.id != old.credential.id &&
            ticket.credential.admitted > old.credential.admitted;
   };
-  secret = wire::start_join(wire::Seed{1, 2, 4}, next.public_key()).value();
-  EXPECT_TRUE(is_new(join_with(old, secret.one_time_public))) << "a second heir";
+  for (uint8_t earlier = 1; earlier <= Heirs::kMostOfATicket; ++earlier) {
+    secret = wire::start_join(wire::Seed{0, earlier}, next.public_key()).value();
+    EXPECT_EQ(is_new(join_with(old, secret.one_time_public)), earlier == Heirs::kMostOfATicket);
+  }
   heirs = {};
   EXPECT_TRUE(is_new(join_with(old, wire::Seed{4}))) << "copied from another's join";
   EXPECT_TRUE(is_new(join_with({old.credential, {}}, secret.one_time_public)));

@@ -73,15 +73,11 @@ bool Admission::set_keys(const wire::KeyPair& keys,
     return is_used(session_) || former.has(keys.current);
   }
   if (keys.has(former.current) && (!former.next || keys.has(*former.next))) return true;
-  const auto stays = [&](uint16_t epoch) {
-    const std::optional<wire::PublicKey> issuer = issuer_of({{.epoch = epoch}}, former);
-    return issuer && keys.has(*issuer);
-  };
-  // A second join would not inherit the ticket's age.
-  if (joining_ && !stays(joining_->message.epoch)) joining_.reset();
+  joining_.reset();
   other_.reset();
-  if (session_ && !stays(session_->credential.epoch))
-    former_ = std::exchange(session_, std::nullopt);
+  const std::optional<wire::PublicKey> issuer =
+      session_ ? issuer_of(*session_, former) : std::nullopt;
+  if (session_ && (!issuer || !keys.has(*issuer))) former_ = std::exchange(session_, std::nullopt);
   return session_.has_value();
 }
 
