@@ -406,6 +406,23 @@ TEST_F(Gaps, TheyAreFilledThroughANeighbourThoughTheKeepersAnswerQuestions) {
   EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
 }
 
+TEST_F(Gaps, TheyAreToldAReprieveAfterTheLastBlockThatANarrowPathLetsThrough) {
+  miss(node, 10, kBlockBytes);
+  const auto hijacked = narrow_path(keepers(), only(node.host()));
+  auto alone = separate(only(node.host()), server());
+  node.start();
+  // Each block that gets through begins a new reprieve.
+  const auto held = [&] {
+    return std::ranges::count_if(world.blocks.all(), [&](auto& each) { return node.holds(each); });
+  };
+  for (auto before = held(); !has_gap(node); before = held()) {
+    ASSERT_TRUE(comes_true([&] { return has_gap(node) || held() > before; },
+                           transfer::Reprieves::kLength + 2 * 120s));
+  }
+  alone.lift();
+  EXPECT_TRUE(comes_true([&] { return lacking(node) == 0; }, 300s));
+}
+
 TEST_F(Gaps, ThoseOfAnEarlierRunAreFilledThroughANeighbour) {
   miss(node, 10, kBlockBytes);
   const auto hijacked = separate(only(node.host()), keepers());
