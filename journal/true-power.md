@@ -17,8 +17,10 @@
 
 Those last two rest on the unit tests and the cases.
 
-**Runs.** Seeds 1,000,000 to 1,002,999 passed, in virtual time. They ran on the rule of 4e31fd1e. A seed takes 0.9 s of one core.
+**Runs.** Seeds 1,000,000 to 1,002,999 passed, in virtual time. They ran on the rule of 4e31fd1e. Seeds 2,000,000 to 2,000,999 passed on f7121865. A seed takes 0.9 s of one core.
 
 **What it does not draw,** and where a model tester then found faults on real processes: pools that submit only to their nodes, programs of 0.6.0, two emptied disks, relays with different rosters, and long runs of blocks through neighbours.
+
+**The main job** on f7121865, in virtual time: `world-attack` with `real-graph+hidden+no-renting` held every promise on seeds 9311 and 9312. The worst blocks took 933 and 707 ms, with a reach of 99.98 and 99.99% and no mining power cut off. 0.6.0 took 0.93 and 0.70 s. Clients made 169 to 172 sends for each block.
 
 **Wrong at first.** The check did not count the common prefix as built on, and so failed every run with stated shares.
