@@ -699,6 +699,7 @@ among the [known issues](../../README.md#known-issues).
 | [operator-5512](operator-5512-drain-counts-relay-without-validator.md) | `drain` counts a peer whose validator is down | yes |
 | [operator-5513](operator-5513-lost-claims.md) | A pool's claim of its block can be lost | yes |
 | [client-5514](client-5514-upgrade-keeps-thiefs-ticket.md) | An upgraded node keeps a ticket that a thief has read | yes |
+| [test-5515](test-5515-block-before-the-new-subscription.md) | A bridge was once sent a whole block whose transactions it had |  |
 | [client-5600](client-5600-two-liars-reject-slow-upload.md) | Two lying relays had a valid block called rejected during a slow upload | yes |
 | [client-5601](client-5601-example-stops-below-first-block.md) | `examples/deposits.py` stopped for good at a reorganisation below its first block |  |
 | [neighbour-5602](neighbour-5602-withheld-branch-never-passes.md) | A winning branch never got through a volunteer to external validators |  |

@@ -142,6 +142,7 @@ TEST_F(Bridge, APoolsBlockReachesNodesThatKnowItsTransactionsInFewBytes) {
   const miner::Mined mined = miner.mine({.bytes = 60'000});
   // A bridge without transactions asks to be sent small blocks whole.
   ASSERT_TRUE(site.learns(miner.spare_transactions(1000)));
+  std::this_thread::sleep_for(2s);  // It tells the relays otherwise only at its next review.
   ASSERT_TRUE(site.learns(miner::loose_transactions(*mined.block)));
   EXPECT_EQ(site.metric("transactions_sent_ahead_total"), site.metric("mempool_transactions"));
   // A relay pushes a pool whatever it has not got yet itself.

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from kit import chain
-from kit.harness import CONTROL, init, known_bug, ready, relay, verdict
+from kit.harness import CONTROL, init, known_bug, ready, relay, until, verdict
 from kit.mesh_peer import Peer
 from kit.meters import Follower, like_tessera
 from kit.operators import add_setting, headline, stop
@@ -34,20 +34,22 @@ time.sleep(1)
 
 def ask():
     wanted = b"\1" + u32(0) + u32(1000 if CONTROL else 240_000)
-    while not time.sleep(0.01):
+    while asks and not time.sleep(0.01):
         for to in (0, 1) * 3:
             request = bytes.fromhex(first.hash)[::-1] + os.urandom(8) + b"\0\0" + u16(2000)
             liar.send(to, ARCHIVE_REQUEST, request + wanted)
 
 
+asks = True
 thread(ask)
 time.sleep(3)
 times = []
 while len(times) < 3 and max(times, default=0) < 5:
-    times.append(time_to_get_out(watcher, tip := padded(tip, 1_500_000), limit=60))
+    times.append(time_to_get_out(watcher, tip := padded(tip, 1_500_000), limit=25))
+asks = False
 verdict(
     max(times) < 5,
-    f"the blocks took {times} s (inf: over 60 s); the client is {watcher.states[-1][1]};"
+    f"the blocks took {times} s (inf: over 25 s); the client is {watcher.states[-1][1]};"
     f" {headline(0)}; {headline(1)}",
-    bounded=max(times) < 60,
+    bounded=until(lambda: tip.hash in watcher.seen, 30),
 )
